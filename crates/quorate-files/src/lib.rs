@@ -1,0 +1,1 @@
+//! Key, map and configuration files.

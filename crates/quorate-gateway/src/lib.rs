@@ -1,0 +1,1 @@
+//! The Redis protocol on top of the client.

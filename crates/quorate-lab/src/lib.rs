@@ -1,0 +1,1 @@
+//! Simulator, attackers, load generator and history checker.

@@ -1,0 +1,79 @@
+//! A writer's batch: records and proposals for one group, under one signature.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::crypto::{Cluster, Digest, SecretKey, Signature, Statement};
+use crate::merkle::Tree;
+use crate::proposal::Bid;
+use crate::record::{Id, Key, MAX_CIPHERTEXT, Namespace, Stamp, Version};
+
+/// The most items in a batch.
+pub const MAX_ITEMS: usize = 256;
+
+/// What a writer signs.
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub struct BatchRoot(pub Digest);
+
+impl Statement for BatchRoot {
+    const DOMAIN: &'static str = "quorate/1/batch";
+}
+
+/// One record, or one proposal, before it has a proof.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Item {
+    /// Its key in the session's namespace.
+    pub id: Id,
+    /// Its version.
+    pub version: Version,
+    /// Present if this is a proposal.
+    pub bid: Option<Bid>,
+    /// Its ciphertext.
+    pub ciphertext: Bytes,
+}
+
+impl Item {
+    /// Hashes the ciphertext.
+    pub fn stamp(&self) -> Stamp {
+        Stamp::of(self.version, &self.ciphertext)
+    }
+
+    /// Its leaf, given its [`Item::stamp`].
+    pub fn leaf(&self, namespace: Namespace, stamp: &Stamp) -> Digest {
+        let key = Key { namespace, id: self.id };
+        match &self.bid {
+            None => stamp.leaf(&key),
+            Some(bid) => bid.leaf(&key, stamp),
+        }
+    }
+}
+
+/// Whether a record, or a proposal with `bid`, obeys the limits that every replica enforces.
+pub fn is_well_formed(version: &Version, bid: Option<&Bid>, ciphertext: &[u8]) -> bool {
+    ciphertext.len() <= MAX_CIPHERTEXT
+        && *version > Version::ABSENT
+        && bid.is_none_or(|bid| version.follows(&bid.base))
+}
+
+/// Items signed by the session's credential.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    /// From 1 to [`MAX_ITEMS`].
+    pub items: Vec<Item>,
+    /// Over the [`BatchRoot`] of the items' leaves.
+    pub signature: Signature,
+}
+
+impl Batch {
+    /// Signs `items`, of which there must be at least one, and returns their tree too.
+    pub fn sign(
+        cluster: &Cluster,
+        key: &SecretKey,
+        namespace: Namespace,
+        items: Vec<Item>,
+    ) -> (Self, Tree) {
+        let tree =
+            Tree::new(items.iter().map(|item| item.leaf(namespace, &item.stamp())).collect());
+        (Self { items, signature: key.sign(cluster, &BatchRoot(tree.root())) }, tree)
+    }
+}

@@ -1,0 +1,127 @@
+//! Votes, and the certificate that 2f+1 of them make.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::crypto::{Claim, Digest, HashDomain, Signature, Statement};
+use crate::map::{Epoch, Map, NodeId};
+use crate::merkle::Path;
+use crate::record::{Key, Stamp};
+
+/// What a replica signs after an fsync: "of each record in these batches, I hold it or a higher".
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub struct VoteRoot<'a> {
+    /// The epoch that it votes in.
+    pub epoch: Epoch,
+    /// See [`Vote::incarnations`].
+    pub incarnations: &'a [u32],
+    /// Over the [`batch_leaf`] of each batch.
+    pub root: Digest,
+}
+
+impl Statement for VoteRoot<'_> {
+    const DOMAIN: &'static str = "quorate/1/vote";
+}
+
+/// The leaf, in a replica's tree, of the writer's batch with this root.
+pub fn batch_leaf(batch_root: &Digest) -> Digest {
+    Digest::of(HashDomain::Batch, batch_root)
+}
+
+/// One replica's signature over one writer's batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vote {
+    /// The replica.
+    pub node: NodeId,
+    /// The incarnation number that it knew of each member of its group, in the map's order.
+    pub incarnations: Arc<[u32]>,
+    /// From the batch to the root that it signed.
+    pub path: Path,
+    /// Over the [`VoteRoot`].
+    pub signature: Signature,
+}
+
+impl Vote {
+    /// What the replica signed, if the vote is for the batch with this root in `epoch`.
+    pub fn statement(&self, epoch: Epoch, batch_root: &Digest) -> Option<VoteRoot<'_>> {
+        let root = self.path.root(batch_leaf(batch_root))?;
+        Some(VoteRoot { epoch, incarnations: &self.incarnations, root })
+    }
+
+    /// Whether a server in `map` cast this vote for the batch with this root, in the map's epoch.
+    pub fn is_genuine(&self, map: &Map, batch_root: &Digest) -> bool {
+        let signed = self.statement(map.epoch(), batch_root).zip(map.nodes.get(&self.node));
+        signed.is_some_and(|(statement, node)| {
+            Claim::new(&map.cluster, &node.key, &statement, &self.signature).holds()
+        })
+    }
+}
+
+/// Shows that a write is saved. Anyone with the map of its epoch can check it offline.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate {
+    /// The epoch of the votes.
+    pub epoch: Epoch,
+    /// The record's key.
+    pub key: Key,
+    /// Its version and digest.
+    pub stamp: Stamp,
+    /// From the record to the root of its writer's batch.
+    pub path: Path,
+    /// For that batch.
+    pub votes: Arc<[Vote]>,
+}
+
+/// Why a certificate is not valid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum CertificateError {
+    #[error("the certificate is from epoch {certificate}, but the map is of epoch {map}")]
+    WrongEpoch { certificate: Epoch, map: Epoch },
+    #[error("the certificate's Merkle path is malformed")]
+    Malformed,
+    #[error("server {0} is not in the key's group")]
+    Outsider(NodeId),
+    #[error("the vote of server {0} does not verify")]
+    BadVote(NodeId),
+    #[error("the vote of server {0} is from a superseded incarnation")]
+    Superseded(NodeId),
+    #[error("only {found} distinct servers voted, and {needed} must")]
+    TooFew { found: usize, needed: usize },
+}
+
+impl Certificate {
+    /// The root of the writer's batch.
+    pub fn batch_root(&self) -> Option<Digest> {
+        self.path.root(self.stamp.leaf(&self.key))
+    }
+
+    /// Checks that 2f+1 distinct members of the key's group voted for the record, and that none of
+    /// them knew a later incarnation of another.
+    pub fn verify(&self, map: &Map) -> Result<(), CertificateError> {
+        if self.epoch != map.epoch() {
+            return Err(CertificateError::WrongEpoch { certificate: self.epoch, map: map.epoch() });
+        }
+        let root = self.batch_root().ok_or(CertificateError::Malformed)?;
+        let members = map.layout.members(map.layout.group_of(&self.key.id));
+        let mut voters = BTreeSet::new();
+        for vote in self.votes.iter() {
+            let place = members.iter().position(|member| *member == vote.node);
+            let place = place.ok_or(CertificateError::Outsider(vote.node))?;
+            if !vote.is_genuine(map, &root) {
+                return Err(CertificateError::BadVote(vote.node));
+            }
+            let own = vote.incarnations.get(place);
+            if self.votes.iter().any(|other| other.incarnations.get(place) > own) {
+                return Err(CertificateError::Superseded(vote.node));
+            }
+            voters.insert(vote.node);
+        }
+        if voters.len() < map.quorum() {
+            return Err(CertificateError::TooFew { found: voters.len(), needed: map.quorum() });
+        }
+        Ok(())
+    }
+}

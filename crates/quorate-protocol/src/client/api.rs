@@ -1,0 +1,196 @@
+//! What goes into a client and what comes out.
+
+use bytes::Bytes;
+
+use crate::certificate::Certificate;
+use crate::credential::Credential;
+use crate::crypto::SecretKey;
+use crate::map::{GroupId, Map, Node, NodeId};
+use crate::record::{Key, Version};
+use crate::time::{MILLISECOND, Micros};
+use crate::wire::{Denial, Refusal, Reply, Request};
+
+/// Encrypts and decrypts. The protocol treats a plaintext as opaque: names, values and deletes are
+/// the caller's business.
+pub trait Cipher {
+    /// The key generation that new records use.
+    fn generation(&self) -> u32;
+
+    /// Encrypts under a fresh random nonce and the version's generation, bound to the key and
+    /// version.
+    fn seal(&mut self, key: &Key, version: &Version, plaintext: &[u8]) -> Bytes;
+
+    /// Decrypts, or returns `None` if it can't.
+    fn open(&mut self, key: &Key, version: &Version, ciphertext: &[u8]) -> Option<Vec<u8>>;
+}
+
+/// Maps the current plaintext, if any, to a new one, or to `None` to write nothing. It may be
+/// called many times, and only the last call counts.
+pub type UpdateFn = Box<dyn FnMut(Option<&[u8]>) -> Option<Vec<u8>> + Send>;
+
+/// Something to do to one key.
+pub enum Operation {
+    /// Read the plaintext.
+    Get,
+    /// Write this plaintext.
+    Put(Vec<u8>),
+    /// Read, and write directly after the value read, at most once.
+    Update(UpdateFn),
+}
+
+/// The caller's name for an operation.
+pub type Token = u64;
+
+/// How an operation succeeded.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Success {
+    /// What a get read, or what an update's function was last given. `None` for an absent key, and
+    /// for a put.
+    pub found: Option<Vec<u8>>,
+    /// Present if it wrote. Updates that were applied together share the certificate of their
+    /// combined result.
+    pub certificate: Option<Certificate>,
+}
+
+/// How an operation failed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    /// True if the write may have taken effect, or may yet. False if it never will.
+    pub outcome_unknown: bool,
+    /// Why.
+    pub cause: Cause,
+}
+
+/// Why an operation failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Cause {
+    #[error("the deadline passed before a quorum of group {group} answered")]
+    Deadline { group: GroupId },
+    #[error("group {group} has no quorum: {}", describe(.obstacles))]
+    Unavailable { group: GroupId, obstacles: Vec<(String, Obstacle)> },
+    #[error("{0}")]
+    Denied(Denial),
+    #[error("the credential allows reading only")]
+    ReadOnly,
+    #[error("too many operations are in flight")]
+    Overloaded,
+    #[error("the replicas no longer remember which proposal was chosen")]
+    Forgotten,
+    #[error("the record is under key generation {0}, and this client's keys do not open it")]
+    Undecryptable(u32),
+    #[error("the key's version can't be raised any further")]
+    VersionExhausted,
+}
+
+/// Why a named replica is no help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Obstacle {
+    #[error("{0}")]
+    Unreachable(String),
+    #[error("{0}")]
+    Refused(Refusal),
+    #[error("{0}")]
+    Denied(Denial),
+}
+
+fn describe(obstacles: &[(String, Obstacle)]) -> String {
+    let each: Vec<String> = obstacles.iter().map(|(name, why)| format!("{name}: {why}")).collect();
+    each.join("; ")
+}
+
+/// Who a client is.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The newest map that it knows.
+    pub map: Map,
+    /// Its credential.
+    pub credential: Credential,
+    /// The key that the credential names.
+    pub key: SecretKey,
+    /// Seeds tags, ballots and batch verification. It must be secret and never reused.
+    pub seed: [u8; 32],
+    /// Choices that affect speed only.
+    pub tuning: Tuning,
+}
+
+/// Choices that affect speed only.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// How many replicas beyond 2f+1 a read or probe asks at first.
+    pub extra_asks: usize,
+    /// The least wait before it asks the rest.
+    pub min_hedge: Micros,
+    /// While a group has a batch in flight, how long after it the next may be held to grow.
+    pub linger: Micros,
+    /// The most items under one signature. Each doubling adds 24 bytes to a record's proof.
+    pub batch_items: usize,
+    /// Operations beyond this many in flight are refused.
+    pub max_in_flight: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            extra_asks: 0,
+            min_hedge: 2 * MILLISECOND,
+            linger: MILLISECOND,
+            batch_items: 64,
+            max_in_flight: 1 << 17,
+        }
+    }
+}
+
+/// What the network tells a client.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A session is open, and the replica has proved its key.
+    Connected(NodeId),
+    /// The session ended, or an attempt to open one failed, for this reason.
+    Disconnected(NodeId, String),
+    /// A reply came, in the session's order.
+    Reply(NodeId, Reply),
+}
+
+/// What a client asks of its driver.
+#[derive(Debug)]
+pub enum Output {
+    /// Keep a session open to this replica, dialling again whenever it ends. Asked again, for a
+    /// new address, it ends the old session first.
+    Connect(NodeId, Node),
+    /// Stop doing so.
+    Disconnect(NodeId),
+    /// Send this in the open session, or drop it if there is none.
+    Send(NodeId, Request),
+    /// An operation ended. Each ends exactly once.
+    Done(Token, Result<Success, Failure>),
+    /// It has moved to a newer map.
+    NewMap(Map),
+}
+
+/// What a client thinks of a replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reputation {
+    /// Answers that no honest replica gives, such as a bad signature.
+    pub lies: u64,
+    /// Reads on which it was outvoted. An honest replica that lags has some.
+    pub dissents: u64,
+    /// Times that it was late, and others had to be asked.
+    pub delays: u64,
+    /// Its smoothed time to answer a read.
+    pub latency: Micros,
+}
+
+/// A client's totals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Quorum reads that took one round, two, and more.
+    pub read_rounds: [u64; 3],
+    /// Batches signed.
+    pub batches: u64,
+    /// Records and proposals in them.
+    pub items: u64,
+    /// Prepare rounds begun.
+    pub prepares: u64,
+}

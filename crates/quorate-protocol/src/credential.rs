@@ -1,0 +1,91 @@
+//! Who may read and write. The operator admits a namespace, and its owner grants access.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::crypto::{Cluster, Digest, PublicKey, Signed, Statement, Verified};
+use crate::record::Namespace;
+use crate::time::Micros;
+
+/// The operator's statement that a namespace exists.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Admission {
+    /// The namespace.
+    pub namespace: Namespace,
+    /// The key that signs its grants.
+    pub owner: PublicKey,
+    /// A hash of its secrets, so that a client with the wrong ones is told so.
+    pub secrets_check: Digest,
+}
+
+impl Statement for Admission {
+    const DOMAIN: &'static str = "quorate/1/admission";
+}
+
+/// What a credential allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Role {
+    /// Read, and write back records that writers signed.
+    Reader,
+    /// Read and write.
+    Writer,
+}
+
+/// An owner's statement that a key has access.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    /// The namespace.
+    pub namespace: Namespace,
+    /// The key that opens sessions and signs batches.
+    pub holder: PublicKey,
+    /// What it may do.
+    pub role: Role,
+    /// When its sessions end, on the wall clock. Its signatures stay valid.
+    pub expires: Option<Micros>,
+}
+
+impl Statement for Grant {
+    const DOMAIN: &'static str = "quorate/1/grant";
+}
+
+/// The chain from the operator's key to a client's.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Credential {
+    /// Signed by the operator.
+    pub admission: Signed<Admission>,
+    /// Signed by the owner.
+    pub grant: Signed<Grant>,
+}
+
+impl Credential {
+    /// Checks the chain. Expiry and revocation are the session's business.
+    pub fn verify(self, cluster: &Cluster) -> Option<Verified<Self>> {
+        let valid = self.grant.body.namespace == self.admission.body.namespace
+            && self.admission.is_by(cluster, &cluster.operator)
+            && self.grant.is_by(cluster, &self.admission.body.owner);
+        valid.then_some(Verified(self))
+    }
+
+    /// The namespace and the holder's key.
+    pub fn holder(&self) -> Holder {
+        Holder { namespace: self.grant.body.namespace, key: self.grant.body.holder }
+    }
+}
+
+/// A key within a namespace.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Holder {
+    /// The namespace.
+    pub namespace: Namespace,
+    /// The key.
+    pub key: PublicKey,
+}
+
+/// An owner's statement that a key's sessions end. Its signatures stay valid.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Revocation(pub Holder);
+
+impl Statement for Revocation {
+    const DOMAIN: &'static str = "quorate/1/revocation";
+}

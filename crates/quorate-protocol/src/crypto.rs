@@ -1,0 +1,250 @@
+//! Hashes, keys and signatures. Nothing can be hashed or signed without a domain.
+
+use std::fmt;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::CryptoRng;
+use sha2::{Digest as _, Sha256};
+use zeroize::Zeroizing;
+
+/// Defines a fixed-size byte string that prints and parses as hexadecimal.
+macro_rules! byte_string {
+    ($(#[$doc:meta])* $name:ident, $length:expr) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+        pub struct $name(pub [u8; $length]);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str(&hex::encode(&self.0[..6]))
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text).map(Self)
+            }
+        }
+    };
+}
+pub(crate) use byte_string;
+
+byte_string!(
+    /// SHA-256 cut to 192 bits. Every stored record carries a Merkle path of these.
+    Digest,
+    24
+);
+byte_string!(
+    /// An Ed25519 public key.
+    PublicKey,
+    32
+);
+byte_string!(
+    /// An Ed25519 signature.
+    Signature,
+    64
+);
+
+/// What a hash is of. It is the first byte hashed.
+#[derive(Clone, Copy, Debug)]
+#[repr(u8)]
+pub enum HashDomain {
+    /// An inner node of a Merkle tree.
+    MerkleNode = 0,
+    /// A ciphertext.
+    Ciphertext = 1,
+    /// A record's header, as a leaf of a writer's batch.
+    Record = 2,
+    /// A proposal's header, as a leaf of a writer's batch.
+    Proposal = 3,
+    /// A writer's batch, as a leaf of a replica's vote.
+    Batch = 4,
+    /// A cluster map.
+    Map = 5,
+    /// A signature that has been checked.
+    Checked = 6,
+    /// A namespace's secrets.
+    Secrets = 7,
+    /// The facts that a replica knows.
+    Facts = 8,
+}
+
+struct Hasher(Sha256);
+
+impl std::io::Write for Hasher {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Digest {
+    /// Hashes the canonical encoding of `value`.
+    pub fn of(domain: HashDomain, value: &(impl BorshSerialize + ?Sized)) -> Self {
+        let mut hasher = Hasher(Sha256::new_with_prefix([domain as u8]));
+        value.serialize(&mut hasher).expect("hashing can't fail");
+        Self(*hasher.0.finalize().first_chunk().expect("SHA-256 has 32 bytes"))
+    }
+}
+
+/// The canonical encoding of `value`.
+pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(192);
+    value.serialize(&mut bytes).expect("writing to memory can't fail");
+    bytes
+}
+
+/// An Ed25519 private key.
+#[derive(Clone)]
+pub struct SecretKey {
+    seed: Zeroizing<[u8; 32]>,
+    pair: Arc<Ed25519KeyPair>,
+}
+
+impl SecretKey {
+    /// The key with this seed.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        let pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
+        Self { seed: Zeroizing::new(seed), pair: Arc::new(pair) }
+    }
+
+    /// A new key.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        let mut seed = [0; 32];
+        rng.fill_bytes(&mut seed);
+        Self::from_seed(seed)
+    }
+
+    /// The secret seed, for key files and TLS.
+    pub fn seed(&self) -> &[u8; 32] {
+        &self.seed
+    }
+
+    /// The public half.
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.pair.public_key().as_ref().try_into().expect("keys have 32 bytes"))
+    }
+
+    /// Signs `statement` for `cluster`.
+    pub fn sign(&self, cluster: &Cluster, statement: &impl Statement) -> Signature {
+        let signature = self.pair.sign(&statement.message(cluster));
+        Signature(signature.as_ref().try_into().expect("signatures have 64 bytes"))
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SecretKey(public: {:?})", self.public())
+    }
+}
+
+/// A cluster's identity and root of trust. Every signature covers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cluster {
+    /// The operator's offline key.
+    pub operator: PublicKey,
+    /// Random, so that one operator's clusters differ.
+    pub nonce: u64,
+}
+
+/// Something that can be signed.
+pub trait Statement: BorshSerialize {
+    /// Names the kind of statement and its format's version. Each kind has its own.
+    const DOMAIN: &'static str;
+
+    /// The bytes that are signed.
+    fn message(&self, cluster: &Cluster) -> Vec<u8> {
+        encode(&(Self::DOMAIN, cluster, self))
+    }
+}
+
+/// A signature to be checked. Alone or in a batch, the same ones pass (the rules of ZIP 215).
+#[derive(Clone, Debug)]
+pub struct Claim(ed25519_zebra::batch::Item);
+
+impl Claim {
+    /// The claim that `signer` signed `statement`.
+    pub fn new(
+        cluster: &Cluster,
+        signer: &PublicKey,
+        statement: &impl Statement,
+        signature: &Signature,
+    ) -> Self {
+        let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+        Self((signer.0.into(), signature, &statement.message(cluster)).into())
+    }
+
+    /// Checks this signature.
+    pub fn holds(self) -> bool {
+        self.0.verify_single().is_ok()
+    }
+
+    /// Checks each of `claims`, at a lower cost if all hold.
+    pub fn check_all(claims: Vec<Claim>, rng: &mut impl CryptoRng) -> Vec<bool> {
+        if claims.len() > 1 {
+            let mut batch = ed25519_zebra::batch::Verifier::new();
+            claims.iter().for_each(|claim| batch.queue(claim.0.clone()));
+            if batch.verify(rng).is_ok() {
+                return vec![true; claims.len()];
+            }
+        }
+        claims.into_iter().map(Claim::holds).collect()
+    }
+}
+
+/// A statement and a signature that nobody has checked yet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Signed<T> {
+    /// The statement.
+    pub body: T,
+    /// Its signature.
+    pub signature: Signature,
+}
+
+impl<T: Statement> Signed<T> {
+    /// Signs `body`.
+    pub fn new(cluster: &Cluster, key: &SecretKey, body: T) -> Self {
+        Self { signature: key.sign(cluster, &body), body }
+    }
+
+    /// Whether `signer` signed this.
+    pub fn is_by(&self, cluster: &Cluster, signer: &PublicKey) -> bool {
+        Claim::new(cluster, signer, &self.body, &self.signature).holds()
+    }
+}
+
+/// A value whose signatures have been checked. Only this crate can make one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified<T>(pub(crate) T);
+
+impl<T> Verified<T> {
+    /// Gives up the mark.
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+}
+
+impl<T> Deref for Verified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}

@@ -1,0 +1,72 @@
+//! Facts: the small signed state that replicas keep beside records, and merge from each other.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::credential::{Admission, Credential, Holder, Revocation};
+use crate::crypto::Signed;
+use crate::incarnation::Incarnation;
+use crate::map::NodeId;
+use crate::proposal::{Ceiling, Proposal};
+use crate::record::{Key, Namespace, Version};
+
+/// Something that proves itself, whoever passes it on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Fact {
+    /// A replica's incarnation.
+    Incarnation(Signed<Incarnation>),
+    /// A writer's credential. It precedes, in any session, the first thing that the writer signed.
+    Writer(Box<Credential>),
+    /// A revocation, with the admission that names the owner who signed it.
+    Revoked(Box<(Signed<Admission>, Signed<Revocation>)>),
+    /// A bound on a namespace's ballots.
+    Ceiling(Signed<Ceiling>),
+    /// An accepted proposal whose base is not yet superseded.
+    Proposal(Box<Proposal>),
+}
+
+/// What a fact is about. A replica keeps one fact on each topic, and lists them in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Topic {
+    Incarnation(NodeId),
+    Writer(Holder),
+    Revoked(Holder),
+    Ceiling(Namespace),
+    Proposal(Key, Version),
+}
+
+impl Fact {
+    /// What it is about.
+    pub fn topic(&self) -> Topic {
+        match self {
+            Self::Incarnation(signed) => Topic::Incarnation(signed.body.node),
+            Self::Writer(credential) => Topic::Writer(credential.holder()),
+            Self::Revoked(revoked) => Topic::Revoked(revoked.1.body.0),
+            Self::Ceiling(signed) => Topic::Ceiling(signed.body.namespace),
+            Self::Proposal(proposal) => Topic::Proposal(proposal.key, proposal.bid.base),
+        }
+    }
+
+    /// Whether it replaces `known`, which is on the same topic.
+    pub fn outranks(&self, known: &Self) -> bool {
+        match (self, known) {
+            (Self::Incarnation(new), Self::Incarnation(old)) => new.body.number > old.body.number,
+            (Self::Ceiling(new), Self::Ceiling(old)) => new.body.time > old.body.time,
+            (Self::Proposal(new), Self::Proposal(old)) => new.bid.ballot > old.bid.ballot,
+            _ => false,
+        }
+    }
+
+    /// The writer whose credential is needed to check it.
+    pub fn signer(&self) -> Option<Holder> {
+        match self {
+            Self::Ceiling(Signed { body, .. }) => {
+                Some(Holder { namespace: body.namespace, key: body.signer })
+            }
+            Self::Proposal(proposal) => {
+                Some(Holder { namespace: proposal.key.namespace, key: proposal.proof.signer })
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Incarnations, which void the votes of a replica that may have lost what it voted for.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::crypto::{Digest, Signed, Statement};
+use crate::map::{Epoch, Map, NodeId};
+
+/// One life of a replica, from one merge to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Incarnation {
+    /// The replica, which signs this.
+    pub node: NodeId,
+    /// From 1. A higher one supersedes a lower one.
+    pub number: u32,
+    /// Random, since a replica that lost its disk may try a number twice.
+    pub nonce: u64,
+}
+
+impl Statement for Incarnation {
+    const DOMAIN: &'static str = "quorate/1/incarnation";
+}
+
+/// The highest incarnation known of each replica.
+#[derive(Clone, Debug, Default)]
+pub struct Incarnations(BTreeMap<NodeId, Signed<Incarnation>>);
+
+impl Incarnations {
+    /// The highest known of `node`.
+    pub fn get(&self, node: NodeId) -> Option<&Signed<Incarnation>> {
+        self.0.get(&node)
+    }
+
+    /// Its number, or 0.
+    pub fn number(&self, node: NodeId) -> u32 {
+        self.get(node).map_or(0, |known| known.body.number)
+    }
+
+    /// Takes in `claimed` if it is news and its replica signed it. Returns whether it was.
+    pub fn learn(&mut self, map: &Map, claimed: &Signed<Incarnation>) -> bool {
+        let Incarnation { node, number, .. } = claimed.body;
+        let news = number > self.number(node)
+            && map.nodes.get(&node).is_some_and(|node| claimed.is_by(&map.cluster, &node.key));
+        if news {
+            self.0.insert(node, claimed.clone());
+        }
+        news
+    }
+
+    pub(crate) fn insert(&mut self, trusted: Signed<Incarnation>) {
+        self.0.insert(trusted.body.node, trusted);
+    }
+}
+
+/// Whether a replica can prove that it has all it voted for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Condition {
+    /// It can, so it votes.
+    Voting,
+    /// It has no marker, as after a reboot, and is merging.
+    Unproven,
+    /// Its disk is empty, damaged or behind its marker, and it is merging.
+    Lost,
+}
+
+/// What a replica says of itself, once per change. It applies to every later reply in the session.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Standing {
+    /// The epoch that it has on disk.
+    pub epoch: Epoch,
+    /// That map's digest.
+    pub map: Digest,
+    /// Whether it votes.
+    pub condition: Condition,
+    /// Whether it has still to merge slots that the map gave it. It refuses those.
+    pub adopting: bool,
+    /// Whether it votes but has much to fetch, so that reads are better sent elsewhere.
+    pub behind: bool,
+    /// Those that it has on disk of its group's members, its own included.
+    pub incarnations: Vec<Signed<Incarnation>>,
+}
+
+impl Standing {
+    /// The incarnation that it gives for `node`.
+    pub fn incarnation(&self, node: NodeId) -> Option<&Incarnation> {
+        self.incarnations.iter().map(|signed| &signed.body).find(|known| known.node == node)
+    }
+
+    /// The number that it gives for `node`, or 0.
+    pub fn number(&self, node: NodeId) -> u32 {
+        self.incarnation(node).map_or(0, |known| known.number)
+    }
+}
+
+/// How the operator ends a replica's wait for peers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Remedy {
+    /// Its disk is intact. If that is wrong, it counts among the f liars.
+    Vouch,
+    /// These silent servers are among the f faulty, so it needs as many fewer peers.
+    Declare(Vec<NodeId>),
+}
+
+/// A remedy for one wait of one replica, which the operator signs.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Override {
+    /// The waiting replica.
+    pub node: NodeId,
+    /// From its status. Every wait has a new one, so an override works once.
+    pub ticket: u64,
+    /// What it may do.
+    pub remedy: Remedy,
+}
+
+impl Statement for Override {
+    const DOMAIN: &'static str = "quorate/1/override";
+}

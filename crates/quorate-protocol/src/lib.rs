@@ -1,0 +1,24 @@
+//! Quorate's formats and state machines.
+//!
+//! Nothing here touches a socket, a disk or a clock. Events go in and actions come out, so the same
+//! code runs in production and under the simulator's virtual time.
+
+pub mod batch;
+pub mod certificate;
+pub mod client;
+pub mod credential;
+pub mod crypto;
+pub mod fact;
+pub mod incarnation;
+pub mod map;
+pub mod merkle;
+pub mod proposal;
+pub mod record;
+pub mod replica;
+pub mod status;
+pub mod storage;
+pub mod time;
+pub mod verifier;
+pub mod wire;
+
+mod table;

@@ -1,0 +1,93 @@
+//! Merkle trees, which let one signature cover a batch.
+//!
+//! Leaves and inner nodes are hashed under different domains. A node without a sibling moves up a
+//! level unchanged.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::crypto::{Digest, HashDomain};
+
+/// The most siblings that a path may have.
+pub const MAX_DEPTH: usize = 16;
+
+/// A tree over one or more leaves.
+#[derive(Debug)]
+pub struct Tree {
+    /// The leaves, then each level above them.
+    nodes: Vec<Digest>,
+    leaves: usize,
+}
+
+/// The way from a leaf to its root.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Path {
+    /// Bit `i` is set if sibling `i` is on the left.
+    pub sides: u16,
+    /// From the leaf's level upward.
+    pub siblings: Vec<Digest>,
+}
+
+fn join(left: &Digest, right: &Digest) -> Digest {
+    Digest::of(HashDomain::MerkleNode, &(left, right))
+}
+
+impl Tree {
+    /// Builds the tree.
+    ///
+    /// # Panics
+    /// If there are no leaves, or more than 2 to the power [`MAX_DEPTH`].
+    pub fn new(leaves: Vec<Digest>) -> Self {
+        assert!((1..=1 << MAX_DEPTH).contains(&leaves.len()));
+        let mut tree = Self { leaves: leaves.len(), nodes: leaves };
+        tree.nodes.reserve(tree.leaves + MAX_DEPTH);
+        let mut start = 0;
+        while tree.nodes.len() - start > 1 {
+            let end = tree.nodes.len();
+            for left in (start..end).step_by(2) {
+                let node = tree.nodes[left];
+                let lone = left + 1 == end;
+                tree.nodes.push(if lone { node } else { join(&node, &tree.nodes[left + 1]) });
+            }
+            start = end;
+        }
+        tree
+    }
+
+    /// The root.
+    pub fn root(&self) -> Digest {
+        self.nodes[self.nodes.len() - 1]
+    }
+
+    /// The leaf at `index`.
+    pub fn leaf(&self, index: usize) -> Digest {
+        self.nodes[index]
+    }
+
+    /// The path of the leaf at `index`.
+    pub fn path(&self, mut index: usize) -> Path {
+        let depth = self.leaves.next_power_of_two().ilog2() as usize;
+        let mut path = Path { sides: 0, siblings: Vec::with_capacity(depth) };
+        let (mut start, mut width) = (0, self.leaves);
+        while width > 1 {
+            if index ^ 1 < width {
+                path.sides |= (index as u16 & 1) << path.siblings.len();
+                path.siblings.push(self.nodes[start + (index ^ 1)]);
+            }
+            (start, width, index) = (start + width, width.div_ceil(2), index / 2);
+        }
+        path
+    }
+}
+
+impl Path {
+    /// The root that this path leads to from `leaf`, or `None` if the path is malformed.
+    pub fn root(&self, leaf: Digest) -> Option<Digest> {
+        let depth = self.siblings.len();
+        if depth > MAX_DEPTH || u32::from(self.sides) >> depth != 0 {
+            return None;
+        }
+        Some(self.siblings.iter().enumerate().fold(leaf, |node, (level, sibling)| {
+            if self.sides >> level & 1 == 1 { join(sibling, &node) } else { join(&node, sibling) }
+        }))
+    }
+}

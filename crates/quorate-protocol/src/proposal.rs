@@ -1,0 +1,70 @@
+//! What clients sign when they run Paxos to choose a version's one successor.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::crypto::{Digest, HashDomain, PublicKey, Statement};
+use crate::record::{Key, Namespace, Proof, Stamp, Version};
+use crate::time::Micros;
+
+/// A Paxos ballot. Older ones are lower, and are served first.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Ballot {
+    /// Roughly the proposer's wall clock. One proposer never repeats it.
+    pub time: Micros,
+    /// Random for each client, which makes ballots unique.
+    pub proposer: u64,
+}
+
+/// What makes a write a proposal instead of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bid {
+    /// The version that it would follow.
+    pub base: Version,
+    /// The ballot that it is proposed under.
+    pub ballot: Ballot,
+}
+
+impl Bid {
+    /// The proposal's leaf in its writer's batch. It has its own domain, so that a proposal can't
+    /// pass as a record, and covers the ballot, so that nobody can raise it.
+    pub fn leaf(&self, key: &Key, stamp: &Stamp) -> Digest {
+        Digest::of(HashDomain::Proposal, &(key, stamp, self))
+    }
+}
+
+/// A proposed successor that nobody has checked yet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// Its key.
+    pub key: Key,
+    /// Its base and ballot.
+    pub bid: Bid,
+    /// The version that it would have.
+    pub version: Version,
+    /// The ciphertext that it would have.
+    pub ciphertext: Bytes,
+    /// Its proposer's signature.
+    pub proof: Proof,
+}
+
+/// A writer's bound on the ballots in use in its namespace.
+///
+/// A replica promises only ballots under a ceiling that it has on disk. So promises need no fsync:
+/// after a restart or a merge it refuses everything up to the highest ceiling. Being signed, a
+/// ceiling can't be inflated by a liar.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ceiling {
+    /// The namespace.
+    pub namespace: Namespace,
+    /// The writer that signs it.
+    pub signer: PublicKey,
+    /// The highest [`Ballot::time`] that it allows.
+    pub time: Micros,
+}
+
+impl Statement for Ceiling {
+    const DOMAIN: &'static str = "quorate/1/ceiling";
+}

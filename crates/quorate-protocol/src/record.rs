@@ -1,0 +1,184 @@
+//! Records: what writers sign and replicas keep.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::crypto::{Digest, HashDomain, PublicKey, Signature, byte_string};
+use crate::merkle::Path;
+
+/// The longest key name, in bytes.
+pub const MAX_NAME: usize = 1 << 10;
+/// The longest value, in bytes.
+pub const MAX_VALUE: usize = 1 << 20;
+/// The longest ciphertext: a name, a value, and room for the nonce, tag and lengths.
+pub const MAX_CIPHERTEXT: usize = MAX_NAME + MAX_VALUE + 128;
+
+byte_string!(
+    /// Names a namespace. The operator picks it at random.
+    Namespace,
+    8
+);
+byte_string!(
+    /// The keyed hash of a key's name.
+    Id,
+    16
+);
+byte_string!(
+    /// The first 96 bits of a record's leaf. Passing one record off as another with the same
+    /// fingerprint takes a second preimage.
+    Fingerprint,
+    12
+);
+
+/// What a replica files a record under.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Key {
+    /// Whose it is.
+    pub namespace: Namespace,
+    /// Which of theirs.
+    pub id: Id,
+}
+
+/// A record's place in its key's history. Fields compare in order. An absent key has all zeros.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Version {
+    /// The generation of the data key that encrypts the record.
+    pub generation: u32,
+    /// Chosen by a put, above every counter that it saw.
+    pub counter: u64,
+    /// Random, so that concurrent puts differ.
+    pub tag: u64,
+    /// How many updates have followed that put.
+    pub step: u64,
+}
+
+/// The leading part of a version, which a put must exceed.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Height {
+    /// See [`Version::generation`].
+    pub generation: u32,
+    /// See [`Version::counter`].
+    pub counter: u64,
+}
+
+impl Version {
+    /// The version of a key that was never written.
+    pub const ABSENT: Self = Self { generation: 0, counter: 0, tag: 0, step: 0 };
+
+    /// The generation and counter.
+    pub fn height(&self) -> Height {
+        Height { generation: self.generation, counter: self.counter }
+    }
+
+    /// The version of an update of this one, encrypted under `generation`.
+    pub fn successor(&self, generation: u32) -> Option<Self> {
+        let step = self.step.checked_add(1)?;
+        (generation >= self.generation).then_some(Self { generation, step, ..*self })
+    }
+
+    /// Whether this is a successor of `base`.
+    pub fn follows(&self, base: &Self) -> bool {
+        base.successor(self.generation) == Some(*self)
+    }
+}
+
+/// The total order of one key's records: by version, then by the ciphertext's digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    /// The version.
+    pub version: Version,
+    /// Covers the ciphertext only. The signer is left out, so signing anew changes nothing.
+    pub digest: Digest,
+}
+
+impl Stamp {
+    /// Lower than every record.
+    pub const ABSENT: Self = Self { version: Version::ABSENT, digest: Digest([0; 24]) };
+
+    /// The stamp of `ciphertext` at `version`.
+    pub fn of(version: Version, ciphertext: &[u8]) -> Self {
+        Self { version, digest: Digest::of(HashDomain::Ciphertext, ciphertext) }
+    }
+
+    /// The record's leaf in its writer's batch.
+    pub fn leaf(&self, key: &Key) -> Digest {
+        Digest::of(HashDomain::Record, &(key, self))
+    }
+}
+
+impl Fingerprint {
+    /// The fingerprint of the record with this leaf.
+    pub fn of(leaf: &Digest) -> Self {
+        Self(*leaf.0.first_chunk().expect("a digest is longer than a fingerprint"))
+    }
+}
+
+/// Shows that a writer signed a leaf.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proof {
+    /// The writer. Its credential travels apart, once a session.
+    pub signer: PublicKey,
+    /// Over the root of the writer's batch.
+    pub signature: Signature,
+    /// From the leaf to that root.
+    pub path: Path,
+}
+
+/// A record that nobody has checked yet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    /// Its key.
+    pub key: Key,
+    /// Its version.
+    pub version: Version,
+    /// Holds the name, the value and whether this is a delete.
+    pub ciphertext: Bytes,
+    /// Its writer's signature.
+    pub proof: Proof,
+}
+
+impl Record {
+    /// Hashes the ciphertext.
+    pub fn stamp(&self) -> Stamp {
+        Stamp::of(self.version, &self.ciphertext)
+    }
+
+    /// Hashes the ciphertext and the header.
+    pub fn fingerprint(&self) -> Fingerprint {
+        Fingerprint::of(&self.stamp().leaf(&self.key))
+    }
+}
+
+/// A record with its hashes worked out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hashed {
+    /// The record.
+    pub record: Record,
+    /// Equal to [`Record::stamp`].
+    pub stamp: Stamp,
+    /// Equal to [`Record::fingerprint`].
+    pub fingerprint: Fingerprint,
+}
+
+impl From<Record> for Hashed {
+    fn from(record: Record) -> Self {
+        let stamp = record.stamp();
+        Self { fingerprint: Fingerprint::of(&stamp.leaf(&record.key)), stamp, record }
+    }
+}

@@ -1,0 +1,150 @@
+//! What goes into a replica and what comes out.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::crypto::{PublicKey, SecretKey};
+use crate::incarnation::Condition;
+use crate::map::{Map, MapError, Node, NodeId};
+use crate::status::Status;
+use crate::storage::{Commit, Damaged, DiskFull};
+use crate::time::{MILLISECOND, Micros, Now};
+use crate::wire::{Reply, Request};
+
+/// The driver's name for an accepted session. Never reused.
+pub type SessionId = u64;
+
+/// Proves a disk. It is kept in memory-backed storage, so that it outlives the process but not a
+/// reboot, and can't be rolled back with the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Marker {
+    /// The nonce of the replica's incarnation.
+    pub incarnation: u64,
+    /// Whether that incarnation's merge has finished.
+    pub condition: Condition,
+    /// The random name of the last durable commit.
+    pub commit: u64,
+}
+
+/// What the driver found at start-up.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Disk {
+    /// The marker, unless there is none or it is unreadable.
+    pub marker: Option<Marker>,
+    /// Whether the store dropped anything that was damaged.
+    pub damaged: bool,
+}
+
+/// Who a replica is.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Its key.
+    pub key: SecretKey,
+    /// A map of its cluster. It uses the one on its disk if that is newer. Until a map names its
+    /// key, it only waits to be offered one.
+    pub map: Map,
+    /// Seeds nonces and batch verification. It must be secret and never reused.
+    pub seed: [u8; 32],
+    /// Choices that affect speed only.
+    pub tuning: Tuning,
+}
+
+/// Choices that affect speed only.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// Under load, the least time from the start of one commit to the start of the next.
+    pub commit_interval: Micros,
+    /// How often it pulls a feed whose end it has reached.
+    pub pull_interval: Micros,
+    /// How many records a page of the feed covers.
+    pub page_records: usize,
+    /// How long it keeps promises, and proposals on superseded bases.
+    pub proposal_memory: Micros,
+    /// Writes are refused while this many bytes wait for the disk. One session gets a quarter.
+    pub max_staged_bytes: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            commit_interval: MILLISECOND,
+            pull_interval: 500 * MILLISECOND,
+            page_records: 2048,
+            proposal_memory: 10_000 * MILLISECOND,
+            max_staged_bytes: 128 << 20,
+        }
+    }
+}
+
+/// Why a replica can't start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum StartError {
+    #[error(transparent)]
+    Damaged(#[from] Damaged),
+    #[error("the store belongs to another server, whose key is {0}")]
+    WrongKey(PublicKey),
+    #[error("the store's map and the configured one disagree: {0}")]
+    Map(#[from] MapError),
+}
+
+/// What the driver tells a replica.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// Somebody opened a session, and proved this key.
+    Opened(SessionId, PublicKey),
+    /// That session ended.
+    Closed(SessionId),
+    /// A request came, in its session's order.
+    Request(SessionId, Request),
+    /// A session to a peer is open, and the peer has proved its key.
+    PeerConnected(NodeId),
+    /// That session ended, or an attempt to open one failed.
+    PeerDisconnected(NodeId),
+    /// A peer's reply came, in its session's order.
+    PeerReply(NodeId, Reply),
+    /// The commit in flight is durable, marked and visible, or changed nothing.
+    Committed(Result<(), DiskFull>),
+}
+
+/// What a replica asks of its driver.
+#[derive(Debug)]
+pub enum Output {
+    /// Send this, or drop it if the session has ended.
+    Reply(SessionId, Reply),
+    /// End this session, after sending what came before.
+    Close(SessionId),
+    /// Keep a session open to this peer, dialling again whenever it ends. Asked again, for a new
+    /// address, it ends the old session first.
+    Connect(NodeId, Node),
+    /// Stop doing so.
+    Disconnect(NodeId),
+    /// Send this in the open session, or drop it if there is none.
+    Send(NodeId, Request),
+    /// Make the commit durable, then write the marker, then let reads see the commit, then report
+    /// [`Event::Committed`]. One is in flight at a time.
+    Commit(Commit, Marker),
+    /// A read found damage, and the replica has stopped. Record that in the marker, reopen the
+    /// store, and start a new replica with [`Disk::damaged`] set.
+    Damaged(Damaged),
+    /// The map has dropped this server for good. Erase its key and exit.
+    Retired,
+}
+
+/// A replica as its driver sees it. The lab's liars wrap one in another.
+pub trait Machine {
+    /// Takes in an event.
+    fn handle(&mut self, now: Now, event: Event);
+
+    /// Does the work that is batched or due, and appends what the driver must do to `outputs`.
+    /// Call it after start-up, after each burst of events, and at [`Machine::next_wake`].
+    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>);
+
+    /// When to poll if nothing else happens, on the steady clock.
+    fn next_wake(&self) -> Micros;
+
+    /// Its report.
+    fn status(&self) -> Status;
+
+    /// The map that it has on disk.
+    fn map(&self) -> &Map;
+}

@@ -1,0 +1,69 @@
+//! What a replica reports about itself. It is the replica's word, and decides no answer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::incarnation::Standing;
+use crate::map::NodeId;
+
+/// A replica's report.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Status {
+    /// Its epoch, condition and incarnations.
+    pub standing: Standing,
+    /// Present while it merges.
+    pub wait: Option<Wait>,
+    /// The peers whose feeds it follows.
+    pub feeds: Vec<FeedStatus>,
+    /// Whether it has, in this epoch, once reached the end of 2f+1 feeds of each group that it
+    /// copies slots from.
+    pub copied: bool,
+    /// A guess at the seconds until it has caught up, if it is behind and making progress.
+    pub seconds_left: Option<u64>,
+    /// Whether its last commit found the disk full.
+    pub disk_full: bool,
+    /// Open sessions.
+    pub sessions: u64,
+    /// Totals since it started.
+    pub counters: Counters,
+}
+
+/// What a merging replica waits for.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Wait {
+    /// Names this wait in an override.
+    pub ticket: u64,
+    /// How many more voting peers it must merge from.
+    pub needed: u32,
+    /// The peers that it has not merged from as voters.
+    pub missing: Vec<NodeId>,
+    /// The members with lost disks, itself included.
+    pub lost: Vec<NodeId>,
+}
+
+/// How far a replica has followed one peer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FeedStatus {
+    /// The peer.
+    pub peer: NodeId,
+    /// Whether they have a session.
+    pub connected: bool,
+    /// The length of feed left, in the peer's positions and by the peer's word.
+    pub lag: u64,
+    /// How many invalid things the peer has sent.
+    pub lies: u64,
+}
+
+/// A replica's totals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Counters {
+    /// Reads, probes and prepares answered.
+    pub lookups: u64,
+    /// Records and proposals received from clients.
+    pub writes: u64,
+    /// Commits made durable.
+    pub commits: u64,
+    /// Records fetched from peers.
+    pub repaired: u64,
+    /// Requests refused.
+    pub refused: u64,
+}

@@ -1,0 +1,277 @@
+//! The messages of a session. The side that dials sends requests, and the replica replies.
+//!
+//! A frame is a 32-bit little-endian length and a message in Borsh encoding. A session delivers
+//! frames in order or ends; replies need not come in the order of their requests.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::batch::Batch;
+use crate::credential::Credential;
+use crate::crypto::{Digest, Signature, Signed};
+use crate::fact::{Fact, Topic};
+use crate::incarnation::{Incarnation, Override, Standing};
+use crate::map::{Epoch, SignedMap};
+use crate::merkle::Path;
+use crate::proposal::{Ballot, Proposal};
+use crate::record::{Fingerprint, Height, Id, Key, Proof, Record, Stamp, Version};
+use crate::status::Status;
+use crate::storage::Position;
+
+/// The TLS application protocol, which names this format's version.
+pub const ALPN: &[u8] = b"quorate/1";
+
+/// The longest message, in bytes.
+pub const MAX_FRAME: usize = 8 << 20;
+
+/// Senders stop adding to a message once it is this long.
+pub const FRAME_BUDGET: usize = 1 << 20;
+
+/// Pairs a reply with its request. The requester never reuses one for another question.
+pub type RequestId = u64;
+
+/// What a client, a peer or the operator sends.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Request {
+    /// Opens every session. Peers and the operator are known by their keys, and show no credential.
+    /// The replica sends its map if that is newer than `epoch`, then its standing.
+    Hello { credential: Option<Box<Credential>>, epoch: Epoch },
+    /// Offers a newer map. The replica's standing changes once that is on disk.
+    Map(SignedMap),
+    /// Offers a fact. It has no reply.
+    Learn(Fact),
+    /// Asks what the replica holds. Answered by [`Reply::Holds`].
+    Read { request: RequestId, id: Id, want: Want },
+    /// Asks whether its record is strictly lower than `height`.
+    Probe { request: RequestId, id: Id, height: Height },
+    /// Stores records and accepts proposals.
+    Write { request: RequestId, batch: Arc<Batch> },
+    /// Stores a record that a read found. Answered by [`Reply::Holds`] once durable: with the
+    /// fingerprint if it holds this record, else with the higher one.
+    WriteBack { request: RequestId, record: Box<Record> },
+    /// Asks for a promise. Replicas serve one proposer of a key at a time, oldest ballot first.
+    Prepare { request: RequestId, prepare: Prepare },
+    /// Gives up the turn, or the place in line, that a prepare took. It has no reply.
+    Release { id: Id, ballot: Ballot },
+    /// From a peer: records its new incarnation. Answered by [`Reply::Done`], after the standing
+    /// that shows whether it was taken.
+    Fence { request: RequestId, incarnation: Signed<Incarnation> },
+    /// From a peer: lists facts after a topic. With `lasting`, it leaves out ceilings and
+    /// proposals, which only a merge needs.
+    Facts { request: RequestId, after: Option<Topic>, lasting: bool },
+    /// From a peer: lists the change feed, for the slots that both keep. With `brief`, it leaves
+    /// out the keys.
+    Pull { request: RequestId, cursor: Cursor, brief: bool },
+    /// From a peer: fetches records.
+    Fetch { request: RequestId, keys: Vec<Key> },
+    /// Asks for a report.
+    Status { request: RequestId },
+    /// Delivers the operator's override. Answered by [`Reply::Done`] if it applies.
+    Override { request: RequestId, order: Signed<Override> },
+}
+
+/// How much of a record to show. A replica may show more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Want {
+    /// [`Answer::Fingerprint`].
+    Fingerprint,
+    /// [`Answer::Value`].
+    Value,
+    /// [`Answer::Record`].
+    Record,
+}
+
+/// Paxos's first phase, which is also an update's read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Prepare {
+    /// The key.
+    pub id: Id,
+    /// The ballot to promise. A ceiling that covers it must precede it.
+    pub ballot: Ballot,
+    /// How much of the record to show.
+    pub want: Want,
+    /// How long the proposer needs its turn, in microseconds.
+    pub turn: u32,
+    /// Present if the proposer must learn how an earlier instance ended.
+    pub pursuit: Option<Pursuit>,
+}
+
+/// An instance in which a proposer's own proposal may have been accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pursuit {
+    /// The instance.
+    pub base: Version,
+    /// The ballot of the proposer's first accept in it. Only later proposals matter.
+    pub since: Ballot,
+}
+
+/// A place in a peer's feed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cursor {
+    /// The nonce of the incarnation that issued it, since the feed may have been rolled back.
+    pub issuer: u64,
+    /// The first position not yet seen.
+    pub position: Position,
+}
+
+/// What a replica holds for a key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Answer {
+    Absent,
+    Fingerprint(Fingerprint),
+    Value { version: Version, ciphertext: Bytes },
+    Record(Box<Record>),
+}
+
+/// What a replica sends.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Reply {
+    /// Applies to every later reply.
+    Standing(Arc<Standing>),
+    /// Precedes the first standing of an epoch that the requester lacks.
+    Map(SignedMap),
+    /// A writer's credential, before the first thing in this session that the writer signed.
+    Writer(Box<Credential>),
+    /// The session is not allowed, and ends.
+    Denied(Denial),
+    Holds {
+        request: RequestId,
+        answer: Answer,
+    },
+    /// `None` means "strictly lower". Otherwise it shows the signed header of its record.
+    Probed {
+        request: RequestId,
+        header: Option<Box<(Stamp, Proof)>>,
+    },
+    /// The batch is durable, and this is the vote for its records. Its proposals are accepted,
+    /// except those listed by index with the higher ballot that was promised.
+    Written {
+        request: RequestId,
+        path: Path,
+        signature: Signature,
+        outbid: Vec<(u16, Ballot)>,
+    },
+    /// The promise. `proposals` are those accepted on the record shown or later bases, and on the
+    /// base pursued. `forgotten` says that it may have dropped one that the pursuit needs.
+    Promised {
+        request: RequestId,
+        answer: Answer,
+        proposals: Vec<Proposal>,
+        forgotten: bool,
+    },
+    /// It has promised this higher ballot.
+    Outbid {
+        request: RequestId,
+        promised: Ballot,
+    },
+    Facts {
+        request: RequestId,
+        facts: Vec<Fact>,
+        more: bool,
+    },
+    Page {
+        request: RequestId,
+        page: Box<Page>,
+    },
+    /// The records that it holds among the first `covered` keys asked for.
+    Fetched {
+        request: RequestId,
+        records: Vec<Record>,
+        covered: u32,
+    },
+    Status {
+        request: RequestId,
+        status: Box<Status>,
+    },
+    Done {
+        request: RequestId,
+    },
+    Refused {
+        request: RequestId,
+        why: Refusal,
+    },
+}
+
+/// A stretch of a replica's change feed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Page {
+    /// Of the records listed.
+    pub fingerprints: Vec<Fingerprint>,
+    /// Their keys, in the same order. Empty if the pull was brief.
+    pub keys: Vec<Key>,
+    /// Where the next page starts.
+    pub next: Cursor,
+    /// How much of the feed lies after that. At 0, everything that it holds has been listed.
+    pub remaining: u64,
+    /// A hash of its lasting facts, so that a follower lists them only when they change.
+    pub facts: Digest,
+}
+
+/// Why a session is not allowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Denial {
+    #[error("the credential is not valid for this cluster and key")]
+    BadCredential,
+    #[error("the credential has expired")]
+    Expired,
+    #[error("the credential has been revoked")]
+    Revoked,
+    #[error("the session broke the protocol, or asked for what its credential does not allow")]
+    Violation,
+}
+
+/// Why a request was not served. A refused write may still have been stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Refusal {
+    #[error("catching up")]
+    CatchingUp,
+    #[error("the key is not its own in this epoch")]
+    Moved,
+    #[error("overloaded")]
+    Overloaded,
+    #[error("its disk is full")]
+    DiskFull,
+    #[error("the request does not apply")]
+    Inapplicable,
+}
+
+/// Appends the frame of `message` to `buffer`.
+pub fn write_frame(buffer: &mut Vec<u8>, message: &impl BorshSerialize) {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; 4]);
+    message.serialize(buffer).expect("writing to memory can't fail");
+    let length = (buffer.len() - start - 4) as u32;
+    buffer[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Why bytes from a peer are not a frame.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum FrameError {
+    #[error("a frame of {length} bytes is over the limit of {limit}")]
+    TooLong { length: usize, limit: usize },
+    #[error("malformed frame: {0}")]
+    Malformed(#[from] std::io::Error),
+}
+
+/// Decodes the frame at the start of `bytes`, and says how many bytes it took. Returns `None` if
+/// the frame is not whole yet. `limit` is at most [`MAX_FRAME`].
+pub fn read_frame<T: BorshDeserialize>(
+    bytes: &[u8],
+    limit: usize,
+) -> Result<Option<(T, usize)>, FrameError> {
+    let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    let length = u32::from_le_bytes(*length) as usize;
+    if length > limit {
+        return Err(FrameError::TooLong { length, limit });
+    }
+    let Some(body) = rest.get(..length) else { return Ok(None) };
+    Ok(Some((borsh::from_slice(body)?, 4 + length)))
+}
