@@ -1,1 +1,71 @@
 //! Key, map and configuration files.
+//!
+//! Configuration is TOML. Everything else is one versioned, checksummed line that names its kind,
+//! so that it survives being pasted and a mix-up is reported as one.
+
+mod config;
+mod disk;
+mod error;
+mod line;
+
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::map::Map;
+use zeroize::Zeroizing;
+
+pub use config::{load_toml, relative_to};
+pub use disk::replace;
+pub use error::{Cause, Error};
+use line::Secrecy;
+
+/// The kind of a server's key file.
+pub const NODE_KEY: &str = "node-key";
+/// The kind of the operator's key file.
+pub const OPERATOR_KEY: &str = "operator-key";
+/// The kind of a map file.
+pub const MAP: &str = "map";
+
+/// Creates a file that only its owner can read. Fails if `path` exists.
+///
+/// `kind` is a lower-case label with hyphens, such as `node-key`.
+pub fn write_secret(path: &Path, kind: &str, payload: &impl BorshSerialize) -> Result<(), Error> {
+    disk::create_private(path, line::encode(Secrecy::Secret, kind, payload).as_bytes())
+}
+
+/// Reads what [`write_secret`] wrote.
+pub fn read_secret<T: BorshDeserialize>(path: &Path, kind: &str) -> Result<T, Error> {
+    line::decode(Secrecy::Secret, kind, &disk::read_text(path)?).map_err(|cause| cause.at(path))
+}
+
+/// [`write_secret`] for a signing key.
+pub fn write_key(path: &Path, kind: &str, key: &SecretKey) -> Result<(), Error> {
+    write_secret(path, kind, key.seed())
+}
+
+/// Reads what [`write_key`] wrote.
+pub fn read_key(path: &Path, kind: &str) -> Result<SecretKey, Error> {
+    let seed = Zeroizing::new(read_secret::<[u8; 32]>(path, kind)?);
+    Ok(SecretKey::from_seed(*seed))
+}
+
+/// Creates or atomically replaces a file that holds no secret.
+pub fn write_public(path: &Path, kind: &str, payload: &impl BorshSerialize) -> Result<(), Error> {
+    replace(path, line::encode(Secrecy::Public, kind, payload).as_bytes())
+}
+
+/// Reads what [`write_public`] wrote.
+pub fn read_public<T: BorshDeserialize>(path: &Path, kind: &str) -> Result<T, Error> {
+    line::decode(Secrecy::Public, kind, &disk::read_text(path)?).map_err(|cause| cause.at(path))
+}
+
+/// Creates or atomically replaces a map file.
+pub fn write_map(path: &Path, map: &Map) -> Result<(), Error> {
+    write_public(path, MAP, map.signed())
+}
+
+/// Reads a map file, and checks that the operator whom it names signed it.
+pub fn read_map(path: &Path) -> Result<Map, Error> {
+    Map::verify(read_public(path, MAP)?).map_err(|error| Cause::Map(error).at(path))
+}

@@ -1,0 +1,62 @@
+//! Bounded reads, and writes that a crash leaves either whole or absent.
+
+use std::fs::{File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use tempfile::NamedTempFile;
+use zeroize::Zeroizing;
+
+use crate::{Cause, Error};
+
+pub(crate) const MAX_FILE: u64 = 16 << 20;
+
+/// The file's text, without a byte order mark.
+pub(crate) fn read_text(path: &Path) -> Result<Zeroizing<String>, Error> {
+    let read = || {
+        // Room for any secret, so that growing the buffer leaves no copy behind.
+        let mut bytes = Zeroizing::new(Vec::with_capacity(4096));
+        File::open(path)?.take(MAX_FILE + 1).read_to_end(&mut bytes)?;
+        if bytes.len() as u64 > MAX_FILE {
+            return Err(Cause::TooLarge);
+        }
+        let text = str::from_utf8(&bytes).map_err(|_| Cause::NotText)?;
+        Ok(Zeroizing::new(text.trim_start_matches('\u{feff}').to_owned()))
+    };
+    read().map_err(|cause| cause.at(path))
+}
+
+/// Creates or replaces `path` atomically and durably. Anyone may read it.
+pub fn replace(path: &Path, contents: &[u8]) -> Result<(), Error> {
+    let write = || {
+        staged(path, contents, 0o644)?.persist(path)?;
+        File::open(directory(path))?.sync_all()
+    };
+    write().map_err(|error| Cause::Io(error).at(path))
+}
+
+pub(crate) fn create_private(path: &Path, contents: &[u8]) -> Result<(), Error> {
+    let write = || {
+        staged(path, contents, 0o600)?.persist_noclobber(path)?;
+        File::open(directory(path))?.sync_all()
+    };
+    write().map_err(|error| match error.kind() {
+        io::ErrorKind::AlreadyExists => Cause::Exists.at(path),
+        _ => Cause::Io(error).at(path),
+    })
+}
+
+fn staged(path: &Path, contents: &[u8], mode: u32) -> io::Result<NamedTempFile> {
+    let mut file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(directory(path))
+        .map_err(|error| io::Error::from(error.kind()))?;
+    file.write_all(contents)?;
+    file.as_file().sync_all()?;
+    Ok(file)
+}
+
+fn directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

@@ -1,0 +1,59 @@
+//! Files as people and editors leave them.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use quorate_files::*;
+use quorate_protocol::crypto::SecretKey;
+
+#[derive(Debug, PartialEq, serde::Deserialize)]
+struct Sample {
+    name: String,
+    port: u16,
+}
+
+fn load(text: &str) -> Result<Sample, Error> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, text).unwrap();
+    load_toml(file.path())
+}
+
+#[test]
+fn toml_survives_editors_and_mistakes_are_located() {
+    let expected = Sample { name: "a".into(), port: 1 };
+    assert_eq!(load("\u{feff}name = \"a\"\r\n\r\nport = 1").unwrap(), expected);
+    assert_eq!(load("name = \"a\"\n\nport = 70000\n").unwrap_err().line, Some(3));
+    let unknown = load("name = \"a\"\nport = 1\nprot = 2\n").unwrap_err();
+    assert!(unknown.to_string().contains("unknown key \"prot\""), "{unknown}");
+}
+
+#[test]
+fn a_key_is_private_and_never_overwritten() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("key");
+    write_key(&path, NODE_KEY, &SecretKey::from_seed([1; 32])).unwrap();
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+    let again = write_key(&path, NODE_KEY, &SecretKey::from_seed([2; 32])).unwrap_err();
+    assert!(matches!(again.cause, Cause::Exists));
+    assert_eq!(read_key(&path, NODE_KEY).unwrap().seed(), &[1; 32]);
+    assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);
+}
+
+#[test]
+fn a_line_survives_pasting_and_damage_is_named() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("key");
+    write_key(&path, NODE_KEY, &SecretKey::from_seed([1; 32])).unwrap();
+    let line = fs::read_to_string(&path).unwrap().trim().to_owned();
+    let read = |text: String, kind| {
+        fs::write(&path, text).unwrap();
+        read_key(&path, kind).map_err(|error| error.cause)
+    };
+    assert!(read(format!("\u{feff}\r\n{line} \r\n\r\n"), NODE_KEY).is_ok());
+    let wrong = read(line.clone(), OPERATOR_KEY).unwrap_err().to_string();
+    assert_eq!(wrong, "this file's kind is `node-key`, but `operator-key` is needed");
+    assert!(matches!(read(line.replacen("0101", "0102", 1), NODE_KEY), Err(Cause::Damaged)));
+    assert!(matches!(read(line[..40].into(), NODE_KEY), Err(Cause::Damaged)));
+    assert!(matches!(read(line.replace(":1:", ":2:"), NODE_KEY), Err(Cause::Version(_))));
+    assert!(matches!(read(String::new(), NODE_KEY), Err(Cause::Unrecognised(_))));
+}
