@@ -1,1 +1,17 @@
-//! Authenticated, batching sessions.
+//! Authenticated, batching sessions, for Linux.
+//!
+//! One thread owns an [`Endpoint`] and turns this loop:
+//!
+//! 1. [`Endpoint::poll`] waits, and hands over what has arrived.
+//! 2. The driver drains its own queues, runs its state machine, and queues frames with
+//!    [`Endpoint::send`] and [`Endpoint::reply`].
+//! 3. [`Endpoint::flush`] sends each session's frames in one system call.
+//! 4. [`Pacer::pause`] lets work gather, if there is enough of it.
+
+mod endpoint;
+#[cfg(feature = "http")]
+pub mod http;
+mod pacer;
+
+pub use endpoint::{Endpoint, Event, Traffic, Waker};
+pub use pacer::Pacer;
