@@ -1,1 +1,3 @@
 //! Simulator, attackers, load generator and history checker.
+
+pub mod history;

@@ -1,0 +1,38 @@
+//! The `quorate-lab` command.
+
+use std::path::PathBuf;
+
+use clap::Parser;
+use quorate_lab::history;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Attacks, loads and checks Quorate clusters.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Check that recorded histories, taken together, are linearizable.
+    Check {
+        /// Histories whose times come from one clock.
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+}
+
+fn main() -> anyhow::Result<()> {
+    match Command::parse() {
+        Command::Check { files } => check(&files),
+    }
+}
+
+fn check(files: &[PathBuf]) -> anyhow::Result<()> {
+    let mut entries = Vec::new();
+    for file in files {
+        entries.append(&mut history::read(file)?);
+    }
+    let history::Summary { operations, unknown, keys, undecided } = history::check(&entries)?;
+    anyhow::ensure!(undecided == 0, "no fault was found, but {undecided} keys are undecided");
+    println!("linearizable: {operations} operations on {keys} keys, {unknown} of unknown outcome");
+    Ok(())
+}
