@@ -6,7 +6,12 @@
 //! Keys and values are numbers that the recorder chooses. Checking is fastest when no value is
 //! written to a key twice.
 
+mod counter;
 mod file;
+mod search;
+#[cfg(test)]
+mod tests;
+mod zones;
 
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +21,7 @@ pub use self::file::{Writer, read};
 pub type Value = u64;
 
 /// One operation, as its client saw it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     /// Who asked. It is only for people who read a violation.
     pub client: u32,
@@ -35,7 +40,7 @@ pub struct Entry {
 }
 
 /// What an operation does to its key. `None` is an absent key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(tag = "op", rename_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum Action {
@@ -54,7 +59,7 @@ pub enum Action {
 }
 
 /// How an operation ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     /// A write was saved, or a read was answered.
@@ -114,5 +119,102 @@ pub struct Summary {
 
 /// Checks that each key's history is linearizable.
 pub fn check(history: &[Entry]) -> Result<Summary, Violation> {
-    unimplemented!("{} entries", history.len())
+    let mut sorted = history.to_vec();
+    sorted.sort_unstable_by_key(|entry| (entry.key, entry.start));
+    let mut summary = Summary { operations: history.len(), ..Summary::default() };
+    for entries in sorted.chunk_by(|a, b| a.key == b.key) {
+        summary.keys += 1;
+        summary.unknown += entries.iter().filter(|entry| entry.is_open()).count();
+        summary.undecided += usize::from(check_key(entries)? == Verdict::Undecided);
+    }
+    Ok(summary)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Verdict {
+    Linearizable,
+    Undecided,
+}
+
+/// Checks one key's entries, which are sorted by start.
+fn check_key(entries: &[Entry]) -> Result<Verdict, Violation> {
+    let matters = |entry: &&Entry| entry.is_done() || (entry.is_open() && entry.action.is_write());
+    let mut live: Vec<Entry> = entries.iter().filter(matters).copied().collect();
+    let increments = |entry: &Entry| matches!(entry.action, Action::Increment { .. });
+    if live.iter().any(increments) {
+        let counts = |entry: &Entry| match entry.action {
+            Action::Increment { result } => result.is_some() == entry.is_done(),
+            action => matches!(action, Action::Get { .. }),
+        };
+        if !live.iter().all(counts) {
+            return search::check(&live);
+        }
+        live = counter::as_updates(&live)?;
+    }
+    match zones::check(&live) {
+        Ok(Verdict::Undecided) => search::check(&live),
+        Ok(verdict) => Ok(verdict),
+        Err(violation) => Err(violation.blame_refused_write(entries)),
+    }
+}
+
+impl Action {
+    /// Whether it changes the key when it takes effect.
+    pub fn is_write(self) -> bool {
+        !matches!(self, Self::Get { .. } | Self::Mismatch { .. })
+    }
+
+    /// The state that it must directly follow, if it names one.
+    fn reads(self) -> Option<Option<Value>> {
+        match self {
+            Self::Get { found: state } | Self::Update { read: state, .. } => Some(state),
+            _ => None,
+        }
+    }
+
+    /// The state that it leaves, if it names one.
+    fn writes(self) -> Option<Option<Value>> {
+        match self {
+            Self::Put { value } => Some(Some(value)),
+            Self::Delete => Some(None),
+            Self::Update { wrote, .. } => Some(wrote),
+            _ => None,
+        }
+    }
+}
+
+impl Entry {
+    fn is_done(&self) -> bool {
+        self.outcome == Outcome::Done
+    }
+
+    fn is_open(&self) -> bool {
+        matches!(self.outcome, Outcome::Unknown | Outcome::Pending)
+    }
+
+    /// The latest time at which it can take effect.
+    fn deadline(&self) -> u64 {
+        if self.is_done() { self.end } else { u64::MAX }
+    }
+}
+
+impl Violation {
+    fn new<'a>(fault: Fault, witnesses: impl IntoIterator<Item = &'a Entry>) -> Self {
+        let mut witnesses: Vec<Entry> = witnesses.into_iter().copied().collect();
+        witnesses.sort_by_key(|entry| (entry.start, entry.end, entry.client));
+        witnesses.dedup();
+        Self { key: witnesses[0].key, fault, witnesses }
+    }
+
+    /// Names the failed write that an unwritten value came from, if there is one.
+    fn blame_refused_write(self, entries: &[Entry]) -> Self {
+        if self.fault != Fault::Unwritten {
+            return self;
+        }
+        let reader = &self.witnesses[0];
+        match entries.iter().find(|entry| entry.action.writes() == reader.action.reads()) {
+            Some(writer) => Self::new(Fault::NotAppliedSeen, [writer, reader]),
+            None => self,
+        }
+    }
 }
