@@ -1,0 +1,294 @@
+//! Blocking calls for operators' tools. Each asks replicas one by one, and trusts no quorum: an
+//! answer is only that replica's word.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use quorate_net::{Endpoint, Event};
+use quorate_protocol::credential::Credential;
+use quorate_protocol::crypto::{SecretKey, Signed};
+use quorate_protocol::fact::Fact;
+use quorate_protocol::incarnation::Override;
+use quorate_protocol::map::{Map, MapError, Node, NodeId};
+use quorate_protocol::status::Status;
+use quorate_protocol::wire::{Denial, Refusal, Reply, Request, RequestId};
+
+use crate::error::OpenError;
+use crate::keys::Access;
+
+/// The pause before asking a replica again.
+const RETRY: Duration = Duration::from_millis(10);
+
+/// Why a replica did not do as asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Problem {
+    #[error("{0}")]
+    Unreachable(String),
+    #[error("no answer in time")]
+    Silent,
+    #[error("{0}")]
+    Denied(Denial),
+    #[error("{0}")]
+    Refused(Refusal),
+}
+
+/// What came of asking each replica.
+pub type Answers<T> = BTreeMap<NodeId, Result<T, Problem>>;
+
+/// How far a fact is known to have got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// The replica lists it among its lasting facts. Only the operator may ask for that list.
+    Confirmed,
+    /// The replica has read it, and answered a later request.
+    Received,
+}
+
+/// What to do about a reply.
+enum Step<T> {
+    Finish(T),
+    Ask(Request),
+    Ignore,
+}
+
+struct Session {
+    node: Node,
+    open: bool,
+}
+
+/// Sessions with every replica of a cluster. It follows the newer maps that they show.
+pub struct Admin {
+    endpoint: Endpoint,
+    map: Map,
+    credential: Option<Box<Credential>>,
+    sessions: BTreeMap<NodeId, Session>,
+    last_request: RequestId,
+}
+
+impl Admin {
+    /// Authenticates with the operator's key.
+    pub fn as_operator(map: Map, key: &SecretKey) -> Result<Self, OpenError> {
+        if key.public() != map.cluster.operator {
+            return Err(OpenError::NotTheOperator(crate::keys::NotTheOperator));
+        }
+        Self::new(map, key, None)
+    }
+
+    /// Authenticates with a reader's or writer's credential.
+    pub fn as_client(map: Map, access: &Access) -> Result<Self, OpenError> {
+        access.check(&map.cluster)?;
+        Self::new(map, &access.key, Some(Box::new(access.credential.clone())))
+    }
+
+    fn new(
+        map: Map,
+        key: &SecretKey,
+        credential: Option<Box<Credential>>,
+    ) -> Result<Self, OpenError> {
+        let endpoint = Endpoint::new(key)?;
+        Ok(Self { endpoint, map, credential, sessions: BTreeMap::new(), last_request: 0 })
+    }
+
+    /// The newest map that it knows.
+    pub fn map(&self) -> &Map {
+        &self.map
+    }
+
+    /// The report of every server in [`Admin::map`], as that stands afterwards. Each newer map
+    /// that it meets may add one `timeout`.
+    pub fn statuses(&mut self, timeout: Duration) -> Answers<Status> {
+        loop {
+            let (request, epoch) = (self.next_request(), self.map.epoch());
+            let nodes = self.map.nodes.clone();
+            let answers = self.ask(nodes, &[Request::Status { request }], timeout, |reply| {
+                status_in(reply, request).map_or(Step::Ignore, Step::Finish)
+            });
+            // Only the operator can make an epoch, so this ends.
+            if self.map.epoch() == epoch {
+                return answers;
+            }
+        }
+    }
+
+    /// Offers `map` to its servers and to those that it drops. An `Ok` answer says that the server
+    /// has that epoch, or a later one, on disk. Offering a map again is harmless.
+    pub fn offer_map(&mut self, map: &Map, timeout: Duration) -> Result<Answers<()>, MapError> {
+        let mut nodes = self.map.nodes.clone();
+        if map.digest() != self.map.digest() {
+            self.map = self.map.advance(map.signed().clone())?;
+        }
+        nodes.extend(map.nodes.clone());
+        let request = self.next_request();
+        let requests = [Request::Map(map.signed().clone()), Request::Status { request }];
+        let mut answers = self.ask(nodes, &requests, timeout, |reply| {
+            let epoch = match reply {
+                Reply::Standing(standing) => Some(standing.epoch),
+                other => status_in(other, request).map(|status| status.standing.epoch),
+            };
+            if epoch >= Some(map.epoch()) { Step::Finish(()) } else { Step::Ignore }
+        });
+        answers.retain(|node, _| map.nodes.contains_key(node));
+        Ok(answers)
+    }
+
+    /// Delivers a lasting fact, such as a revocation, to every server.
+    pub fn deliver(&mut self, fact: &Fact, timeout: Duration) -> Answers<Delivery> {
+        loop {
+            let epoch = self.map.epoch();
+            let answers = self.deliver_once(fact, timeout);
+            if self.map.epoch() == epoch {
+                return answers;
+            }
+        }
+    }
+
+    fn deliver_once(&mut self, fact: &Fact, timeout: Duration) -> Answers<Delivery> {
+        let (request, nodes) = (self.next_request(), self.map.nodes.clone());
+        let learn = Request::Learn(fact.clone());
+        if self.credential.is_some() {
+            return self.ask(nodes, &[learn, Request::Status { request }], timeout, |reply| {
+                status_in(reply, request).map_or(Step::Ignore, |_| Step::Finish(Delivery::Received))
+            });
+        }
+        let list = |after| Request::Facts { request, after, lasting: true };
+        self.ask(nodes, &[learn, list(None)], timeout, |reply| match reply {
+            Reply::Facts { facts, .. } if facts.iter().any(|f| f.topic() == fact.topic()) => {
+                Step::Finish(Delivery::Confirmed)
+            }
+            // At the list's end it starts again, since the fact may not be on disk yet.
+            Reply::Facts { request: answered, facts, more } if answered == request => {
+                Step::Ask(list(facts.last().filter(|_| more).map(Fact::topic)))
+            }
+            _ => Step::Ignore,
+        })
+    }
+
+    /// Delivers the operator's override to the replica that it names.
+    pub fn deliver_override(
+        &mut self,
+        order: Signed<Override>,
+        timeout: Duration,
+    ) -> Result<(), Problem> {
+        let (request, target) = (self.next_request(), order.body.node);
+        let nodes = self.map.nodes.clone().into_iter().filter(|(id, _)| *id == target).collect();
+        let requests = [Request::Override { request, order }];
+        let mut answers = self.ask(nodes, &requests, timeout, |reply| match reply {
+            Reply::Done { request: answered } if answered == request => Step::Finish(()),
+            _ => Step::Ignore,
+        });
+        let unknown = || Problem::Unreachable(format!("the map has no server {target}"));
+        answers.remove(&target).unwrap_or_else(|| Err(unknown()))
+    }
+
+    fn next_request(&mut self) -> RequestId {
+        self.last_request += 1;
+        self.last_request
+    }
+
+    /// Sends `requests` to each of `nodes`, and lets `judge` say when a node has answered.
+    fn ask<T>(
+        &mut self,
+        nodes: BTreeMap<NodeId, Node>,
+        requests: &[Request],
+        timeout: Duration,
+        mut judge: impl FnMut(Reply) -> Step<T>,
+    ) -> Answers<T> {
+        let started = Instant::now();
+        let mut answers: Answers<T> = nodes.keys().map(|&id| (id, Err(Problem::Silent))).collect();
+        let mut waiting: BTreeSet<NodeId> = nodes.keys().copied().collect();
+        let mut follow_ups: BTreeMap<NodeId, (Instant, Request)> = BTreeMap::new();
+        // Learns of sessions that ended since the last call, so that they are dialled afresh.
+        self.exchange(Duration::ZERO, |_, _| {});
+        nodes.into_iter().for_each(|(id, node)| self.begin(id, node, requests));
+
+        while !waiting.is_empty() && started.elapsed() < timeout {
+            let (current, mut connected) = (self.last_request, Vec::new());
+            self.exchange(RETRY, |id, heard| {
+                if !waiting.contains(&id) {
+                    return;
+                }
+                let answer = match heard {
+                    Heard::Connected => return connected.push(id),
+                    Heard::Ended(problem) => Err(problem),
+                    Heard::Reply(Reply::Refused { request, why }) if request == current => {
+                        Err(Problem::Refused(why))
+                    }
+                    Heard::Reply(reply) => match judge(reply) {
+                        Step::Finish(answer) => Ok(answer),
+                        Step::Ask(next) => {
+                            follow_ups.insert(id, (Instant::now(), next));
+                            return;
+                        }
+                        Step::Ignore => return,
+                    },
+                };
+                waiting.remove(&id);
+                answers.insert(id, answer);
+            });
+            for id in connected {
+                requests.iter().for_each(|request| self.endpoint.send(id, request));
+            }
+            for (id, (_, request)) in follow_ups.extract_if(.., |_, (at, _)| at.elapsed() >= RETRY)
+            {
+                self.endpoint.send(id, &request);
+            }
+        }
+        answers
+    }
+
+    /// Sends `requests` if there is a session, and otherwise dials at once.
+    fn begin(&mut self, id: NodeId, node: Node, requests: &[Request]) {
+        if self.sessions.get(&id).is_some_and(|session| session.open && session.node == node) {
+            requests.iter().for_each(|request| self.endpoint.send(id, request));
+        } else {
+            self.endpoint.disconnect(id);
+            self.endpoint.connect(id, &node);
+            self.sessions.insert(id, Session { node, open: false });
+        }
+    }
+
+    /// Sends what is queued, and waits for news. It keeps the sessions and the map up to date.
+    fn exchange(&mut self, timeout: Duration, mut hear: impl FnMut(NodeId, Heard)) {
+        self.endpoint.flush();
+        let mut events = Vec::new();
+        if let Err(error) = self.endpoint.poll(Some(timeout), |event| events.push(event)) {
+            events
+                .extend(self.sessions.keys().map(|&id| Event::Disconnected(id, error.to_string())));
+        }
+        for event in events {
+            let (id, heard) = match event {
+                Event::Connected(id) => {
+                    let (credential, epoch) = (self.credential.clone(), self.map.epoch());
+                    self.endpoint.send(id, &Request::Hello { credential, epoch });
+                    (id, Heard::Connected)
+                }
+                Event::Disconnected(id, why) => (id, Heard::Ended(Problem::Unreachable(why))),
+                Event::Reply(id, Reply::Denied(why)) => (id, Heard::Ended(Problem::Denied(why))),
+                Event::Reply(_, Reply::Map(newer)) => {
+                    self.map = self.map.advance(newer).unwrap_or_else(|_| self.map.clone());
+                    continue;
+                }
+                Event::Reply(id, reply) => (id, Heard::Reply(reply)),
+                _ => continue,
+            };
+            if let Some(session) = self.sessions.get_mut(&id) {
+                session.open = !matches!(heard, Heard::Ended(_));
+            }
+            hear(id, heard);
+        }
+    }
+}
+
+enum Heard {
+    Connected,
+    Ended(Problem),
+    Reply(Reply),
+}
+
+fn status_in(reply: Reply, asked: RequestId) -> Option<Status> {
+    match reply {
+        Reply::Status { request, status } if request == asked => Some(*status),
+        _ => None,
+    }
+}

@@ -1,0 +1,246 @@
+//! The handle that applications hold.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_net::Traffic;
+use quorate_protocol::certificate::Certificate;
+use quorate_protocol::client::{Counters, Operation, Reputation};
+use quorate_protocol::map::{Map, NodeId};
+use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
+use quorate_protocol::time::Micros;
+
+use crate::config::{ClientConfig, Options};
+use crate::driver;
+use crate::envelope::{self, Envelope};
+use crate::error::{OpenError, Reason};
+use crate::keys::Access;
+use crate::link::Link;
+use crate::multi_get::MultiGet;
+use crate::pending::{Finish, Name, Pending, Updated, Veto};
+use crate::seal::Namer;
+
+/// Longer timeouts are cut to this, so that deadlines can't overflow.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// What an update's function decides.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Write nothing.
+    Keep,
+    /// Write this value.
+    Set(Vec<u8>),
+    /// Delete the key.
+    Delete,
+}
+
+/// A client of one namespace. Clones are cheap, and share one thread and its sessions.
+///
+/// Each method starts its operation at once, and returns a future of the result. Operations that
+/// overlap are concurrent, even on one key: to order two, await the first.
+///
+/// The thread ends once every clone is dropped and the operations in flight have ended.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    timeout: Duration,
+}
+
+struct Shared {
+    namespace: Namespace,
+    namer: Namer,
+    link: Link,
+}
+
+impl Client {
+    /// Opens the client that a configuration file describes. It dials a group when it first needs
+    /// it, so this succeeds while the cluster is down.
+    pub fn open(config: impl AsRef<Path>) -> Result<Self, OpenError> {
+        Self::from_config(&ClientConfig::load(config.as_ref())?)
+    }
+
+    /// Like [`Client::open`], for a configuration that is already loaded.
+    pub fn from_config(config: &ClientConfig) -> Result<Self, OpenError> {
+        Self::new(config.newest_map()?, &Access::load(&config.credential_file)?, config.options())
+    }
+
+    /// Like [`Client::open`], with no files.
+    pub fn new(map: Map, access: &Access, options: Options) -> Result<Self, OpenError> {
+        access.check(&map.cluster)?;
+        let timeout = options.timeout;
+        let shared = Shared {
+            namespace: access.credential.holder().namespace,
+            namer: Namer::new(&access.secrets),
+            link: driver::spawn(map, access, options)?,
+        };
+        Ok(Self { shared: Arc::new(shared), timeout })
+    }
+
+    /// A clone whose operations have another timeout.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { shared: self.shared.clone(), timeout }
+    }
+
+    /// Reads the latest saved value of `name`, or a newer one.
+    pub fn get(&self, name: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
+        let name = name.as_ref();
+        self.start(name, [], || (Operation::Get, Finish::get(name)))
+    }
+
+    /// Reads many keys, a bounded number at a time. The results are in the order of `names`. Each
+    /// is linearizable and has its own timeout; together they are not a snapshot.
+    pub fn multi_get(&self, names: impl IntoIterator<Item = impl AsRef<[u8]>>) -> MultiGet {
+        let names = names.into_iter().map(|name| Name::from_slice(name.as_ref())).collect();
+        MultiGet::new(self.clone(), names)
+    }
+
+    /// Writes `value`, whatever the key holds. Contention never makes it fail or retry.
+    pub fn put(&self, name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Pending<Certificate> {
+        self.write(Envelope { name: name.as_ref(), value: Some(value.as_ref()) })
+    }
+
+    /// Deletes the key, whatever it holds.
+    pub fn delete(&self, name: impl AsRef<[u8]>) -> Pending<Certificate> {
+        self.write(Envelope { name: name.as_ref(), value: None })
+    }
+
+    /// Writes `value` if the key is absent.
+    pub fn create(&self, name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Pending<Updated> {
+        self.compare_and_swap(name, None, Some(value.as_ref()))
+    }
+
+    /// Writes `new` if the key holds `expected`. `None` stands for an absent key, in both.
+    pub fn compare_and_swap(
+        &self,
+        name: impl AsRef<[u8]>,
+        expected: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> Pending<Updated> {
+        let name = name.as_ref();
+        self.start(name, [expected, new], || {
+            let (own_name, expected) = (Name::from_slice(name), expected.map(<[u8]>::to_vec));
+            let new = Envelope { name, value: new }.encode();
+            let swap = move |found: Option<&[u8]>| {
+                (envelope::value(&own_name, found) == Ok(expected.as_deref())).then(|| new.clone())
+            };
+            (Operation::Update(Box::new(swap)), Finish::update(name, None))
+        })
+    }
+
+    /// Passes the key's value to `function`, and makes its change directly after that value, at
+    /// most once.
+    ///
+    /// Under contention the function runs many times, and only its last call counts, so it should
+    /// have no other effect. It runs on the client's thread: it must be quick, and must not wait
+    /// for this client. If it panics, the update fails with [`Reason::Panicked`].
+    pub fn update(
+        &self,
+        name: impl AsRef<[u8]>,
+        mut function: impl FnMut(Option<&[u8]>) -> Change + Send + 'static,
+    ) -> Pending<Updated> {
+        let name = name.as_ref();
+        self.start(name, [], || {
+            let veto = Veto::default();
+            let finish = Finish::update(name, Some(veto.clone()));
+            let name = Name::from_slice(name);
+            let update = move |found: Option<&[u8]>| {
+                let decision = decide(&name, found, &mut function);
+                *veto.lock().expect("never poisoned") = decision.as_ref().err().cloned();
+                decision.ok().flatten()
+            };
+            (Operation::Update(Box::new(update)), finish)
+        })
+    }
+
+    /// The namespace that it reads and writes.
+    pub fn namespace(&self) -> Namespace {
+        self.shared.namespace
+    }
+
+    /// What servers and certificates call the key `name`.
+    pub fn id(&self, name: impl AsRef<[u8]>) -> Id {
+        self.shared.namer.id(name.as_ref())
+    }
+
+    /// The newest map that it knows.
+    pub fn map(&self) -> Map {
+        self.shared.link.report().map.clone()
+    }
+
+    /// What it thinks of each replica that it has dialled, as of at most 100 ms ago.
+    pub fn reputations(&self) -> Vec<(NodeId, Reputation)> {
+        self.shared.link.report().reputations.clone()
+    }
+
+    /// Its totals.
+    pub fn counters(&self) -> Counters {
+        self.shared.link.report().counters
+    }
+
+    /// The bytes that it has exchanged with replicas.
+    pub fn traffic(&self) -> Traffic {
+        self.shared.link.report().traffic
+    }
+
+    fn write(&self, envelope: Envelope) -> Pending<Certificate> {
+        let prepare = || (Operation::Put(envelope.encode()), Finish::put());
+        self.start(envelope.name, [envelope.value], prepare)
+    }
+
+    /// Checks the limits before `prepare` copies anything.
+    fn start<T, const N: usize>(
+        &self,
+        name: &[u8],
+        values: [Option<&[u8]>; N],
+        prepare: impl FnOnce() -> (Operation, Finish<T>),
+    ) -> Pending<T> {
+        let lengths = values.map(|value| value.map_or(0, <[u8]>::len));
+        if name.len() > MAX_NAME {
+            return Pending::refused(Reason::NameTooLong(name.len()));
+        }
+        if let Some(&length) = lengths.iter().find(|&&length| length > MAX_VALUE) {
+            return Pending::refused(Reason::ValueTooLong(length));
+        }
+        let (operation, finish) = prepare();
+        self.submit(self.id(name), operation, name.len() + lengths.iter().sum::<usize>(), finish)
+    }
+
+    pub(crate) fn submit<T>(
+        &self,
+        id: Id,
+        operation: Operation,
+        bytes: usize,
+        finish: Finish<T>,
+    ) -> Pending<T> {
+        let (completion, pending) = Pending::new(finish);
+        let timeout = self.timeout.min(LONGEST_TIMEOUT).as_micros() as Micros;
+        match self.shared.link.submit(id, operation, bytes, timeout, completion) {
+            Ok(()) => pending,
+            Err(reason) => Pending::refused(reason),
+        }
+    }
+}
+
+impl std::fmt::Debug for Client {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Client").field("namespace", &self.namespace()).finish_non_exhaustive()
+    }
+}
+
+/// The plaintext that `function` wants written after `found`, if any.
+fn decide(
+    name: &[u8],
+    found: Option<&[u8]>,
+    function: &mut impl FnMut(Option<&[u8]>) -> Change,
+) -> Result<Option<Vec<u8>>, Reason> {
+    let current = envelope::value(name, found)?;
+    match catch_unwind(AssertUnwindSafe(|| function(current))).map_err(|_| Reason::Panicked)? {
+        Change::Keep => Ok(None),
+        Change::Delete => Ok(Some(Envelope { name, value: None }.encode())),
+        Change::Set(value) if value.len() > MAX_VALUE => Err(Reason::ValueTooLong(value.len())),
+        Change::Set(value) => Ok(Some(Envelope { name, value: Some(&value) }.encode())),
+    }
+}

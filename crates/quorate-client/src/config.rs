@@ -1,0 +1,143 @@
+//! A client's configuration file.
+
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use quorate_net::Pacer;
+use quorate_protocol::batch::MAX_ITEMS;
+use quorate_protocol::client as machine;
+use quorate_protocol::map::Map;
+use serde::{Deserialize, Serialize};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+const DEFAULT_BYTES_IN_FLIGHT: usize = 256 << 20;
+
+/// A client's configuration file.
+///
+/// ```toml
+/// map_file = "cluster.map"
+/// credential_file = "app.credential"
+/// timeout_ms = 5000   # optional
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    /// Any map of the cluster. The client learns newer ones from the replicas.
+    pub map_file: PathBuf,
+    /// Holds the client's key, its credential and the namespace's secrets.
+    pub credential_file: PathBuf,
+    /// How long an operation may take. The default is 5,000.
+    pub timeout_ms: Option<NonZeroU64>,
+    /// Choices that affect speed only.
+    #[serde(default, skip_serializing_if = "Tuning::is_default")]
+    pub tuning: Tuning,
+    /// Where to keep the newest map learned. [`ClientConfig::load`] defaults it to the
+    /// configuration file's path with `.map-cache` appended.
+    pub map_cache_file: Option<PathBuf>,
+}
+
+impl ClientConfig {
+    /// A configuration with every default.
+    pub fn new(map_file: impl Into<PathBuf>, credential_file: impl Into<PathBuf>) -> Self {
+        Self {
+            map_file: map_file.into(),
+            credential_file: credential_file.into(),
+            timeout_ms: None,
+            tuning: Tuning::default(),
+            map_cache_file: None,
+        }
+    }
+
+    /// Reads a configuration file, and resolves its paths against its directory.
+    pub fn load(path: &Path) -> Result<Self, quorate_files::Error> {
+        let config: Self = quorate_files::load_toml(path)?;
+        let resolve = |named: &Path| quorate_files::relative_to(path, named);
+        let cache = config.map_cache_file.as_deref().map(resolve);
+        Ok(Self {
+            map_file: resolve(&config.map_file),
+            credential_file: resolve(&config.credential_file),
+            map_cache_file: Some(cache.unwrap_or_else(|| path.with_added_extension("map-cache"))),
+            ..config
+        })
+    }
+
+    /// Reads the map file, and returns the cached map instead if that descends from it.
+    pub fn newest_map(&self) -> Result<Map, quorate_files::Error> {
+        let map = quorate_files::read_map(&self.map_file)?;
+        let cached = self.map_cache_file.as_deref().and_then(|path| {
+            map.advance(quorate_files::read_public(path, quorate_files::MAP).ok()?).ok()
+        });
+        Ok(cached.unwrap_or(map))
+    }
+
+    /// The settings that are not files to read.
+    pub fn options(&self) -> Options {
+        Options {
+            timeout: self.timeout_ms.map_or(DEFAULT_TIMEOUT, |ms| Duration::from_millis(ms.get())),
+            tuning: self.tuning,
+            map_cache_file: self.map_cache_file.clone(),
+        }
+    }
+}
+
+/// A client's settings.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// How long an operation may take.
+    pub timeout: Duration,
+    /// Choices that affect speed only.
+    pub tuning: Tuning,
+    /// Where to write each newer map that it learns.
+    pub map_cache_file: Option<PathBuf>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { timeout: DEFAULT_TIMEOUT, tuning: Tuning::default(), map_cache_file: None }
+    }
+}
+
+/// The `[tuning]` table. What is left out keeps its default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tuning {
+    /// How many replicas beyond 2f+1 a read asks at first.
+    pub extra_asks: Option<u8>,
+    /// The least wait before it asks the rest.
+    pub min_hedge_us: Option<u32>,
+    /// While a group has a batch in flight, how long the next may be held to grow.
+    pub linger_us: Option<u32>,
+    /// The least time between turns of a busy client's thread. Zero turns pacing off.
+    pub pace_us: Option<u32>,
+    /// The most writes under one signature. It is capped at what replicas accept.
+    pub batch_items: Option<NonZeroUsize>,
+    /// Operations beyond this many in flight are refused.
+    pub max_in_flight: Option<NonZeroUsize>,
+    /// Operations are refused while those in flight hold this many bytes.
+    pub max_bytes_in_flight: Option<NonZeroUsize>,
+}
+
+impl Tuning {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub(crate) fn bytes_in_flight(&self) -> usize {
+        self.max_bytes_in_flight.map_or(DEFAULT_BYTES_IN_FLIGHT, Into::into)
+    }
+
+    pub(crate) fn pace(&self) -> Duration {
+        self.pace_us.map_or(Pacer::DEFAULT_INTERVAL, |micros| Duration::from_micros(micros.into()))
+    }
+
+    pub(crate) fn machine(&self) -> machine::Tuning {
+        let mut tuning = machine::Tuning::default();
+        tuning.extra_asks = self.extra_asks.map_or(tuning.extra_asks, Into::into);
+        tuning.min_hedge = self.min_hedge_us.map_or(tuning.min_hedge, Into::into);
+        tuning.linger = self.linger_us.map_or(tuning.linger, Into::into);
+        tuning.batch_items = self.batch_items.map_or(tuning.batch_items, Into::into).min(MAX_ITEMS);
+        tuning.max_in_flight = self.max_in_flight.map_or(tuning.max_in_flight, Into::into);
+        tuning
+    }
+}

@@ -1,0 +1,178 @@
+//! The thread that runs a client's state machine on real sessions and clocks.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use quorate_net::{Endpoint, Pacer};
+use quorate_protocol::client::{Client as Machine, Config, Event, Failure, Output, Success, Token};
+use quorate_protocol::map::{Map, NodeId};
+use quorate_protocol::time::{MILLISECOND, Micros, Now};
+use rand::RngExt;
+use slab::Slab;
+
+use crate::config::Options;
+use crate::keys::Access;
+use crate::link::{self, Inbox, Link, Submission};
+use crate::pending::Completion;
+use crate::seal::Sealer;
+
+/// How stale the published reputations may get.
+const REVIEW_INTERVAL: Micros = 100 * MILLISECOND;
+
+pub(crate) fn spawn(map: Map, access: &Access, options: Options) -> io::Result<Link> {
+    let endpoint = Endpoint::new(&access.key)?;
+    let (link, inbox) = link::new(map.clone(), endpoint.waker(), options.tuning.bytes_in_flight());
+    let sealer = Sealer::new(map.cluster, &access.secrets);
+    let config = Config {
+        map,
+        credential: access.credential.clone(),
+        key: access.key.clone(),
+        seed: rand::rng().random(),
+        tuning: options.tuning.machine(),
+    };
+    let driver = Driver {
+        machine: Machine::new(config, sealer),
+        endpoint,
+        inbox,
+        pacer: Pacer::new(options.tuning.pace()),
+        map_cache_file: options.map_cache_file,
+        in_flight: Slab::new(),
+        submitted: 0,
+        ended: Vec::new(),
+        review_at: None,
+        liars: BTreeSet::new(),
+    };
+    std::thread::Builder::new().name("quorate-client".into()).spawn(|| {
+        if let Err(error) = driver.run() {
+            tracing::error!(%error, "the client stopped, because it can't wait for the network");
+        }
+    })?;
+    Ok(link)
+}
+
+struct Driver {
+    machine: Machine<Sealer>,
+    endpoint: Endpoint,
+    inbox: Inbox,
+    pacer: Pacer,
+    map_cache_file: Option<PathBuf>,
+    /// Indexed by a token's low half, with each operation's share of the budget.
+    in_flight: Slab<(Completion, usize)>,
+    /// A token's high half, so that a reused index makes a new token.
+    submitted: u32,
+    ended: Vec<(Completion, Result<Success, Failure>)>,
+    /// Set by any activity, so that an idle client has no timer.
+    review_at: Option<Micros>,
+    /// Those already logged.
+    liars: BTreeSet<NodeId>,
+}
+
+impl Driver {
+    fn run(mut self) -> io::Result<()> {
+        let (mut submissions, mut outputs) = (Vec::new(), Vec::new());
+        loop {
+            let now = self.receive()?;
+            let abandoned = self.inbox.take(&mut submissions);
+            let operations = submissions.len();
+            submissions.drain(..).for_each(|submission| self.begin(now, submission));
+            self.machine.poll(now, &mut outputs);
+            self.carry_out(&mut outputs);
+            self.publish(now);
+            // Last, so that a caller who wakes finds the budget and the report up to date.
+            for (completion, result) in self.ended.drain(..) {
+                _ = completion.send(result);
+            }
+            if abandoned && self.in_flight.is_empty() {
+                return Ok(());
+            }
+            self.pacer.pause(operations);
+        }
+    }
+
+    /// Waits for the network, a submission or a timer. Returns when the wait ended.
+    fn receive(&mut self) -> io::Result<Now> {
+        let timeout = if self.inbox.may_sleep() {
+            let wake = self.machine.next_wake().into_iter().chain(self.review_at).min();
+            wake.map(|wake| Duration::from_micros(wake.saturating_sub(Now::read().steady)))
+        } else {
+            Some(Duration::ZERO)
+        };
+        let mut woke = None;
+        self.endpoint.poll(timeout, |event| {
+            let event = match event {
+                quorate_net::Event::Reply(node, reply) => Event::Reply(node, reply),
+                quorate_net::Event::Connected(node) => Event::Connected(node),
+                quorate_net::Event::Disconnected(node, why) => Event::Disconnected(node, why),
+                _ => return,
+            };
+            self.machine.handle(*woke.get_or_insert_with(Now::read), event);
+        })?;
+        Ok(Now::read())
+    }
+
+    fn begin(&mut self, now: Now, submission: Submission) {
+        let Submission { id, operation, timeout, bytes, completion } = submission;
+        self.submitted = self.submitted.wrapping_add(1);
+        let index = self.in_flight.insert((completion, bytes));
+        let token = Token::from(self.submitted) << 32 | index as Token;
+        self.machine.submit(now, token, id, operation, now.steady + timeout);
+    }
+
+    fn carry_out(&mut self, outputs: &mut Vec<Output>) {
+        let mut released = 0;
+        let mut new_map = None;
+        for output in outputs.drain(..) {
+            match output {
+                Output::Send(node, request) => self.endpoint.send(node, &request),
+                Output::Connect(id, node) => self.endpoint.connect(id, &node),
+                Output::Disconnect(node) => self.endpoint.disconnect(node),
+                Output::NewMap(map) => new_map = Some(map),
+                Output::Done(token, result) => {
+                    let (completion, bytes) = self.in_flight.remove(token as u32 as usize);
+                    released += bytes;
+                    self.ended.push((completion, result));
+                }
+            }
+        }
+        self.endpoint.flush();
+        if released > 0 {
+            self.inbox.release(released);
+        }
+        if let Some(map) = new_map {
+            self.remember(map);
+        }
+    }
+
+    fn remember(&mut self, map: Map) {
+        tracing::info!(epoch = map.epoch(), "learned a newer cluster map");
+        if let Some(path) = &self.map_cache_file
+            && let Err(error) = quorate_files::write_map(path, &map)
+        {
+            tracing::warn!(%error, "can't cache the map; a restart will begin from an older one");
+        }
+        self.inbox.report().map = map;
+    }
+
+    fn publish(&mut self, now: Now) {
+        let mut report = self.inbox.report();
+        let traffic = self.endpoint.traffic();
+        if traffic.bytes_received != report.traffic.bytes_received || !self.in_flight.is_empty() {
+            self.review_at.get_or_insert(now.steady + REVIEW_INTERVAL);
+        }
+        (report.traffic, report.counters) = (traffic, self.machine.counters());
+        if self.review_at.take_if(|due| *due <= now.steady).is_none() {
+            return;
+        }
+        let reputations = self.machine.reputations();
+        report.reputations.clone_from(&reputations);
+        drop(report);
+        for (node, reputation) in reputations {
+            if reputation.lies > 0 && self.liars.insert(node) {
+                let name = self.machine.map().nodes.get(&node).map(|node| &node.name);
+                tracing::warn!(%node, ?name, "a replica gave an answer that no honest one gives");
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! What a client's handles share with its thread: a queue one way, and a report the other.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use quorate_net::{Traffic, Waker};
+use quorate_protocol::client::{Cause, Counters, Operation, Reputation};
+use quorate_protocol::map::{Map, NodeId};
+use quorate_protocol::record::Id;
+use quorate_protocol::time::Micros;
+
+use crate::error::Reason;
+use crate::pending::Completion;
+
+/// Counted for each operation beyond its name and values, so that reads fill the budget too.
+const OVERHEAD: usize = 256;
+
+pub(crate) struct Submission {
+    pub(crate) id: Id,
+    pub(crate) operation: Operation,
+    pub(crate) timeout: Micros,
+    /// Its share of the budget.
+    pub(crate) bytes: usize,
+    pub(crate) completion: Completion,
+}
+
+pub(crate) struct Report {
+    pub(crate) map: Map,
+    pub(crate) reputations: Vec<(NodeId, Reputation)>,
+    pub(crate) counters: Counters,
+    pub(crate) traffic: Traffic,
+}
+
+#[derive(Default)]
+struct Queue {
+    submissions: Vec<Submission>,
+    /// The thread may be blocked, so the next to submit must wake it.
+    asleep: bool,
+    /// One side has gone.
+    closed: bool,
+}
+
+struct Shared {
+    queue: Mutex<Queue>,
+    bytes_in_flight: AtomicUsize,
+    report: Mutex<Report>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Makes both ends.
+pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
+    let (counters, traffic) = Default::default();
+    let report = Mutex::new(Report { map, reputations: Vec::new(), counters, traffic });
+    let shared = Arc::new(Shared { queue: Mutex::default(), bytes_in_flight: 0.into(), report });
+    (Link { shared: shared.clone(), waker, budget }, Inbox(shared))
+}
+
+/// The handles' end.
+pub(crate) struct Link {
+    shared: Arc<Shared>,
+    waker: Waker,
+    budget: usize,
+}
+
+impl Link {
+    pub(crate) fn submit(
+        &self,
+        id: Id,
+        operation: Operation,
+        bytes: usize,
+        timeout: Micros,
+        completion: Completion,
+    ) -> Result<(), Reason> {
+        let bytes = bytes + OVERHEAD;
+        let mut queue = lock(&self.shared.queue);
+        if queue.closed {
+            return Err(Reason::Stopped);
+        }
+        if self.shared.bytes_in_flight.load(Ordering::Relaxed) >= self.budget {
+            return Err(Reason::Protocol(Cause::Overloaded));
+        }
+        self.shared.bytes_in_flight.fetch_add(bytes, Ordering::Relaxed);
+        queue.submissions.push(Submission { id, operation, timeout, bytes, completion });
+        let asleep = std::mem::take(&mut queue.asleep);
+        drop(queue);
+        if asleep {
+            self.waker.wake();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn report(&self) -> MutexGuard<'_, Report> {
+        lock(&self.shared.report)
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        lock(&self.shared.queue).closed = true;
+        self.waker.wake();
+    }
+}
+
+/// The thread's end. Dropping it, as a panic does, fails what is queued and what comes later.
+pub(crate) struct Inbox(Arc<Shared>);
+
+impl Inbox {
+    /// Whether nothing is queued. If so, the next submission wakes the thread.
+    pub(crate) fn may_sleep(&self) -> bool {
+        let mut queue = lock(&self.0.queue);
+        queue.asleep = queue.submissions.is_empty();
+        queue.asleep
+    }
+
+    /// Swaps the queue for `empty`. Returns whether every handle has been dropped.
+    pub(crate) fn take(&self, empty: &mut Vec<Submission>) -> bool {
+        let mut queue = lock(&self.0.queue);
+        queue.asleep = false;
+        std::mem::swap(&mut queue.submissions, empty);
+        queue.closed
+    }
+
+    /// Gives back the budget of operations that have ended.
+    pub(crate) fn release(&self, bytes: usize) {
+        self.0.bytes_in_flight.fetch_sub(bytes, Ordering::Relaxed);
+    }
+
+    pub(crate) fn report(&self) -> MutexGuard<'_, Report> {
+        lock(&self.0.report)
+    }
+}
+
+impl Drop for Inbox {
+    fn drop(&mut self) {
+        lock(&self.0.queue).closed = true;
+        self.take(&mut Vec::new());
+    }
+}

@@ -1,0 +1,115 @@
+//! The future of an operation.
+
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, ready};
+
+use futures_channel::oneshot;
+use quorate_protocol::certificate::Certificate;
+use quorate_protocol::client::{Failure, Success};
+use smallvec::SmallVec;
+
+use crate::envelope;
+use crate::error::{Error, Reason};
+
+/// A key's name. Most need no allocation.
+pub(crate) type Name = SmallVec<[u8; 32]>;
+
+/// Where the driver sends an operation's result.
+pub(crate) type Completion = oneshot::Sender<Result<Success, Failure>>;
+
+/// Why the last call of an update's function was not followed, if it was not.
+pub(crate) type Veto = Arc<Mutex<Option<Reason>>>;
+
+/// What an update, a compare-and-swap or a create did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Updated {
+    /// The value that it found.
+    pub previous: Option<Vec<u8>>,
+    /// Present if it wrote. A client applies its waiting updates of one key together, and they
+    /// share the certificate of their combined result.
+    pub certificate: Option<Certificate>,
+}
+
+impl Updated {
+    /// Whether it wrote.
+    pub fn wrote(&self) -> bool {
+        self.certificate.is_some()
+    }
+}
+
+/// How to make an operation's output from the state machine's.
+pub(crate) struct Finish<T> {
+    name: Name,
+    veto: Option<Veto>,
+    convert: fn(&[u8], Success) -> Result<T, Reason>,
+}
+
+impl Finish<Option<Vec<u8>>> {
+    pub(crate) fn get(name: &[u8]) -> Self {
+        let convert = |name: &[u8], success: Success| envelope::into_value(name, success.found);
+        Self { name: Name::from_slice(name), veto: None, convert }
+    }
+}
+
+impl Finish<Certificate> {
+    pub(crate) fn put() -> Self {
+        let convert = |_: &[u8], success: Success| {
+            Ok(success.certificate.expect("a put succeeds only with a certificate"))
+        };
+        Self { name: Name::new(), veto: None, convert }
+    }
+}
+
+impl Finish<Updated> {
+    pub(crate) fn update(name: &[u8], veto: Option<Veto>) -> Self {
+        let convert = |name: &[u8], Success { found, certificate }| {
+            Ok(Updated { previous: envelope::into_value(name, found)?, certificate })
+        };
+        Self { name: Name::from_slice(name), veto, convert }
+    }
+}
+
+/// An operation that is already under way. Await it under any runtime, or call [`Pending::wait`].
+///
+/// Dropping it discards the result and nothing else. The operation runs on to its end or its
+/// deadline, so a dropped write may still take effect, at most once.
+#[must_use = "only the result says whether the operation took effect"]
+pub struct Pending<T>(State<T>);
+
+enum State<T> {
+    Refused(Reason),
+    Running(oneshot::Receiver<Result<Success, Failure>>, Finish<T>),
+}
+
+impl<T> Pending<T> {
+    pub(crate) fn new(finish: Finish<T>) -> (Completion, Self) {
+        let (completion, receiver) = oneshot::channel();
+        (completion, Self(State::Running(receiver, finish)))
+    }
+
+    pub(crate) fn refused(reason: Reason) -> Self {
+        Self(State::Refused(reason))
+    }
+
+    /// Blocks this thread until the operation ends.
+    pub fn wait(self) -> Result<T, Error> {
+        futures_executor::block_on(self)
+    }
+}
+
+impl<T> Future for Pending<T> {
+    type Output = Result<T, Error>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let (receiver, finish) = match &mut self.get_mut().0 {
+            State::Refused(reason) => return Poll::Ready(Err(Error::NotApplied(reason.clone()))),
+            State::Running(receiver, finish) => (receiver, finish),
+        };
+        let ended = ready!(Pin::new(receiver).poll(context));
+        let success = ended.map_err(|_| Error::OutcomeUnknown(Reason::Stopped))??;
+        let veto = finish.veto.take().and_then(|veto| veto.lock().expect("never poisoned").take());
+        let output = veto.map_or_else(|| (finish.convert)(&finish.name, success), Err);
+        Poll::Ready(output.map_err(Error::NotApplied))
+    }
+}

@@ -1,0 +1,137 @@
+//! Hides names and values from the servers.
+
+use bytes::Bytes;
+use hmac::{Hmac, KeyInit, Mac};
+use quorate_protocol::client::Cipher;
+use quorate_protocol::crypto::Cluster;
+use quorate_protocol::record::{Id, Key, Version};
+use rand::RngExt;
+use sha2::Sha256;
+use xaes_256_gcm::Xaes256Gcm;
+use xaes_256_gcm::aead::AeadInOut;
+
+use crate::keys::NamespaceSecrets;
+
+const NONCE: usize = 24;
+const TAG: usize = 16;
+const DOMAIN: [u8; 14] = *b"quorate/1/seal";
+/// The domain, the cluster, the key and the version.
+const CONTEXT: usize = DOMAIN.len() + 40 + 24 + 28;
+
+/// Turns names into ids.
+pub(crate) struct Namer(Hmac<Sha256>);
+
+impl Namer {
+    pub(crate) fn new(secrets: &NamespaceSecrets) -> Self {
+        Self(Hmac::new_from_slice(&secrets.id_key).expect("HMAC takes a key of any length"))
+    }
+
+    pub(crate) fn id(&self, name: &[u8]) -> Id {
+        let hash = self.0.clone().chain_update(name).finalize().into_bytes();
+        Id(*hash.first_chunk().expect("SHA-256 is longer than an id"))
+    }
+}
+
+/// XAES-256-GCM. A ciphertext is a random nonce, the encrypted plaintext and the tag.
+pub(crate) struct Sealer {
+    cluster: Cluster,
+    /// From generation 1.
+    keys: Vec<Xaes256Gcm>,
+}
+
+impl Sealer {
+    pub(crate) fn new(cluster: Cluster, secrets: &NamespaceSecrets) -> Self {
+        let keys = secrets.data_keys().map(|key| Xaes256Gcm::new(key.into())).collect();
+        Self { cluster, keys }
+    }
+
+    fn key(&self, version: &Version) -> Option<&Xaes256Gcm> {
+        self.keys.get(version.generation.checked_sub(1)? as usize)
+    }
+
+    /// The associated data, which ties a ciphertext to its place.
+    fn context(&self, key: &Key, version: &Version) -> [u8; CONTEXT] {
+        let mut context = [0; CONTEXT];
+        borsh::to_writer(&mut context[..], &(DOMAIN, self.cluster, key, version))
+            .expect("every part has a fixed size");
+        context
+    }
+}
+
+impl Cipher for Sealer {
+    fn generation(&self) -> u32 {
+        self.keys.len() as u32
+    }
+
+    fn seal(&mut self, key: &Key, version: &Version, plaintext: &[u8]) -> Bytes {
+        let nonce: [u8; NONCE] = rand::rng().random();
+        let mut sealed = [&nonce, plaintext, &[0; TAG]].concat();
+        let (body, tag) = sealed[NONCE..].split_at_mut(plaintext.len());
+        let cipher = self.key(version).expect("records are sealed under `generation`");
+        let computed = cipher
+            .encrypt_inout_detached(&nonce.into(), &self.context(key, version), body.into())
+            .expect("a value is far shorter than GCM's limit");
+        tag.copy_from_slice(&computed);
+        sealed.into()
+    }
+
+    fn open(&mut self, key: &Key, version: &Version, ciphertext: &[u8]) -> Option<Vec<u8>> {
+        let (nonce, rest) = ciphertext.split_first_chunk::<NONCE>()?;
+        let (body, tag) = rest.split_last_chunk::<TAG>()?;
+        let context = self.context(key, version);
+        let mut plaintext = body.to_vec();
+        let buffer = plaintext.as_mut_slice().into();
+        self.key(version)?
+            .decrypt_inout_detached(nonce.into(), &context, buffer, tag.into())
+            .ok()?;
+        Some(plaintext)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_protocol::crypto::PublicKey;
+    use quorate_protocol::record::Namespace;
+
+    use super::*;
+
+    const CLUSTER: Cluster = Cluster { operator: PublicKey([1; 32]), nonce: 2 };
+    const KEY: Key = Key { namespace: Namespace([3; 8]), id: Id([4; 16]) };
+    const VERSION: Version = Version { generation: 1, counter: 5, tag: 6, step: 7 };
+
+    #[test]
+    fn ids_are_the_hmac_of_rfc_4231() {
+        // HMAC pads its key with zeros, so this is test case 1's key of 20 bytes.
+        let mut id_key = [0; 32];
+        id_key[..20].fill(0x0b);
+        let id = Namer::new(&NamespaceSecrets::new(id_key, [0; 32])).id(b"Hi There");
+        assert_eq!(id.to_string(), "b0344c61d8db38535ca8afceaf0bf12b");
+    }
+
+    #[test]
+    fn a_ciphertext_opens_only_in_its_own_place() {
+        let secrets = NamespaceSecrets::generate();
+        let mut sealer = Sealer::new(CLUSTER, &secrets);
+        let sealed = sealer.seal(&KEY, &VERSION, b"balance");
+        assert_eq!(sealer.open(&KEY, &VERSION, &sealed).unwrap(), b"balance");
+        assert_ne!(sealer.seal(&KEY, &VERSION, b"balance")[..NONCE], sealed[..NONCE]);
+
+        for key in [Key { id: Id([9; 16]), ..KEY }, Key { namespace: Namespace([9; 8]), ..KEY }] {
+            assert_eq!(sealer.open(&key, &VERSION, &sealed), None);
+        }
+        for version in [
+            Version { generation: 0, ..VERSION },
+            Version { generation: 2, ..VERSION },
+            Version { counter: 9, ..VERSION },
+            Version { tag: 9, ..VERSION },
+            Version { step: 9, ..VERSION },
+        ] {
+            assert_eq!(sealer.open(&KEY, &version, &sealed), None);
+        }
+        let mut abroad = Sealer::new(Cluster { nonce: 9, ..CLUSTER }, &secrets);
+        assert_eq!(abroad.open(&KEY, &VERSION, &sealed), None);
+        for length in 0..sealed.len() {
+            assert_eq!(sealer.open(&KEY, &VERSION, &sealed[..length]), None);
+        }
+    }
+}
