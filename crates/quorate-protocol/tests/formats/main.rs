@@ -1,0 +1,10 @@
+//! Properties of the formats, and fixtures that pin them.
+
+mod certificates;
+mod codecs;
+mod fixtures;
+mod maps;
+mod merkle;
+mod samples;
+mod signatures;
+mod versions;
