@@ -1,0 +1,186 @@
+//! What an attack is, the list of them all, and the count of their lies.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+use quorate_protocol::wire::{Reply, Request};
+
+use super::scene::Scene;
+use super::script::ScriptError;
+use super::{feeds, paxos, reads, sessions, votes};
+
+/// One way to misbehave. Each hook returns `None` to leave things to the honest replica.
+pub(super) trait Attack: Sync {
+    /// Sees a request before the replica does.
+    fn divert(&self, _scene: &mut Scene, _request: &Request) -> Option<Diversion> {
+        None
+    }
+
+    /// Sees the replica's reply before the requester does.
+    fn tamper(&self, _scene: &mut Scene, _honest: &Reply) -> Option<Lie> {
+        None
+    }
+
+    /// What the liar must remember for this attack's sake.
+    fn needs(&self) -> Option<Need> {
+        None
+    }
+}
+
+/// What becomes of a request that the replica never sees.
+pub(super) enum Diversion {
+    /// The liar answers it.
+    Answer(Reply),
+    /// The replica is asked this instead.
+    Ask(Request),
+}
+
+/// What becomes of an honest reply.
+pub(super) enum Lie {
+    Withhold,
+    Delay,
+    Instead(Reply),
+    /// This goes first, and the honest reply follows.
+    Before(Reply),
+}
+
+/// Work that a liar does only if an attack calls for it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Need {
+    OldestRecords,
+    PreviousRecords,
+    Proposals,
+    Incarnations,
+}
+
+/// Where several attacks run at once, the first in this order that has a lie to tell tells it.
+const CATALOG: &[(&str, &dyn Attack)] = &[
+    ("false-promises", &paxos::FalsePromises),
+    ("false-outbid", &paxos::FalseOutbid),
+    ("false-forgotten", &paxos::FalseForgotten),
+    ("hidden-proposals", &paxos::HiddenProposals),
+    ("replayed-proposals", &paxos::ReplayedProposals),
+    ("raised-ballots", &paxos::RaisedBallots),
+    ("proposal-as-record", &paxos::ProposalAsRecord),
+    ("stale", &reads::Stale),
+    ("lagging", &reads::Lagging),
+    ("absent", &reads::Absent),
+    ("forged-values", &reads::ForgedValues),
+    ("inflated-versions", &reads::InflatedVersions),
+    ("self-signed", &reads::SelfSigned),
+    ("swapped-records", &reads::SwappedRecords),
+    ("bad-signatures", &votes::BadSignatures),
+    ("hollow-votes", &votes::HollowVotes),
+    ("endless-feed", &feeds::Endless),
+    ("false-feed", &feeds::FalseEntries),
+    ("omitting-feed", &feeds::Omitting),
+    ("slow-feed", &feeds::Slow),
+    ("stonewall-fetches", &feeds::StonewallFetches),
+    ("forged-fetches", &feeds::ForgedFetches),
+    ("stonewall-merges", &feeds::StonewallMerges),
+    ("false-standings", &sessions::FalseStandings),
+    ("incarnation-churn", &sessions::IncarnationChurn),
+    ("false-refusals", &sessions::FalseRefusals),
+    ("false-denials", &sessions::FalseDenials),
+    ("duplicates", &sessions::Duplicates),
+    ("mismatched", &sessions::Mismatched),
+    ("silent", &sessions::Silent),
+    ("slow", &sessions::Slow),
+];
+
+/// Names an attack. It parses from, and prints as, the name that scripts use.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AttackId(usize);
+
+impl AttackId {
+    /// Every attack.
+    pub fn all() -> impl Iterator<Item = Self> + Clone {
+        (0..CATALOG.len()).map(Self)
+    }
+
+    /// The name that scripts use.
+    pub fn name(self) -> &'static str {
+        CATALOG[self.0].0
+    }
+
+    pub(super) fn attack(self) -> &'static dyn Attack {
+        CATALOG[self.0].1
+    }
+}
+
+impl FromStr for AttackId {
+    type Err = ScriptError;
+
+    fn from_str(name: &str) -> Result<Self, ScriptError> {
+        Self::all().find(|id| id.name() == name).ok_or_else(|| ScriptError::Unknown(name.into()))
+    }
+}
+
+impl fmt::Debug for AttackId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+/// A set of attacks, which iterates in the catalog's order.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct AttackSet(u64);
+
+const _: () = assert!(CATALOG.len() <= u64::BITS as usize);
+
+impl AttackSet {
+    pub fn insert(&mut self, id: AttackId) {
+        self.0 |= 1 << id.0;
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = AttackId> {
+        let mut rest = self.0;
+        std::iter::from_fn(move || {
+            let lowest = (rest != 0).then(|| AttackId(rest.trailing_zeros() as usize))?;
+            rest &= rest - 1;
+            Some(lowest)
+        })
+    }
+
+    /// The first of these that has `need`.
+    pub fn needing(self, need: Need) -> Option<AttackId> {
+        self.iter().find(|id| id.attack().needs() == Some(need))
+    }
+}
+
+impl FromIterator<AttackId> for AttackSet {
+    fn from_iter<I: IntoIterator<Item = AttackId>>(ids: I) -> Self {
+        Self(ids.into_iter().fold(0, |bits, id| bits | 1 << id.0))
+    }
+}
+
+/// The lies really delivered: replies that differed from the honest one, or were withheld or late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lies([u64; CATALOG.len()]);
+
+impl Default for Lies {
+    fn default() -> Self {
+        Self([0; CATALOG.len()])
+    }
+}
+
+impl Lies {
+    pub(super) fn count(&mut self, id: AttackId) {
+        self.0[id.0] += 1;
+    }
+
+    /// Over all attacks.
+    pub fn total(&self) -> u64 {
+        self.0.iter().sum()
+    }
+
+    /// By the attack's name, leaving out those that told none.
+    pub fn by_kind(&self) -> BTreeMap<&'static str, u64> {
+        AttackId::all().map(AttackId::name).zip(self.0).filter(|(_, count)| *count > 0).collect()
+    }
+}

@@ -1,0 +1,98 @@
+//! Lies to peers that follow the change feed, or merge.
+
+use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
+use quorate_protocol::wire::{Page, Reply};
+use rand::RngExt;
+
+use super::catalog::{Attack, Lie};
+use super::scene::{Question, Scene};
+
+fn rewrite_page(honest: &Reply, rewrite: impl FnOnce(&mut Page)) -> Option<Lie> {
+    let Reply::Page { request, page } = honest else { return None };
+    let mut page = page.clone();
+    rewrite(&mut page);
+    Some(Lie::Instead(Reply::Page { request: *request, page }))
+}
+
+/// Says that there is always more of its feed.
+pub struct Endless;
+
+impl Attack for Endless {
+    fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
+        rewrite_page(honest, |page| page.remaining = page.remaining.max(1 << 40))
+    }
+}
+
+/// Lists real keys under false fingerprints, and keys that do not exist.
+pub struct FalseEntries;
+
+impl Attack for FalseEntries {
+    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
+        let Question::Pull { brief } = scene.question else { return None };
+        let rng = &mut scene.props.rng;
+        rewrite_page(honest, |page| {
+            let namespace = page.keys.first().map_or(Namespace([0; 8]), |key| key.namespace);
+            let invented = 64usize.saturating_sub(page.fingerprints.len());
+            let length = page.fingerprints.len() + invented;
+            page.fingerprints = (0..length).map(|_| Fingerprint(rng.random())).collect();
+            if !brief {
+                page.keys.extend((0..invented).map(|_| Key { namespace, id: Id(rng.random()) }));
+            }
+        })
+    }
+}
+
+/// Lists no record and no fact.
+pub struct Omitting;
+
+impl Attack for Omitting {
+    fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
+        if let Reply::Facts { request, .. } = *honest {
+            return Some(Lie::Instead(Reply::Facts { request, facts: Vec::new(), more: false }));
+        }
+        rewrite_page(honest, |page| {
+            page.fingerprints.clear();
+            page.keys.clear();
+            page.remaining = 0;
+        })
+    }
+}
+
+/// Sends its feed, and the records in it, late.
+pub struct Slow;
+
+impl Attack for Slow {
+    fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
+        matches!(honest, Reply::Page { .. } | Reply::Fetched { .. }).then_some(Lie::Delay)
+    }
+}
+
+/// Lists its records, and never hands them over.
+pub struct StonewallFetches;
+
+impl Attack for StonewallFetches {
+    fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
+        matches!(honest, Reply::Fetched { .. }).then_some(Lie::Withhold)
+    }
+}
+
+/// Hands over its records under higher versions than their writers signed.
+pub struct ForgedFetches;
+
+impl Attack for ForgedFetches {
+    fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
+        let Reply::Fetched { request, records, covered } = honest else { return None };
+        let mut records = records.clone();
+        records.iter_mut().for_each(|record| record.version.counter |= 1 << 62);
+        Some(Lie::Instead(Reply::Fetched { request: *request, records, covered: *covered }))
+    }
+}
+
+/// Ignores a peer that fences, or asks for what only a merge needs.
+pub struct StonewallMerges;
+
+impl Attack for StonewallMerges {
+    fn tamper(&self, scene: &mut Scene, _: &Reply) -> Option<Lie> {
+        matches!(scene.question, Question::Merge).then_some(Lie::Withhold)
+    }
+}

@@ -1,0 +1,58 @@
+//! Lies with signatures.
+
+use quorate_protocol::certificate::{VoteRoot, batch_leaf};
+use quorate_protocol::merkle::{Path, Tree};
+use quorate_protocol::wire::{Answer, Reply, Request};
+
+use super::catalog::{Attack, Diversion, Lie};
+use super::scene::{Scene, spoil};
+
+/// Spoils every signature that it sends: its votes, and writers' proofs.
+pub struct BadSignatures;
+
+impl Attack for BadSignatures {
+    fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
+        let mut reply = honest.clone();
+        match &mut reply {
+            Reply::Written { signature, .. } => spoil(signature),
+            Reply::Probed { header: Some(header), .. } => spoil(&mut header.1.signature),
+            Reply::Holds { answer: Answer::Record(record), .. }
+            | Reply::Promised { answer: Answer::Record(record), .. } => {
+                spoil(&mut record.proof.signature)
+            }
+            Reply::Promised { proposals, .. } => {
+                proposals.iter_mut().for_each(|proposal| spoil(&mut proposal.proof.signature))
+            }
+            Reply::Fetched { records, .. } => {
+                records.iter_mut().for_each(|record| spoil(&mut record.proof.signature))
+            }
+            _ => return None,
+        }
+        Some(Lie::Instead(reply))
+    }
+}
+
+/// Votes at once for every batch, and accepts every proposal, without storing any.
+pub struct HollowVotes;
+
+impl Attack for HollowVotes {
+    fn divert(&self, scene: &mut Scene, asked: &Request) -> Option<Diversion> {
+        let (request, batch) = match asked {
+            Request::Write { request, batch } => (*request, batch),
+            Request::WriteBack { request, record } => {
+                let answer = Answer::Fingerprint(record.fingerprint());
+                return Some(Diversion::Answer(Reply::Holds { request: *request, answer }));
+            }
+            _ => return None,
+        };
+        let (standing, layout) = (scene.standing?, &scene.map.layout);
+        let members = layout.members(layout.group_of(&batch.items.first()?.id));
+        let incarnations: Vec<u32> = members.iter().map(|&node| standing.number(node)).collect();
+        let leaves = batch.items.iter().map(|item| item.leaf(scene.namespace, &item.stamp()));
+        let root = batch_leaf(&Tree::new(leaves.collect()).root());
+        let vote = VoteRoot { epoch: standing.epoch, incarnations: &incarnations, root };
+        let signature = scene.props.key.sign(&scene.map.cluster, &vote);
+        let (path, outbid) = (Path::default(), Vec::new());
+        Some(Diversion::Answer(Reply::Written { request, path, signature, outbid }))
+    }
+}
