@@ -12,6 +12,7 @@ pub mod fact;
 pub mod incarnation;
 pub mod map;
 pub mod merkle;
+pub mod placement;
 pub mod proposal;
 pub mod record;
 pub mod replica;

@@ -1,0 +1,121 @@
+//! When a change may take its next step, judged from replicas' reports.
+
+use std::collections::BTreeMap;
+
+use super::is_affected;
+use crate::incarnation::Condition;
+use crate::map::{GroupId, Layout, Map, MapBody, NodeId, Phase};
+use crate::status::Status;
+
+/// The latest report of each replica that answered.
+pub type Reports = BTreeMap<NodeId, Status>;
+
+/// Why a replica is not ready for the next step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Why {
+    #[error("does not answer")]
+    Silent,
+    #[error("does not have this map")]
+    OtherMap,
+    #[error("is copying")]
+    Copying,
+    #[error("is merging")]
+    Merging,
+}
+
+/// A replica that is not ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holdup {
+    /// The replica.
+    pub node: NodeId,
+    /// Why not.
+    pub why: Why,
+}
+
+/// What the next step waits for.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// These stop it. One that never becomes ready must be swapped out with [`super::revise`].
+    pub blockers: Vec<Holdup>,
+    /// These are still copying and may be liars. Waiting for them a while shortens the pause.
+    pub stragglers: Vec<Holdup>,
+}
+
+impl Progress {
+    /// Whether the next step may be taken. For a settled map, whether it has taken hold.
+    pub fn may_go_on(&self) -> bool {
+        self.blockers.is_empty()
+    }
+}
+
+/// Judges `map`'s phase.
+///
+/// - **Copying.** Each server that gains slots must have copied them. A group may leave up to f
+///   behind once f+1 others have finished, which shows that an honest server has had the time.
+/// - **Switching.** Each server that gains slots, with no exception, must have this map, vote, and
+///   have merged them. So must 2f+1 of each affected group have this map.
+/// - **Settled.** 2f+1 of every group must have this map.
+pub fn progress(map: &Map, reports: &Reports) -> Progress {
+    let unready = |members: &[NodeId], lack: fn(&Status) -> Option<Why>| -> Vec<Holdup> {
+        let why = |node| match reports.get(node) {
+            None => Some(Why::Silent),
+            Some(status) if status.standing.map != map.digest() => Some(Why::OtherMap),
+            Some(status) => lack(status),
+        };
+        members.iter().filter_map(|node| Some(Holdup { node: *node, why: why(node)? })).collect()
+    };
+    let short_of_quorum = |members: &[NodeId]| {
+        Some(unready(members, |_| None)).filter(|late| late.len() > map.faults())
+    };
+
+    let mut progress = Progress::default();
+    match &map.phase {
+        Phase::Settled => {
+            let groups = map.layout.groups.values();
+            progress.blockers.extend(groups.filter_map(|group| short_of_quorum(group)).flatten());
+        }
+        Phase::Copying { .. } => {
+            for members in gainers(map).values() {
+                let late = unready(members, |status| (!status.copied).then_some(Why::Copying));
+                if late.len() <= map.faults() && members.len() - late.len() > map.faults() {
+                    progress.stragglers.extend(late);
+                } else {
+                    progress.blockers.extend(late);
+                }
+            }
+        }
+        Phase::Switching { previous, .. } => {
+            for members in gainers(map).values() {
+                progress.blockers.extend(unready(members, |Status { standing, .. }| {
+                    let merged = standing.condition == Condition::Voting && !standing.adopting;
+                    (!merged).then_some(Why::Merging)
+                }));
+            }
+            for (&group, members) in &map.layout.groups {
+                if is_affected(group, previous, &map.layout) {
+                    progress.blockers.extend(short_of_quorum(members).into_iter().flatten());
+                }
+            }
+        }
+    }
+    progress.blockers.sort_by_key(|holdup| holdup.node);
+    progress.blockers.dedup();
+    progress
+}
+
+/// The servers that gain slots in the change under way, by group.
+pub fn gainers(map: &MapBody) -> BTreeMap<GroupId, Vec<NodeId>> {
+    let (old, new): (&Layout, &Layout) = match &map.phase {
+        Phase::Settled => return BTreeMap::new(),
+        Phase::Copying { next } => (&map.layout, next),
+        Phase::Switching { previous, .. } => (previous, &map.layout),
+    };
+    let of_group = |(&group, members): (&GroupId, &Vec<NodeId>)| {
+        let grows = old.slots.iter().zip(&new.slots).any(|(&was, &is)| is == group && was != group);
+        let gains = |member: &NodeId| grows || !old.members(group).contains(member);
+        let gainers: Vec<NodeId> = members.iter().copied().filter(gains).collect();
+        (!gainers.is_empty()).then_some((group, gainers))
+    };
+    new.groups.iter().filter_map(of_group).collect()
+}
