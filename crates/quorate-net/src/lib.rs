@@ -11,7 +11,15 @@
 mod endpoint;
 #[cfg(feature = "http")]
 pub mod http;
+mod limits;
 mod pacer;
+mod poller;
+mod socket;
+mod stream;
+mod tls;
 
-pub use endpoint::{Endpoint, Event, Traffic, Waker};
+pub use endpoint::{Endpoint, Event, Traffic};
+pub use limits::Limits;
 pub use pacer::Pacer;
+pub use poller::Waker;
+pub use socket::raise_file_limit;

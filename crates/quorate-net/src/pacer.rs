@@ -19,8 +19,8 @@ pub struct Pacer {
     pacing: bool,
     turn_start: Instant,
     window_start: Instant,
+    /// Those in this window, from its first turn that took in several at once.
     operations: usize,
-    concurrent: bool,
     thin_turns: u32,
 }
 
@@ -37,7 +37,6 @@ impl Pacer {
             turn_start: now,
             window_start: now,
             operations: 0,
-            concurrent: false,
             thin_turns: 0,
         }
     }
@@ -52,15 +51,16 @@ impl Pacer {
     }
 
     fn end_turn(&mut self, now: Instant, operations: usize) -> Duration {
-        self.operations += operations;
-        self.concurrent |= operations > 1;
+        if operations > 1 || self.operations > 0 {
+            self.operations += operations;
+        }
         self.thin_turns = if operations > 1 { 0 } else { self.thin_turns.saturating_add(1) };
         let window = now.saturating_duration_since(self.window_start);
         if self.pacing && self.thin_turns >= THIN_TURNS {
             self.begin_window(now, false);
         } else if window > self.interval * WINDOW {
             let rate = self.operations as f64 * self.interval.div_duration_f64(window);
-            self.begin_window(now, self.concurrent && rate >= WORTHWHILE);
+            self.begin_window(now, rate >= WORTHWHILE);
             self.thin_turns = 0;
         }
         let next = if self.pacing { now.max(self.turn_start + self.interval) } else { now };
@@ -69,8 +69,7 @@ impl Pacer {
     }
 
     fn begin_window(&mut self, now: Instant, pacing: bool) {
-        (self.window_start, self.pacing) = (now, pacing);
-        (self.operations, self.concurrent) = (0, false);
+        (self.window_start, self.pacing, self.operations) = (now, pacing, 0);
     }
 }
 

@@ -1,0 +1,80 @@
+//! Taking in callers.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use mio::net::{TcpListener, TcpStream};
+
+use super::{Endpoint, LISTENER};
+use crate::socket;
+use crate::stream::Failure;
+
+/// Each caller costs a handshake, so a crowd of them is spread over many turns.
+const ACCEPTS_PER_TURN: usize = 8;
+const RETRY: Duration = Duration::from_millis(50);
+
+pub(super) struct Listener {
+    socket: TcpListener,
+    /// When to accept next, unless the backlog is known to be empty.
+    due: Option<Instant>,
+    failing: bool,
+}
+
+impl Listener {
+    pub(super) fn note(&mut self, now: Instant) {
+        self.due.get_or_insert(now);
+    }
+
+    pub(super) fn next_accept(&self) -> Option<Instant> {
+        self.due
+    }
+
+    fn take(&mut self, now: Instant) -> Option<TcpStream> {
+        self.due.filter(|&due| due <= now)?;
+        match self.socket.accept() {
+            Ok((socket, _)) => {
+                self.failing = false;
+                return Some(socket);
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.due = None,
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                if !std::mem::replace(&mut self.failing, true) {
+                    tracing::warn!(%error, "can't accept connections; will keep trying");
+                }
+                self.due = Some(now + RETRY);
+            }
+        }
+        None
+    }
+}
+
+impl Endpoint {
+    /// Accepts sessions, and returns the address bound.
+    pub fn listen(&mut self, address: SocketAddr) -> io::Result<SocketAddr> {
+        let mut socket = socket::listen(address)?;
+        self.poller.watch(&mut socket, LISTENER)?;
+        let bound = socket.local_addr()?;
+        self.listener = Some(Listener { socket, due: None, failing: false });
+        Ok(bound)
+    }
+
+    pub(super) fn accept(&mut self, now: Instant) {
+        for _ in 0..ACCEPTS_PER_TURN {
+            let Some(socket) = self.listener.as_mut().and_then(|l| l.take(now)) else { return };
+            let admitted = self.make_room()
+                && self.tls.accept().and_then(|tls| self.add(socket, tls, None)).is_ok();
+            self.shared.traffic.dropped += u64::from(!admitted);
+        }
+    }
+
+    fn make_room(&mut self) -> bool {
+        if self.connections.len() < self.limits.connections {
+            return true;
+        }
+        let mut not_open = self.deadlines.iter().map(|&(_, id)| id);
+        let oldest = not_open.find(|id| self.connections[id].node.is_none());
+        oldest.map(|id| self.fail(id, Failure::Crowded)).is_some()
+    }
+}

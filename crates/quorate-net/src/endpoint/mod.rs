@@ -1,0 +1,383 @@
+//! The sessions of one thread.
+
+mod accept;
+mod dial;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::mem::take;
+use std::time::{Duration, Instant};
+
+use borsh::BorshSerialize;
+use foldhash::HashMap;
+use mio::net::TcpStream;
+use quorate_protocol::crypto::{PublicKey, SecretKey};
+use quorate_protocol::map::NodeId;
+use quorate_protocol::replica::SessionId;
+use quorate_protocol::wire::{MAX_FRAME, Reply, Request};
+
+use crate::poller::{Poller, Waker};
+use crate::stream::{Failure, Shared, Stream};
+use crate::tls::Tls;
+use crate::{Limits, socket};
+use accept::Listener;
+use dial::Dialler;
+
+/// The poller's name for the listener. Connections are numbered from 1.
+const LISTENER: u64 = 0;
+/// How long a closed session has to take its last replies.
+const LINGER: Duration = Duration::from_secs(2);
+const LONGEST_WAIT: Duration = Duration::from_secs(3600);
+
+/// What [`Endpoint::poll`] reports.
+#[derive(Debug)]
+pub enum Event {
+    /// Somebody opened a session, and proved this key.
+    Opened(SessionId, PublicKey),
+    /// That session ended. It is reported once, whichever side ended it.
+    Closed(SessionId),
+    /// A request came.
+    Request(SessionId, Request),
+    /// A session to a replica is open, and the replica has proved its key.
+    Connected(NodeId),
+    /// That session ended, or an attempt to open one failed, for this reason.
+    Disconnected(NodeId, String),
+    /// A reply came.
+    Reply(NodeId, Reply),
+}
+
+/// An endpoint's totals.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    /// Bytes written to sockets, with TLS's overhead.
+    pub bytes_sent: u64,
+    /// Bytes read from sockets.
+    pub bytes_received: u64,
+    /// Connections ended for a bad handshake, a bad frame, or passing one of the [`Limits`].
+    pub dropped: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Handshake,
+    /// A caller that has yet to send a frame.
+    Greeting,
+    Open,
+    Closing,
+}
+
+struct Connection {
+    stream: Stream,
+    /// The replica, if this side dialled.
+    node: Option<NodeId>,
+    phase: Phase,
+    /// When it is dropped, unless it is open by then.
+    deadline: Instant,
+    /// Its share of [`Endpoint::buffered`].
+    counted: usize,
+    in_ready: bool,
+    in_dirty: bool,
+}
+
+/// Sessions, dialled and accepted. No method blocks except [`Endpoint::poll`].
+pub struct Endpoint {
+    limits: Limits,
+    tls: Tls,
+    poller: Poller,
+    shared: Shared,
+    listener: Option<Listener>,
+    dialler: Dialler,
+    connections: HashMap<u64, Box<Connection>>,
+    last_id: u64,
+    deadlines: BTreeSet<(Instant, u64)>,
+    /// Connections with input to serve.
+    ready: Vec<u64>,
+    /// Connections with output to flush.
+    dirty: Vec<u64>,
+    /// Endings to report, at the end of the current poll or in the next.
+    ended: Vec<Event>,
+    buffered: usize,
+}
+
+impl Endpoint {
+    /// An endpoint that proves `key`. It raises the process's limit on open files.
+    pub fn new(key: &SecretKey) -> io::Result<Self> {
+        Self::with_limits(key, Limits::default())
+    }
+
+    /// [`Endpoint::new`], with other limits.
+    pub fn with_limits(key: &SecretKey, mut limits: Limits) -> io::Result<Self> {
+        // Callers must not be able to take the descriptors that a store needs.
+        let files = usize::try_from(socket::raise_file_limit()?).unwrap_or(usize::MAX);
+        limits.connections = limits.connections.min(files / 4 * 3);
+        Ok(Self {
+            limits,
+            tls: Tls::new(key).map_err(io::Error::other)?,
+            poller: Poller::new()?,
+            shared: Shared::new(),
+            listener: None,
+            dialler: Dialler::new(),
+            connections: HashMap::default(),
+            last_id: LISTENER,
+            deadlines: BTreeSet::new(),
+            ready: Vec::new(),
+            dirty: Vec::new(),
+            ended: Vec::new(),
+            buffered: 0,
+        })
+    }
+
+    /// Its waker.
+    pub fn waker(&self) -> Waker {
+        self.poller.waker().clone()
+    }
+
+    /// Its totals.
+    pub fn traffic(&self) -> Traffic {
+        self.shared.traffic
+    }
+
+    /// The bytes that all its connections hold, in both directions.
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffered
+    }
+
+    /// The bytes that wait to be sent to `id`. A driver should hold back new work well before
+    /// [`Limits::max_output`].
+    pub fn queued_bytes(&self, id: NodeId) -> usize {
+        let connection = self.dialler.connection(id).and_then(|id| self.connections.get(&id));
+        connection.map_or(0, |connection| connection.stream.queued())
+    }
+
+    /// Queues a request, or drops it if there is no open session.
+    pub fn send(&mut self, id: NodeId, request: &Request) {
+        if let Some(connection) = self.dialler.connection(id) {
+            self.queue(connection, request);
+        }
+    }
+
+    /// Queues a reply, or drops it if the session has ended.
+    pub fn reply(&mut self, session: SessionId, reply: &Reply) {
+        self.queue(session, reply);
+    }
+
+    /// Ends a session after sending what is queued.
+    pub fn close(&mut self, session: SessionId) {
+        let Some(connection) = self.connections.get_mut(&session) else { return };
+        if matches!(connection.phase, Phase::Greeting | Phase::Open) {
+            self.deadlines.remove(&(connection.deadline, session));
+            (connection.phase, connection.deadline) = (Phase::Closing, Instant::now() + LINGER);
+            self.deadlines.insert((connection.deadline, session));
+            self.ended.push(Event::Closed(session));
+            enlist(&mut self.dirty, &mut connection.in_dirty, session);
+        }
+    }
+
+    /// Drops every session and stops dialling, with no events. It keeps listening.
+    pub fn reset(&mut self) {
+        self.dialler = Dialler::new();
+        self.connections.clear();
+        self.deadlines.clear();
+        self.ended.clear();
+        self.buffered = 0;
+    }
+
+    /// Sends what is queued. What a socket can't take yet goes out during later polls.
+    pub fn flush(&mut self) {
+        while let Some(id) = self.dirty.pop() {
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            connection.in_dirty = false;
+            let result = connection.flush(&mut self.shared);
+            self.settle(id, result);
+        }
+    }
+
+    /// Waits for at most `timeout`, and reports what happened. It may return early with nothing.
+    pub fn poll(
+        &mut self,
+        timeout: Option<Duration>,
+        mut handler: impl FnMut(Event),
+    ) -> io::Result<()> {
+        let now = Instant::now();
+        let busy = !self.ready.is_empty() || !self.ended.is_empty();
+        let wakes = [
+            busy.then_some(now),
+            timeout.map(|timeout| now + timeout.min(LONGEST_WAIT)),
+            self.deadlines.first().map(|&(deadline, _)| deadline),
+            self.dialler.next_dial(),
+            self.listener.as_ref().and_then(Listener::next_accept),
+        ];
+        self.poller.wait(now, wakes.into_iter().flatten().min(), |id, event| {
+            if let Some(connection) = self.connections.get_mut(&id) {
+                connection.stream.note(event);
+                enlist(&mut self.ready, &mut connection.in_ready, id);
+            } else if let (LISTENER, Some(listener)) = (id, &mut self.listener) {
+                listener.note(now);
+            }
+        })?;
+
+        let mut turn = take(&mut self.ready);
+        for id in turn.drain(..) {
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            connection.in_ready = false;
+            let before = connection.phase;
+            let result = connection.serve(id, &mut self.shared, &self.limits, &mut handler);
+            if before != Phase::Open && connection.phase == Phase::Open {
+                self.deadlines.remove(&(connection.deadline, id));
+            }
+            self.settle(id, result);
+        }
+        turn.append(&mut self.ready);
+        self.ready = turn;
+
+        let now = Instant::now();
+        while let Some(&(deadline, id)) = self.deadlines.first()
+            && deadline <= now
+        {
+            self.fail(id, Failure::TimedOut);
+        }
+        self.accept(now);
+        self.dial(now);
+        self.ended.drain(..).for_each(handler);
+        Ok(())
+    }
+
+    fn add(
+        &mut self,
+        mut socket: TcpStream,
+        tls: rustls::Connection,
+        node: Option<NodeId>,
+    ) -> io::Result<u64> {
+        self.last_id += 1;
+        let id = self.last_id;
+        self.poller.watch(&mut socket, id)?;
+        let connection = Connection {
+            stream: Stream::new(socket, tls),
+            node,
+            phase: Phase::Handshake,
+            deadline: Instant::now() + self.limits.handshake,
+            counted: 0,
+            in_ready: false,
+            in_dirty: false,
+        };
+        self.deadlines.insert((connection.deadline, id));
+        self.connections.insert(id, Box::new(connection));
+        Ok(id)
+    }
+
+    fn queue(&mut self, id: u64, message: &impl BorshSerialize) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if matches!(connection.phase, Phase::Greeting | Phase::Open) {
+            connection.stream.queue(&mut self.shared, message);
+            enlist(&mut self.dirty, &mut connection.in_dirty, id);
+            self.settle(id, Ok(()));
+        }
+    }
+
+    /// After work on a connection: applies the limits, and schedules its remaining input.
+    fn settle(&mut self, id: u64, result: Result<(), Failure>) {
+        if let Err(failure) = result {
+            return self.fail(id, failure);
+        }
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if connection.stream.queued() > self.limits.max_output {
+            return self.fail(id, Failure::Backlog);
+        }
+        self.buffered -= connection.counted;
+        connection.counted = connection.stream.buffered();
+        self.buffered += connection.counted;
+        if connection.wants_to_read(&self.limits) {
+            enlist(&mut self.ready, &mut connection.in_ready, id);
+        }
+        while self.buffered > self.limits.max_buffered
+            && let Some((&largest, _)) = self.connections.iter().max_by_key(|(_, c)| c.counted)
+        {
+            self.fail(largest, Failure::Backlog);
+        }
+    }
+
+    fn remove(&mut self, id: u64) -> Option<Box<Connection>> {
+        let connection = self.connections.remove(&id)?;
+        self.deadlines.remove(&(connection.deadline, id));
+        self.buffered -= connection.counted;
+        Some(connection)
+    }
+
+    fn fail(&mut self, id: u64, failure: Failure) {
+        let Some(connection) = self.remove(id) else { return };
+        if !matches!(failure, Failure::Io(_) | Failure::Closed) {
+            self.shared.traffic.dropped += 1;
+            tracing::debug!(connection = id, %failure, "dropped a connection");
+        }
+        match (connection.node, connection.phase) {
+            (Some(node), phase) => self.lost(node, phase == Phase::Open, failure),
+            (None, Phase::Greeting | Phase::Open) => self.ended.push(Event::Closed(id)),
+            (None, Phase::Handshake | Phase::Closing) => {}
+        }
+    }
+}
+
+impl Connection {
+    /// Only the accepting side ever pauses, or both could wait for the other to read.
+    fn wants_to_read(&self, limits: &Limits) -> bool {
+        let paused = self.node.is_none() && self.stream.queued() > limits.pause_output;
+        self.stream.has_input() && !paused
+    }
+
+    fn flush(&mut self, shared: &mut Shared) -> Result<(), Failure> {
+        self.stream.flush(shared)?;
+        if self.phase == Phase::Closing { self.stream.finish() } else { Ok(()) }
+    }
+
+    /// Gives the connection its share of one turn.
+    fn serve(
+        &mut self,
+        id: u64,
+        shared: &mut Shared,
+        limits: &Limits,
+        handler: &mut impl FnMut(Event),
+    ) -> Result<(), Failure> {
+        if self.wants_to_read(limits) {
+            self.read(id, shared, limits, handler)?;
+        }
+        if self.stream.can_flush() { self.flush(shared) } else { Ok(()) }
+    }
+
+    fn read(
+        &mut self,
+        id: u64,
+        shared: &mut Shared,
+        limits: &Limits,
+        handler: &mut impl FnMut(Event),
+    ) -> Result<(), Failure> {
+        let stream = &mut self.stream;
+        let request = |request| handler(Event::Request(id, request));
+        match (self.phase, self.node) {
+            (Phase::Handshake, node) => {
+                let Some(key) = stream.handshake(shared)? else { return Ok(()) };
+                self.phase = if node.is_some() { Phase::Open } else { Phase::Greeting };
+                handler(node.map_or(Event::Opened(id, key), Event::Connected));
+            }
+            (Phase::Closing, _) => stream.discard(shared)?,
+            (_, Some(node)) => {
+                let reply = |reply| handler(Event::Reply(node, reply));
+                stream.receive(shared, usize::MAX, MAX_FRAME, reply)?;
+            }
+            (Phase::Greeting, None) => {
+                if stream.receive(shared, 1, limits.first_frame, request)? > 0 {
+                    self.phase = Phase::Open;
+                }
+            }
+            (Phase::Open, None) => {
+                stream.receive(shared, limits.requests_per_turn, MAX_FRAME, request)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn enlist(list: &mut Vec<u64>, listed: &mut bool, id: u64) {
+    if !std::mem::replace(listed, true) {
+        list.push(id);
+    }
+}

@@ -1,0 +1,39 @@
+//! What a peer can make an endpoint spend.
+
+use std::time::Duration;
+
+/// An endpoint's bounds. The defaults suit both replicas and clients.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Connections. At the limit, a new caller displaces the oldest one that has yet to send a
+    /// frame, or is turned away.
+    pub connections: usize,
+    /// How long a dial may take, and how long a caller has to send its first frame.
+    pub handshake: Duration,
+    /// The longest first frame from a caller, in bytes. A replica ends a session whose first frame
+    /// it does not allow, so strangers never get to send long ones.
+    pub first_frame: usize,
+    /// How many of a caller's requests one poll reports. Each may ask for a 1 MiB value, so this
+    /// also bounds how far past `pause_output` its replies can go.
+    pub requests_per_turn: usize,
+    /// A caller's requests are left unread while this many bytes wait to go to it.
+    pub pause_output: usize,
+    /// A connection is dropped if this many bytes wait to go to it.
+    pub max_output: usize,
+    /// While all connections together hold more bytes than this, the largest is dropped.
+    pub max_buffered: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 32_768,
+            handshake: Duration::from_secs(5),
+            first_frame: 8 << 10,
+            requests_per_turn: 128,
+            pause_output: 2 << 20,
+            max_output: 256 << 20,
+            max_buffered: 1 << 30,
+        }
+    }
+}

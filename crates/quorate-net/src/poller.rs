@@ -1,0 +1,100 @@
+//! Waiting for sockets, for another thread, or for a time finer than epoll's milliseconds.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use mio::event::{Event, Source};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
+
+const WAKER: Token = Token(usize::MAX);
+const TIMER: Token = Token(usize::MAX - 1);
+/// The timer is left alone if it would be no later than this.
+const SLACK: Duration = Duration::from_micros(20);
+
+/// Ends a wait in [`Endpoint::poll`](crate::Endpoint::poll) from another thread. Push to your
+/// queue before waking, and drain it after each poll.
+#[derive(Clone, Debug)]
+pub struct Waker(Arc<(mio::Waker, AtomicBool)>);
+
+impl Waker {
+    /// Makes the current or next poll return. Repeats before it does cost no system call.
+    pub fn wake(&self) {
+        let (waker, pending) = &*self.0;
+        if !pending.swap(true, Ordering::AcqRel) {
+            waker.wake().expect("writing to an open eventfd can't fail");
+        }
+    }
+}
+
+pub(crate) struct Poller {
+    poll: Poll,
+    events: Events,
+    waker: Waker,
+    timer: OwnedFd,
+    armed: Option<Instant>,
+}
+
+impl Poller {
+    pub(crate) fn new() -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let waker = mio::Waker::new(poll.registry(), WAKER)?;
+        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
+        let waker = Waker(Arc::new((waker, AtomicBool::new(false))));
+        Ok(Self { poll, events: Events::with_capacity(1024), waker, timer, armed: None })
+    }
+
+    pub(crate) fn waker(&self) -> &Waker {
+        &self.waker
+    }
+
+    /// Watches `source`, edge-triggered, until it is closed.
+    pub(crate) fn watch(&self, source: &mut impl Source, id: u64) -> io::Result<()> {
+        let both = Interest::READABLE | Interest::WRITABLE;
+        self.poll.registry().register(source, Token(id as usize), both)
+    }
+
+    /// Waits until `deadline` at the latest. A timer that is set for an earlier time is left to
+    /// fire, since a busy loop's deadline moves on every turn and setting it is a system call.
+    pub(crate) fn wait(
+        &mut self,
+        now: Instant,
+        deadline: Option<Instant>,
+        mut ready: impl FnMut(u64, &Event),
+    ) -> io::Result<()> {
+        let mut timeout = None;
+        match deadline {
+            Some(deadline) if deadline <= now => timeout = Some(Duration::ZERO),
+            Some(deadline) if self.armed.is_none_or(|armed| armed > deadline + SLACK) => {
+                let once = Itimerspec {
+                    it_interval: Timespec::default(),
+                    it_value: (deadline - now).try_into().map_err(io::Error::other)?,
+                };
+                timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
+                self.armed = Some(deadline);
+            }
+            _ => {}
+        }
+        match self.poll.poll(&mut self.events, timeout) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
+            result => result?,
+        }
+        for event in &self.events {
+            match event.token() {
+                // A swap, so that this thread sees what was queued before a skipped wake.
+                WAKER => _ = self.waker.0.1.swap(false, Ordering::AcqRel),
+                TIMER => self.armed = None,
+                Token(id) => ready(id as u64, event),
+            }
+        }
+        Ok(())
+    }
+}

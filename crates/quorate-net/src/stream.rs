@@ -1,0 +1,245 @@
+//! Frames over TLS over one non-blocking socket.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::net::Shutdown;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mio::net::TcpStream;
+use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::wire::{self, FrameError};
+
+use crate::{Traffic, tls};
+
+/// The most that one connection reads in one turn.
+const READ_BUDGET: usize = 256 << 10;
+const SPARE_BUFFERS: usize = 64;
+const SPARE_CAPACITY: usize = 256 << 10;
+const RECORD: usize = 16 << 10;
+/// A TLS 1.3 record's header, content type and tag.
+const RECORD_OVERHEAD: usize = 22;
+
+/// Why a connection ended.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("TLS failed: {0}")]
+    Tls(rustls::Error),
+    #[error("the server's key is not the one in the map")]
+    WrongKey,
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error("timed out")]
+    TimedOut,
+    #[error("too many bytes were waiting in the connection's buffers")]
+    Backlog,
+    #[error("too many connections")]
+    Crowded,
+    #[error("the map gave the server a new address")]
+    Moved,
+}
+
+impl From<rustls::Error> for Failure {
+    fn from(error: rustls::Error) -> Self {
+        if tls::is_wrong_key(&error) { Self::WrongKey } else { Self::Tls(error) }
+    }
+}
+
+/// What an endpoint's streams share, so that an idle one holds no buffer of its own.
+pub(crate) struct Shared {
+    pub(crate) traffic: Traffic,
+    ciphertext: Box<[u8]>,
+    plaintext: Vec<u8>,
+    spare: Vec<Vec<u8>>,
+}
+
+impl Shared {
+    pub(crate) fn new() -> Self {
+        let ciphertext = vec![0; READ_BUDGET].into();
+        Self { traffic: Traffic::default(), ciphertext, plaintext: Vec::new(), spare: Vec::new() }
+    }
+}
+
+pub(crate) struct Stream {
+    socket: TcpStream,
+    tls: rustls::Connection,
+    /// Plaintext left over from earlier turns.
+    inbox: Vec<u8>,
+    /// Whether `inbox` may hold a whole frame.
+    undelivered: bool,
+    /// Frames queued since the last flush.
+    outbox: Vec<u8>,
+    /// Ciphertext that waits inside `tls`.
+    sealed: usize,
+    readable: bool,
+    writable: bool,
+    /// The socket's end is in sight, and no further event will announce it.
+    hung_up: bool,
+}
+
+impl Stream {
+    pub(crate) fn new(socket: TcpStream, mut tls: rustls::Connection) -> Self {
+        tls.set_buffer_limit(None);
+        Self {
+            socket,
+            tls,
+            inbox: Vec::new(),
+            undelivered: false,
+            outbox: Vec::new(),
+            sealed: 0,
+            readable: false,
+            writable: false,
+            hung_up: false,
+        }
+    }
+
+    pub(crate) fn note(&mut self, event: &mio::event::Event) {
+        self.hung_up |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.hung_up;
+        self.writable |= event.is_writable() || event.is_error();
+    }
+
+    pub(crate) fn has_input(&self) -> bool {
+        self.readable || self.undelivered
+    }
+
+    pub(crate) fn can_flush(&self) -> bool {
+        self.writable && (self.tls.wants_write() || !self.outbox.is_empty())
+    }
+
+    pub(crate) fn queued(&self) -> usize {
+        self.outbox.len() + self.sealed
+    }
+
+    pub(crate) fn buffered(&self) -> usize {
+        self.queued() + self.inbox.len()
+    }
+
+    /// Advances the handshake, and returns the peer's key once it is proved.
+    pub(crate) fn handshake(&mut self, shared: &mut Shared) -> Result<Option<PublicKey>, Failure> {
+        shared.plaintext.clear();
+        self.decrypt(shared)?;
+        self.inbox.extend_from_slice(&shared.plaintext);
+        self.undelivered = !self.inbox.is_empty();
+        Ok(if self.tls.is_handshaking() { None } else { Some(tls::peer_key(&self.tls)?) })
+    }
+
+    /// Delivers up to `budget` frames of at most `limit` bytes, and says how many. It reads the
+    /// socket at most once, and only if no frame is left over.
+    pub(crate) fn receive<T: BorshDeserialize>(
+        &mut self,
+        shared: &mut Shared,
+        budget: usize,
+        limit: usize,
+        mut deliver: impl FnMut(T),
+    ) -> Result<usize, Failure> {
+        shared.plaintext.clear();
+        let read = if self.undelivered { Ok(()) } else { self.decrypt(shared) };
+        let fresh = self.inbox.is_empty();
+        if !fresh {
+            self.inbox.extend_from_slice(&shared.plaintext);
+        }
+        let mut rest = if fresh { &shared.plaintext[..] } else { &self.inbox[..] };
+        let mut frames = 0;
+        while frames < budget
+            && let Some((message, length)) = wire::read_frame(rest, limit)?
+        {
+            deliver(message);
+            rest = &rest[length..];
+            frames += 1;
+        }
+        self.undelivered = frames == budget && !rest.is_empty();
+        if fresh || frames > 0 {
+            self.inbox = rest.to_vec();
+        }
+        read.map(|()| frames)
+    }
+
+    /// Reads and drops input. Closing a socket with some unread would reset the connection, and
+    /// could lose the last replies.
+    pub(crate) fn discard(&mut self, shared: &mut Shared) -> Result<(), Failure> {
+        (self.inbox, self.undelivered) = (Vec::new(), false);
+        self.read(shared).map(drop)
+    }
+
+    fn read(&mut self, shared: &mut Shared) -> Result<usize, Failure> {
+        if !self.readable {
+            return Ok(0);
+        }
+        let length = match self.socket.read(&mut shared.ciphertext) {
+            Ok(0) => return Err(Failure::Closed),
+            Ok(length) => length,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            Err(error) => return Err(error.into()),
+        };
+        // A short read has drained the socket (epoll(7)), so there is no need to try again.
+        self.readable = length == READ_BUDGET || (self.hung_up && length > 0);
+        shared.traffic.bytes_received += length as u64;
+        Ok(length)
+    }
+
+    fn decrypt(&mut self, shared: &mut Shared) -> Result<(), Failure> {
+        let length = self.read(shared)?;
+        let mut ciphertext = &shared.ciphertext[..length];
+        while !ciphertext.is_empty() {
+            if self.tls.read_tls(&mut ciphertext)? == 0 {
+                return Err(Failure::Closed);
+            }
+            let state = self.tls.process_new_packets().inspect_err(|_| {
+                // The alert tells the peer why, if it fits in the socket.
+                let _ = self.tls.write_tls(&mut self.socket);
+            })?;
+            self.sealed = state.tls_bytes_to_write();
+            let mut reader = self.tls.reader();
+            while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
+                shared.plaintext.extend_from_slice(chunk);
+                let length = chunk.len();
+                reader.consume(length);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn queue(&mut self, shared: &mut Shared, message: &impl BorshSerialize) {
+        if self.outbox.capacity() == 0 {
+            self.outbox = shared.spare.pop().unwrap_or_default();
+        }
+        wire::write_frame(&mut self.outbox, message);
+    }
+
+    /// Encrypts the queued frames together, and writes as much as the socket takes.
+    pub(crate) fn flush(&mut self, shared: &mut Shared) -> Result<(), Failure> {
+        if !self.outbox.is_empty() {
+            let mut frames = std::mem::take(&mut self.outbox);
+            self.tls.writer().write_all(&frames)?;
+            self.sealed += frames.len() + frames.len().div_ceil(RECORD) * RECORD_OVERHEAD;
+            if frames.capacity() <= SPARE_CAPACITY && shared.spare.len() < SPARE_BUFFERS {
+                frames.clear();
+                shared.spare.push(frames);
+            }
+        }
+        while self.writable && self.tls.wants_write() {
+            match self.tls.write_tls(&mut self.socket) {
+                Ok(0) => return Err(Failure::Closed),
+                Ok(length) => {
+                    self.sealed = self.sealed.saturating_sub(length);
+                    shared.traffic.bytes_sent += length as u64;
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the peer that nothing more will come, if all has been sent. Frames carry their
+    /// lengths and a cut session means nothing, so TLS's own closing alert would add nothing.
+    pub(crate) fn finish(&mut self) -> Result<(), Failure> {
+        if self.outbox.is_empty() && !self.tls.wants_write() {
+            self.socket.shutdown(Shutdown::Write)?;
+        }
+        Ok(())
+    }
+}

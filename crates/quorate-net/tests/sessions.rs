@@ -1,0 +1,310 @@
+//! Real sockets on loopback, with both ends turned by the test's thread.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+
+use quorate_net::{Endpoint, Event, Limits};
+use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::map::{Node, NodeId};
+use quorate_protocol::record::{Id, Key, Version};
+use quorate_protocol::replica::SessionId;
+use quorate_protocol::wire::{Answer, Denial, MAX_FRAME, Reply, Request};
+
+const NODE: NodeId = NodeId(7);
+const HELLO: Request = Request::Hello { credential: None, epoch: 1 };
+const MIB: usize = 1 << 20;
+
+fn key(name: u8) -> SecretKey {
+    SecretKey::from_seed([name; 32])
+}
+
+fn node(address: impl ToString, key: &SecretKey) -> Node {
+    let (name, provider) = Default::default();
+    Node { name, provider, address: address.to_string(), key: key.public() }
+}
+
+fn value(request: u64, length: usize) -> Reply {
+    let version: Version = borsh::BorshDeserialize::deserialize(&mut &[0u8; 64][..]).unwrap();
+    let ciphertext = vec![request as u8; length].into();
+    Reply::Holds { request, answer: Answer::Value { version, ciphertext } }
+}
+
+fn long_request(length: usize) -> Request {
+    let key: Key = borsh::BorshDeserialize::deserialize(&mut &[0u8; 64][..]).unwrap();
+    Request::Fetch { request: 0, keys: vec![key; length / size_of::<Id>()] }
+}
+
+struct Side {
+    endpoint: Endpoint,
+    events: Vec<Event>,
+}
+
+impl Side {
+    fn new(name: u8, limits: Limits) -> Self {
+        Self { endpoint: Endpoint::with_limits(&key(name), limits).unwrap(), events: Vec::new() }
+    }
+
+    fn turn(&mut self) {
+        self.endpoint.flush();
+        self.endpoint.poll(Some(Duration::from_micros(100)), |e| self.events.push(e)).unwrap();
+    }
+
+    fn saw(&self, wanted: impl Fn(&Event) -> bool) -> bool {
+        self.events.iter().any(wanted)
+    }
+
+    fn reason(&self) -> Option<&str> {
+        self.events.iter().find_map(|event| match event {
+            Event::Disconnected(NODE, reason) => Some(reason.as_str()),
+            _ => None,
+        })
+    }
+}
+
+struct Pair {
+    server: Side,
+    client: Side,
+    address: SocketAddr,
+}
+
+impl Pair {
+    fn new(limits: Limits) -> Self {
+        let mut server = Side::new(1, limits);
+        let address = server.endpoint.listen("127.0.0.1:0".parse().unwrap()).unwrap();
+        Self { server, client: Side::new(2, Limits::default()), address }
+    }
+
+    #[track_caller]
+    fn until(&mut self, mut done: impl FnMut(&mut Self) -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while !done(self) {
+            assert!(Instant::now() < deadline, "stuck; the client saw {:?}", self.client.reason());
+            self.server.turn();
+            self.client.turn();
+        }
+    }
+
+    fn dial(&mut self) {
+        self.client.endpoint.connect(NODE, &node(self.address, &key(1)));
+        self.until(|pair| pair.client.saw(|event| matches!(event, Event::Connected(NODE))));
+    }
+
+    /// Opens a session and greets, and forgets the events so far.
+    fn open(&mut self) -> SessionId {
+        self.dial();
+        self.client.endpoint.send(NODE, &HELLO);
+        self.until(|pair| pair.server.saw(|event| matches!(event, Event::Request(..))));
+        let [.., Event::Opened(session, caller), Event::Request(from, HELLO)] =
+            self.server.events[..]
+        else {
+            panic!("{:?}", self.server.events)
+        };
+        assert_eq!((caller, from), (key(2).public(), session));
+        self.server.events.clear();
+        self.client.events.clear();
+        session
+    }
+
+    fn until_closed(&mut self) {
+        self.until(|pair| pair.server.saw(|event| matches!(event, Event::Closed(_))));
+    }
+
+    fn until_hung_up(&mut self, stranger: &mut TcpStream) {
+        stranger.set_nonblocking(true).unwrap();
+        self.until(|_| match stranger.read(&mut [0; 512]) {
+            Ok(length) => length == 0,
+            Err(error) => error.kind() != std::io::ErrorKind::WouldBlock,
+        });
+    }
+}
+
+#[test]
+fn frames_arrive_in_order_and_every_byte_is_counted() {
+    let mut pair = Pair::new(Limits::default());
+    let session = pair.open();
+    for request in 0..20_000 {
+        pair.client.endpoint.send(NODE, &Request::Status { request });
+        pair.server.endpoint.reply(session, &value(request, request as usize % 700));
+    }
+    pair.until(|pair| pair.server.events.len() + pair.client.events.len() == 40_000);
+    for (n, pair) in (0..).zip(pair.server.events.iter().zip(&pair.client.events)) {
+        assert!(matches!(pair.0, Event::Request(_, Request::Status { request }) if *request == n));
+        assert!(matches!(pair.1, Event::Reply(NODE, r) if *r == value(n, n as usize % 700)));
+    }
+    let (server, client) = (&pair.server.endpoint, &pair.client.endpoint);
+    assert_eq!(server.traffic().bytes_sent, client.traffic().bytes_received);
+    assert_eq!(client.traffic().bytes_sent, server.traffic().bytes_received);
+    assert_eq!((server.buffered_bytes(), client.buffered_bytes()), (0, 0));
+}
+
+#[test]
+fn a_server_with_another_key_is_refused() {
+    let mut pair = Pair::new(Limits::default());
+    pair.client.endpoint.connect(NODE, &node(pair.address, &key(9)));
+    pair.until(|pair| pair.client.events.len() >= 2);
+    assert!(pair.client.reason().unwrap().contains("key is not the one in the map"));
+    assert!(!pair.client.saw(|event| matches!(event, Event::Connected(_))));
+    assert!(pair.server.events.is_empty());
+}
+
+#[test]
+fn garbage_and_silence_are_dropped_and_harm_nobody() {
+    let mut pair = Pair::new(Limits { handshake: Duration::from_secs(1), ..Limits::default() });
+    let session = pair.open();
+    let mut silent = TcpStream::connect(pair.address).unwrap();
+    let mut noisy = TcpStream::connect(pair.address).unwrap();
+    noisy.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    pair.until_hung_up(&mut noisy);
+    pair.until_hung_up(&mut silent);
+    assert_eq!(pair.server.endpoint.traffic().dropped, 2);
+    assert!(pair.server.events.is_empty());
+    pair.server.endpoint.reply(session, &value(1, 1));
+    pair.until(|pair| pair.client.saw(|event| matches!(event, Event::Reply(..))));
+}
+
+#[test]
+fn a_caller_that_never_greets_is_dropped() {
+    let mut pair = Pair::new(Limits { handshake: Duration::from_secs(1), ..Limits::default() });
+    pair.dial();
+    pair.until_closed();
+}
+
+#[test]
+fn frames_over_the_limits_end_the_session() {
+    let mut pair = Pair::new(Limits::default());
+    pair.dial();
+    pair.client.endpoint.send(NODE, &long_request(Limits::default().first_frame));
+    pair.until_closed();
+    assert!(!pair.server.saw(|event| matches!(event, Event::Request(..))));
+
+    let mut pair = Pair::new(Limits::default());
+    pair.open();
+    pair.client.endpoint.send(NODE, &long_request(MIB));
+    pair.client.endpoint.send(NODE, &long_request(MAX_FRAME));
+    pair.until_closed();
+    assert!(matches!(pair.server.events[..], [Event::Request(..), Event::Closed(_)]));
+}
+
+#[test]
+fn a_slow_reader_is_paused_and_then_gets_every_value() {
+    let limits = Limits { requests_per_turn: 8, ..Limits::default() };
+    let mut pair = Pair::new(limits);
+    let session = pair.open();
+    (0..300).for_each(|request| pair.client.endpoint.send(NODE, &Request::Status { request }));
+    pair.client.endpoint.flush();
+    let mut answered = 0;
+    let mut answer = |server: &mut Side| {
+        for _ in server.events.drain(..) {
+            server.endpoint.reply(session, &value(answered, MIB));
+            answered += 1;
+        }
+        assert!(server.endpoint.buffered_bytes() < limits.pause_output + 9 * MIB);
+        answered
+    };
+    for _ in 0..200 {
+        pair.server.turn();
+        assert!(answer(&mut pair.server) < 100);
+    }
+    let mut received = 0;
+    pair.until(|pair| {
+        answer(&mut pair.server);
+        for event in pair.client.events.drain(..) {
+            assert!(matches!(event, Event::Reply(NODE, reply) if reply == value(received, MIB)));
+            received += 1;
+        }
+        received == 300
+    });
+}
+
+#[test]
+fn a_session_past_either_cap_is_dropped() {
+    let default = Limits::default();
+    for limits in
+        [Limits { max_output: 4 * MIB, ..default }, Limits { max_buffered: 4 * MIB, ..default }]
+    {
+        let mut pair = Pair::new(limits);
+        let session = pair.open();
+        (0..5).for_each(|request| pair.server.endpoint.reply(session, &value(request, MIB)));
+        assert_eq!(pair.server.endpoint.buffered_bytes(), 0);
+        pair.until_closed();
+    }
+}
+
+#[test]
+fn closing_delivers_what_came_before_even_to_a_caller_that_keeps_sending() {
+    let mut pair = Pair::new(Limits::default());
+    let session = pair.open();
+    pair.server.endpoint.reply(session, &Reply::Denied(Denial::Revoked));
+    pair.server.endpoint.close(session);
+    pair.server.endpoint.reply(session, &value(1, 1));
+    pair.client.endpoint.send(NODE, &long_request(4 * MIB));
+    pair.until(|pair| pair.client.reason().is_some());
+    assert!(matches!(
+        pair.client.events[..],
+        [Event::Reply(NODE, Reply::Denied(Denial::Revoked)), Event::Disconnected(..)]
+    ));
+    assert!(matches!(pair.server.events[..], [Event::Closed(closed)] if closed == session));
+}
+
+#[test]
+fn a_lost_session_is_dialled_again_until_disconnected() {
+    let mut pair = Pair::new(Limits::default());
+    let first = pair.open();
+    pair.server.endpoint.reset();
+    pair.until(|pair| pair.client.reason().is_some());
+    assert_ne!(pair.open(), first);
+
+    pair.client.endpoint.disconnect(NODE);
+    pair.until_closed();
+    let quiet = Instant::now() + Duration::from_millis(600);
+    pair.until(|_| Instant::now() > quiet);
+    assert!(pair.client.events.is_empty());
+    assert_eq!(pair.server.events.len(), 1);
+}
+
+#[test]
+fn a_new_address_ends_the_old_session_and_may_be_a_name() {
+    let mut pair = Pair::new(Limits::default());
+    pair.open();
+    let named = node(format!("localhost:{}", pair.address.port()), &key(1));
+    pair.client.endpoint.connect(NODE, &named);
+    pair.until(|pair| pair.client.events.len() == 2);
+    assert!(matches!(pair.client.events[..], [Event::Disconnected(..), Event::Connected(NODE)]));
+}
+
+#[test]
+fn each_failed_dial_has_a_reason() {
+    let mut pair = Pair::new(Limits::default());
+    pair.server = Side::new(1, Limits::default());
+    pair.client.endpoint.connect(NODE, &node(pair.address, &key(1)));
+    pair.until(|pair| pair.client.events.len() >= 3);
+    assert!(pair.client.reason().unwrap().contains("refused"), "{:?}", pair.client.events);
+
+    pair.client.events.clear();
+    pair.client.endpoint.connect(NODE, &node("no port\n", &key(1)));
+    pair.until(|pair| pair.client.reason().is_some());
+    assert!(pair.client.reason().unwrap().starts_with("no port\\n: invalid"));
+}
+
+#[test]
+fn silent_callers_cannot_crowd_out_a_real_one() {
+    let mut pair = Pair::new(Limits { connections: 4, ..Limits::default() });
+    let _silent: Vec<_> = (0..20).map(|_| TcpStream::connect(pair.address).unwrap()).collect();
+    pair.open();
+    assert_eq!(pair.server.endpoint.traffic().dropped, 17);
+}
+
+#[test]
+fn a_waker_or_a_short_timeout_ends_a_poll() {
+    let mut endpoint = Endpoint::new(&key(1)).unwrap();
+    let start = Instant::now();
+    endpoint.poll(Some(Duration::from_micros(300)), |event| panic!("{event:?}")).unwrap();
+    assert!(start.elapsed() >= Duration::from_micros(300));
+    for _ in 0..100 {
+        let waker = endpoint.waker();
+        let thread = std::thread::spawn(move || waker.wake());
+        endpoint.poll(None, |event| panic!("{event:?}")).unwrap();
+        thread.join().unwrap();
+    }
+}
