@@ -1,1 +1,229 @@
 //! Durable records and the change feed.
+//!
+//! [`open`] gives a [`Reader`] for the replica's event loop and a [`Writer`] for its disk thread.
+
+mod background;
+mod directory;
+#[cfg(feature = "rocksdb")]
+mod rocks;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use quorate_protocol::record::{Fingerprint, Height, Key, Record};
+use quorate_protocol::storage::{Commit, Damaged, FeedPage, Position, Storage};
+
+use crate::directory::Directory;
+
+/// How a store lays out its files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Engine {
+    /// RocksDB.
+    #[cfg(feature = "rocksdb")]
+    #[default]
+    RocksDb,
+}
+
+/// How to open a store. Start from `Options::default()`.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Must be the engine that created the store.
+    pub engine: Engine,
+    /// How fast the background scrub reads. Zero turns it off.
+    pub scrub_bytes_per_second: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { engine: Engine::default(), scrub_bytes_per_second: 4 << 20 }
+    }
+}
+
+/// An open store. It closes, and frees its lock, once the writer and every reader are dropped.
+pub struct Opened {
+    /// Reads it.
+    pub reader: Reader,
+    /// Writes it.
+    pub writer: Writer,
+    /// Whether records or notes may have been lost. It stays set, over any number of opens, until
+    /// a commit succeeds, so the first commit must record the loss.
+    pub damaged: bool,
+}
+
+/// Why a store did not open.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// It is open already.
+    #[error("the store in {0:?} is in use by another process")]
+    Locked(PathBuf),
+    /// Another engine or version made it.
+    #[error("the store in {dir:?} has the format {found:?}, but this server reads {expected:?}")]
+    Format {
+        /// The store's directory.
+        dir: PathBuf,
+        /// The format that it has.
+        found: String,
+        /// The format that was asked for.
+        expected: &'static str,
+    },
+    /// The directory holds something else.
+    #[error("{0:?} is neither empty nor a store; choose another directory, or empty this one")]
+    NotAStore(PathBuf),
+    /// The disk failed.
+    #[error("can't open the store in {dir:?}: {cause}")]
+    Io {
+        /// The store's directory.
+        dir: PathBuf,
+        /// What failed.
+        cause: io::Error,
+    },
+}
+
+/// Why a commit failed.
+#[derive(Debug, thiserror::Error)]
+pub enum CommitError {
+    /// Nothing changed. A later commit may work once space returns.
+    #[error("the disk is full")]
+    Full,
+    /// The commit may or may not be on disk. Readers don't see it, and the writer is poisoned.
+    #[error("a commit failed: {0}")]
+    Failed(#[from] io::Error),
+    /// An earlier commit failed. Only opening the store again tells what is on disk.
+    #[error("an earlier commit failed, so the store takes no more until it is opened again")]
+    Poisoned,
+}
+
+/// How large a store is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// How many keys have a record. RocksDB only estimates it.
+    pub keys: u64,
+    /// The size of the files.
+    pub disk_bytes: u64,
+    /// The memory that the index takes.
+    pub index_bytes: u64,
+}
+
+/// An engine's reading half.
+trait Source: Storage + Send + Sync {
+    fn stats(&self) -> Stats;
+}
+
+/// An engine's writing half.
+trait Sink: Send {
+    /// Makes `commit` durable, calls `on_durable`, and then shows it to readers.
+    fn commit(
+        &mut self,
+        commit: &Commit,
+        on_durable: &mut dyn FnMut() -> io::Result<()>,
+    ) -> Result<(), CommitError>;
+}
+
+/// What an engine's `open` returns.
+type Halves = (Arc<dyn Source>, Box<dyn Sink>);
+
+/// Opens the store in `dir`, or creates one if `dir` is empty or missing.
+///
+/// Everything that the reader will show is durable by the time this returns.
+pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Opened, OpenError> {
+    type Open = fn(&Arc<Directory>, &Options) -> io::Result<Halves>;
+    let (format, open): (_, Open) = match options.engine {
+        #[cfg(feature = "rocksdb")]
+        Engine::RocksDb => (rocks::FORMAT, rocks::open),
+    };
+    let directory = Arc::new(Directory::open(dir.as_ref(), format)?);
+    let (source, sink) = open(&directory, &options)
+        .map_err(|cause| OpenError::Io { dir: dir.as_ref().into(), cause })?;
+    let damaged = directory.is_flagged();
+    Ok(Opened {
+        reader: Reader { source, directory: directory.clone() },
+        writer: Writer { sink, directory, poisoned: false, owes_all_clear: damaged },
+        damaged,
+    })
+}
+
+/// Reads a store. Clones are cheap, and all see the same commits.
+#[derive(Clone)]
+pub struct Reader {
+    source: Arc<dyn Source>,
+    directory: Arc<Directory>,
+}
+
+impl Reader {
+    /// The first damage that a read or the scrub has found since the store opened. Cheap to poll.
+    ///
+    /// To repair it, drop the store and open it again: that salvages the rest, and sets
+    /// [`Opened::damaged`].
+    pub fn damage(&self) -> Option<Damaged> {
+        self.directory.damage()
+    }
+
+    /// How large the store is.
+    pub fn stats(&self) -> Stats {
+        self.source.stats()
+    }
+
+    fn watch<T>(&self, result: Result<T, Damaged>) -> Result<T, Damaged> {
+        result.inspect_err(|damage| self.directory.report(damage))
+    }
+}
+
+impl Storage for Reader {
+    fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
+        self.watch(self.source.fingerprint(key))
+    }
+
+    fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
+        self.watch(self.source.record(key))
+    }
+
+    fn is_surely_below(&self, key: &Key, height: Height) -> bool {
+        self.source.is_surely_below(key, height)
+    }
+
+    fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {
+        self.watch(self.source.feed(from, limit.max(1)))
+    }
+
+    fn feed_end(&self) -> Position {
+        self.source.feed_end()
+    }
+
+    fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {
+        self.watch(self.source.notes())
+    }
+}
+
+/// Writes a store. Its calls block, so it belongs on a thread of its own.
+pub struct Writer {
+    sink: Box<dyn Sink>,
+    directory: Arc<Directory>,
+    poisoned: bool,
+    owes_all_clear: bool,
+}
+
+impl Writer {
+    /// Writes `commit`, syncs it, calls `on_durable`, and only then lets readers see it.
+    ///
+    /// Any error but [`CommitError::Full`], one from `on_durable` included, poisons the writer.
+    pub fn commit(
+        &mut self,
+        commit: &Commit,
+        on_durable: impl FnOnce() -> io::Result<()>,
+    ) -> Result<(), CommitError> {
+        if std::mem::replace(&mut self.poisoned, true) {
+            return Err(CommitError::Poisoned);
+        }
+        let mut on_durable = Some(on_durable);
+        let result = self.sink.commit(commit, &mut || on_durable.take().map_or(Ok(()), |f| f()));
+        if result.is_ok() && std::mem::take(&mut self.owes_all_clear) {
+            // A flag that stays up costs only a needless merge after the next start.
+            if let Err(error) = self.directory.lower_flag() {
+                tracing::warn!(%error, "can't clear the store's damage flag");
+            }
+        }
+        self.poisoned = !matches!(result, Ok(()) | Err(CommitError::Full));
+        result
+    }
+}

@@ -1,0 +1,50 @@
+//! A background thread that ends when its handle is dropped.
+
+use std::io;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+pub struct Background(Option<(Sender<()>, JoinHandle<()>)>);
+
+/// The handle was dropped.
+pub struct Stopped;
+
+/// How a background thread waits.
+pub struct Pacer(Receiver<()>);
+
+impl Background {
+    pub fn spawn(
+        name: &str,
+        work: impl FnOnce(&Pacer) -> Result<(), Stopped> + Send + 'static,
+    ) -> io::Result<Self> {
+        let (alive, watch) = mpsc::channel();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            let _ = work(&Pacer(watch));
+        })?;
+        Ok(Self(Some((alive, thread))))
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        if let Some((alive, thread)) = self.0.take() {
+            drop(alive);
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Pacer {
+    pub fn sleep(&self, time: Duration) -> Result<(), Stopped> {
+        match self.0.recv_timeout(time) {
+            Err(RecvTimeoutError::Disconnected) => Err(Stopped),
+            _ => Ok(()),
+        }
+    }
+
+    /// Waits as long as `bytes` take at `bytes_per_second`, which must not be zero.
+    pub fn spend(&self, bytes: u64, bytes_per_second: u64) -> Result<(), Stopped> {
+        self.sleep(Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64))
+    }
+}
