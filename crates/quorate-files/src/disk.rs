@@ -13,7 +13,7 @@ use crate::{Cause, Error};
 pub(crate) const MAX_FILE: u64 = 16 << 20;
 
 /// The file's text, without a byte order mark.
-pub(crate) fn read_text(path: &Path) -> Result<Zeroizing<String>, Error> {
+pub fn read_text(path: &Path) -> Result<Zeroizing<String>, Error> {
     let read = || {
         // Room for any secret, so that growing the buffer leaves no copy behind.
         let mut bytes = Zeroizing::new(Vec::with_capacity(4096));

@@ -16,7 +16,7 @@ use quorate_protocol::map::Map;
 use zeroize::Zeroizing;
 
 pub use config::{load_toml, relative_to};
-pub use disk::replace;
+pub use disk::{read_text, replace};
 pub use error::{Cause, Error};
 use line::Secrecy;
 

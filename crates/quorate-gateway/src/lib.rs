@@ -1,15 +1,28 @@
 //! The Redis protocol on top of the client.
+//!
+//! A `connection` parses requests (`resp`), and its `session` turns each into a reply or into an
+//! `action` on some keys. Its `pipeline` keeps the replies in order, and its `lanes` keep each key's
+//! actions in order and run them on the `store`.
 
+mod action;
 mod args;
-
-use std::path::Path;
+mod command;
+mod connection;
+mod describe;
+mod lanes;
+mod limits;
+mod listener;
+mod metrics;
+mod pipeline;
+mod probe;
+mod resp;
+mod security;
+mod server;
+mod session;
+mod store;
+#[cfg(test)]
+mod tests;
 
 pub use args::{Args, Listen};
-
-/// Serves until SIGINT or SIGTERM, then finishes the commands in flight and returns.
-///
-/// It starts its own runtimes, so call it from outside one. It logs through `tracing`, and leaves
-/// the choice of a subscriber to the caller.
-pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
-    anyhow::bail!("serving {} on {} is not written yet", client_config.display(), args.listen)
-}
+pub use resp::check_parser;
+pub use server::run;

@@ -1,0 +1,108 @@
+//! What commands do to one key's value, as pure functions.
+
+use bytes::Bytes;
+
+use crate::resp::{Reply, integer};
+
+/// One command's work on one key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    Get,
+    Exists,
+    /// Stores a value, or deletes the key, if the condition holds.
+    Write {
+        value: Option<Bytes>,
+        condition: Condition,
+        answer: Answer,
+    },
+    Add(i64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Condition {
+    Always,
+    Absent,
+    Present,
+    Equals(Bytes),
+}
+
+/// What a write replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Answer {
+    /// OK, or null if the condition failed.
+    Status,
+    /// 1, or 0 if the condition failed.
+    Count,
+    /// The value that it found.
+    Previous,
+}
+
+/// A key's value as a run of actions goes by.
+pub(crate) struct Cell {
+    pub(crate) value: Option<Bytes>,
+    pub(crate) written: bool,
+}
+
+impl Action {
+    pub(crate) fn is_read(&self) -> bool {
+        matches!(self, Self::Get | Self::Exists)
+    }
+
+    /// Whether neither its effect nor its reply depends on the value before it.
+    pub(crate) fn is_blind(&self) -> bool {
+        matches!(self, Self::Write { condition: Condition::Always, answer: Answer::Status, .. })
+    }
+}
+
+impl Cell {
+    pub(crate) fn new(value: Option<Bytes>) -> Self {
+        Self { value, written: false }
+    }
+
+    pub(crate) fn apply(&mut self, action: &Action) -> Reply {
+        match action {
+            Action::Get => Reply::optional(self.value.clone()),
+            Action::Exists => Reply::Integer(self.value.is_some().into()),
+            Action::Write { value, condition, answer } => {
+                let holds = match condition {
+                    Condition::Always => true,
+                    Condition::Absent => self.value.is_none(),
+                    Condition::Present => self.value.is_some(),
+                    Condition::Equals(expected) => self.value.as_ref() == Some(expected),
+                };
+                let previous = if holds { self.write(value.clone()) } else { self.value.clone() };
+                match answer {
+                    Answer::Status if holds => Reply::OK,
+                    Answer::Status => Reply::Null,
+                    Answer::Count => Reply::Integer(holds.into()),
+                    Answer::Previous => Reply::optional(previous),
+                }
+            }
+            Action::Add(amount) => {
+                let Some(number) = self.value.as_deref().map_or(Some(0), integer) else {
+                    return Reply::not_an_integer();
+                };
+                let Some(sum) = number.checked_add(*amount) else {
+                    return Reply::error("increment or decrement would overflow");
+                };
+                let text = Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes());
+                self.write(Some(text));
+                Reply::Integer(sum)
+            }
+        }
+    }
+
+    fn write(&mut self, value: Option<Bytes>) -> Option<Bytes> {
+        self.written = true;
+        std::mem::replace(&mut self.value, value)
+    }
+}
+
+/// What `actions` leave of `value`, in order.
+pub(crate) fn fold<'a>(value: Option<Bytes>, actions: impl Iterator<Item = &'a Action>) -> Cell {
+    let mut cell = Cell::new(value);
+    for action in actions {
+        cell.apply(action);
+    }
+    cell
+}

@@ -1,0 +1,100 @@
+//! What the gateway says about itself: COMMAND, CONFIG GET and INFO.
+
+use bytes::Bytes;
+use quorate_protocol::record::MAX_VALUE;
+use wildmatch::WildMatch;
+
+use crate::command::{self, COMMANDS, Command, Handler, is};
+use crate::limits::MAX_CONNECTIONS;
+use crate::resp::{Reply, quote};
+
+/// Clients choose their handshake by the server's version. This is the one that ours matches.
+pub(crate) const REDIS_VERSION: &str = "7.2.0";
+
+pub(crate) fn unknown_subcommand(name: &[u8]) -> Reply {
+    Reply::error(format_args!("unknown subcommand {}", quote(name)))
+}
+
+pub(crate) fn command(arguments: &[Bytes]) -> Reply {
+    let all = || Reply::Array(COMMANDS.iter().map(entry).collect());
+    match arguments {
+        [] => all(),
+        [word] if is(word, "info") => all(),
+        [word, names @ ..] if is(word, "info") => {
+            let describe = |name: &Bytes| command::find(name).map(|index| entry(&COMMANDS[index]));
+            Reply::Array(names.iter().map(|name| describe(name).unwrap_or(Reply::Null)).collect())
+        }
+        [word] if is(word, "count") => Reply::Integer(COMMANDS.len() as i64),
+        [word] if is(word, "list") => {
+            Reply::Array(COMMANDS.iter().map(|command| Reply::text(command.name)).collect())
+        }
+        [word, ..] if is(word, "docs") => Reply::Map(Vec::new()),
+        [word, ..] => unknown_subcommand(word),
+    }
+}
+
+/// Name, arity, flags, first key, last key and step, then four lists that are empty here.
+fn entry(command: &Command) -> Reply {
+    let keys = match command.handler {
+        Handler::Key(_) => [1, 1, 1],
+        Handler::Keys(..) => [1, -1, 1],
+        Handler::Local(_) => [0, 0, 0],
+    };
+    let none = Reply::Array(Vec::new());
+    let mut fields = vec![Reply::text(command.name), Reply::Integer(command.arity), none.clone()];
+    fields.extend(keys.map(Reply::Integer));
+    fields.resize(10, none);
+    Reply::Array(fields)
+}
+
+pub(crate) fn config(arguments: &[Bytes]) -> Reply {
+    let (word, patterns) = (&arguments[0], &arguments[1..]);
+    if !is(word, "get") {
+        return unknown_subcommand(word);
+    }
+    if patterns.is_empty() {
+        return Reply::wrong_arity("config|get");
+    }
+    let patterns: Vec<WildMatch> = patterns
+        .iter()
+        .map(|pattern| WildMatch::new(&String::from_utf8_lossy(pattern).to_ascii_lowercase()))
+        .collect();
+    // The settings under which Redis comes nearest to what the store does.
+    let settings = [
+        ("appendfsync", "always".to_owned()),
+        ("appendonly", "yes".to_owned()),
+        ("databases", "1".to_owned()),
+        ("maxclients", MAX_CONNECTIONS.to_string()),
+        ("maxmemory", "0".to_owned()),
+        ("maxmemory-policy", "noeviction".to_owned()),
+        ("proto-max-bulk-len", MAX_VALUE.to_string()),
+        ("save", String::new()),
+        ("timeout", "0".to_owned()),
+    ];
+    let wanted = |name: &str| patterns.iter().any(|pattern| pattern.matches(name));
+    let matching = settings.into_iter().filter(|(name, _)| wanted(name));
+    Reply::Map(matching.map(|(name, value)| (name, Reply::Bulk(value.into()))).collect())
+}
+
+pub(crate) fn info(arguments: &[Bytes]) -> Reply {
+    let server = format!(
+        "redis_version:{REDIS_VERSION}\r\nserver_name:quorate\r\nquorate_version:{}\r\n\
+         redis_mode:standalone\r\nprocess_id:{}",
+        env!("CARGO_PKG_VERSION"),
+        std::process::id(),
+    );
+    let sections = [
+        ("Server", server.as_str()),
+        ("Persistence", "loading:0"),
+        ("Replication", "role:master"),
+        ("Cluster", "cluster_enabled:0"),
+    ];
+    let asked = |name: &str| arguments.iter().any(|word| is(word, name));
+    let all = arguments.is_empty() || ["default", "all", "everything"].into_iter().any(asked);
+    let shown: Vec<String> = sections
+        .into_iter()
+        .filter(|(name, _)| all || asked(name))
+        .map(|(name, fields)| format!("# {name}\r\n{fields}\r\n"))
+        .collect();
+    Reply::Verbatim(shown.join("\r\n"))
+}

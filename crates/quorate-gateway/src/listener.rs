@@ -1,0 +1,109 @@
+//! The listening socket, TCP or Unix.
+
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixSocket, UnixStream};
+use tokio_util::either::Either;
+
+use crate::Listen;
+
+/// Pools open thousands of connections at once.
+const BACKLOG: u32 = 4096;
+
+pub(crate) type Stream = Either<TcpStream, UnixStream>;
+
+pub(crate) enum Listener {
+    Tcp(TcpListener),
+    Unix(UnixListener, PathBuf),
+}
+
+impl Listener {
+    pub(crate) async fn bind(listen: &Listen) -> io::Result<Self> {
+        match listen {
+            Listen::Tcp(address) => {
+                let socket =
+                    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+                socket.set_reuseaddr(true)?;
+                // Accepted sockets inherit these two.
+                socket.set_nodelay(true)?;
+                socket.set_keepalive(true)?;
+                socket.bind(*address)?;
+                socket.listen(BACKLOG).map(Self::Tcp)
+            }
+            Listen::Unix(path) => {
+                if is_abandoned(path).await {
+                    fs::remove_file(path)?;
+                }
+                // Nobody can connect before `listen`, so the mode is in place in time.
+                let socket = UnixSocket::new_stream()?;
+                socket.bind(path)?;
+                fs::set_permissions(path, Permissions::from_mode(0o600))?;
+                Ok(Self::Unix(socket.listen(BACKLOG)?, path.clone()))
+            }
+        }
+    }
+
+    pub(crate) fn address(&self) -> io::Result<Listen> {
+        match self {
+            Self::Tcp(listener) => listener.local_addr().map(Listen::Tcp),
+            Self::Unix(_, path) => Ok(Listen::Unix(path.clone())),
+        }
+    }
+
+    pub(crate) async fn accept(&self) -> io::Result<Stream> {
+        Ok(match self {
+            Self::Tcp(listener) => Either::Left(listener.accept().await?.0),
+            Self::Unix(listener, _) => Either::Right(listener.accept().await?.0),
+        })
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        if let Self::Unix(_, path) = self {
+            let _ = fs::remove_file(path);
+        }
+    }
+}
+
+/// Whether `path` is a socket that a killed process left behind.
+async fn is_abandoned(path: &Path) -> bool {
+    let refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
+    fs::symlink_metadata(path).is_ok_and(|file| file.file_type().is_socket())
+        && UnixStream::connect(path).await.is_err_and(refused)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_unix_socket_is_private_and_replaces_only_an_abandoned_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("socket");
+        let listen = Listen::Unix(path.clone());
+        let in_use = async || Listener::bind(&listen).await.err().unwrap().kind();
+
+        drop(UnixListener::bind(&path).unwrap());
+        let listener = Listener::bind(&listen).await.unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(in_use().await, io::ErrorKind::AddrInUse);
+        drop(listener);
+        assert!(!path.exists());
+
+        fs::write(&path, "data").unwrap();
+        assert_eq!(in_use().await, io::ErrorKind::AddrInUse);
+        assert_eq!(fs::read(&path).unwrap(), b"data");
+    }
+
+    #[tokio::test]
+    async fn accepted_connections_send_small_replies_at_once() {
+        let listener = Listener::bind(&"127.0.0.1:0".parse().unwrap()).await.unwrap();
+        let _peer = TcpStream::connect(listener.address().unwrap().to_string()).await.unwrap();
+        let accepted = listener.accept().await.unwrap();
+        assert!(matches!(accepted, Either::Left(stream) if stream.nodelay().unwrap()));
+    }
+}

@@ -1,0 +1,79 @@
+//! What the connections count. No label comes from a request.
+
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Registry, Unit};
+
+use crate::command::{COMMANDS, Handler};
+use crate::lanes::Outcome;
+use crate::resp::Reply;
+use crate::store::Failure;
+
+type Label = [(&'static str, &'static str); 1];
+
+pub(crate) struct Metrics {
+    /// By place in [`COMMANDS`], for the commands that touch keys.
+    latencies: Vec<Option<Histogram>>,
+    /// The same, for all commands.
+    commands: Vec<Counter>,
+    errors: Family<Label, Counter>,
+    pub(crate) connections: Gauge,
+    pub(crate) refused_connections: Counter,
+}
+
+impl Metrics {
+    pub(crate) fn new(registry: &mut Registry) -> Self {
+        let commands = Family::<Label, Counter>::default();
+        let latencies = Family::<Label, Histogram>::new_with_constructor(|| {
+            Histogram::new(exponential_buckets(0.000_25, 2.0, 17))
+        });
+        let metrics = Self {
+            latencies: COMMANDS
+                .iter()
+                .map(|command| {
+                    (!matches!(command.handler, Handler::Local(_)))
+                        .then(|| latencies.get_or_create_owned(&[("command", command.name)]))
+                })
+                .collect(),
+            commands: COMMANDS
+                .iter()
+                .map(|command| commands.get_or_create_owned(&[("command", command.name)]))
+                .collect(),
+            errors: Family::default(),
+            connections: Gauge::default(),
+            refused_connections: Counter::default(),
+        };
+        // An alert on a rate needs the series to exist before its first error.
+        for kind in ["refused", "not_applied", "outcome_unknown"] {
+            metrics.errors.get_or_create_owned(&[("kind", kind)]);
+        }
+        registry.register("commands", "Commands answered", commands);
+        let help = "Time from reading a command to encoding its reply";
+        registry.register_with_unit("command_duration", help, Unit::Seconds, latencies);
+        registry.register("errors", "Error replies", metrics.errors.clone());
+        registry.register("connections", "Open connections", metrics.connections.clone());
+        let help = "Connections closed at once, because too many were open";
+        registry.register("refused_connections", help, metrics.refused_connections.clone());
+        metrics
+    }
+
+    pub(crate) fn record(&self, command: Option<usize>, outcome: &Outcome, latency: Duration) {
+        if let Some(command) = command {
+            self.commands[command].inc();
+            if let Some(latencies) = &self.latencies[command] {
+                latencies.observe(latency.as_secs_f64());
+            }
+        }
+        let kind = match outcome {
+            Ok(Reply::Error(_)) => "refused",
+            Ok(_) => return,
+            Err(Failure { outcome_unknown: false, .. }) => "not_applied",
+            Err(Failure { outcome_unknown: true, .. }) => "outcome_unknown",
+        };
+        self.errors.get_or_create(&[("kind", kind)]).inc();
+    }
+}

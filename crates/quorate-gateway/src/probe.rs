@@ -1,0 +1,144 @@
+//! What the gateway reports over HTTP: its readiness, and its client's view of the cluster.
+
+use std::fmt;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::future::select_ok;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
+use prometheus_client::metrics::TypedMetric;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use quorate_client::{Client, Reputation};
+use tokio_util::sync::CancellationToken;
+
+use crate::limits::Budget;
+
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE_KEYS: usize = 8;
+
+pub(crate) struct Probe {
+    registry: Registry,
+    reachable: Mutex<Result<(), String>>,
+    stopping: CancellationToken,
+}
+
+impl Probe {
+    pub(crate) fn new(registry: Registry, stopping: CancellationToken) -> Arc<Self> {
+        let reachable = Mutex::new(Err("the cluster has not answered yet".into()));
+        Arc::new(Self { registry, reachable, stopping })
+    }
+
+    /// Keeps reading a few keys. One answer makes the gateway ready: if a single stalled group
+    /// made it unready, a load balancer would drop every gateway, and the healthy groups with them.
+    pub(crate) async fn watch(self: Arc<Self>, client: Client) {
+        let client = client.with_timeout(PROBE_TIMEOUT);
+        loop {
+            let reads = (0..PROBE_KEYS).map(|key| client.get(format!("quorate:probe:{key}")));
+            let now = select_ok(reads).await.map(drop).map_err(|error| error.reason().to_string());
+            let before = std::mem::replace(&mut *self.reachable.lock().unwrap(), now.clone());
+            match now {
+                Ok(()) if before.is_err() => tracing::info!("the cluster answers"),
+                Err(cause) if before.is_ok() => {
+                    tracing::warn!(?cause, "the cluster does not answer")
+                }
+                _ => {}
+            }
+            tokio::time::sleep(PROBE_EVERY).await;
+        }
+    }
+}
+
+impl quorate_net::http::Probe for Probe {
+    fn metrics(&self) -> String {
+        let mut page = String::new();
+        text::encode(&mut page, &self.registry).expect("writing to a string can't fail");
+        page
+    }
+
+    fn ready(&self) -> Result<(), String> {
+        if self.stopping.is_cancelled() {
+            return Err("shutting down".into());
+        }
+        self.reachable.lock().unwrap().clone()
+    }
+}
+
+/// The figures that are read when they are scraped.
+pub(crate) struct Readings {
+    pub(crate) client: Client,
+    pub(crate) budget: Arc<Budget>,
+}
+
+impl fmt::Debug for Readings {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("Readings").finish_non_exhaustive()
+    }
+}
+
+impl Collector for Readings {
+    fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
+        let (map, counters) = (self.client.map(), self.client.counters());
+        let gauge = |value: u64| ConstGauge::new(value as f64);
+        let help = "Bytes of requests and replies charged to the shared budget";
+        single(&mut out, "buffered_bytes", help, gauge(self.budget.used() as u64))?;
+        single(&mut out, "map_epoch", "The newest map known", gauge(map.epoch()))?;
+        for (name, help, total) in [
+            ("signed_batches", "Batches signed", counters.batches),
+            ("signed_items", "Records and proposals signed", counters.items),
+            ("prepares", "Prepare rounds begun", counters.prepares),
+        ] {
+            single(&mut out, name, help, ConstCounter::new(total))?;
+        }
+        let rounds = ["1", "2", "3+"].into_iter().zip(counters.read_rounds.map(ConstCounter::new));
+        labelled(&mut out, "reads", "Quorum reads", "rounds", rounds)?;
+
+        let reputations = self.client.reputations();
+        let replicas = || {
+            let named = |(id, reputation): &(_, Reputation)| {
+                Some((map.nodes.get(id)?.name.as_str(), *reputation))
+            };
+            reputations.iter().filter_map(named)
+        };
+        let counts = |count: fn(Reputation) -> u64| {
+            replicas().map(move |(name, reputation)| (name, ConstCounter::new(count(reputation))))
+        };
+        let help = "Answers that no honest replica gives";
+        labelled(&mut out, "replica_lies", help, "replica", counts(|of| of.lies))?;
+        let help = "Reads on which the replica was outvoted";
+        labelled(&mut out, "replica_dissents", help, "replica", counts(|of| of.dissents))?;
+        let help = "Times that the replica was late, and others were asked";
+        labelled(&mut out, "replica_delays", help, "replica", counts(|of| of.delays))?;
+        let help = "The replica's smoothed time to answer a read";
+        let seconds = replicas().map(|(name, of)| (name, ConstGauge::new(of.latency as f64 / 1e6)));
+        labelled(&mut out, "replica_latency_seconds", help, "replica", seconds)
+    }
+}
+
+fn single(
+    out: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    metric: impl EncodeMetric,
+) -> fmt::Result {
+    metric.encode(out.encode_descriptor(name, help, None, metric.metric_type())?)
+}
+
+fn labelled<'a, M: EncodeMetric + TypedMetric>(
+    out: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    label: &str,
+    series: impl Iterator<Item = (&'a str, M)>,
+) -> fmt::Result {
+    let mut family = out.encode_descriptor(name, help, None, M::TYPE)?;
+    for (value, metric) in series {
+        // The encoder writes label values as they are.
+        let value = value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        metric.encode(family.encode_family(&[(label, value)])?)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,137 @@
+//! Who may reach the gateway, which holds the keys to a whole namespace.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use aws_lc_rs::digest::{Digest, SHA256, digest};
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{Args, Listen};
+
+const MAX_PASSWORD: usize = 1024;
+
+pub(crate) struct Security {
+    pub(crate) password: Option<Password>,
+    pub(crate) tls: Option<TlsAcceptor>,
+}
+
+impl Security {
+    pub(crate) fn load(args: &Args) -> anyhow::Result<Self> {
+        let tls_files = args.tls_cert.as_deref().zip(args.tls_key.as_deref());
+        if let Listen::Tcp(address) = args.listen {
+            let protected = args.password_file.is_some() && tls_files.is_some();
+            ensure!(
+                protected || address.ip().to_canonical().is_loopback(),
+                "{address} is not a loopback address, and the gateway holds the keys: \
+                 give --password-file, --tls-cert and --tls-key, or listen on 127.0.0.1"
+            );
+        }
+        Ok(Self {
+            password: args.password_file.as_deref().map(Password::load).transpose()?,
+            tls: tls_files.map(|(chain, key)| acceptor(chain, key)).transpose()?,
+        })
+    }
+}
+
+/// A password's digest, so that comparing takes the same time whatever the lengths.
+#[derive(Clone)]
+pub(crate) struct Password(Digest);
+
+impl Password {
+    pub(crate) fn new(password: &str) -> Self {
+        Self(digest(&SHA256, password.as_bytes()))
+    }
+
+    fn load(path: &Path) -> anyhow::Result<Self> {
+        let text = quorate_files::read_text(path)?;
+        let password = text.trim_matches(['\r', '\n']);
+        ensure!(
+            (1..=MAX_PASSWORD).contains(&password.len()) && !password.contains(['\r', '\n']),
+            "{}: expected a password of 1 to {MAX_PASSWORD} bytes, on one line",
+            path.display()
+        );
+        Ok(Self::new(password))
+    }
+
+    pub(crate) fn matches(&self, given: &[u8]) -> bool {
+        verify_slices_are_equal(self.0.as_ref(), digest(&SHA256, given).as_ref()).is_ok()
+    }
+}
+
+fn acceptor(chain_path: &Path, key_path: &Path) -> anyhow::Result<TlsAcceptor> {
+    let no_chain = || format!("{}: expected certificates in PEM", chain_path.display());
+    let chain: Vec<CertificateDer> =
+        CertificateDer::pem_slice_iter(quorate_files::read_text(chain_path)?.as_bytes())
+            .collect::<Result<_, _>>()
+            .with_context(no_chain)?;
+    ensure!(!chain.is_empty(), no_chain());
+    // The parser's error is dropped, because it can quote the file.
+    let key = PrivateKeyDer::from_pem_slice(quorate_files::read_text(key_path)?.as_bytes())
+        .ok()
+        .with_context(|| format!("{}: expected a private key in PEM", key_path.display()))?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .with_context(|| {
+            format!("can't serve TLS with {} and {}", chain_path.display(), key_path.display())
+        })?;
+    Ok(Arc::new(config).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn args(listen: &str, password_file: Option<&Path>) -> Args {
+        Args {
+            listen: listen.parse().unwrap(),
+            password_file: password_file.map(Into::into),
+            tls_cert: None,
+            tls_key: None,
+            metrics: None,
+            threads: 1.try_into().unwrap(),
+        }
+    }
+
+    fn refusal(args: &Args) -> String {
+        Security::load(args).err().expect("refused").to_string()
+    }
+
+    #[test]
+    fn other_addresses_need_both_a_password_and_tls() {
+        for local in ["127.0.0.1:0", "[::1]:0", "[::ffff:127.0.0.1]:0", "unix:socket"] {
+            assert!(Security::load(&args(local, None)).is_ok(), "{local}");
+        }
+        let file = Path::new("unread");
+        let tls_only = Args {
+            tls_cert: Some(file.into()),
+            tls_key: Some(file.into()),
+            ..args("[::]:0", None)
+        };
+        for open in [args("0.0.0.0:0", None), args("0.0.0.0:0", Some(file)), tls_only] {
+            assert!(refusal(&open).contains("not a loopback address"));
+        }
+    }
+
+    #[test]
+    fn a_password_file_is_one_line_however_it_was_saved() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let args = args("127.0.0.1:0", Some(file.path()));
+        for saved in ["a secret", "a secret\n", "\u{feff}a secret\r\n\r\n"] {
+            std::fs::write(&file, saved).unwrap();
+            let password = Security::load(&args).unwrap().password.unwrap();
+            assert!(password.matches(b"a secret") && !password.matches(b"a secre"));
+        }
+        for saved in ["", "\n", "two\nlines"] {
+            std::fs::write(&file, saved).unwrap();
+            assert!(refusal(&args).contains("on one line"));
+        }
+    }
+}

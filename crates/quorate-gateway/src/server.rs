@@ -1,0 +1,145 @@
+//! Start-up, accepting connections, and shutdown.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use prometheus_client::registry::Registry;
+use quorate_client::{Client, ClientConfig};
+use tokio::io::AsyncWriteExt;
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::Args;
+use crate::connection::{self, Shared};
+use crate::limits::{Budget, MAX_CONNECTIONS, SHARED_BYTES};
+use crate::listener::{Listener, Stream};
+use crate::metrics::Metrics;
+use crate::probe::{Probe, Readings};
+use crate::security::Security;
+
+const TLS_HANDSHAKE: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// Serves until SIGINT or SIGTERM, then finishes the commands in flight and returns.
+///
+/// It starts its own runtime, so call it from outside one. It logs through `tracing`, and leaves
+/// the choice of a subscriber to the caller.
+pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
+    let security = Security::load(&args)?;
+    let config = ClientConfig::load(client_config)?;
+    quorate_net::raise_file_limit().context("can't raise the limit on open files")?;
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(args.threads.get())
+        .thread_name("gateway")
+        .enable_all()
+        .build()?;
+    runtime.block_on(serve(&config, &args, security))
+}
+
+async fn serve(config: &ClientConfig, args: &Args, security: Security) -> anyhow::Result<()> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut signalled = async || {
+        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+    };
+
+    let client = Client::from_config(config)?;
+    let mut registry = Registry::with_prefix("quorate_gateway");
+    let shared = Arc::new(Shared {
+        store: client.clone(),
+        password: security.password,
+        budget: Budget::new(SHARED_BYTES),
+        metrics: Metrics::new(&mut registry),
+        stopping: CancellationToken::new(),
+    });
+    let readings = Readings { client: client.clone(), budget: shared.budget.clone() };
+    registry.register_collector(Box::new(readings));
+
+    let listener = Listener::bind(&args.listen)
+        .await
+        .with_context(|| format!("can't listen on {}", args.listen))?;
+    let mut http = None;
+    if let Some(address) = args.metrics {
+        let probe = Probe::new(registry, shared.stopping.clone());
+        let server = quorate_net::http::Server::start(address, probe.clone())
+            .with_context(|| format!("can't serve metrics on {address}"))?;
+        tracing::info!(address = %server.address(), "serving metrics");
+        tokio::spawn(probe.watch(client));
+        http = Some(server);
+    }
+    let (tls, password) = (security.tls.is_some(), shared.password.is_some());
+    tracing::info!(address = %listener.address()?, tls, password, "gateway listening");
+
+    let connections = TaskTracker::new();
+    tokio::select! {
+        () = accept(listener, security.tls, &shared, &connections) => {}
+        () = signalled() => {}
+    }
+
+    tracing::info!(connections = connections.len(), "finishing the commands in flight");
+    shared.stopping.cancel();
+    connections.close();
+    // A command may wait for a running operation, then for the reads ahead of it, then for its own.
+    let grace = config.options().timeout.saturating_mul(3).saturating_add(Duration::from_secs(1));
+    tokio::select! {
+        _ = timeout(grace, connections.wait()) => {}
+        () = signalled() => {}
+    }
+    tracing::info!(unfinished_connections = connections.len(), "gateway stopped");
+    drop(http);
+    Ok(())
+}
+
+async fn accept(
+    listener: Listener,
+    tls: Option<TlsAcceptor>,
+    shared: &Arc<Shared<Client>>,
+    connections: &TaskTracker,
+) {
+    for id in 1.. {
+        match listener.accept().await {
+            Ok(mut stream) if connections.len() >= MAX_CONNECTIONS => {
+                shared.metrics.refused_connections.inc();
+                if tls.is_none() {
+                    let refusal = stream.write_all(b"-ERR max number of clients reached\r\n");
+                    let _ = timeout(ACCEPT_RETRY, refusal).await;
+                }
+            }
+            Ok(stream) => {
+                let (tls, shared) = (tls.clone(), shared.clone());
+                connections.spawn(async move {
+                    shared.metrics.connections.inc();
+                    if let Err(error) = converse(stream, tls, id, &shared).await {
+                        tracing::debug!(connection = id, %error, "connection failed");
+                    }
+                    shared.metrics.connections.dec();
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "can't accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY).await;
+            }
+        }
+    }
+}
+
+async fn converse(
+    stream: Stream,
+    tls: Option<TlsAcceptor>,
+    id: i64,
+    shared: &Shared<Client>,
+) -> io::Result<()> {
+    let Some(tls) = tls else { return connection::serve(stream, id, shared).await };
+    let handshake = Box::pin(timeout(TLS_HANDSHAKE, tls.accept(stream)));
+    match shared.stopping.run_until_cancelled(handshake).await {
+        Some(stream) => connection::serve(Box::new(stream??), id, shared).await,
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,239 @@
+//! A connection's own state: its handshake, and whether it may run commands.
+
+use bytes::Bytes;
+
+use crate::command::{self, COMMANDS, Command, Gather, Handler, Work, is};
+use crate::describe::{REDIS_VERSION, unknown_subcommand};
+use crate::resp::{Protocol, Reply, integer, quote};
+use crate::security::Password;
+
+const MAX_CLIENT_NAME: usize = 1024;
+
+pub(crate) struct Session {
+    id: i64,
+    password: Option<Password>,
+    name: Option<Bytes>,
+    /// Between a refused MULTI and its EXEC or DISCARD.
+    in_transaction: bool,
+    pub(crate) authenticated: bool,
+    pub(crate) protocol: Protocol,
+    /// Set once no further request may be read.
+    pub(crate) ended: bool,
+}
+
+/// What a request comes to.
+pub(crate) struct Plan<'a> {
+    /// Its place in [`COMMANDS`].
+    pub(crate) command: Option<usize>,
+    /// Work for the cluster, or else the reply.
+    pub(crate) work: Result<Work<'a>, Reply>,
+}
+
+impl Session {
+    pub(crate) fn new(id: i64, password: Option<Password>) -> Self {
+        Self {
+            id,
+            authenticated: password.is_none(),
+            password,
+            name: None,
+            in_transaction: false,
+            protocol: Protocol::default(),
+            ended: false,
+        }
+    }
+
+    /// Interprets a request of one word or more. Returns `None` if it deserves no reply.
+    pub(crate) fn interpret<'a>(&mut self, words: &'a [Bytes]) -> Option<Plan<'a>> {
+        let (name, arguments) = words.split_first()?;
+        let command = command::find(name);
+        let work = match command {
+            Some(index) => self.run(&COMMANDS[index], arguments),
+            // A web page can make a browser send lines of its choice, after these headers.
+            None if is(name, "post") || is(name, "host:") => {
+                tracing::warn!(connection = self.id, "closing a connection that spoke HTTP");
+                self.ended = true;
+                return None;
+            }
+            None => Err(command::unknown(name, arguments)),
+        };
+        Some(Plan { command, work })
+    }
+
+    fn run<'a>(&mut self, command: &Command, arguments: &'a [Bytes]) -> Result<Work<'a>, Reply> {
+        let name = command.name;
+        if !command.accepts(1 + arguments.len()) {
+            return Err(Reply::wrong_arity(name));
+        }
+        if !self.authenticated && !matches!(name, "auth" | "hello" | "quit" | "reset") {
+            return Err(Reply::Error("NOAUTH Authentication required.".into()));
+        }
+        if self.in_transaction && !matches!(name, "exec" | "discard" | "quit" | "reset") {
+            return Err(Reply::error(
+                "not executed: MULTI is not supported, and commands are refused until EXEC or DISCARD",
+            ));
+        }
+        match &command.handler {
+            Handler::Key(parse) => {
+                Work::new(&arguments[..1], parse(&arguments[1..])?, Gather::Only)
+            }
+            Handler::Keys(action, gather) => Work::new(arguments, action.clone(), *gather),
+            Handler::Local(answer) => Err(answer(self, arguments)),
+        }
+    }
+
+    pub(crate) fn hello(&mut self, arguments: &[Bytes]) -> Reply {
+        if let Err(error) = self.negotiate(arguments) {
+            return error;
+        }
+        Reply::Map(vec![
+            ("server", Reply::text("quorate")),
+            ("version", Reply::text(REDIS_VERSION)),
+            ("proto", Reply::Integer(self.protocol as i64)),
+            ("id", Reply::Integer(self.id)),
+            ("mode", Reply::text("standalone")),
+            ("role", Reply::text("master")),
+            ("modules", Reply::Array(Vec::new())),
+        ])
+    }
+
+    fn negotiate(&mut self, arguments: &[Bytes]) -> Result<(), Reply> {
+        let protocol = match arguments.first().map(|version| integer(version)) {
+            None => self.protocol,
+            Some(Some(2)) => Protocol::Resp2,
+            Some(Some(3)) => Protocol::Resp3,
+            Some(Some(_)) => Err(Reply::Error("NOPROTO unsupported protocol version".into()))?,
+            Some(None) => Err(Reply::error("Protocol version is not an integer or out of range"))?,
+        };
+        let (mut login, mut name) = (None, self.name.clone());
+        let mut options = arguments.get(1..).unwrap_or_default();
+        while let Some((option, rest)) = options.split_first() {
+            match rest {
+                [user, password, rest @ ..] if is(option, "auth") => {
+                    (login, options) = (Some((user, password)), rest);
+                }
+                [chosen, rest @ ..] if is(option, "setname") => {
+                    (name, options) = (client_name(chosen)?, rest);
+                }
+                _ => Err(Reply::error(format!("Syntax error in HELLO option {}", quote(option))))?,
+            }
+        }
+        if let Some((user, password)) = login {
+            self.log_in(user, password)?;
+        }
+        if !self.authenticated {
+            return Err(Reply::Error(
+                "NOAUTH HELLO must be called with the client already authenticated, otherwise the \
+                 HELLO <proto> AUTH <user> <pass> option can be used to authenticate the client \
+                 and select the RESP protocol version at the same time"
+                    .into(),
+            ));
+        }
+        (self.protocol, self.name) = (protocol, name);
+        Ok(())
+    }
+
+    pub(crate) fn auth(&mut self, arguments: &[Bytes]) -> Reply {
+        let result = match arguments {
+            [_] if self.password.is_none() => Err(Reply::error(
+                "AUTH <password> called without any password configured for the default user. \
+                 Are you sure your configuration is correct?",
+            )),
+            [password] => self.log_in(b"default", password),
+            [user, password] => self.log_in(user, password),
+            _ => Err(Reply::syntax_error()),
+        };
+        result.err().unwrap_or(Reply::OK)
+    }
+
+    fn log_in(&mut self, user: &[u8], given: &[u8]) -> Result<(), Reply> {
+        let matches = self.password.as_ref().is_none_or(|password| password.matches(given));
+        if !matches || user != b"default" {
+            let wrong = "WRONGPASS invalid username-password pair or user is disabled.";
+            return Err(Reply::Error(wrong.into()));
+        }
+        self.authenticated = true;
+        Ok(())
+    }
+
+    pub(crate) fn client(&mut self, arguments: &[Bytes]) -> Reply {
+        let (word, rest) = (&arguments[0], &arguments[1..]);
+        let known = ["id", "getname", "setname", "setinfo"].into_iter().find(|name| is(word, name));
+        match (known, rest) {
+            (None, _) => unknown_subcommand(word),
+            (Some("id"), []) => Reply::Integer(self.id),
+            (Some("getname"), []) => Reply::optional(self.name.clone()),
+            (Some("setname"), [name]) => {
+                client_name(name).map(|name| self.name = name).err().unwrap_or(Reply::OK)
+            }
+            (Some("setinfo"), [field, _]) if is(field, "lib-name") || is(field, "lib-ver") => {
+                Reply::OK
+            }
+            (Some("setinfo"), [field, _]) => {
+                Reply::error(format_args!("Unrecognized option {}", quote(field)))
+            }
+            (Some(name), _) => Reply::wrong_arity(&format!("client|{name}")),
+        }
+    }
+
+    pub(crate) fn quit(&mut self, _: &[Bytes]) -> Reply {
+        self.ended = true;
+        Reply::OK
+    }
+
+    pub(crate) fn reset(&mut self, _: &[Bytes]) -> Reply {
+        *self = Self::new(self.id, self.password.take());
+        Reply::Status("RESET")
+    }
+
+    /// Clients send a whole transaction before they read any reply, so refusing MULTI alone would
+    /// run its commands one by one.
+    pub(crate) fn multi(&mut self, _: &[Bytes]) -> Reply {
+        self.in_transaction = true;
+        Reply::error(
+            "MULTI is not supported: there are no transactions, so commands are refused until \
+             EXEC or DISCARD; use a pipeline without a transaction, or SET with IFEQ",
+        )
+    }
+
+    pub(crate) fn exec(&mut self, _: &[Bytes]) -> Reply {
+        if std::mem::take(&mut self.in_transaction) {
+            Reply::Error("EXECABORT Transaction discarded because of previous errors.".into())
+        } else {
+            Reply::error("EXEC without MULTI")
+        }
+    }
+
+    pub(crate) fn discard(&mut self, _: &[Bytes]) -> Reply {
+        if std::mem::take(&mut self.in_transaction) {
+            Reply::OK
+        } else {
+            Reply::error("DISCARD without MULTI")
+        }
+    }
+}
+
+pub(crate) fn ping(_: &mut Session, arguments: &[Bytes]) -> Reply {
+    match arguments {
+        [] => Reply::Status("PONG"),
+        [message] => Reply::Bulk(message.clone()),
+        _ => Reply::wrong_arity("ping"),
+    }
+}
+
+pub(crate) fn select(_: &mut Session, arguments: &[Bytes]) -> Reply {
+    match integer(&arguments[0]) {
+        Some(0) => Reply::OK,
+        Some(_) => Reply::error("DB index is out of range"),
+        None => Reply::not_an_integer(),
+    }
+}
+
+fn client_name(name: &[u8]) -> Result<Option<Bytes>, Reply> {
+    if name.len() > MAX_CLIENT_NAME {
+        Err(Reply::error(format_args!("Client names have at most {MAX_CLIENT_NAME} bytes.")))
+    } else if name.iter().all(u8::is_ascii_graphic) {
+        Ok((!name.is_empty()).then(|| Bytes::copy_from_slice(name)))
+    } else {
+        Err(Reply::error("Client names cannot contain spaces, newlines or special characters."))
+    }
+}

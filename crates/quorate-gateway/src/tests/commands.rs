@@ -1,0 +1,127 @@
+use super::Gateway;
+use crate::security::Password;
+
+/// Checks each exchange, in order, on one connection.
+async fn check(gateway: &Gateway, exchanges: &[(&str, &str)]) {
+    let mut peer = gateway.connect();
+    for (commands, replies) in exchanges {
+        assert_eq!(peer.ask(commands).await, *replies, "{commands}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn set_honours_its_options() {
+    let exchanges = [
+        ("SET k a XX|SET k a IFEQ ''|GET k", "$-1|$-1|$-1|"),
+        ("set k a nx get|SET k b NX GET|SET k b NX|GET k", "$-1|$1|a|$-1|$1|a|"),
+        ("SET k b IFEQ x|SET k b IFEQ x GET|SET k b IFEQ a|GET k", "$-1|$1|a|+OK|$1|b|"),
+        ("SET k '' XX GET KEEPTTL|GET k|EXISTS k", "$1|b|$0||:1|"),
+        ("SET k c NX XX|SET k c XX IFEQ b|SET k c IFEQ|SET k c Z", &"-ERR syntax error|".repeat(4)),
+        ("SET k c PX 5", "-ERR SET with an expiry is not supported: keys never expire|"),
+        ("GETSET k d|SETNX k e|GETDEL k|SETNX k e", "$0||:0|$1|d|:1|"),
+        ("SET k", "-ERR wrong number of arguments for 'set' command|"),
+    ];
+    check(&Gateway::new(), &exchanges).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn counters_check_their_range() {
+    let not_integer = "-ERR value is not an integer or out of range|";
+    let exchanges = [
+        ("INCR n|DECRBY n 5|DECR n|INCRBY n -1|GET n", ":1|:-4|:-5|:-6|$2|-6|"),
+        ("INCRBY n -9223372036854775803", "-ERR increment or decrement would overflow|"),
+        ("DECRBY n -9223372036854775808", "-ERR decrement would overflow|"),
+        ("INCRBY n +1", not_integer),
+        ("INCRBY n -9223372036854775802", ":-9223372036854775808|"),
+        ("SET n 01|INCR n|GET n", &format!("+OK|{not_integer}$2|01|")),
+    ];
+    check(&Gateway::new(), &exchanges).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_keys_count_as_in_redis() {
+    let long_key = format!("DEL a {}|EXISTS a", "k".repeat(1025));
+    let exchanges = [
+        ("SET a 1|SET b 1", "+OK|+OK|"),
+        ("EXISTS a a c|MGET a c a", ":2|*3|$1|1|$-1|$1|1|"),
+        (&long_key, "-ERR the key has 1025 bytes, and the limit is 1024|:1|"),
+        ("DEL a a b c", ":2|"),
+        ("DEL a", ":0|"),
+    ];
+    check(&Gateway::new(), &exchanges).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_reply_uses_the_protocol_of_its_own_turn() {
+    let replies = Gateway::new().connect().ask("GET k|HELLO 3|GET k|HELLO 4|RESET|GET k").await;
+    assert!(replies.starts_with("$-1|%7|$6|server|$7|quorate|"), "{replies}");
+    assert!(replies.ends_with("|_|-NOPROTO unsupported protocol version|+RESET|$-1|"), "{replies}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn handshakes_are_answered() {
+    let exchanges = [
+        (
+            "PING|PING a|ECHO b|SELECT 0|SELECT 1",
+            "+PONG|$1|a|$1|b|+OK|-ERR DB index is out of range|",
+        ),
+        ("CLIENT GETNAME|CLIENT SETNAME me|CLIENT GETNAME|CLIENT ID", "$-1|+OK|$2|me|:7|"),
+        ("CLIENT SETINFO LIB-NAME x|COMMAND DOCS|CONFIG GET s?v*", "+OK|*0|*2|$4|save|$0||"),
+        ("COMMAND INFO mget z", "*2|*10|$4|mget|:-2|*0|:1|:-1|:1|*0|*0|*0|*0|$-1|"),
+        ("INFO persistence", "$26|# Persistence|loading:0||"),
+        ("QUIT|PING", "+OK|"),
+    ];
+    check(&Gateway::new(), &exchanges).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_inside_a_refused_transaction_runs() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    let replies = peer.ask("MULTI|SET k 1|MULTI|INCR k|EXEC|MULTI|DEL k|DISCARD|MSET k 1").await;
+    let codes: Vec<_> = replies.split_terminator('|').filter_map(|r| r.split(' ').next()).collect();
+    assert_eq!(codes.join(" "), "-ERR -ERR -ERR -ERR -EXECABORT -ERR -ERR +OK -ERR");
+    assert!(gateway.started().is_empty());
+    assert_eq!(peer.ask("EXEC|INCR k").await, "-ERR EXEC without MULTI|:1|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_password_guards_every_command() {
+    let gateway = Gateway::with(|shared| shared.password = Some(Password::new("secret")));
+    let no_auth = "-NOAUTH Authentication required.|";
+    let wrong = "-WRONGPASS invalid username-password pair or user is disabled.|";
+    let exchanges = [
+        ("SET k 1|PING|INFO|MULTI", &no_auth.repeat(4)[..]),
+        ("AUTH guess|AUTH other secret|HELLO 3 AUTH default guess", &wrong.repeat(3)),
+        ("AUTH secret|GET k|RESET|GET k", &format!("+OK|$-1|+RESET|{no_auth}")),
+    ];
+    check(&gateway, &exchanges).await;
+    assert_eq!(gateway.started(), ["get"]);
+    assert!(gateway.connect().ask("HELLO 3").await.starts_with("-NOAUTH"));
+    assert!(gateway.connect().ask("HELLO 3 AUTH default secret|GET k").await.ends_with("|_|"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn http_closes_the_connection_before_its_body() {
+    let gateway = Gateway::new();
+    for start in ["POST / HTTP/1.1", "PUT / HTTP/1.1|Host: example"] {
+        let mut peer = gateway.connect();
+        peer.ask(&format!("{start}||SET k 1")).await;
+        peer.closed().await.unwrap();
+    }
+    assert!(gateway.started().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn errors_escape_what_they_quote() {
+    let replies = Gateway::new().connect().ask(r#""a\r\n+OK" "\x1b\xff""#).await;
+    assert_eq!(replies, r"-ERR unknown command 'a\r\n+OK', with args beginning with: '\x1b\xff' |");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_protocol_error_follows_the_earlier_replies_and_closes() {
+    let mut peer = Gateway::new().connect();
+    let replies = peer.ask("INCR k|*1|$x|INCR k").await;
+    assert_eq!(replies, ":1|-ERR Protocol error: invalid bulk length|");
+    peer.closed().await.unwrap();
+}

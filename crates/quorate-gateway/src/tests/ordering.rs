@@ -1,0 +1,138 @@
+use std::time::Duration;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tokio::io::AsyncWriteExt;
+use tokio::time::sleep;
+
+use super::{Fate, Gateway};
+
+const UNKNOWN: &str = "-UNKNOWN outcome unknown: deadline|";
+const FENCED: &str =
+    "-NOTAPPLIED not applied: an earlier write to this key in the pipeline may yet take effect|";
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_on_one_key_takes_the_fewest_and_cheapest_operations() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    let counts: String = (1..=1000).map(|count| format!(":{count}|")).collect();
+    assert_eq!(peer.ask(&"INCR k|".repeat(1000)).await, counts);
+    assert_eq!(gateway.started(), ["update"]);
+    let replies = peer.ask("GET k|EXISTS k|SET k 1|INCR k|GET k|DEL k").await;
+    assert_eq!(replies, "$4|1000|:1|+OK|:2|$1|2|:1|");
+    assert_eq!(gateway.started(), ["get", "put"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_key_delays_the_replies_of_others_but_not_their_effect() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::After(3500)]);
+    assert_eq!(peer.ask("INCR slow").await, "");
+    assert_eq!(peer.ask("SET quick 1").await, "");
+    assert_eq!(gateway.connect().ask("GET quick").await, "$1|1|");
+    assert_eq!(peer.replies().await, ":1|+OK|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_never_joins_a_round_that_began_before_it() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::After(1500)]);
+    assert_eq!(peer.ask("GET k").await, "");
+    assert_eq!(peer.ask("GET k").await, "$-1|$-1|");
+    assert_eq!(gateway.started(), ["get", "get"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unknown_outcome_fences_its_key_until_the_peer_has_been_told() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    // The slow read holds back the error, so the last INCR is surely sent in ignorance of it.
+    gateway.script([Fate::After(500), Fate::Unknown]);
+    for commands in ["GET slow\n", "INCR k\nGET k\n", "INCR k\nINCR other\n"] {
+        peer.send(commands).await;
+        sleep(Duration::from_millis(2)).await;
+    }
+    sleep(Duration::from_millis(100)).await;
+    let read = "-NOTAPPLIED not applied: deadline|";
+    assert_eq!(peer.ask("INCR k").await, format!("$-1|{UNKNOWN}{read}{FENCED}:1|{FENCED}"));
+    assert_eq!(peer.ask("INCR k").await, ":2|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_outlasts_a_request_that_was_already_arriving() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::Unknown]);
+    peer.send("SET k 1\nSET k").await;
+    assert_eq!(peer.replies().await, UNKNOWN);
+    assert_eq!(peer.ask(" 2").await, FENCED);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_was_not_applied_stops_nothing() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::NotApplied]);
+    peer.send("INCR k\n").await;
+    sleep(Duration::from_millis(2)).await;
+    assert_eq!(peer.ask("INCR k").await, "-NOTAPPLIED not applied: no  quorum|:1|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partial_delete_is_never_reported_as_not_applied() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    peer.ask("SET a 1|SET b 1").await;
+    gateway.script([Fate::NotApplied; 3]);
+    assert!(peer.ask("DEL a b").await.starts_with("-NOTAPPLIED "));
+    assert!(peer.ask("DEL a b").await.starts_with("-UNKNOWN outcome unknown: 1 of 2 keys"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn commands_in_flight_outlast_a_half_close_and_a_shutdown() {
+    let gateway = Gateway::new();
+    let (mut closing, mut peer) = (gateway.connect(), gateway.connect());
+    closing.send("INCR k\nINCR k\nINCR").await;
+    closing.stream.shutdown().await.unwrap();
+    assert_eq!(closing.replies().await, ":1|:2|");
+
+    gateway.script([Fate::After(1500)]);
+    assert_eq!(peer.ask("GET k|INCR k").await, "");
+    gateway.0.stopping.cancel();
+    assert_eq!(peer.ask("INCR k").await, "$1|2|:3|");
+    peer.closed().await.unwrap();
+}
+
+proptest! {
+    #[test]
+    fn a_pipeline_answers_as_one_command_at_a_time_does(
+        commands in vec(
+            ("(GET|INCR|DECR|GETDEL) [abc]|(MGET|EXISTS|DEL)( [abc]){1,3}|PING|\
+              SET [abc] [12x]( NX| XX| IFEQ [12])?( GET)?", 0..3u64),
+            0..60,
+        ),
+        delays in vec(0..9u64, 200),
+    ) {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
+            let gateway = Gateway::new();
+            gateway.script(delays.into_iter().map(Fate::After));
+            let (mut pipelined, mut patient) = (gateway.connect(), Gateway::new().connect());
+            for (command, pause) in &commands {
+                pipelined.send(format!("{command}\n")).await;
+                if *pause == 0 {
+                    sleep(Duration::from_millis(1)).await;
+                }
+            }
+            let replies = pipelined.replies().await;
+            let mut expected = String::new();
+            for (command, _) in &commands {
+                expected += &patient.ask(command).await;
+            }
+            assert_eq!(replies, expected);
+            assert_eq!(pipelined.ask("MGET a b c").await, patient.ask("MGET a b c").await);
+        });
+    }
+}
