@@ -1,0 +1,122 @@
+//! A replica's configuration file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use quorate_net::Pacer;
+use quorate_protocol::replica;
+use serde::{Deserialize, Serialize};
+
+/// Where a replica keeps things, and where it listens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Its key. Keep it outside `data_dir`.
+    pub key_file: PathBuf,
+    /// Any map of its cluster.
+    pub map_file: PathBuf,
+    /// The store.
+    pub data_dir: PathBuf,
+    /// The marker. It should be memory-backed, and must never be restored from a copy.
+    pub runtime_dir: PathBuf,
+    /// Where clients and peers connect.
+    pub listen: SocketAddr,
+    /// Where to serve `/metrics`, `/livez` and `/readyz`, if anywhere.
+    pub metrics: Option<SocketAddr>,
+    /// Choices that affect speed only.
+    #[serde(default, skip_serializing_if = "Tuning::is_default")]
+    pub tuning: Tuning,
+}
+
+/// Choices that affect speed only. See [`replica::Tuning`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// Under load, the least time between turns of the event loop. Zero turns pacing off.
+    pub pacing_interval_us: u64,
+    /// Under load, the least time from the start of one commit to the start of the next.
+    pub commit_interval_us: u64,
+    /// How often it pulls a feed whose end it has reached.
+    pub pull_interval_us: u64,
+    /// How many records a page of the feed covers.
+    pub page_records: usize,
+    /// How long it keeps promises, and proposals on superseded bases.
+    pub proposal_memory_us: u64,
+    /// Writes are refused while this many bytes wait for the disk.
+    pub max_staged_bytes: usize,
+    /// How fast the store checks its own files. Zero turns that off.
+    pub scrub_bytes_per_second: u64,
+}
+
+impl Config {
+    /// Reads a TOML file. Its paths are relative to its own directory.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let mut config: Self = quorate_files::load_toml(path)?;
+        let Self { key_file, map_file, data_dir, runtime_dir, .. } = &mut config;
+        for named in [key_file, map_file, data_dir, runtime_dir] {
+            *named = quorate_files::relative_to(path, named);
+        }
+        config.check().with_context(|| path.display().to_string())?;
+        Ok(config)
+    }
+
+    pub(crate) fn open_store(&self) -> Result<quorate_store::Opened, quorate_store::OpenError> {
+        let scrub_bytes_per_second = self.tuning.scrub_bytes_per_second;
+        let options = quorate_store::Options { scrub_bytes_per_second, ..Default::default() };
+        quorate_store::open(&self.data_dir, options)
+    }
+
+    pub(crate) fn check(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.runtime_dir.starts_with(&self.data_dir),
+            "runtime_dir must be outside data_dir, or the marker could be rolled back with the store"
+        );
+        let tuning = &self.tuning;
+        for (name, value, range) in [
+            ("pacing_interval_us", tuning.pacing_interval_us, 0..=100_000),
+            ("commit_interval_us", tuning.commit_interval_us, 0..=1_000_000),
+            ("pull_interval_us", tuning.pull_interval_us, 1_000..=3_600_000_000),
+            ("page_records", tuning.page_records as u64, 1..=65_536),
+            ("proposal_memory_us", tuning.proposal_memory_us, 1_000..=3_600_000_000),
+            ("max_staged_bytes", tuning.max_staged_bytes as u64, 16 << 20..=64 << 30),
+        ] {
+            let (least, most) = (range.start(), range.end());
+            ensure!(range.contains(&value), "tuning.{name} is {value}, not {least} to {most}");
+        }
+        Ok(())
+    }
+}
+
+impl Tuning {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        let machine = replica::Tuning::default();
+        Self {
+            pacing_interval_us: Pacer::DEFAULT_INTERVAL.as_micros() as u64,
+            commit_interval_us: machine.commit_interval,
+            pull_interval_us: machine.pull_interval,
+            page_records: machine.page_records,
+            proposal_memory_us: machine.proposal_memory,
+            max_staged_bytes: machine.max_staged_bytes,
+            scrub_bytes_per_second: quorate_store::Options::default().scrub_bytes_per_second,
+        }
+    }
+}
+
+impl From<Tuning> for replica::Tuning {
+    fn from(tuning: Tuning) -> Self {
+        Self {
+            commit_interval: tuning.commit_interval_us,
+            pull_interval: tuning.pull_interval_us,
+            page_records: tuning.page_records,
+            proposal_memory: tuning.proposal_memory_us,
+            max_staged_bytes: tuning.max_staged_bytes,
+        }
+    }
+}

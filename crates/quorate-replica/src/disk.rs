@@ -1,0 +1,77 @@
+//! The thread that makes commits durable.
+
+use std::io;
+use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
+use std::thread::{self, Scope, ScopedJoinHandle};
+use std::time::Instant;
+
+use prometheus_client::metrics::histogram::Histogram;
+use quorate_net::Waker;
+use quorate_protocol::replica::Marker;
+use quorate_protocol::storage::{Commit, DiskFull};
+use quorate_store::{CommitError, Writer};
+
+use crate::marker::MarkerFile;
+
+/// The thread has ended. [`DiskThread::finish`] says why.
+pub(crate) struct Failed;
+
+pub(crate) struct DiskThread<'scope> {
+    commits: SyncSender<(Commit, Marker)>,
+    outcomes: Receiver<Result<(), DiskFull>>,
+    thread: ScopedJoinHandle<'scope, Result<(), CommitError>>,
+}
+
+impl<'scope> DiskThread<'scope> {
+    pub(crate) fn spawn(
+        scope: &'scope Scope<'scope, '_>,
+        mut writer: Writer,
+        file: &'scope mut MarkerFile,
+        waker: Waker,
+        durations: Histogram,
+    ) -> io::Result<Self> {
+        let (commits, queue) = sync_channel::<(Commit, Marker)>(1);
+        let (report, outcomes) = sync_channel(1);
+        let thread = thread::Builder::new().name("disk".into()).spawn_scoped(scope, move || {
+            for (commit, marker) in queue {
+                let start = Instant::now();
+                let outcome = match writer.commit(&commit, || file.write(marker)) {
+                    Ok(()) => Ok(()),
+                    Err(CommitError::Full) => Err(DiskFull),
+                    Err(fatal) => {
+                        // After a failed fsync, the page cache may show what the disk lacks.
+                        if let Err(error) = file.condemn() {
+                            tracing::error!(%error, "can't record the failed commit");
+                        }
+                        return Err(fatal);
+                    }
+                };
+                let _ = report.send(outcome);
+                waker.wake();
+                durations.observe(start.elapsed().as_secs_f64());
+            }
+            Ok(())
+        })?;
+        Ok(Self { commits, outcomes, thread })
+    }
+
+    /// Begins a commit. The machine has one in flight at a time, so this never waits.
+    pub(crate) fn commit(&self, commit: Commit, marker: Marker) -> Result<(), Failed> {
+        self.commits.send((commit, marker)).map_err(|_| Failed)
+    }
+
+    /// How the commit in flight ended, if it has.
+    pub(crate) fn outcome(&self) -> Result<Option<Result<(), DiskFull>>, Failed> {
+        match self.outcomes.try_recv() {
+            Ok(outcome) => Ok(Some(outcome)),
+            Err(TryRecvError::Empty) => Ok(None),
+            Err(TryRecvError::Disconnected) => Err(Failed),
+        }
+    }
+
+    /// Waits for the commit in flight, and drops the writer.
+    pub(crate) fn finish(self) -> Result<(), CommitError> {
+        drop((self.commits, self.outcomes));
+        self.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}

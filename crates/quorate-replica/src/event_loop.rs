@@ -1,0 +1,141 @@
+//! Turns one state machine against the sessions and the disk thread.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use quorate_net::{Endpoint, Pacer};
+use quorate_protocol::replica::{Event, Machine, Output};
+use quorate_protocol::storage::Damaged;
+use quorate_protocol::time::{MILLISECOND, Micros, Now};
+use quorate_protocol::wire::Request;
+use quorate_store::Reader;
+
+use crate::disk::{DiskThread, Failed};
+use crate::health::Health;
+use crate::log::ChangeLog;
+
+/// How often the loop reports its state, and looks for damage that the scrub has found.
+const TICK: Micros = 100 * MILLISECOND;
+
+/// Why the loop ended.
+pub(crate) enum Exit {
+    Stopped,
+    Retired,
+    Damaged(Damaged),
+    DiskFailed,
+    Poll(io::Error),
+}
+
+impl From<Failed> for Exit {
+    fn from(_: Failed) -> Self {
+        Self::DiskFailed
+    }
+}
+
+pub(crate) struct EventLoop<'a, 'scope, M> {
+    pub(crate) machine: M,
+    pub(crate) endpoint: &'a mut Endpoint,
+    pub(crate) disk: &'a DiskThread<'scope>,
+    pub(crate) store: Reader,
+    pub(crate) health: &'a Health,
+    pub(crate) log: ChangeLog,
+}
+
+impl<M: Machine> EventLoop<'_, '_, M> {
+    pub(crate) fn run(mut self, mut pacer: Pacer, stop: &AtomicBool) -> Exit {
+        self.turn_until(&mut pacer, stop).err().unwrap_or(Exit::Stopped)
+    }
+
+    fn turn_until(&mut self, pacer: &mut Pacer, stop: &AtomicBool) -> Result<(), Exit> {
+        let mut outputs = Vec::new();
+        let (mut next_tick, mut operations) = (0, 0);
+        while !stop.load(Ordering::Relaxed) {
+            let now = Now::read();
+            self.machine.poll(now, &mut outputs);
+            for output in outputs.drain(..) {
+                self.act(output)?;
+            }
+            self.endpoint.flush();
+            if now.steady >= next_tick {
+                next_tick = now.steady + TICK;
+                self.tick(now)?;
+            }
+            pacer.pause(operations);
+            operations = self.take_in(self.machine.next_wake().min(next_tick))?;
+        }
+        Ok(())
+    }
+
+    /// Waits until `wake` at most, feeds the machine, and says how many operations that brought.
+    fn take_in(&mut self, wake: Micros) -> Result<usize, Exit> {
+        let timeout = Duration::from_micros(wake.saturating_sub(Now::read().steady));
+        let (mut now, mut operations) = (None, 0);
+        let mut handle = |event| self.machine.handle(*now.get_or_insert_with(Now::read), event);
+        let polled = self.endpoint.poll(Some(timeout), |event| {
+            handle(match event {
+                quorate_net::Event::Opened(session, key) => Event::Opened(session, key),
+                quorate_net::Event::Closed(session) => Event::Closed(session),
+                quorate_net::Event::Request(session, request) => {
+                    operations += usize::from(is_operation(&request));
+                    Event::Request(session, request)
+                }
+                quorate_net::Event::Connected(peer) => {
+                    self.log.connected(peer);
+                    Event::PeerConnected(peer)
+                }
+                quorate_net::Event::Disconnected(peer, reason) => {
+                    self.log.disconnected(peer, reason);
+                    Event::PeerDisconnected(peer)
+                }
+                quorate_net::Event::Reply(peer, reply) => Event::PeerReply(peer, reply),
+            })
+        });
+        polled.map_err(Exit::Poll)?;
+        if let Some(outcome) = self.disk.outcome()? {
+            handle(Event::Committed(outcome));
+        }
+        Ok(operations)
+    }
+
+    fn act(&mut self, output: Output) -> Result<(), Exit> {
+        match output {
+            Output::Reply(session, reply) => self.endpoint.reply(session, &reply),
+            Output::Close(session) => self.endpoint.close(session),
+            Output::Connect(peer, node) => self.endpoint.connect(peer, &node),
+            Output::Disconnect(peer) => {
+                self.log.forget(peer);
+                self.endpoint.disconnect(peer);
+            }
+            Output::Send(peer, request) => self.endpoint.send(peer, &request),
+            Output::Commit(commit, marker) => self.disk.commit(commit, marker)?,
+            Output::Damaged(damage) => return Err(Exit::Damaged(damage)),
+            Output::Retired => {
+                self.endpoint.flush();
+                return Err(Exit::Retired);
+            }
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self, now: Now) -> Result<(), Exit> {
+        if let Some(damage) = self.store.damage() {
+            return Err(Exit::Damaged(damage));
+        }
+        let (status, map) = (self.machine.status(), self.machine.map());
+        self.log.status(now, &status, map);
+        self.health.publish(status, map, self.endpoint);
+        Ok(())
+    }
+}
+
+/// Whether `request` is a step of a client's operation. Only those count towards pacing.
+fn is_operation(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Read { .. }
+            | Request::Probe { .. }
+            | Request::Prepare { .. }
+            | Request::Write { .. }
+    )
+}

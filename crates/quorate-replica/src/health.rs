@@ -1,0 +1,178 @@
+//! What `/metrics`, `/livez` and `/readyz` say.
+
+use std::fmt;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use quorate_net::http::Probe;
+use quorate_net::{Endpoint, Traffic};
+use quorate_protocol::incarnation::Condition;
+use quorate_protocol::map::Map;
+use quorate_protocol::status::{FeedStatus, Status};
+use quorate_store::{Reader, Stats};
+
+/// The event loop counts as stuck once it has not reported for this long.
+const STUCK: Duration = Duration::from_secs(30);
+
+/// What the event loop last reported.
+#[derive(Clone, Debug)]
+struct Report {
+    at: Instant,
+    status: Status,
+    map: Map,
+    traffic: Traffic,
+    buffered: usize,
+}
+
+pub(crate) struct Health {
+    /// Both are empty while the store is being opened.
+    report: Mutex<Option<Report>>,
+    store: Mutex<Option<Reader>>,
+    commit_durations: Histogram,
+    damage: Counter,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Health {
+    pub(crate) fn new() -> Self {
+        Self {
+            report: Mutex::default(),
+            store: Mutex::default(),
+            commit_durations: Histogram::new(exponential_buckets(0.000_125, 2.0, 16)),
+            damage: Counter::default(),
+        }
+    }
+
+    pub(crate) fn commit_durations(&self) -> Histogram {
+        self.commit_durations.clone()
+    }
+
+    pub(crate) fn count_damage(&self) {
+        self.damage.inc();
+    }
+
+    pub(crate) fn attach(&self, store: Reader) {
+        *lock(&self.store) = Some(store);
+    }
+
+    /// Lets go of the store, so that it can close.
+    pub(crate) fn detach(&self) {
+        *lock(&self.report) = None;
+        *lock(&self.store) = None;
+    }
+
+    pub(crate) fn publish(&self, status: Status, map: &Map, endpoint: &Endpoint) {
+        let (traffic, buffered) = (endpoint.traffic(), endpoint.buffered_bytes());
+        let report = Report { at: Instant::now(), status, map: map.clone(), traffic, buffered };
+        *lock(&self.report) = Some(report);
+    }
+}
+
+impl Probe for Health {
+    fn metrics(&self) -> String {
+        let mut registry = Registry::with_prefix("quorate_replica");
+        registry.register(
+            "commit_seconds",
+            "Time to make a commit durable",
+            self.commit_durations(),
+        );
+        registry.register("damage", "Restarts after damage to the store", self.damage.clone());
+        let report = lock(&self.report).clone();
+        let stats = lock(&self.store).as_ref().map(Reader::stats);
+        registry.register_collector(Box::new(Scrape(report.zip(stats))));
+        let mut text = String::new();
+        text::encode(&mut text, &registry).expect("writing to memory can't fail");
+        text
+    }
+
+    fn ready(&self) -> Result<(), String> {
+        self.live()?;
+        match lock(&self.report).as_ref().map(|report| report.status.standing.condition) {
+            Some(Condition::Voting) => Ok(()),
+            Some(Condition::Unproven) => Err("not voting: its disk is unproven".into()),
+            Some(Condition::Lost) => Err("not voting: its disk was lost or damaged".into()),
+            None => Err("opening the store".into()),
+        }
+    }
+
+    fn live(&self) -> Result<(), String> {
+        match lock(&self.report).as_ref().map(|report| report.at.elapsed()) {
+            Some(age) if age > STUCK => Err(format!("stuck for {} s", age.as_secs())),
+            _ => Ok(()),
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Scrape(Option<(Report, Stats)>);
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let mut gauge = |name, help, value: u64| {
+            let metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            ConstGauge::new(value).encode(metric)
+        };
+        let condition = self.0.as_ref().map(|(report, _)| report.status.standing.condition);
+        gauge("voting", "Whether it votes.", (condition == Some(Condition::Voting)).into())?;
+        let Some((Report { status, map, traffic, buffered, .. }, stats)) = &self.0 else {
+            return Ok(());
+        };
+        let Status { standing, counters, .. } = status;
+        let needed = status.wait.as_ref().map_or(0, |wait| wait.needed);
+        for (name, help, value) in [
+            ("lost", "Whether its disk was lost.", (standing.condition == Condition::Lost).into()),
+            ("epoch", "The epoch of its map.", standing.epoch),
+            ("adopting", "Whether it is merging slots that it gained.", standing.adopting.into()),
+            ("behind", "Whether it has much to fetch.", standing.behind.into()),
+            ("catch_up_seconds", "Estimated time to catch up.", status.seconds_left.unwrap_or(0)),
+            ("peers_needed", "More voting peers that it must merge from.", needed.into()),
+            ("disk_full", "Whether its last commit found no room.", status.disk_full.into()),
+            ("sessions", "Open sessions.", status.sessions),
+            ("buffered_bytes", "Bytes held in session buffers.", *buffered as u64),
+            ("store_keys", "Keys in the store.", stats.keys),
+            ("store_disk_bytes", "The size of the store's files.", stats.disk_bytes),
+            ("store_index_bytes", "The memory of the store's index.", stats.index_bytes),
+        ] {
+            gauge(name, help, value)?;
+        }
+        for (name, help, value) in [
+            ("lookups", "Reads, probes and prepares answered.", counters.lookups),
+            ("writes", "Records and proposals received from clients.", counters.writes),
+            ("commits", "Commits made durable.", counters.commits),
+            ("repaired", "Records fetched from peers.", counters.repaired),
+            ("refused", "Requests refused.", counters.refused),
+            ("sent_bytes", "Bytes written to sockets.", traffic.bytes_sent),
+            ("received_bytes", "Bytes read from sockets.", traffic.bytes_received),
+            ("dropped_connections", "Connections that broke a rule or limit.", traffic.dropped),
+        ] {
+            let metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+            ConstCounter::new(value).encode(metric)?;
+        }
+
+        let mut by_peer = |name, help, kind: MetricType, value: fn(&FeedStatus) -> u64| {
+            let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+            status.feeds.iter().try_for_each(|feed| {
+                let labels = [("peer", crate::log::name(map, feed.peer))];
+                let metric = family.encode_family(&labels)?;
+                match kind {
+                    MetricType::Counter => ConstCounter::new(value(feed)).encode(metric),
+                    _ => ConstGauge::new(value(feed)).encode(metric),
+                }
+            })
+        };
+        let (gauge, counter) = (MetricType::Gauge, MetricType::Counter);
+        by_peer("peer_connected", "Whether they have a session.", gauge, |f| f.connected.into())?;
+        by_peer("peer_lag", "The length of the peer's feed left to follow.", gauge, |f| f.lag)?;
+        by_peer("peer_lies", "Invalid things that the peer has sent.", counter, |f| f.lies)
+    }
+}

@@ -1,0 +1,152 @@
+//! The file that proves a disk across restarts of the process, but not across reboots.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use anyhow::{Context, bail};
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_protocol::crypto::encode;
+use quorate_protocol::incarnation::Condition;
+use quorate_protocol::replica::{Disk, Marker};
+use sha2::{Digest, Sha256};
+
+/// Starts the file, and names its format's version.
+const MAGIC: [u8; 16] = *b"quorate-marker-1";
+/// The file is a body padded with zeros, then its SHA-256. Every write replaces all of it.
+const BODY: usize = 96;
+const LENGTH: usize = BODY + 32;
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Body {
+    magic: [u8; 16],
+    /// A hash of the kernel's boot id. A file that outlives a boot could have been rolled back
+    /// together with the store, so it proves nothing.
+    boot: [u8; 32],
+    damaged: bool,
+    marker: Option<Marker>,
+}
+
+pub(crate) struct MarkerFile {
+    file: File,
+    boot: [u8; 32],
+    disk: Disk,
+}
+
+impl MarkerFile {
+    /// Opens and locks the marker in `dir`, and creates both if need be.
+    pub(crate) fn open(dir: &Path) -> anyhow::Result<Self> {
+        let boot = fs::read(BOOT_ID).with_context(|| format!("can't read {BOOT_ID}"))?;
+        Self::open_in_boot(dir, Sha256::digest(boot).into())
+    }
+
+    fn open_in_boot(dir: &Path, boot: [u8; 32]) -> anyhow::Result<Self> {
+        let path = dir.join("marker");
+        let mut options = File::options();
+        options.read(true).write(true).create(true).mode(0o600);
+        let file = fs::create_dir_all(dir)
+            .and_then(|()| options.open(&path))
+            .with_context(|| format!("can't open the marker {path:?}"))?;
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another replica is using runtime_dir {dir:?}"),
+            locked => locked.with_context(|| format!("can't lock the marker {path:?}"))?,
+        }
+        let disk = read(&file).map_or_else(Disk::default, |body| Disk {
+            marker: body.marker.filter(|_| body.boot == boot),
+            damaged: body.damaged,
+        });
+        Ok(Self { file, boot, disk })
+    }
+
+    /// What it holds.
+    pub(crate) fn disk(&self) -> Disk {
+        self.disk
+    }
+
+    /// Replaces the marker. A replica that was started as damaged carries that in its markers.
+    pub(crate) fn write(&mut self, marker: Marker) -> io::Result<()> {
+        self.replace(Disk { marker: Some(marker), damaged: false })
+    }
+
+    /// Makes the next replica start as damaged.
+    pub(crate) fn condemn(&mut self) -> io::Result<()> {
+        let marker = self.disk.marker.map(|marker| Marker { condition: Condition::Lost, ..marker });
+        self.replace(Disk { marker, damaged: true })
+    }
+
+    /// There is no fsync: the page cache outlives the process, and nothing more is wanted.
+    fn replace(&mut self, disk: Disk) -> io::Result<()> {
+        self.disk = disk;
+        let Disk { marker, damaged } = disk;
+        let mut bytes = encode(&Body { magic: MAGIC, boot: self.boot, damaged, marker });
+        bytes.resize(BODY, 0);
+        bytes.extend(Sha256::digest(&bytes));
+        let written = self.file.write_all_at(&bytes, 0);
+        written.map_err(|e| io::Error::other(format!("can't write the marker in runtime_dir: {e}")))
+    }
+}
+
+fn read(file: &File) -> Option<Body> {
+    let mut bytes = [0; LENGTH];
+    file.read_exact_at(&mut bytes, 0).ok()?;
+    let (mut body, checksum) = bytes.split_at(BODY);
+    let intact = Sha256::digest(body)[..] == *checksum;
+    Body::deserialize(&mut body).ok().filter(|body| intact && body.magic == MAGIC)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MARKER: Marker = Marker { incarnation: 7, condition: Condition::Voting, commit: 9 };
+
+    fn found(dir: &Path, boot: u8) -> (Option<Marker>, bool) {
+        let disk = MarkerFile::open_in_boot(dir, [boot; 32]).unwrap().disk();
+        (disk.marker, disk.damaged)
+    }
+
+    fn marked() -> (tempfile::TempDir, MarkerFile) {
+        let dir = tempfile::tempdir().unwrap();
+        let mut file = MarkerFile::open_in_boot(dir.path(), [1; 32]).unwrap();
+        assert_eq!(file.disk().marker, None);
+        file.write(MARKER).unwrap();
+        (dir, file)
+    }
+
+    #[test]
+    fn it_outlives_the_process_but_not_the_boot() {
+        let (dir, file) = marked();
+        assert!(MarkerFile::open(dir.path()).is_err(), "it is locked");
+        drop(file);
+        assert_eq!(found(dir.path(), 1), (Some(MARKER), false));
+        assert_eq!(found(dir.path(), 2), (None, false));
+    }
+
+    #[test]
+    fn damage_is_remembered_in_any_boot() {
+        let (dir, mut file) = marked();
+        file.condemn().unwrap();
+        drop(file);
+        let lost = Marker { condition: Condition::Lost, ..MARKER };
+        assert_eq!(found(dir.path(), 1), (Some(lost), true));
+        assert_eq!(found(dir.path(), 2), (None, true));
+    }
+
+    #[test]
+    fn an_altered_or_short_file_is_no_marker() {
+        let (dir, file) = marked();
+        drop(file);
+        let path = dir.path().join("marker");
+        let good = fs::read(&path).unwrap();
+        for at in 0..LENGTH {
+            let mut altered = good.clone();
+            altered[at] ^= 1;
+            for bad in [&altered[..], &good[..at]] {
+                fs::write(&path, bad).unwrap();
+                assert_eq!(found(dir.path(), 1), (None, false));
+            }
+        }
+    }
+}

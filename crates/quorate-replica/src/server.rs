@@ -1,0 +1,144 @@
+//! A replica's life: start-up, restarts after damage, and the end.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use quorate_net::{Endpoint, Pacer, http};
+use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::map::Map;
+use quorate_protocol::replica::{self, Machine, StartError};
+use quorate_protocol::time::Now;
+use tracing::{error, info, warn};
+
+use crate::disk::DiskThread;
+use crate::event_loop::{EventLoop, Exit};
+use crate::health::Health;
+use crate::log::ChangeLog;
+use crate::marker::MarkerFile;
+use crate::{Config, Replica};
+
+/// The server gives up after this many runs in a row that met damage within `SHORT_RUN`.
+const MAX_SHORT_RUNS: u32 = 8;
+const SHORT_RUN: Duration = Duration::from_secs(10);
+
+/// What outlives each state machine.
+struct Server<'a> {
+    config: &'a Config,
+    key: SecretKey,
+    map: Map,
+    endpoint: Endpoint,
+    marker: MarkerFile,
+    health: Arc<Health>,
+}
+
+/// [`serve_with`](crate::serve_with), but it stops soon after `stop` is set, and leaves signals
+/// alone.
+pub fn serve_until<M: Machine>(
+    config: &Config,
+    stop: &AtomicBool,
+    mut wrap: impl FnMut(Replica) -> M,
+) -> anyhow::Result<()> {
+    config.check()?;
+    let key = quorate_files::read_key(&config.key_file, quorate_files::NODE_KEY)?;
+    let map = quorate_files::read_map(&config.map_file)?;
+    let mut endpoint = Endpoint::new(&key).context("can't set up networking")?;
+    let listening = endpoint.listen(config.listen);
+    let address = listening.with_context(|| format!("can't listen on {}", config.listen))?;
+    let health = Arc::new(Health::new());
+    let start_http = |address| {
+        http::Server::start(address, health.clone())
+            .with_context(|| format!("can't serve metrics on {address}"))
+    };
+    let _http = config.metrics.map(start_http).transpose()?;
+    let marker = MarkerFile::open(&config.runtime_dir)?;
+    info!(%address, key = %key.public(), version = env!("CARGO_PKG_VERSION"), "starting");
+
+    let mut server = Server { config, key, map, endpoint, marker, health };
+    let mut short_runs = 0;
+    loop {
+        let start = Instant::now();
+        let damage = match server.run(stop, &mut wrap)? {
+            Exit::Damaged(damage) => damage,
+            Exit::Stopped => {
+                info!("stopped");
+                return Ok(());
+            }
+            Exit::Retired => {
+                info!("the map has retired this server; erasing its key");
+                let path = &config.key_file;
+                return erase(path).with_context(|| format!("can't erase the key in {path:?}"));
+            }
+            Exit::DiskFailed => bail!("the disk thread ended"),
+            Exit::Poll(error) => return Err(error).context("can't wait for sockets"),
+        };
+        server.marker.condemn()?;
+        server.health.count_damage();
+        short_runs = if start.elapsed() < SHORT_RUN { short_runs + 1 } else { 0 };
+        if short_runs == MAX_SHORT_RUNS {
+            let dir = &config.data_dir;
+            bail!("{damage}; repairs don't last, so check the disk, empty {dir:?} and start again");
+        }
+        error!(cause = ?damage.0, "the store is damaged; salvaging it, then merging from peers");
+    }
+}
+
+impl Server<'_> {
+    /// Opens the store, runs one state machine on it, and closes it again.
+    fn run<M: Machine>(
+        &mut self,
+        stop: &AtomicBool,
+        wrap: &mut impl FnMut(Replica) -> M,
+    ) -> anyhow::Result<Exit> {
+        let Self { config, key, map, endpoint, marker, health } = self;
+        let store = config.open_store()?;
+        let mut disk = marker.disk();
+        disk.damaged |= store.damaged;
+        info!(marker = disk.marker.is_some(), damaged = disk.damaged, "opened the store");
+        let settings = replica::Config {
+            key: key.clone(),
+            map: map.clone(),
+            seed: rand::random(),
+            tuning: config.tuning.into(),
+        };
+        let replica = match Replica::start(Now::read(), settings, store.reader.clone(), disk) {
+            Ok((replica, first)) => marker.write(first).map(|()| replica)?,
+            Err(StartError::Damaged(damage)) => return Ok(Exit::Damaged(damage)),
+            Err(error) => bail!("can't start on the store in {:?}: {error}", config.data_dir),
+        };
+        if replica.map().nodes.values().all(|node| node.key != key.public()) {
+            warn!(
+                "the map does not name this server's key; it waits for one that does \
+                 (if it is not a new server, check key_file)"
+            );
+        }
+
+        let pacer = Pacer::new(Duration::from_micros(config.tuning.pacing_interval_us));
+        std::thread::scope(|scope| {
+            let durations = health.commit_durations();
+            let disk = DiskThread::spawn(scope, store.writer, marker, endpoint.waker(), durations)
+                .context("can't start the disk thread")?;
+            health.attach(store.reader.clone());
+            let (machine, store, log) = (wrap(replica), store.reader, ChangeLog::default());
+            let exit = EventLoop { machine, endpoint, disk: &disk, store, health, log };
+            let exit = exit.run(pacer, stop);
+            endpoint.reset();
+            health.detach();
+            disk.finish().with_context(|| {
+                format!("the store in {:?} failed; the next start will repair it", config.data_dir)
+            })?;
+            Ok(exit)
+        })
+    }
+}
+
+fn erase(path: &Path) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
+    file.sync_all()?;
+    fs::remove_file(path)
+}

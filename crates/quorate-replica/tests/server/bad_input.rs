@@ -1,0 +1,96 @@
+//! Mistakes and strangers get a quick refusal that names the cause.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::atomic::AtomicBool;
+
+use quorate_protocol::record::{Id, Key, Namespace};
+use quorate_protocol::wire::{MAX_FRAME, Reply, Request};
+use quorate_replica::{Config, Tuning};
+
+use crate::caller::Caller;
+use crate::cluster::{Cluster, key};
+
+const MINIMAL: &str = "key_file = 'key'\nmap_file = '/etc/map'\ndata_dir = 'data'\n\
+                       runtime_dir = 'run'\nlisten = '127.0.0.1:7400'\n";
+
+#[track_caller]
+fn assert_refused(config: &Config, cause: &str) {
+    let result = quorate_replica::serve_until(config, &AtomicBool::new(true), |replica| replica);
+    let error = format!("{:#}", result.unwrap_err());
+    assert!(error.contains(cause), "{error}");
+}
+
+#[test]
+fn a_configuration_is_relative_to_its_file_and_round_trips() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("replica.toml");
+    fs::write(&path, format!("{MINIMAL}[tuning]\npacing_interval_us = 0")).unwrap();
+    let config = Config::load(&path).unwrap();
+    assert_eq!(config.key_file, dir.path().join("key"));
+    assert_eq!(config.map_file.to_str(), Some("/etc/map"));
+    assert_eq!(config.tuning, Tuning { pacing_interval_us: 0, ..Tuning::default() });
+    fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
+    assert_eq!(Config::load(&path).unwrap(), config);
+}
+
+#[test]
+fn a_bad_configuration_is_explained() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("replica.toml");
+    for (text, cause) in [
+        (format!("{MINIMAL}metrix = '127.0.0.1:1'"), "replica.toml:6: unknown field `metrix`"),
+        (MINIMAL.replace(":7400", ""), "replica.toml:5: invalid socket address"),
+        (MINIMAL.replace("'run'", "'data/run'"), "runtime_dir must be outside data_dir"),
+        (format!("{MINIMAL}[tuning]\npage_records = 0"), "tuning.page_records is 0"),
+    ] {
+        fs::write(&path, text).unwrap();
+        let error = format!("{:#}", Config::load(&path).unwrap_err());
+        assert!(error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn a_server_that_cannot_start_says_why() {
+    let cluster = Cluster::formatted();
+    let (config, other) = (&cluster.servers[0].config, &cluster.servers[1].config);
+    let again = quorate_replica::format(config).unwrap_err();
+    assert!(again.to_string().contains("not empty"), "{again}");
+
+    let with_key = |path: &std::path::Path| Config { key_file: path.into(), ..config.clone() };
+    assert_refused(&with_key(&other.key_file), "the store belongs to another server");
+    assert_refused(&with_key(&config.map_file), "`node-key` is needed");
+    let taken = TcpListener::bind(config.listen).unwrap();
+    assert_refused(config, &format!("can't listen on {}: Address already in use", config.listen));
+    drop(taken);
+    quorate_replica::serve_until(config, &AtomicBool::new(true), |replica| replica).unwrap();
+}
+
+#[test]
+fn strangers_and_malformed_frames_harm_nothing() {
+    let cluster = Cluster::voting();
+    let server = &cluster.servers[0];
+    let mut honest = Caller::writer(&cluster, 0);
+    honest.write(0..1);
+
+    for address in [server.config.listen, server.config.metrics.unwrap()] {
+        let mut noise = TcpStream::connect(address).unwrap();
+        noise.write_all(&[0xff; 1000]).unwrap();
+        let _ = noise.read_to_end(&mut Vec::new());
+    }
+    let stolen = Some(Box::new(honest.credential()));
+    for hello in [None, Some(None), Some(stolen)] {
+        let mut stranger = Caller::silent(&cluster, server, &key(200));
+        if let Some(credential) = hello {
+            stranger.send(Request::Hello { credential, epoch: 1 });
+        }
+        assert!(matches!(stranger.read(0), Some(Reply::Denied(_))));
+        assert_eq!(stranger.reply(), None);
+    }
+    let keys = vec![Key { namespace: Namespace([0; 8]), id: Id([0; 16]) }; MAX_FRAME / 16];
+    assert_eq!(Caller::writer(&cluster, 0).ask(Request::Fetch { request: 1, keys }), None);
+
+    assert!(honest.shows(0));
+    honest.write(1..2);
+}
