@@ -1,6 +1,7 @@
 //! Start-up, accepting connections, and shutdown.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,9 @@ use crate::metrics::Metrics;
 use crate::probe::{Probe, Readings};
 use crate::security::Security;
 
+/// With its default settings redis-py waits five seconds, and then sends the command again. It
+/// must get an error before that, or a stalled write could be applied twice.
+const DEFAULT_TIMEOUT_MS: NonZeroU64 = NonZeroU64::new(4000).unwrap();
 const TLS_HANDSHAKE: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
@@ -33,7 +37,8 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// the choice of a subscriber to the caller.
 pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
     let security = Security::load(&args)?;
-    let config = ClientConfig::load(client_config)?;
+    let mut config = ClientConfig::load(client_config)?;
+    config.timeout_ms.get_or_insert(DEFAULT_TIMEOUT_MS);
     quorate_net::raise_file_limit().context("can't raise the limit on open files")?;
     let runtime = Builder::new_multi_thread()
         .worker_threads(args.threads.get())
