@@ -1,0 +1,50 @@
+# Pipelines in the gateway
+
+## Order on one key
+
+Redis runs a connection's commands one at a time, and applications lean on that: `SET k 1`, `INCR k`,
+`GET k` in one pipeline must answer 2. Here each command takes one to three rounds to the replicas.
+
+| Option | Verdict |
+|---|---|
+| One command at a time per connection | Correct, but a pipeline would be no faster than waiting for each reply |
+| Submit everything at once | Wrong. The client library treats overlapping operations as concurrent. Even two reads can go backward, if a write is under way |
+| One operation per key at a time | Correct, but 1,000 `INCR`s would take 3,000 rounds |
+| One operation per key, carrying all the commands that wait | Chosen |
+
+The waiting commands have all been sent and none has been answered, so it is linearizable to apply them at
+one instant. Each command is a pure function of the key's value, so the gateway folds them: once inside the
+update to get the value to store, and once more, from the value that the update found, to get the replies.
+A run that starts with a plain `SET` needs nothing from the old value, and goes as one put. Leading reads
+go alone, so that `GET`, `SET` stays out of consensus. A property test compares random pipelines, under
+random delays, with the same commands sent one at a time.
+
+## After an unknown outcome
+
+A write that timed out may land later, behind a command that was pipelined after it.
+
+- Running the later commands anyway breaks the order, silently.
+- Closing the connection is strict, but redis-py answers a closed connection by sending the whole pipeline
+  again, which applies twice the writes that had succeeded.
+- Refusing the key for the rest of the connection's life is strict too, but a pooled connection lives for days.
+- Chosen: refuse the key until the error has been written and the input is empty. What remains is a command
+  that crosses the error on the network. The gateway can't tell it from one sent after the error was read.
+
+## The timeout
+
+The first version used the library's default of five seconds. redis-py 8.2's defaults turned out to be a
+socket timeout of five seconds and ten retries. In a stall it would have given up just before the gateway's
+error, and sent its `INCR` again. The gateway's default is therefore four seconds. The error codes are new
+words for a like reason: clients know Redis's own `TRYAGAIN`, `LOADING` and `CLUSTERDOWN`, and some retry on them.
+
+## The parser
+
+redis-protocol 6.0 was read and not used. Its decoder takes a buffer and returns a whole frame or
+"incomplete", with no state between calls and no limit on lengths. A request that arrives in pieces is
+parsed from its start each time, a declared length can't be refused before its bytes are buffered, and arrays
+nest by recursion. Requests are only flat arrays of strings, so a resumable parser for them is short.
+
+Redis closes the connection on an oversize argument. The gateway answers at once and discards the rest
+instead, because a client that is still writing would see a broken pipe and never the cause.
+
+Replies were compared byte for byte with Valkey 9.1's on random pipelines (`tests/redis-clients/differential.py`).

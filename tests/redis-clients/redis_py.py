@@ -1,0 +1,114 @@
+"""redis-py against the gateways that `run` starts."""
+
+import asyncio
+import os
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+import redis
+import redis.asyncio
+
+HOST = "127.0.0.1"
+PORT = int(os.environ["GATEWAY_PORT"])
+MAX_VALUE = 1 << 20
+
+
+def connect_with_tls(password: str | None, protocol: int | None = None) -> redis.Redis:
+    return redis.Redis(
+        HOST,
+        int(os.environ["TLS_PORT"]),
+        password=password,
+        protocol=protocol,
+        ssl=True,
+        ssl_ca_certs=os.environ["TLS_CERT"],
+    )
+
+
+class Defaults(unittest.TestCase):
+    def connect(self) -> redis.Redis:
+        return redis.Redis(HOST, PORT)
+
+    def setUp(self) -> None:
+        self.client = self.enterContext(self.connect())
+        self.key = self.id()
+
+    def test_commands(self) -> None:
+        client, key = self.client, self.key
+        self.assertTrue(client.ping())
+        self.assertIsNone(client.get(key))
+        self.assertIsNone(client.set(key, "1", xx=True))
+        self.assertTrue(client.set(key, "1", nx=True))
+        self.assertEqual(client.set(key, "2", nx=True, get=True), b"1")
+        self.assertIsNone(client.set(key, "3", ifeq="2"))
+        self.assertTrue(client.set(key, "3", ifeq="1"))
+        self.assertEqual(client.decrby(key, 5), -2)
+        self.assertEqual(client.mget(key, "absent"), [b"-2", None])
+        self.assertEqual(client.exists(key, key), 2)
+        self.assertEqual(client.delete(key, key), 1)
+
+    def test_server_descriptions(self) -> None:
+        self.assertEqual(self.client.info()["server_name"], "quorate")
+        self.assertEqual(self.client.config_get("databases"), {"databases": "1"})
+        self.assertEqual(self.client.command()["mget"]["arity"], -2)
+
+    def test_size_limits(self) -> None:
+        key, value = os.urandom(1024), os.urandom(MAX_VALUE)
+        self.assertTrue(self.client.set(key, value))
+        with self.assertRaisesRegex(redis.ResponseError, "limit is 1048576"):
+            self.client.set(key, value * 8)
+        self.assertEqual(self.client.get(key), value)
+
+    def test_pipeline(self) -> None:
+        pipeline = self.client.pipeline(transaction=False)
+        for step in range(10_000):
+            pipeline.incr(f"{self.key}:{step % 100}")
+        self.assertEqual(pipeline.execute(), [step // 100 + 1 for step in range(10_000)])
+
+    def test_what_is_refused_writes_nothing(self) -> None:
+        with self.assertRaisesRegex(redis.ResponseError, "MULTI is not supported"):
+            self.client.pipeline().set(self.key, "1").incr(self.key).execute()
+        with self.assertRaisesRegex(redis.ResponseError, "never expire"):
+            self.client.set(self.key, "1", ex=10)
+        with self.assertRaisesRegex(redis.ResponseError, "MSET is not supported"):
+            self.client.mset({self.key: "1"})
+        self.assertIsNone(self.client.get(self.key))
+
+    def test_pool(self) -> None:
+        with ThreadPoolExecutor(16) as threads:
+            counts = threads.map(self.client.incr, [self.key] * 200)
+        self.assertCountEqual(counts, range(1, 201))
+
+
+class Resp2(Defaults):
+    def connect(self) -> redis.Redis:
+        return redis.Redis(HOST, PORT, protocol=2, client_name="two")
+
+
+class Resp3(Defaults):
+    def connect(self) -> redis.Redis:
+        return redis.Redis(HOST, PORT, protocol=3, client_name="three")
+
+
+class Tls(Defaults):
+    def connect(self) -> redis.Redis:
+        return connect_with_tls(os.environ["PASSWORD"])
+
+    def test_resp2_logs_in(self) -> None:
+        with connect_with_tls(os.environ["PASSWORD"], protocol=2) as client:
+            self.assertEqual(client.incr(self.key), 1)
+
+    def test_the_password_is_needed(self) -> None:
+        for password in [None, "wrong"]:
+            with self.assertRaises(redis.AuthenticationError):
+                connect_with_tls(password).get(self.key)
+
+
+class Asyncio(unittest.IsolatedAsyncioTestCase):
+    async def test_pool(self) -> None:
+        async with redis.asyncio.Redis(host=HOST, port=PORT) as client:
+            counts = await asyncio.gather(*(client.incr(self.id()) for _ in range(50)))
+        self.assertCountEqual(counts, range(1, 51))
+
+
+if __name__ == "__main__":
+    unittest.main()
