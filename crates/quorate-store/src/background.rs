@@ -43,6 +43,11 @@ impl Pacer {
         }
     }
 
+    /// Keeps the scrub of a small store from spinning.
+    pub fn rest_between_scrubs(&self, bytes_per_second: u64) -> Result<(), Stopped> {
+        self.spend(64 << 20, bytes_per_second)
+    }
+
     /// Waits as long as `bytes` take at `bytes_per_second`, which must not be zero.
     pub fn spend(&self, bytes: u64, bytes_per_second: u64) -> Result<(), Stopped> {
         self.sleep(Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64))

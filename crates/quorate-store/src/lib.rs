@@ -4,6 +4,7 @@
 
 mod background;
 mod directory;
+mod log;
 #[cfg(feature = "rocksdb")]
 mod rocks;
 
@@ -19,6 +20,8 @@ use crate::directory::Directory;
 /// How a store lays out its files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Engine {
+    /// An append-only log with an index in memory.
+    Log,
     /// RocksDB.
     #[cfg(feature = "rocksdb")]
     #[default]
@@ -32,11 +35,17 @@ pub struct Options {
     pub engine: Engine,
     /// How fast the background scrub reads. Zero turns it off.
     pub scrub_bytes_per_second: u64,
+    /// The size of the log's files while the store is small. Space is reclaimed a file at a time.
+    pub min_segment_bytes: u64,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { engine: Engine::default(), scrub_bytes_per_second: 4 << 20 }
+        Self {
+            engine: Engine::default(),
+            scrub_bytes_per_second: 4 << 20,
+            min_segment_bytes: 4 << 20,
+        }
     }
 }
 
@@ -129,6 +138,7 @@ type Halves = (Arc<dyn Source>, Box<dyn Sink>);
 pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Opened, OpenError> {
     type Open = fn(&Arc<Directory>, &Options) -> io::Result<Halves>;
     let (format, open): (_, Open) = match options.engine {
+        Engine::Log => (log::FORMAT, log::open),
         #[cfg(feature = "rocksdb")]
         Engine::RocksDb => (rocks::FORMAT, rocks::open),
     };

@@ -5,7 +5,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
@@ -106,7 +105,10 @@ fn settings() -> rocksdb::Options {
 pub fn open(directory: &Arc<Directory>, options: &Options) -> io::Result<Halves> {
     let (path, settings) = (directory.path.join("db"), settings());
     // Opening replays the write-ahead log into synced tables.
-    let open = || DB::open_cf_with_opts(&settings, &path, FAMILIES.map(|f| (f, settings.clone())));
+    let open = || {
+        let db = DB::open_cf_with_opts(&settings, &path, FAMILIES.map(|f| (f, settings.clone())))?;
+        db.get(END).map(|_| db)
+    };
     let db = match (!directory.is_flagged()).then(open) {
         Some(Ok(db)) => db,
         Some(Err(error)) if error.kind() != ErrorKind::Corruption => {
@@ -190,9 +192,7 @@ impl Store {
                     pacer.spend(bytes as u64, rate)?;
                 }
             }
-            // A small store rests between passes as if it held this much.
-            pacer.spend(64 << 20, rate)?;
-            pacer.sleep(Duration::from_millis(10))?;
+            pacer.rest_between_scrubs(rate)?;
         }
     }
 }

@@ -1,0 +1,219 @@
+//! Measures one engine: a load, overwrites, lookups, the feed, and a restart.
+//!
+//! CPU times cover the store's own threads, and leave out the making of records.
+
+#[path = "../tests/conformance/author.rs"]
+mod author;
+
+use std::hint::black_box;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Parser;
+use quorate_protocol::record::{Height, Key};
+use quorate_protocol::storage::{Commit, Storage};
+use quorate_store::{Engine, Opened, Options, Reader, Writer};
+use rustix::fs::{Advice, fadvise};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::author::{Author, key};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// What encryption adds to a name and a value.
+const SEALING: usize = 44;
+
+#[derive(Parser)]
+struct Arguments {
+    /// A directory to create, and to remove afterwards
+    dir: PathBuf,
+    /// `log`, or `rocksdb` if built with that feature
+    #[arg(long, default_value = "log")]
+    engine: String,
+    #[arg(long, default_value_t = 1_000_000)]
+    keys: u64,
+    /// Bytes of name and value
+    #[arg(long, default_value_t = 300)]
+    value: usize,
+    /// Records under one signature
+    #[arg(long, default_value_t = 64)]
+    batch: usize,
+    /// Records in a commit
+    #[arg(long, default_value_t = 200)]
+    commit: u64,
+    /// Rounds of overwrites. Each writes half as many random keys as there are
+    #[arg(long, default_value_t = 4)]
+    rounds: u64,
+    /// Threads that sign records
+    #[arg(long, default_value_t = 4)]
+    signers: u64,
+}
+
+fn cpu(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("CPU time is positive")
+}
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+fn disk_bytes(dir: &Path) -> u64 {
+    files(dir).iter().filter_map(|path| Some(path.metadata().ok()?.blocks() * 512)).sum()
+}
+
+/// A number from one of this process's files in /proc.
+fn reading(file: &str, field: &str) -> Result<f64> {
+    let text = fs::read_to_string(format!("/proc/self/{file}"))?;
+    let line = text.lines().find_map(|line| line.strip_prefix(field)).context("no such field")?;
+    Ok(line.trim().trim_end_matches(" kB").parse()?)
+}
+
+fn empty_the_page_cache(dir: &Path) {
+    for file in files(dir).iter().filter_map(|path| fs::File::open(path).ok()) {
+        let _ = fadvise(file, 0, None, Advice::DontNeed);
+    }
+}
+
+/// Commits `count` records. `pick` gives the key numbers of a commit, from its first and its size.
+fn write(
+    label: &str,
+    (arguments, writer): (&Arguments, &mut Writer),
+    count: u64,
+    pick: impl Fn(u64, u64) -> Vec<u64> + Sync,
+) -> Result<()> {
+    let (claimed, signing) = (AtomicU64::new(0), AtomicU64::new(0));
+    let (sender, commits) = mpsc::sync_channel(16);
+    let sign = |sender: mpsc::SyncSender<Commit>| {
+        let mut author = Author::default();
+        while let first = claimed.fetch_add(arguments.commit, Relaxed)
+            && first < count
+        {
+            let keys = pick(first, arguments.commit.min(count - first));
+            let length = arguments.value + SEALING;
+            let batch = |keys: &[u64]| author.batch(keys.iter().map(|&key| (key, length)));
+            let records = keys.chunks(arguments.batch).flat_map(batch).collect();
+            let notes = vec![(b"marker".to_vec(), Some(first.to_le_bytes().to_vec()))];
+            if sender.send(Commit { records, notes, keep_only: None }).is_err() {
+                break;
+            }
+        }
+        signing.fetch_add(cpu(ClockId::ThreadCPUTime).as_nanos() as u64, Relaxed);
+    };
+    let others = || cpu(ClockId::ProcessCPUTime).saturating_sub(cpu(ClockId::ThreadCPUTime));
+    let (started, others_before, io) = (Instant::now(), others(), reading("io", "write_bytes:")?);
+    let (mut committing, mut waits) = (Duration::ZERO, Vec::new());
+    let (mut peak, mut sampled) = (0, started);
+    thread::scope(|scope| -> Result<()> {
+        for sender in vec![sender; arguments.signers as usize] {
+            scope.spawn(|| sign(sender));
+        }
+        for commit in commits {
+            let (start, before) = (Instant::now(), cpu(ClockId::ThreadCPUTime));
+            writer.commit(&commit, || Ok(()))?;
+            committing += cpu(ClockId::ThreadCPUTime) - before;
+            waits.push(start.elapsed());
+            if sampled.elapsed() > Duration::from_millis(250) {
+                (peak, sampled) = (peak.max(disk_bytes(&arguments.dir)), Instant::now());
+            }
+        }
+        Ok(())
+    })?;
+    let signing = Duration::from_nanos(signing.into_inner());
+    let background = others().saturating_sub(others_before + signing);
+    let micros = |time: Duration| time.as_secs_f64() * 1e6 / count as f64;
+    waits.sort();
+    println!(
+        "{label}: {:.0}/s, cpu {:.2}+{:.2} us, commit p99 {:.1?} max {:.0?}, wrote {:.0} B, disk {} B/key",
+        count as f64 / started.elapsed().as_secs_f64(),
+        micros(committing),
+        micros(background),
+        waits[waits.len() * 99 / 100],
+        waits[waits.len() - 1],
+        (reading("io", "write_bytes:")? - io) / count as f64,
+        peak.max(disk_bytes(&arguments.dir)) / arguments.keys,
+    );
+    Ok(())
+}
+
+/// Nanoseconds of CPU for each of `keys`, all of which must satisfy `read`.
+fn time(keys: &[Key], read: impl Fn(&Key) -> bool) -> Result<u128> {
+    let before = cpu(ClockId::ThreadCPUTime);
+    ensure!(keys.iter().all(read), "a wrong answer");
+    Ok((cpu(ClockId::ThreadCPUTime) - before).as_nanos() / keys.len() as u128)
+}
+
+/// Nanoseconds of CPU for each entry listed, over about `wanted` of them.
+fn time_feed(reader: &Reader, mut from: u64, wanted: usize) -> Result<u128> {
+    let (before, mut listed) = (cpu(ClockId::ThreadCPUTime), 0);
+    while listed < wanted && from < reader.feed_end() {
+        let page = black_box(reader.feed(from, 2048)?);
+        (listed, from) = (listed + page.entries.len(), page.next);
+    }
+    Ok((cpu(ClockId::ThreadCPUTime) - before).as_nanos() / listed.max(1) as u128)
+}
+
+fn read(arguments: &Arguments, reader: &Reader) -> Result<()> {
+    let random =
+        |count| Vec::from_iter((0..count).map(|_| key(rand::random_range(0..arguments.keys))));
+    let present = |key: &Key| reader.record(key).is_ok_and(|record| record.is_some());
+    let tail = time_feed(reader, reader.feed_end().saturating_sub(5000), 5000)?;
+    let above = Height { generation: 1, counter: u64::MAX };
+    let fingerprint = time(&random(100_000), |key| matches!(reader.fingerprint(key), Ok(Some(_))))?;
+    let probe = time(&random(100_000), |key| reader.is_surely_below(key, above))?;
+    let sample = random(50_000);
+    let warm = time(&sample, present).and_then(|_| time(&sample, present))?;
+    let old = time_feed(reader, 0, 200_000)?;
+    empty_the_page_cache(&arguments.dir);
+    let cold = time(&random(5000), present)?;
+    println!(
+        "cpu ns: fingerprint {fingerprint}, probe {probe}, record {warm} (uncached {cold}), feed entry {tail} (old {old})"
+    );
+    Ok(())
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let (dir, keys) = (&arguments.dir, arguments.keys);
+    let engine = match arguments.engine.as_str() {
+        "log" => Engine::Log,
+        #[cfg(feature = "rocksdb")]
+        "rocksdb" => Engine::RocksDb,
+        other => bail!("this build has no engine {other:?}"),
+    };
+    ensure!((1..=keys / 2).contains(&arguments.commit), "--commit must be 1 to half of --keys");
+    fs::create_dir(dir).with_context(|| format!("can't create {dir:?}"))?;
+    let open = || quorate_store::open(dir, Options { engine, ..Options::default() });
+    let memory = |reader: &Reader| -> Result<String> {
+        let process = reading("status", "RssAnon:")? * 1024.0 / keys as f64;
+        let index = reader.stats().index_bytes as f64 / keys as f64;
+        Ok(format!("RAM B/key: index {index:.1}, process {process:.1}"))
+    };
+
+    let Opened { reader, mut writer, .. } = open()?;
+    write("load", (&arguments, &mut writer), keys, |first, size| (first..first + size).collect())?;
+    println!("{}", memory(&reader)?);
+    for _ in 0..arguments.rounds {
+        write("overwrite", (&arguments, &mut writer), keys / 2, |_, size| {
+            let picked = rand::seq::index::sample(&mut rand::rng(), keys as usize, size as usize);
+            picked.iter().map(|number| number as u64).collect()
+        })?;
+    }
+    read(&arguments, &reader)?;
+
+    drop((reader, writer));
+    empty_the_page_cache(dir);
+    let (start, before) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
+    let store = open()?;
+    let (wall, used) = (start.elapsed(), cpu(ClockId::ProcessCPUTime) - before);
+    ensure!(!store.damaged && store.reader.record(&key(keys - 1))?.is_some(), "data was lost");
+    println!("cold restart: {wall:.2?}, cpu {used:.2?}, {}", memory(&store.reader)?);
+    drop(store);
+    Ok(fs::remove_dir_all(dir)?)
+}

@@ -1,0 +1,303 @@
+//! The in-memory index: 32 bytes a key, in tables that are 80% to 92% full.
+//!
+//! It holds a hash of each key and not the key. The hash is SipHash under a secret drawn at every
+//! open, so a client can't aim for a collision or crowd a shard, and 108 of its bits tell keys
+//! apart: 12 pick the shard and 96 are stored. Among 500 million keys, the chance that any two
+//! collide is about 2^-50.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use quorate_protocol::record::{Fingerprint, Key};
+use siphasher::sip128::SipHasher13;
+
+/// Enough that regrowing one, which blocks its readers, copies 4 MB at 500 million keys.
+const SHARDS: usize = 1 << 12;
+
+/// How many bytes one unit of a record's weight stands for.
+pub const WEIGHT_UNIT: u32 = 16;
+/// How many segments can be open.
+pub const MAX_SEGMENTS: usize = 1 << 17;
+/// How long a segment can be.
+pub const MAX_OFFSET: u64 = 1 << 30;
+
+/// Where a record is: its segment's place in the table (17 bits), its block's offset (30), and its
+/// weight (17), which is its share of the block's length and never zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Location(u64);
+
+impl Location {
+    pub fn new(place: usize, offset: u32, weight: u32) -> Self {
+        Self((place as u64) << 47 | u64::from(offset) << 17 | u64::from(weight))
+    }
+
+    pub fn place(self) -> usize {
+        (self.0 >> 47) as usize
+    }
+
+    pub fn offset(self) -> u32 {
+        (self.0 >> 17 & (MAX_OFFSET - 1)) as u32
+    }
+
+    pub fn weight(self) -> u32 {
+        (self.0 & 0x1_ffff) as u32
+    }
+}
+
+/// A key, as the index knows it.
+#[derive(Clone, Copy)]
+pub struct Digest {
+    shard: u32,
+    high: u64,
+    low: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Cell {
+    high: u64,
+    low: u32,
+    fingerprint: Fingerprint,
+    location: Location,
+}
+
+const _: () = assert!(size_of::<Cell>() == 32);
+
+impl Cell {
+    /// Sorts after every key, so it ends a search.
+    const EMPTY: Self = Self {
+        high: u64::MAX,
+        low: u32::MAX,
+        fingerprint: Fingerprint([0; 12]),
+        location: Location(0),
+    };
+
+    fn is_empty(&self) -> bool {
+        self.location == Self::EMPTY.location
+    }
+}
+
+/// Linear probing with the cells kept in hash order. Searches stay short when the table is nearly
+/// full, and resizing is one sequential pass, so it can afford to grow by a tenth at a time.
+#[derive(Default)]
+struct Shard {
+    /// The home cells, and then whatever spilled past the last of them.
+    cells: Vec<Cell>,
+    homes: usize,
+    keys: usize,
+}
+
+impl Shard {
+    fn home(&self, high: u64) -> usize {
+        ((u128::from(high) * self.homes as u128) >> 64) as usize
+    }
+
+    /// Where the key is, or where it belongs.
+    fn find(&self, digest: Digest) -> Result<usize, usize> {
+        let wanted = (digest.high, digest.low);
+        let mut at = self.home(digest.high);
+        while let Some(cell) = self.cells.get(at) {
+            if (cell.high, cell.low) >= wanted {
+                let found = (cell.high, cell.low) == wanted && !cell.is_empty();
+                return if found { Ok(at) } else { Err(at) };
+            }
+            at += 1;
+        }
+        Err(at)
+    }
+
+    fn insert_at(&mut self, at: usize, cell: Cell) {
+        let gap = self.cells[at..].iter().position(Cell::is_empty).map(|run| at + run);
+        let gap = gap.unwrap_or_else(|| {
+            self.spill();
+            self.cells.len() - 1
+        });
+        self.cells.copy_within(at..gap, at + 1);
+        self.cells[at] = cell;
+        self.keys += 1;
+        if self.keys * 100 > self.homes * 92 {
+            self.resize(self.keys);
+        }
+    }
+
+    fn remove_at(&mut self, mut at: usize) {
+        while let Some(&next) = self.cells.get(at + 1)
+            && !next.is_empty()
+            && self.home(next.high) <= at
+        {
+            self.cells[at] = next;
+            at += 1;
+        }
+        self.cells[at] = Cell::EMPTY;
+        self.keys -= 1;
+        self.trim();
+    }
+
+    fn spill(&mut self) {
+        if self.cells.len() == self.cells.capacity() {
+            self.cells.reserve_exact(self.homes / 256 + 1);
+        }
+        self.cells.push(Cell::EMPTY);
+    }
+
+    fn trim(&mut self) {
+        if (self.keys + 1) * 100 < self.homes * 80 {
+            self.resize(self.keys);
+        }
+    }
+
+    fn resize(&mut self, keys: usize) {
+        self.homes = (keys * 100).div_ceil(84);
+        let room = self.homes + (self.homes / 128).min(64);
+        let old = std::mem::replace(&mut self.cells, Vec::with_capacity(room));
+        self.cells.resize(self.homes, Cell::EMPTY);
+        let mut free = 0;
+        for cell in old.into_iter().filter(|cell| !cell.is_empty()) {
+            let at = self.home(cell.high).max(free);
+            if at == self.cells.len() {
+                self.spill();
+            }
+            self.cells[at] = cell;
+            free = at + 1;
+        }
+    }
+}
+
+pub struct Index {
+    hasher: SipHasher13,
+    shards: Box<[Mutex<Shard>]>,
+    keys: AtomicU64,
+}
+
+impl Index {
+    /// An index with room for `keys`. After loading it, call [`Index::settle`].
+    pub fn new(keys: u64) -> Self {
+        let shard = |_| {
+            let mut shard = Shard::default();
+            shard.resize(keys as usize / SHARDS);
+            Mutex::new(shard)
+        };
+        let hasher = SipHasher13::new_with_key(&rand::random());
+        Self { hasher, shards: (0..SHARDS).map(shard).collect(), keys: AtomicU64::new(0) }
+    }
+
+    pub fn digest(&self, key: &Key) -> Digest {
+        let mut bytes = [0; 24];
+        bytes[..8].copy_from_slice(&key.namespace.0);
+        bytes[8..].copy_from_slice(&key.id.0);
+        let hash = self.hasher.hash(&bytes);
+        Digest { shard: (hash.h2 >> 32) as u32 % SHARDS as u32, high: hash.h1, low: hash.h2 as u32 }
+    }
+
+    pub fn get(&self, key: &Key) -> Option<(Fingerprint, Location)> {
+        let digest = self.digest(key);
+        let shard = self.shards[digest.shard as usize].lock();
+        let cell = &shard.cells[shard.find(digest).ok()?];
+        Some((cell.fingerprint, cell.location))
+    }
+
+    /// Sets the key's record, unless `keep` says to keep the one that it has. Returns the location
+    /// that lost, if there were two. The caller reports new keys to [`Index::count`].
+    pub fn offer(
+        &self,
+        digest: Digest,
+        fingerprint: Fingerprint,
+        location: Location,
+        keep: impl Fn(Location) -> bool,
+    ) -> Option<Location> {
+        let cell = Cell { high: digest.high, low: digest.low, fingerprint, location };
+        let mut shard = self.shards[digest.shard as usize].lock();
+        match shard.find(digest) {
+            Ok(at) if keep(shard.cells[at].location) => Some(location),
+            Ok(at) => Some(std::mem::replace(&mut shard.cells[at], cell).location),
+            Err(at) => {
+                shard.insert_at(at, cell);
+                None
+            }
+        }
+    }
+
+    /// Removes the key if its record is at `location`, and says whether it was.
+    pub fn remove(&self, key: &Key, location: Location) -> bool {
+        let digest = self.digest(key);
+        let mut shard = self.shards[digest.shard as usize].lock();
+        let at = shard.find(digest).ok().filter(|&at| shard.cells[at].location == location);
+        at.inspect(|&at| {
+            shard.remove_at(at);
+            self.keys.fetch_sub(1, Relaxed);
+        })
+        .is_some()
+    }
+
+    pub fn count(&self, new_keys: u64) {
+        self.keys.fetch_add(new_keys, Relaxed);
+    }
+
+    /// Gives back the room that loading did not need.
+    pub fn settle(&self) {
+        self.shards.iter().for_each(|shard| shard.lock().trim());
+    }
+
+    pub fn keys(&self) -> u64 {
+        self.keys.load(Relaxed)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        let cells: usize = self.shards.iter().map(|shard| shard.lock().cells.capacity()).sum();
+        (cells * size_of::<Cell>() + size_of_val(&*self.shards)) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use proptest::prelude::*;
+    use quorate_protocol::record::{Id, Namespace};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_shard_acts_as_a_map(
+            steps in prop::collection::vec((any::<u8>(), 0..3_u32, any::<bool>()), 0..2000),
+            crowded: bool,
+        ) {
+            let (mut shard, mut model) = (Shard::default(), HashMap::new());
+            let digest = |high: u8, low| {
+                let high = if crowded { u64::MAX - u64::from(high) } else { u64::from(high) << 56 };
+                Digest { shard: 0, high, low: u32::MAX - low }
+            };
+            for (step, (high, low, add)) in steps.into_iter().enumerate() {
+                let wanted = digest(high, low);
+                let found = shard.find(wanted);
+                let location = found.ok().map(|at| shard.cells[at].location);
+                prop_assert_eq!(location, model.get(&(high, low)).copied());
+                match found {
+                    Err(at) if add => {
+                        let location = Location::new(0, step as u32, 1);
+                        let (high, low, _) = (wanted.high, wanted.low, model.insert((high, low), location));
+                        shard.insert_at(at, Cell { high, low, location, ..Cell::EMPTY });
+                    }
+                    Ok(at) if !add => {
+                        shard.remove_at(at);
+                        model.remove(&(high, low));
+                    }
+                    _ => {}
+                }
+            }
+            prop_assert_eq!(shard.keys, model.len());
+        }
+    }
+
+    #[test]
+    fn a_key_takes_at_most_40_bytes() {
+        let index = Index::new(0);
+        for n in 1..=3_000_000_u128 {
+            let key = Key { namespace: Namespace([1; 8]), id: Id(n.to_le_bytes()) };
+            index.offer(index.digest(&key), Fingerprint([0; 12]), Location(1), |_| false);
+            if n >= 1_000_000 && n % 100_000 == 0 {
+                assert!(u128::from(index.bytes()) <= 40 * n, "{} at {n}", index.bytes());
+            }
+        }
+    }
+}

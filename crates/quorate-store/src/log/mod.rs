@@ -1,0 +1,70 @@
+//! The log engine: an append-only log, which is also the change feed, and an index in memory.
+
+mod appender;
+mod block;
+mod frame;
+mod index;
+mod reclaim;
+mod recovery;
+mod scrub;
+mod segment;
+mod state;
+mod summary;
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use parking_lot::{Mutex, MutexGuard};
+use quorate_protocol::storage::Commit;
+
+use self::appender::Appender;
+use crate::background::Background;
+use crate::directory::Directory;
+use crate::{CommitError, Halves, Options, Sink};
+
+pub const FORMAT: &str = "log-1";
+
+struct Writer {
+    /// Declared first, so that they end before the appender closes the log.
+    _threads: Vec<Background>,
+    appender: Arc<Mutex<Appender>>,
+}
+
+pub fn open(directory: &Arc<Directory>, options: &Options) -> io::Result<Halves> {
+    let state = Arc::new(recovery::recover(directory)?);
+    let appender = Arc::new(Mutex::new(Appender::new(state.clone(), options)?));
+    let mut threads = vec![reclaim::spawn(state.clone(), appender.clone())?];
+    if options.scrub_bytes_per_second > 0 {
+        threads.push(scrub::spawn(state.clone(), options.scrub_bytes_per_second)?);
+    }
+    Ok((state, Box::new(Writer { _threads: threads, appender })))
+}
+
+impl Sink for Writer {
+    fn commit(
+        &mut self,
+        commit: &Commit,
+        on_durable: &mut dyn FnMut() -> io::Result<()>,
+    ) -> Result<(), CommitError> {
+        take_turn(&self.appender, |appender| appender.commit(commit, on_durable))
+    }
+}
+
+/// Commits and compaction alternate when both are waiting, so neither starves the other.
+fn take_turn<T>(appender: &Mutex<Appender>, work: impl FnOnce(&mut Appender) -> T) -> T {
+    let mut guard = appender.lock();
+    let result = work(&mut guard);
+    MutexGuard::unlock_fair(guard);
+    result
+}
+
+fn checksum(seed: u64, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(seed as u32);
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
+fn append(out: &mut Vec<u8>, value: &impl BorshSerialize) {
+    value.serialize(out).expect("writing to memory can't fail");
+}

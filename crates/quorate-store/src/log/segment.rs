@@ -1,0 +1,287 @@
+//! Segments: the files that the log is cut into. Only the newest is appended to.
+
+use std::fmt;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use parking_lot::Mutex;
+use quorate_protocol::record::{Key, Record};
+use quorate_protocol::storage::{Damaged, Position};
+
+use super::block::{self, Block};
+use super::index::{Location, WEIGHT_UNIT};
+use super::summary::{self, Bounds, CHUNK, Entry, Summary, TRAILER, Trailer};
+
+/// How many entries background work takes at a time.
+const PAGE: usize = 8 * CHUNK;
+/// About how many bytes of blocks it reads at a time.
+const SPAN: u32 = 256 << 10;
+
+/// A segment's file name. It stands in for a header, which could be damaged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name {
+    /// Counts segments from 0.
+    pub number: u64,
+    /// The position of its first record.
+    pub first: Position,
+    /// Random.
+    pub salt: u64,
+}
+
+impl Name {
+    pub fn parse(name: &str) -> Option<Self> {
+        let mut fields = name.strip_suffix(".log")?.split('-');
+        let mut field = || u64::from_str_radix(fields.next()?, 16).ok();
+        let parsed = Self { number: field()?, first: field()?, salt: field()? };
+        (parsed.to_string() == name).then_some(parsed)
+    }
+
+    /// Starts the checksum of whatever is at `offset`, so that misplaced bytes fail it.
+    pub fn seed(&self, offset: u64) -> u64 {
+        self.salt.wrapping_add(offset)
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:010x}-{:012x}-{:016x}.log", self.number, self.first, self.salt)
+    }
+}
+
+pub struct Segment {
+    pub name: Name,
+    /// Its place in the store's table, which is what the index holds.
+    pub place: usize,
+    pub file: File,
+    /// Where its frames end.
+    length: AtomicU64,
+    count: AtomicU64,
+    /// The weights of its current records.
+    live: AtomicU64,
+    /// Whether its summary is on disk.
+    summarized: AtomicBool,
+    pub bounds: Mutex<Bounds>,
+    /// Its entries, until they are on disk and too old to be in demand.
+    recent: Mutex<Option<Vec<Entry>>>,
+}
+
+impl Segment {
+    pub fn new(name: Name, place: usize, file: File) -> Self {
+        Self {
+            name,
+            place,
+            file,
+            length: 0.into(),
+            count: 0.into(),
+            live: 0.into(),
+            summarized: false.into(),
+            bounds: Mutex::default(),
+            recent: Mutex::new(Some(Vec::new())),
+        }
+    }
+
+    pub fn length(&self) -> u64 {
+        self.length.load(Acquire)
+    }
+
+    /// How many positions it has.
+    pub fn count(&self) -> usize {
+        self.count.load(Acquire) as usize
+    }
+
+    /// The position after its last.
+    pub fn end(&self) -> Position {
+        self.name.first + self.count() as u64
+    }
+
+    pub fn live_bytes(&self) -> u64 {
+        self.live.load(Relaxed) * u64::from(WEIGHT_UNIT)
+    }
+
+    pub fn is_summarized(&self) -> bool {
+        self.summarized.load(Acquire)
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.length() + u64::from(self.is_summarized()) * summary::size(self.count())
+    }
+
+    pub fn location(&self, entry: &Entry) -> Location {
+        Location::new(self.place, entry.offset, entry.weight)
+    }
+
+    /// Takes in frames that end at `length`.
+    pub fn extend(&self, added: &Summary, length: u64) {
+        self.bounds.lock().cover(&added.bounds);
+        self.recent.lock().get_or_insert_default().extend_from_slice(&added.entries);
+        self.length.store(length, Release);
+        self.count.fetch_add(added.entries.len() as u64, Release);
+    }
+
+    /// Counts `entries` as current.
+    pub fn credit(&self, entries: &[Entry]) {
+        self.live.fetch_add(entries.iter().map(|entry| u64::from(entry.weight)).sum(), Relaxed);
+    }
+
+    /// Notes that a record is no longer current.
+    pub fn release(&self, key: &Key, location: Location) {
+        self.live.fetch_sub(location.weight().into(), Relaxed);
+        if let Some(entries) = &mut *self.recent.lock() {
+            let start = entries.partition_point(|entry| entry.offset < location.offset());
+            let mut block =
+                entries[start..].iter_mut().take_while(|e| e.offset == location.offset());
+            if let Some(entry) = block.find(|entry| entry.key == *key) {
+                entry.weight = 0;
+            }
+        }
+    }
+
+    /// Frees the entries in memory, if they are on disk too.
+    pub fn forget_recent(&self) {
+        if self.is_summarized() {
+            let entries = self.recent.lock().take();
+            drop(entries);
+        }
+    }
+
+    /// Applies `read` to these entries if they are in memory, where all but holes are current.
+    pub fn with_recent<T>(
+        &self,
+        range: Range<usize>,
+        read: impl FnOnce(&[Entry]) -> T,
+    ) -> Option<T> {
+        self.recent.lock().as_ref().map(|entries| read(&entries[range]))
+    }
+
+    /// Its entries, cut into ranges of a size fit to work on.
+    pub fn pages(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        let count = self.count();
+        (0..count).step_by(PAGE).map(move |start| start..count.min(start + PAGE))
+    }
+
+    pub fn entries(&self, range: Range<usize>) -> Result<Vec<Entry>, Damaged> {
+        match self.with_recent(range.clone(), <[Entry]>::to_vec) {
+            Some(entries) => Ok(entries),
+            None => self.read_summary(self.length(), self.count(), range),
+        }
+    }
+
+    /// Reads `range` from a summary of `count` entries that starts at the offset `length`.
+    pub fn read_summary(
+        &self,
+        length: u64,
+        count: usize,
+        range: Range<usize>,
+    ) -> Result<Vec<Entry>, Damaged> {
+        let first = range.start / CHUNK * CHUNK;
+        let start = length + summary::size(first);
+        let end = length + summary::size(range.end.next_multiple_of(CHUNK).min(count));
+        let bytes = self.read(start..end)?;
+        let entries = summary::decode(&bytes, self.name.seed(start));
+        let mut entries = entries.ok_or_else(|| self.bad_checksum(start))?;
+        entries.truncate(range.end - first);
+        entries.drain(..range.start - first);
+        Ok(entries)
+    }
+
+    /// Its trailer, if it has a sound one.
+    pub fn trailer(&self) -> Option<Trailer> {
+        let end = self.file.metadata().ok()?.len();
+        let start = end.checked_sub(TRAILER as u64)?;
+        Trailer::decode(&self.read(start..end).ok()?, self.name.seed(start))
+    }
+
+    /// Takes the summary on disk as its own.
+    pub fn adopt(&self, trailer: &Trailer) {
+        *self.bounds.lock() = trailer.bounds;
+        *self.recent.lock() = None;
+        self.length.store(trailer.length, Release);
+        self.count.store(trailer.entries, Release);
+        self.summarized.store(true, Release);
+    }
+
+    /// Writes its summary after its frames. It must be sealed. A failure spoils nothing.
+    pub fn summarize(&self) -> io::Result<()> {
+        let (mut bytes, mut at) = (Vec::new(), self.length());
+        self.file.set_len(at)?;
+        for page in self.pages() {
+            summary::encode(
+                &mut bytes,
+                self.name.seed(at),
+                &self.entries(page).map_err(io::Error::other)?,
+            );
+            self.file.write_all_at(&bytes, at)?;
+            at += bytes.len() as u64;
+            bytes.clear();
+        }
+        let (length, entries, bounds) = (self.length(), self.count() as u64, *self.bounds.lock());
+        Trailer { length, entries, bounds }.encode(&mut bytes, self.name.seed(at));
+        self.file.write_all_at(&bytes, at)?;
+        self.file.sync_data()?;
+        self.summarized.store(true, Release);
+        Ok(())
+    }
+
+    pub fn record(&self, key: &Key, location: Location) -> Result<Record, Damaged> {
+        let (offset, weight) = (location.offset(), location.weight());
+        let entry = Entry { key: *key, weight, ..Entry::hole(offset) };
+        let span = self.span(&[entry], self.length())?;
+        let record = span.block(offset)?.seek(key);
+        record.ok_or_else(|| self.bad_checksum(offset.into()))
+    }
+
+    /// Reads the blocks of `entries`, which must be in order, free of holes, and not empty.
+    pub fn span(&self, entries: &[Entry], length: u64) -> Result<Span<'_>, Damaged> {
+        let (start, last) = (entries[0].offset, entries[entries.len() - 1]);
+        let end = length.min(u64::from(last.offset) + block::extent(last.weight) as u64);
+        Ok(Span { segment: self, start, bytes: self.read(start.into()..end)? })
+    }
+
+    pub fn read(&self, range: Range<u64>) -> Result<Vec<u8>, Damaged> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        let read = self.file.read_exact_at(&mut bytes, range.start);
+        read.map_err(|error| Damaged(format!("{} at {}: {error}", self.name, range.start)))?;
+        Ok(bytes)
+    }
+
+    fn bad_checksum(&self, offset: u64) -> Damaged {
+        Damaged(format!("{} at {offset}: bad checksum", self.name))
+    }
+}
+
+/// Cuts `entries` into runs that are each worth one read.
+pub fn runs(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
+    entries.chunk_by(|a, b| a.offset / SPAN == b.offset / SPAN)
+}
+
+/// Cuts `entries` into those of one block.
+pub fn blocks(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
+    entries.chunk_by(|a, b| a.offset == b.offset)
+}
+
+/// Some of a segment's bytes.
+pub struct Span<'a> {
+    segment: &'a Segment,
+    start: u32,
+    pub bytes: Vec<u8>,
+}
+
+impl Span<'_> {
+    pub fn block(&self, offset: u32) -> Result<Block<'_>, Damaged> {
+        let bytes = &self.bytes[(offset - self.start) as usize..];
+        let block = Block::open(bytes, self.segment.name.seed(offset.into()));
+        block.ok_or_else(|| self.segment.bad_checksum(offset.into()))
+    }
+
+    /// The records of `entries`, which are in order and share a block.
+    pub fn records(&self, entries: &[Entry]) -> Result<Vec<Record>, Damaged> {
+        let offset = entries[0].offset;
+        let mut block = self.block(offset)?;
+        let records: Option<_> = entries.iter().map(|entry| block.seek(&entry.key)).collect();
+        records.ok_or_else(|| self.segment.bad_checksum(offset.into()))
+    }
+}

@@ -1,0 +1,71 @@
+//! Makes properly signed records, since a store takes no others.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_protocol::batch::{Batch, Item};
+use quorate_protocol::credential::{Admission, Credential, Grant, Role};
+use quorate_protocol::crypto::{Cluster, Digest, HashDomain, SecretKey, Signed, Verified};
+use quorate_protocol::record::{Hashed, Id, Key, Namespace, Proof, Record, Version};
+use quorate_protocol::verifier::Verifier;
+
+const NAMESPACE: Namespace = Namespace([7; 8]);
+
+pub fn key(number: u64) -> Key {
+    let digest = Digest::of(HashDomain::Record, &number);
+    Key { namespace: NAMESPACE, id: Id(*digest.0.first_chunk().unwrap()) }
+}
+
+pub struct Author {
+    cluster: Cluster,
+    secret: SecretKey,
+    verifier: Verifier,
+    /// Of the last record made.
+    pub counter: u64,
+}
+
+impl Default for Author {
+    fn default() -> Self {
+        let secret = SecretKey::from_seed([1; 32]);
+        let (namespace, public) = (NAMESPACE, secret.public());
+        let cluster = Cluster { operator: public, nonce: 1 };
+        let admission = Admission { namespace, owner: public, secrets_check: Digest([0; 24]) };
+        let grant = Grant { namespace, holder: public, role: Role::Writer, expires: None };
+        let mut verifier = Verifier::new(cluster, 1);
+        assert!(verifier.learn_writer(&Credential {
+            admission: Signed::new(&cluster, &secret, admission),
+            grant: Signed::new(&cluster, &secret, grant),
+        }));
+        Self { cluster, secret, verifier, counter: 0 }
+    }
+}
+
+impl Author {
+    /// Signs one batch, given each record's key number and ciphertext length.
+    pub fn batch(
+        &mut self,
+        writes: impl IntoIterator<Item = (u64, usize)>,
+    ) -> Vec<Arc<Verified<Hashed>>> {
+        let item = |(number, length)| {
+            self.counter += 1;
+            let version = Version { generation: 1, counter: self.counter, tag: number, step: 0 };
+            let ciphertext = Bytes::from(vec![self.counter as u8 | 1; length]);
+            Item { id: key(number).id, version, bid: None, ciphertext }
+        };
+        let items: Vec<Item> = writes.into_iter().map(item).collect();
+        if items.is_empty() {
+            return Vec::new();
+        }
+        let (batch, tree) = Batch::sign(&self.cluster, &self.secret, NAMESPACE, items);
+        let (signer, signature) = (self.secret.public(), batch.signature);
+        let record = |(index, item): (usize, Item)| Record {
+            key: Key { namespace: NAMESPACE, id: item.id },
+            version: item.version,
+            ciphertext: item.ciphertext,
+            proof: Proof { signer, signature, path: tree.path(index) },
+        };
+        let records = batch.items.into_iter().enumerate().map(record).collect();
+        let verified = self.verifier.records(records, &mut rand::rng()).unwrap();
+        verified.into_iter().map(Arc::new).collect()
+    }
+}

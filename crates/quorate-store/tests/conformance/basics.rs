@@ -1,0 +1,132 @@
+//! Behaviour on a sound disk.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{fs, io, thread};
+
+use quorate_protocol::map::{SlotSet, slot};
+use quorate_protocol::record::MAX_CIPHERTEXT;
+use quorate_protocol::storage::{Commit, Storage};
+use quorate_store::{CommitError, Engine, OpenError};
+
+use crate::author::{Author, key};
+use crate::harness::{Model, eventually, follow, listing, open, options, puts};
+
+pub fn a_commit_is_hidden_until_its_marker_is_written(engine: Engine) {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(&dir.path().join("not/yet"), engine), Model::default());
+    assert!(!store.damaged);
+    for round in 0..3 {
+        let (commit, mut marked) = (puts(&mut author, round..round + 5, 10), false);
+        let marker = || {
+            model.check(&store.reader);
+            marked = true;
+            Ok(())
+        };
+        store.writer.commit(&commit, marker).unwrap();
+        assert!(marked);
+        model.apply(&commit);
+        model.check(&store.reader);
+    }
+}
+
+pub fn a_failed_commit_poisons_the_writer(engine: Engine) {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(dir.path(), engine), Model::default());
+    model.commit(&mut store, &puts(&mut author, 0..5, 10));
+    let commit = puts(&mut author, 3..9, 10);
+    // The commit is on disk by now, so this must not pass for a full disk that changed nothing.
+    let failed = store.writer.commit(&commit, || Err(io::ErrorKind::StorageFull.into()));
+    assert!(matches!(failed, Err(CommitError::Failed(_))));
+    assert!(matches!(store.writer.commit(&commit, || Ok(())), Err(CommitError::Poisoned)));
+    model.check(&store.reader);
+    drop(store);
+    model.apply(&commit);
+    model.check(&open(dir.path(), engine).reader);
+}
+
+pub fn only_one_opens_a_store(engine: Engine) {
+    let dir = tempfile::tempdir().unwrap();
+    let reader = open(dir.path(), engine).reader;
+    assert!(matches!(quorate_store::open(&dir, options(engine)), Err(OpenError::Locked(_))));
+    drop(reader);
+    open(dir.path(), engine);
+}
+
+pub fn foreign_files_are_refused(engine: Engine) {
+    let other_engine = if engine == Engine::Log { "format-rocksdb-1" } else { "format-log-1" };
+    for (file, cause) in
+        [(other_engine, "has the format"), ("format-log-2", "\"log-2\""), ("a.jpg", "nor a store")]
+    {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join(file), "+").unwrap();
+        let error = quorate_store::open(&dir, options(engine)).err().unwrap().to_string();
+        assert!(error.contains(cause), "{error}");
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);
+    }
+}
+
+pub fn the_largest_records_fit(engine: Engine) {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(dir.path(), engine), Model::default());
+    for _ in 0..4 {
+        let lengths = [MAX_CIPHERTEXT, 0, MAX_CIPHERTEXT, 4000, 1].into_iter().chain([0; 251]);
+        let notes = vec![(Vec::new(), Some(vec![9; MAX_CIPHERTEXT]))];
+        let records = author.batch((0..).zip(lengths));
+        model.commit(&mut store, &Commit { records, notes, keep_only: None });
+        model.check(&store.reader);
+    }
+    drop(store);
+    model.check(&open(dir.path(), engine).reader);
+}
+
+pub fn unwanted_slots_are_dropped(engine: Engine) {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(dir.path(), engine), Model::default());
+    for start in (0..600).step_by(20) {
+        model.commit(&mut store, &puts(&mut author, start..start + 20, 100));
+    }
+    let keep = |slots| Commit { keep_only: Some(slots), ..Commit::default() };
+    model.commit(&mut store, &keep(SlotSet::from_fn(|slot| slot % 4 == 0)));
+    model.records.retain(|key, _| slot(&key.id).is_multiple_of(4));
+    eventually(|| {
+        model.commit(&mut store, &Commit::default());
+        listing(&store.reader) == model.fingerprints()
+    });
+    model.check(&store.reader);
+
+    model.commit(&mut store, &keep(SlotSet::from_fn(|_| true)));
+    for start in (0..600).step_by(20) {
+        model.commit(&mut store, &puts(&mut author, start..start + 20, 100));
+    }
+    model.check(&store.reader);
+    drop(store);
+    model.check(&open(dir.path(), engine).reader);
+}
+
+/// A merge relies on this: reaching the feed's end lists every key, however records move meanwhile.
+pub fn a_follower_misses_nothing_under_churn(engine: Engine) {
+    const KEYS: u64 = 300;
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(dir.path(), engine), Model::default());
+    model.commit(&mut store, &puts(&mut author, 0..KEYS, 100));
+    let (reader, done) = (store.reader.clone(), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let follower = scope.spawn(|| {
+            let (mut cursor, mut seen) = (0, BTreeMap::new());
+            while !done.load(Relaxed) {
+                assert_eq!(listing(&reader).len() as u64, KEYS);
+                assert!((0..KEYS).all(|n| reader.record(&key(n)).unwrap().is_some()));
+                cursor = follow(&reader, cursor, &mut seen);
+            }
+            follow(&reader, cursor, &mut seen);
+            seen
+        });
+        for _ in 0..1500 {
+            let start = rand::random_range(0..KEYS - 10);
+            model.commit(&mut store, &puts(&mut author, start..start + 10, 100));
+        }
+        done.store(true, Relaxed);
+        assert_eq!(follower.join().unwrap(), model.fingerprints());
+    });
+}

@@ -1,0 +1,146 @@
+//! Bytes that change or vanish after they were synced.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use quorate_protocol::storage::{Commit, Storage};
+use quorate_store::{Engine, Options};
+
+use crate::author::Author;
+use crate::harness::{Image, Model, eventually, listing, open, options, puts};
+
+/// A closed store of several files, none of which needs compacting.
+fn filled(engine: Engine) -> (Image, Model) {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(dir.path(), engine), Model::default());
+    for start in (0..100).step_by(5) {
+        model.commit(&mut store, &puts(&mut author, start..start + 6, 200));
+    }
+    drop(store);
+    // Opening writes whatever summaries or tables are due.
+    open(dir.path(), engine);
+    (Image::of(dir.path()), model)
+}
+
+/// Checks that a store either holds all of `model` or owns up, and that it can then be refilled.
+/// Returns how many records it lost, if it owned up.
+fn check_honest(dir: &Path, engine: Engine, model: &Model) -> Option<usize> {
+    let store = open(dir, engine);
+    if !store.damaged {
+        for (key, record) in &model.records {
+            assert!(store.reader.record(key).map_or(true, |found| found.as_ref() == Some(record)));
+        }
+        assert!(store.reader.notes().map_or(true, |n| BTreeMap::from_iter(n) == model.notes));
+        let _ = store.reader.feed(0, usize::MAX);
+        if store.reader.damage().is_none() {
+            model.check(&store.reader);
+            return None;
+        }
+    }
+    drop(store);
+    assert!(open(dir, engine).damaged);
+    let mut store = open(dir, engine);
+    assert!(store.damaged, "the damage was forgotten before a commit recorded it");
+
+    let mut left =
+        Model { notes: store.reader.notes().unwrap().into_iter().collect(), ..Model::default() };
+    left.records
+        .extend(model.records.keys().filter_map(|k| Some((*k, store.reader.record(k).unwrap()?))));
+    let lost = model.records.iter().filter(|(k, v)| left.records.get(k) != Some(v)).count();
+    let mut author = Author::default();
+    author.counter = 1000;
+    left.commit(&mut store, &puts(&mut author, 0..50, 10));
+    drop(store);
+    let store = open(dir, engine);
+    assert!(!store.damaged);
+    for (key, record) in &left.records {
+        assert_eq!(store.reader.record(key).unwrap().as_ref(), Some(record));
+        assert!(listing(&store.reader).contains_key(key));
+    }
+    Some(lost)
+}
+
+fn flipped(image: &Image, name: &PathBuf, at: usize) -> tempfile::TempDir {
+    let mut image = image.clone();
+    image.0.get_mut(name).unwrap()[at] ^= 0x10;
+    image.restore()
+}
+
+pub fn damage_is_never_read_as_absence(engine: Engine) {
+    let (image, model) = filled(engine);
+    let mut losses = Vec::new();
+    for (name, bytes) in image.data_files() {
+        for at in (0..bytes.len()).step_by(if engine == Engine::Log { 97 } else { 997 }) {
+            losses.extend(check_honest(flipped(&image, name, at).path(), engine, &model));
+        }
+    }
+    assert!(losses.len() > 10);
+    if engine == Engine::Log {
+        assert!(losses.iter().all(|&lost| lost <= 6), "more than one commit was lost");
+    }
+}
+
+pub fn damage_among_the_latest_commits_is_not_read_as_the_end(engine: Engine) {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(dir.path(), engine), Model::default());
+    for number in 0..3 {
+        model.commit(&mut store, &puts(&mut author, [number], 40));
+    }
+    let image = Image::of(dir.path());
+    let (name, bytes) = image.data_files().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    let value = bytes.windows(40).position(|window| window == [1; 40]).unwrap();
+    // RocksDB does read a commit whose length is damaged as torn, so it is spared the framing.
+    for at in if engine == Engine::Log { 0..value + 80 } else { value..value + 40 } {
+        assert!(check_honest(flipped(&image, name, at).path(), engine, &model).is_some());
+    }
+}
+
+pub fn the_scrub_finds_damage_and_the_next_open_honours_it(engine: Engine) {
+    let (image, model) = filled(engine);
+    let dir = image.restore();
+    let scrubbing = Options { scrub_bytes_per_second: 1 << 30, ..options(engine) };
+    let mut store = quorate_store::open(&dir, scrubbing).unwrap();
+    assert!(!store.damaged && store.reader.damage().is_none());
+    let holding = |bytes: &Vec<u8>| bytes.windows(200).position(|window| window == [3; 200]);
+    let (name, at) = image.data_files().find_map(|(n, bytes)| Some((n, holding(bytes)?))).unwrap();
+    let file = File::options().write(true).open(dir.path().join(name)).unwrap();
+    file.write_all_at(b"rot", at as u64 + 9).unwrap();
+    eventually(|| store.reader.damage().is_some());
+    // A commit clears only the damage that was there at the open.
+    store.writer.commit(&Commit::default(), || Ok(())).unwrap();
+    drop(store);
+    assert!(open(dir.path(), engine).damaged);
+    assert!(check_honest(dir.path(), engine, &model).unwrap() > 0);
+}
+
+#[test]
+fn the_log_notices_any_missing_segment() {
+    let (image, model) = filled(Engine::Log);
+    assert!(image.data_files().count() > 3);
+    for (name, _) in image.data_files() {
+        let mut image = image.clone();
+        image.0.remove(name);
+        assert!(check_honest(image.restore().path(), Engine::Log, &model).is_some());
+    }
+}
+
+#[test]
+fn the_log_notices_a_sealed_segment_cut_anywhere() {
+    let (image, model) = filled(Engine::Log);
+    let (name, bytes) = image.data_files().next().unwrap();
+    let frames = (0..bytes.len() - 8).filter(|&at| bytes[at..at + 8] == bytes[..8]);
+    for cut in frames.chain((0..bytes.len()).step_by(211)) {
+        let mut image = image.clone();
+        image.0.get_mut(name).unwrap().truncate(cut);
+        check_honest(image.restore().path(), Engine::Log, &model);
+    }
+}
+
+#[test]
+fn the_log_takes_a_garbled_flag_as_raised() {
+    let (image, model) = filled(Engine::Log);
+    let dir = flipped(&image, &"format-log-1".into(), 0);
+    assert_eq!(check_honest(dir.path(), Engine::Log, &model), Some(0));
+}

@@ -1,0 +1,44 @@
+//! Pins the log's format. If this fails, the format needs a new version, and the fixture stays.
+
+use std::path::Path;
+
+use quorate_protocol::storage::Commit;
+use quorate_store::Engine;
+
+use crate::author::Author;
+use crate::harness::{Image, Model, eventually, open, puts};
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/log-1");
+
+/// Leaves a retired segment, a sealed one with a summary, and a deleted note.
+fn history() -> Vec<Commit> {
+    let mut author = Author::default();
+    let mut commits = vec![puts(&mut author, 0..2, 5000)];
+    commits[0].notes.extend([b"kept", b"gone"].map(|name| (name.to_vec(), Some(vec![5]))));
+    commits.extend((0..30).step_by(5).map(|start| puts(&mut author, start..start + 6, 200)));
+    commits.push(Commit { notes: vec![(b"gone".to_vec(), None)], ..Commit::default() });
+    commits
+}
+
+#[test]
+fn version_1_still_opens() {
+    let image = Image::of(Path::new(FIXTURE));
+    let (dir, mut model) = (image.restore(), Model::default());
+    history().iter().for_each(|commit| model.apply(commit));
+    let store = open(dir.path(), Engine::Log);
+    assert!(!store.damaged);
+    model.check(&store.reader);
+    let (name, sealed) = image.data_files().next().unwrap();
+    assert_eq!(&Image::of(dir.path()).0[name], sealed, "the summary had to be rebuilt");
+}
+
+#[test]
+#[ignore = "writes the fixture for a new version"]
+fn write_fixture() {
+    assert!(!Path::new(FIXTURE).exists());
+    let (mut store, mut model) = (open(Path::new(FIXTURE), Engine::Log), Model::default());
+    history().iter().for_each(|commit| model.commit(&mut store, commit));
+    eventually(|| store.reader.stats().disk_bytes < 20_000);
+    drop(store);
+    open(Path::new(FIXTURE), Engine::Log);
+}

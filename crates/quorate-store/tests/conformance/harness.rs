@@ -1,0 +1,151 @@
+//! A store beside a model of what it should hold.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use quorate_protocol::record::{Fingerprint, Height, Key, Record};
+use quorate_protocol::storage::{Commit, Position, Storage};
+use quorate_store::{Engine, Opened, Options, Reader};
+
+use crate::author::{Author, key};
+
+/// Segments are tiny, so that a few commits seal and compact some.
+pub fn options(engine: Engine) -> Options {
+    Options { engine, scrub_bytes_per_second: 0, min_segment_bytes: 8 << 10 }
+}
+
+pub fn open(dir: &Path, engine: Engine) -> Opened {
+    quorate_store::open(dir, options(engine)).unwrap()
+}
+
+#[derive(Clone, Default)]
+pub struct Model {
+    pub records: BTreeMap<Key, Record>,
+    pub notes: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl Model {
+    pub fn apply(&mut self, commit: &Commit) {
+        self.records.extend(commit.records.iter().map(|h| (h.record.key, h.record.clone())));
+        for (name, value) in commit.notes.clone() {
+            match value {
+                Some(value) => self.notes.insert(name, value),
+                None => self.notes.remove(&name),
+            };
+        }
+    }
+
+    pub fn commit(&mut self, store: &mut Opened, commit: &Commit) {
+        store.writer.commit(commit, || Ok(())).unwrap();
+        self.apply(commit);
+    }
+
+    pub fn fingerprints(&self) -> BTreeMap<Key, Fingerprint> {
+        self.records.iter().map(|(key, record)| (*key, record.fingerprint())).collect()
+    }
+
+    #[track_caller]
+    pub fn check(&self, reader: &Reader) {
+        for (key, record) in &self.records {
+            assert_eq!(reader.record(key).unwrap().as_ref(), Some(record));
+            assert_eq!(reader.fingerprint(key), Ok(Some(record.fingerprint())));
+            assert!(!reader.is_surely_below(key, record.version.height()));
+            assert!(reader.is_surely_below(key, Height { generation: 2, counter: 0 }));
+        }
+        assert_eq!(reader.record(&key(u64::MAX)), Ok(None));
+        assert_eq!(reader.fingerprint(&key(u64::MAX)), Ok(None));
+        assert_eq!(listing(reader), self.fingerprints());
+        assert_eq!(BTreeMap::from_iter(reader.notes().unwrap()), self.notes);
+        assert_eq!(reader.damage(), None);
+    }
+}
+
+/// Follows the feed to its end, and returns that end.
+pub fn follow(
+    reader: &Reader,
+    mut from: Position,
+    seen: &mut BTreeMap<Key, Fingerprint>,
+) -> Position {
+    loop {
+        let page = reader.feed(from, 7).unwrap();
+        seen.extend(page.entries);
+        if page.next == page.end {
+            return page.end;
+        }
+        assert!(from < page.next && page.next < page.end);
+        from = page.next;
+    }
+}
+
+pub fn listing(reader: &Reader) -> BTreeMap<Key, Fingerprint> {
+    let mut seen = BTreeMap::new();
+    follow(reader, 0, &mut seen);
+    seen
+}
+
+/// A commit of these keys, with a note that changes every time.
+pub fn puts(author: &mut Author, keys: impl IntoIterator<Item = u64>, length: usize) -> Commit {
+    let records = author.batch(keys.into_iter().map(|number| (number, length)));
+    let notes = vec![(b"counter".to_vec(), Some(author.counter.to_le_bytes().to_vec()))];
+    Commit { records, notes, keep_only: None }
+}
+
+/// The contents of every file under a directory.
+#[derive(Clone)]
+pub struct Image(pub BTreeMap<PathBuf, Vec<u8>>);
+
+impl Image {
+    pub fn of(dir: &Path) -> Self {
+        let mut files = BTreeMap::new();
+        for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
+            let name = PathBuf::from(entry.file_name());
+            if entry.path().is_dir() {
+                files.extend(Self::of(&entry.path()).0.into_iter().map(|(k, v)| (name.join(k), v)));
+            } else {
+                files.insert(name, fs::read(entry.path()).unwrap());
+            }
+        }
+        Self(files)
+    }
+
+    pub fn restore(&self) -> tempfile::TempDir {
+        let dir = tempfile::tempdir().unwrap();
+        for (name, bytes) in &self.0 {
+            let path = dir.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+        dir
+    }
+
+    /// The files that hold records.
+    pub fn data_files(&self) -> impl Iterator<Item = (&PathBuf, &Vec<u8>)> {
+        let is_data = |name: &Path| name.extension().is_some_and(|e| e == "log" || e == "sst");
+        self.0.iter().filter(move |(name, _)| is_data(name))
+    }
+}
+
+#[track_caller]
+pub fn eventually(mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !holds() {
+        assert!(Instant::now() < deadline, "it never happened");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+const CHILD_DIR: &str = "QUORATE_STORE_TEST_DIR";
+
+/// Makes `command`, which must end with this test binary, run the current test as a child.
+pub fn as_child<'a>(command: &'a mut Command, dir: &Path) -> &'a mut Command {
+    let test = std::thread::current().name().unwrap().to_owned();
+    command.args(["--exact", &test, "--nocapture"]).env(CHILD_DIR, dir)
+}
+
+/// In such a child, its directory.
+pub fn child_dir() -> Option<PathBuf> {
+    std::env::var_os(CHILD_DIR).map(PathBuf::from)
+}

@@ -1,0 +1,105 @@
+//! Running out of space, and reclaiming it.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::Command;
+
+use quorate_store::{CommitError, Engine, Options};
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
+
+use crate::author::Author;
+use crate::harness::{Image, Model, as_child, child_dir, eventually, open, options, puts};
+
+/// Runs in a child that has a small file system of its own, which needs user namespaces.
+pub fn a_full_disk_refuses_commits_and_recovers(engine: Engine) {
+    if let Some(dir) = child_dir() {
+        return fill_and_free(&dir, engine);
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let size = if engine == Engine::Log { "size=4m" } else { "size=1g" };
+    let in_small_disk = || {
+        let mut command = Command::new("unshare");
+        let script = r#"mount -t tmpfs -o "$1" tmpfs "$2" && shift 2 && exec "$@""#;
+        command.args(["-Urm", "sh", "-c", script, "sh", size]).arg(dir.path());
+        command
+    };
+    if !in_small_disk().arg("true").status().is_ok_and(|status| status.success()) {
+        return eprintln!("skipped: this user can't mount a tmpfs with `unshare -Urm`");
+    }
+    let mut command = in_small_disk();
+    command.arg(std::env::current_exe().unwrap());
+    let output = as_child(&mut command, dir.path()).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+}
+
+fn fill_and_free(disk: &Path, engine: Engine) {
+    let (dir, ballast) = (disk.join("store"), disk.join("ballast"));
+    let (mut author, mut model) = (Author::default(), Model::default());
+    // RocksDB can't open without some room.
+    let spare = if engine == Engine::Log { 0 } else { 400 << 20 };
+    for round in 0..if engine == Engine::Log { 12 } else { 2 } {
+        let mut store = open(&dir, engine);
+        model.commit(&mut store, &puts(&mut author, 0..10, 300));
+        let space = statvfs(disk).unwrap();
+        let length = space.f_bavail * space.f_frsize - spare - (32 << 10) - round * 4096;
+        fallocate(File::create(&ballast).unwrap(), FallocateFlags::empty(), 0, length).unwrap();
+        let refused = loop {
+            let start = author.counter;
+            let commit = puts(&mut author, start..start + 1 + round, 300);
+            match store.writer.commit(&commit, || Ok(())) {
+                Ok(()) => model.apply(&commit),
+                Err(CommitError::Full) => break commit,
+                Err(error) => panic!("{error}"),
+            }
+        };
+        model.check(&store.reader);
+        if round % 2 == 0 {
+            drop(store);
+            if spare == 0 {
+                fs::write(disk.join("rest"), vec![0; 1 << 20]).unwrap_err();
+            }
+            store = open(&dir, engine);
+            assert!(!store.damaged);
+            model.check(&store.reader);
+            let _ = fs::remove_file(disk.join("rest"));
+        }
+        fs::remove_file(&ballast).unwrap();
+        model.commit(&mut store, &refused);
+        model.check(&store.reader);
+    }
+}
+
+#[test]
+fn the_log_stays_within_half_again_of_its_records() {
+    const KEYS: u64 = 4096;
+    const VALUE: usize = 300;
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let small = Options { min_segment_bytes: 64 << 10, ..options(Engine::Log) };
+    let (mut store, mut model) = (quorate_store::open(&dir, small).unwrap(), Model::default());
+    let size = || {
+        let files = fs::read_dir(&dir).unwrap();
+        files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum::<u64>()
+    };
+    let budget = KEYS * (VALUE as u64 + 300);
+    for start in (0..KEYS).step_by(64) {
+        model.commit(&mut store, &puts(&mut author, start..start + 64, VALUE + 44));
+    }
+    assert!(size() <= budget);
+    for _ in 0..500 {
+        let keys = rand::seq::index::sample(&mut rand::rng(), KEYS as usize, 64);
+        model.commit(&mut store, &puts(&mut author, keys.iter().map(|n| n as u64), VALUE + 44));
+    }
+    eventually(|| size() <= budget * 3 / 2);
+    assert_eq!(store.reader.stats().keys, KEYS);
+    model.check(&store.reader);
+}
+
+#[test]
+fn a_small_log_is_small() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store =
+        quorate_store::open(&dir, Options { engine: Engine::Log, ..Options::default() }).unwrap();
+    Model::default().commit(&mut store, &puts(&mut Author::default(), 0..3, 100));
+    assert!(Image::of(dir.path()).0.values().map(Vec::len).sum::<usize>() <= 8 << 10);
+    assert!(store.reader.stats().index_bytes <= 256 << 10);
+}
