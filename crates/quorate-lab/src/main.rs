@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Parser;
-use quorate_lab::history;
+use quorate_lab::{bench, history};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -12,6 +12,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(version)]
 enum Command {
+    Bench(Box<bench::Args>),
+    Report(bench::ReportArgs),
+    /// One of the bench's client processes.
+    #[command(hide = true)]
+    BenchWorker,
     /// Check that recorded histories, taken together, are linearizable.
     Check {
         /// Histories whose times come from one clock.
@@ -22,6 +27,9 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
+        Command::Bench(args) => args.run(),
+        Command::Report(args) => args.run(),
+        Command::BenchWorker => bench::worker(),
         Command::Check { files } => check(&files),
     }
 }

@@ -40,8 +40,9 @@ fn serial(steps: &[(Action, Outcome)]) -> Vec<Entry> {
 #[test]
 fn rejects_known_bad_histories() {
     use Fault::*;
-    let done = |actions: &[Action]| actions.iter().map(|&action| (action, Done)).collect();
-    let cases: Vec<(&str, Vec<(Action, Outcome)>, Fault)> = vec![
+    let done =
+        |actions: &[Action]| actions.iter().map(|&action| (action, Done)).collect::<Vec<_>>();
+    let cases = [
         ("stale read", done(&[put(1), put(2), get(1)]), Order),
         ("lost write", done(&[put(1), get(None)]), Order),
         ("read from the future", done(&[get(1), put(1)]), Order),

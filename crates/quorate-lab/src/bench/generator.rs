@@ -1,0 +1,251 @@
+//! Decides what one client process sends, and when.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+
+use super::args::{Pace, Plan, Preload};
+use super::clock::{self, MILLISECOND, SECOND, Ticker};
+use super::data::MAX_WRITES;
+use super::flights::{Flights, Order};
+use super::log::{Kind, Log};
+use super::target::{Address, Request};
+use super::workload::{Step, Steps};
+use crate::history::{self, Action, Outcome, Value};
+
+/// How long to wait with no success before giving up on what is in flight.
+const PATIENCE: u64 = 15 * SECOND;
+/// A slot whose operation failed rests until the next tick, so that a closed loop can't spin.
+const CLOSED_TICK: u64 = 20 * MILLISECOND;
+/// In an open loop, each millisecond's operations are due together.
+const OPEN_TICK: u64 = MILLISECOND;
+const PRELOAD_IN_FLIGHT: usize = 2048;
+const PRELOAD_BYTES: usize = 16 << 20;
+/// How many of the most popular keys are read once more at the end.
+const FINAL_READS: u32 = 1000;
+
+pub struct Generator {
+    plan: Plan,
+    process: u32,
+    slots: usize,
+    steps: Steps,
+    flights: Flights,
+    orders: Vec<Order>,
+    writes: u64,
+}
+
+impl Generator {
+    pub async fn connect(plan: Plan, process: u32) -> anyhow::Result<Self> {
+        let history = plan.history.as_ref().map(|path| match plan.processes {
+            1 => history::Writer::create(path),
+            _ => history::Writer::create(&path.with_added_extension(process.to_string())),
+        });
+        let history = history.transpose().context("can't create the history")?;
+        let slots = plan.share(plan.concurrency, process) as usize;
+        let mut flights =
+            Flights::new(plan.address.connect(plan.data, slots).await?, process, history);
+        flights.logging = plan.preload != Preload::Only;
+        let steps = plan.workload.steps(rand::random())?;
+        Ok(Self { plan, process, slots, steps, flights, orders: Vec::new(), writes: 0 })
+    }
+
+    /// Puts this process's share of the keys.
+    pub async fn preload(&mut self) -> anyhow::Result<()> {
+        if !matches!(self.plan.preload, Preload::First | Preload::Only) {
+            return Ok(());
+        }
+        let Plan { data, processes, shard: (machine, machines), .. } = self.plan;
+        let indexes = (machine * processes + self.process..self.plan.workload.keys)
+            .step_by((machines * processes) as usize);
+        let request = |generator: &mut Self| Request::Put(generator.new_value());
+        let failed = self.sweep(indexes.map(|index| data.key(index)), request).await?;
+        if failed {
+            let causes = self.flights.log.causes.keys().cloned().collect::<Vec<_>>().join("; ");
+            bail!("the preload made no progress for {} s: {causes}", PATIENCE / SECOND);
+        }
+        self.flights.log.causes.clear();
+        Ok(())
+    }
+
+    /// Sends the workload from `start`, and waits for the answers.
+    pub async fn run(&mut self, start: u64) -> anyhow::Result<()> {
+        let Plan { pace, processes, warmup, duration, .. } = self.plan;
+        let stop = start + clock::nanos(warmup + duration);
+        let rounds_before = self.flights.target.read_rounds();
+        let mut schedule = match pace {
+            // The processes' ticks are spread over the millisecond.
+            Pace::Open(rate) => Some(Schedule {
+                origin: start + OPEN_TICK * u64::from(self.process) / u64::from(processes),
+                rate: self.plan.share(rate, self.process).into(),
+                issued: 0,
+                stop,
+            }),
+            _ => None,
+        };
+        let mut ticker = match &schedule {
+            Some(schedule) => Ticker::new(schedule.origin, OPEN_TICK)?,
+            None => Ticker::new(start, CLOSED_TICK)?,
+        };
+        ticker.tick().await?;
+        if pace == Pace::Burst {
+            (0..self.slots).for_each(|_| self.draw(start));
+        }
+
+        let (mut resting, mut last_success) = (0, start);
+        loop {
+            let now = clock::now();
+            ensure!(self.writes < MAX_WRITES / 2, "the run is too long: use more processes");
+            while self.flights.len() + self.orders.len() + resting < self.slots {
+                match &mut schedule {
+                    Some(schedule) if schedule.is_due(now) => self.draw_scheduled(schedule),
+                    None if now < stop => self.draw(now),
+                    _ => break,
+                }
+            }
+            if let Some(schedule) = schedule.as_mut().filter(|_| now >= stop + OPEN_TICK) {
+                self.flights.send(&mut self.orders)?;
+                while schedule.is_due(now) {
+                    self.draw_scheduled(schedule);
+                    self.orders.drain(..).try_for_each(|order| self.flights.skip(order, now))?;
+                }
+            }
+            self.flights.send(&mut self.orders)?;
+            let all_sent = now >= stop && schedule.as_ref().is_none_or(Schedule::is_over);
+            if all_sent && (self.flights.len() == 0 || now > stop.max(last_success) + PATIENCE) {
+                break;
+            }
+
+            tokio::select! {
+                biased;
+                tick = ticker.tick() => {
+                    tick?;
+                    resting = 0;
+                }
+                () = self.flights.wait() => {}
+            }
+            let mut swaps = Vec::new();
+            self.flights.land(|order, entry| match (entry.outcome, entry.action) {
+                (Outcome::Done, Action::Get { found }) if order.then_swap => {
+                    swaps.push((entry.end, entry.key, found));
+                }
+                (Outcome::Done, _) => last_success = entry.end,
+                _ => resting += usize::from(pace == Pace::Closed),
+            })?;
+            for (due, key, expected) in swaps {
+                let request = Request::Swap { expected, new: self.new_value() };
+                self.orders.push(Order::new(Kind::Swap, due, key, request));
+            }
+        }
+        let rounds = self.flights.target.read_rounds();
+        self.flights.log.read_rounds = std::array::from_fn(|n| rounds[n] - rounds_before[n]);
+        Ok(self.flights.abandon()?)
+    }
+
+    /// Reads the counter and the most popular keys, so that their last writes are checked too.
+    /// Call it once every process has finished its run.
+    pub async fn finish(mut self) -> anyhow::Result<Log> {
+        if self.process == 0 {
+            let Plan { data, ref workload, .. } = self.plan;
+            let keys = (0..workload.keys.min(FINAL_READS)).map(|index| data.key(index));
+            self.sweep(keys.chain([data.counter_key()]), |_| Request::Get).await?;
+        }
+        Ok(self.flights.log)
+    }
+
+    /// Does something to each key, and tries again where it fails. Returns true if it gave up.
+    async fn sweep(
+        &mut self,
+        mut keys: impl Iterator<Item = u64>,
+        request: impl Fn(&mut Self) -> Request,
+    ) -> anyhow::Result<bool> {
+        let window = match self.plan.address {
+            Address::Gateway { pipelines: None, .. } => self.slots,
+            _ => PRELOAD_IN_FLIGHT
+                .min(PRELOAD_BYTES / self.plan.data.value_bytes)
+                .div_ceil(self.plan.processes as usize),
+        };
+        let (mut failed, mut last_success) = (Vec::new(), clock::now());
+        let gave_up = loop {
+            let now = clock::now();
+            while self.flights.len() + self.orders.len() < window
+                && let Some(key) = failed.pop().or_else(|| keys.next())
+            {
+                let request = request(self);
+                self.orders.push(Order::new(Kind::Untimed, now, key, request));
+            }
+            self.flights.send(&mut self.orders)?;
+            if self.flights.len() == 0 || now > last_success + PATIENCE {
+                break self.flights.len() > 0;
+            }
+            let _ = tokio::time::timeout(Duration::from_secs(1), self.flights.wait()).await;
+            self.flights.land(|_, entry| match entry.outcome {
+                Outcome::Done => last_success = entry.end,
+                _ => failed.push(entry.key),
+            })?;
+            if !failed.is_empty() {
+                tokio::time::sleep(Duration::from_nanos(CLOSED_TICK)).await;
+            }
+        };
+        self.flights.abandon()?;
+        Ok(gave_up)
+    }
+
+    fn draw_scheduled(&mut self, schedule: &mut Schedule) {
+        self.draw(schedule.due());
+        schedule.issued +=
+            if self.orders.last().is_some_and(|order| order.then_swap) { 2 } else { 1 };
+    }
+
+    /// Adds the workload's next operation to the orders.
+    fn draw(&mut self, due: u64) {
+        let (data, index) = (self.plan.data, self.steps.index());
+        let get = |key| Order::new(Kind::Get, due, key, Request::Get);
+        let key = data.key(index);
+        let order = match self.steps.step() {
+            Step::Get => get(key),
+            Step::GetAbsent => get(data.absent_key(index)),
+            Step::GetCounter => get(data.counter_key()),
+            Step::GetThenSwap => Order { then_swap: true, ..get(key) },
+            Step::MultiGet => {
+                let mut keys = vec![key];
+                let width = self.plan.workload.multi_get_width as usize;
+                keys.resize_with(width, || data.key(self.steps.index()));
+                Order { kind: Kind::MultiGet, keys, ..get(key) }
+            }
+            Step::Put => Order::new(Kind::Put, due, key, Request::Put(self.new_value())),
+            Step::Delete => Order::new(Kind::Delete, due, key, Request::Delete),
+            Step::Increment => {
+                Order::new(Kind::Increment, due, data.counter_key(), Request::Increment)
+            }
+        };
+        self.orders.push(order);
+    }
+
+    fn new_value(&mut self) -> Value {
+        self.writes += 1;
+        self.plan.data.id(self.process, self.writes)
+    }
+}
+
+/// When an open loop's operations are due, whatever the store does.
+struct Schedule {
+    origin: u64,
+    rate: u64,
+    issued: u64,
+    stop: u64,
+}
+
+impl Schedule {
+    fn due(&self) -> u64 {
+        let ticks = (self.issued * (SECOND / OPEN_TICK)).checked_div(self.rate);
+        ticks.map_or(self.stop, |ticks| self.origin + ticks * OPEN_TICK)
+    }
+
+    fn is_over(&self) -> bool {
+        self.due() >= self.stop
+    }
+
+    fn is_due(&self, now: u64) -> bool {
+        self.due() <= now && !self.is_over()
+    }
+}

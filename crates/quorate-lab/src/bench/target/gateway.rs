@@ -1,0 +1,258 @@
+//! Quorate, through gateways that speak the Redis protocol.
+
+use std::collections::VecDeque;
+use std::io::ErrorKind::WouldBlock;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use futures_channel::oneshot;
+use futures_util::FutureExt;
+use redis_protocol::resp2::decode::decode_range;
+use redis_protocol::resp2::encode::encode_borrowed;
+use redis_protocol::resp2::types::{BorrowedFrame, RangeFrame};
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+
+use super::{Call, Failure, Request, Target};
+use crate::bench::data::{self, Data};
+use crate::history::{Action, Value};
+
+const REDIAL: Duration = Duration::from_millis(100);
+const MAX_REPLY: usize = 1 << 30;
+const BATCH: usize = 1024;
+
+pub struct Gateways {
+    /// The generator's slots bound these queues.
+    connections: Vec<mpsc::UnboundedSender<Job>>,
+    /// The first so many carry reads and the rest writes, so that no read's reply queues behind a
+    /// write's. Zero if every connection carries both.
+    readers: usize,
+}
+
+enum Job {
+    One(u64, Request, oneshot::Sender<Result<Action, Failure>>),
+    Many(Vec<u64>, oneshot::Sender<Result<Vec<Option<Value>>, Failure>>),
+}
+
+impl Gateways {
+    pub async fn connect(
+        gateways: &[SocketAddr],
+        pipelines: Option<u32>,
+        slots: usize,
+        data: Data,
+    ) -> anyhow::Result<Self> {
+        let count = pipelines.map_or(slots, |each| each as usize * gateways.len());
+        let mut connections = Vec::new();
+        for &address in gateways.iter().cycle().take(count) {
+            let stream = dial(address).await?;
+            let (sender, jobs) = mpsc::unbounded_channel();
+            tokio::spawn(keep_connected(address, stream, jobs, data));
+            connections.push(sender);
+        }
+        let each = pipelines.filter(|&each| each > 1).map_or(0, |each| each.div_ceil(4));
+        Ok(Self { connections, readers: each as usize * gateways.len() })
+    }
+
+    fn send<T: 'static>(
+        &self,
+        slot: usize,
+        is_read: bool,
+        job: impl FnOnce(oneshot::Sender<Result<T, Failure>>) -> Job,
+    ) -> Call<T> {
+        let (readers, rest) = self.connections.split_at(self.readers);
+        let pool = if is_read && !readers.is_empty() { readers } else { rest };
+        let (sender, answer) = oneshot::channel();
+        let _ = pool[slot % pool.len()].send(job(sender));
+        Box::pin(answer.map(|answer| answer.unwrap_or_else(|gone| Err(Failure::unknown(gone)))))
+    }
+}
+
+impl Target for Gateways {
+    fn call(&self, slot: usize, key: u64, request: Request) -> Call<Action> {
+        self.send(slot, matches!(request, Request::Get), |reply| Job::One(key, request, reply))
+    }
+
+    fn multi_get(&self, slot: usize, keys: Vec<u64>) -> Call<Vec<Option<Value>>> {
+        self.send(slot, true, |reply| Job::Many(keys, reply))
+    }
+}
+
+async fn dial(address: SocketAddr) -> anyhow::Result<TcpStream> {
+    let stream = TcpStream::connect(address).await;
+    let stream = stream.with_context(|| format!("can't reach the gateway at {address}"))?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+/// Serves jobs until there are no more. A job is never sent twice.
+async fn keep_connected(
+    address: SocketAddr,
+    mut stream: TcpStream,
+    mut jobs: mpsc::UnboundedReceiver<Job>,
+    data: Data,
+) {
+    let mut sent = VecDeque::new();
+    while let Err(error) = exchange(stream, &mut jobs, &mut sent, data).await {
+        let failure = Failure::unknown(format!("lost the gateway at {address}: {error}"));
+        sent.drain(..).for_each(|job| job.fail(failure.clone()));
+        stream = loop {
+            tokio::time::sleep(REDIAL).await;
+            match dial(address).await {
+                Ok(stream) => break stream,
+                Err(_) if jobs.is_closed() => return,
+                Err(error) => {
+                    let waiting = std::iter::from_fn(|| jobs.try_recv().ok());
+                    waiting.for_each(|job| job.fail(Failure::not_applied(&error)));
+                }
+            }
+        };
+    }
+}
+
+async fn exchange(
+    mut stream: TcpStream,
+    jobs: &mut mpsc::UnboundedReceiver<Job>,
+    sent: &mut VecDeque<Job>,
+    data: Data,
+) -> anyhow::Result<()> {
+    let (mut reader, writer) = stream.split();
+    let (mut input, mut output, mut batch) = (Vec::new(), Vec::new(), Vec::new());
+    loop {
+        input.reserve(4096.max(512 * sent.len()));
+        tokio::select! {
+            count = jobs.recv_many(&mut batch, BATCH) => {
+                if count == 0 {
+                    return Ok(());
+                }
+                batch.iter().for_each(|job| job.encode(data, &mut output));
+                sent.extend(batch.drain(..));
+            }
+            ready = writer.writable(), if !output.is_empty() => ready?,
+            count = reader.read_buf(&mut input) => {
+                ensure!(count? > 0, "it closed the connection");
+                ensure!(input.len() <= MAX_REPLY, "a reply is over {MAX_REPLY} bytes");
+                let mut used = 0;
+                while let Some((frame, length)) = decode_range(&input[used..])? {
+                    let job = sent.pop_front().context("it replied to nothing")?;
+                    job.finish(data, Reply { bytes: &input[used..], frame: &frame });
+                    used += length;
+                }
+                input.drain(..used);
+            }
+        }
+        if !output.is_empty() {
+            match writer.try_write(&output) {
+                Ok(count) => drop(output.drain(..count)),
+                Err(error) if error.kind() == WouldBlock => {}
+                Err(error) => bail!(error),
+            }
+        }
+    }
+}
+
+impl Job {
+    fn encode(&self, data: Data, out: &mut Vec<u8>) {
+        match *self {
+            Self::One(key, request, _) => {
+                let (name, value) = (&data::name(key)[..], |id| data.value(key, id));
+                match request {
+                    Request::Get => command(out, &[b"GET", name]),
+                    Request::Put(id) => command(out, &[b"SET", name, &value(id)]),
+                    Request::Delete => command(out, &[b"DEL", name]),
+                    Request::Increment => command(out, &[b"INCR", name]),
+                    Request::Swap { expected: None, new } => {
+                        command(out, &[b"SET", name, &value(new), b"NX", b"GET"]);
+                    }
+                    Request::Swap { expected: Some(old), new } => {
+                        command(out, &[b"SET", name, &value(new), b"IFEQ", &value(old), b"GET"]);
+                    }
+                }
+            }
+            Self::Many(ref keys, _) => {
+                let names: Vec<_> = keys.iter().map(|&key| data::name(key)).collect();
+                let mut words = vec![&b"MGET"[..]];
+                words.extend(names.iter().map(|name| &name[..]));
+                command(out, &words);
+            }
+        }
+    }
+
+    fn finish(self, data: Data, reply: Reply) {
+        match self {
+            Self::One(key, request, to) => drop(to.send(reply.action(data, key, request))),
+            Self::Many(keys, to) => drop(to.send(reply.values(data, &keys))),
+        }
+    }
+
+    fn fail(self, failure: Failure) {
+        match self {
+            Self::One(_, _, to) => drop(to.send(Err(failure))),
+            Self::Many(_, to) => drop(to.send(Err(failure))),
+        }
+    }
+}
+
+fn command(out: &mut Vec<u8>, words: &[&[u8]]) {
+    let frames: Vec<_> = words.iter().map(|word| BorrowedFrame::BulkString(word)).collect();
+    let (frame, start) = (BorrowedFrame::Array(&frames), out.len());
+    out.resize(start + frame.encode_len(false), 0);
+    encode_borrowed(&mut out[start..], &frame, false).expect("there is room");
+}
+
+#[derive(Clone, Copy)]
+struct Reply<'a> {
+    bytes: &'a [u8],
+    frame: &'a RangeFrame,
+}
+
+impl Reply<'_> {
+    fn action(self, data: Data, key: u64, request: Request) -> Result<Action, Failure> {
+        match (request, self.frame) {
+            (Request::Get, _) => Ok(Action::Get { found: self.value(data, key)? }),
+            (Request::Put(_), RangeFrame::SimpleString(_))
+            | (Request::Delete, RangeFrame::Integer(_)) => Ok(request.unanswered()),
+            (Request::Increment, &RangeFrame::Integer(count)) => {
+                Ok(Action::Increment { result: Some(count as u64) })
+            }
+            (Request::Swap { expected, new }, _) => Ok(match self.value(data, key)? {
+                found if found == expected => Action::Update { read: found, wrote: Some(new) },
+                found => Action::Get { found },
+            }),
+            _ => Err(self.failure()),
+        }
+    }
+
+    fn values(self, data: Data, keys: &[u64]) -> Result<Vec<Option<Value>>, Failure> {
+        match self.frame {
+            RangeFrame::Array(frames) if frames.len() == keys.len() => {
+                let value = |(frame, &key)| Reply { frame, ..self }.value(data, key);
+                frames.iter().zip(keys).map(value).collect()
+            }
+            _ => Err(self.failure()),
+        }
+    }
+
+    fn value(self, data: Data, key: u64) -> Result<Option<Value>, Failure> {
+        match *self.frame {
+            RangeFrame::BulkString((from, to)) => {
+                Ok(Some(data.identify(key, &self.bytes[from..to])))
+            }
+            RangeFrame::Null => Ok(None),
+            _ => Err(self.failure()),
+        }
+    }
+
+    fn failure(self) -> Failure {
+        let RangeFrame::Error((from, to)) = *self.frame else {
+            return Failure::unknown("the reply is of the wrong type");
+        };
+        let text = String::from_utf8_lossy(&self.bytes[from..to]);
+        if text.starts_with("NOTAPPLIED") {
+            Failure::not_applied(text)
+        } else {
+            Failure::unknown(text)
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! The stores that the generator can load, behind one interface.
+
+mod etcd;
+mod gateway;
+mod library;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use futures_util::future::LocalBoxFuture;
+use serde::{Deserialize, Serialize};
+
+use super::data::Data;
+use crate::history::{Action, Outcome, Value};
+
+/// How to reach a store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Address {
+    Library {
+        config: PathBuf,
+        clients: u32,
+    },
+    /// `pipelines` is the connections to each gateway, or `None` for one to each slot.
+    Gateway {
+        gateways: Vec<SocketAddr>,
+        pipelines: Option<u32>,
+    },
+    Etcd {
+        members: Vec<SocketAddr>,
+        connections: u32,
+    },
+}
+
+/// Something to do to one key.
+#[derive(Clone, Copy, Debug)]
+pub enum Request {
+    Get,
+    Put(Value),
+    Delete,
+    Swap { expected: Option<Value>, new: Value },
+    Increment,
+}
+
+impl Request {
+    /// The most that a history can say of it while it has no answer.
+    pub fn unanswered(self) -> Action {
+        match self {
+            Self::Get => Action::Get { found: None },
+            Self::Put(value) | Self::Swap { new: value, .. } => Action::Put { value },
+            Self::Delete => Action::Delete,
+            Self::Increment => Action::Increment { result: None },
+        }
+    }
+}
+
+/// An error, and what it promises.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub outcome: Outcome,
+    pub message: String,
+}
+
+impl Failure {
+    fn unknown(message: impl ToString) -> Self {
+        Self { outcome: Outcome::Unknown, message: message.to_string() }
+    }
+
+    pub fn not_applied(message: impl ToString) -> Self {
+        Self { outcome: Outcome::NotApplied, message: message.to_string() }
+    }
+}
+
+/// The answer to come. The operation may be under way before this is polled.
+pub type Call<T> = LocalBoxFuture<'static, Result<T, Failure>>;
+
+/// A store. A *slot* is a place for one operation in flight.
+pub trait Target {
+    /// Returns what the operation turned out to do.
+    fn call(&self, slot: usize, key: u64, request: Request) -> Call<Action>;
+
+    fn multi_get(&self, slot: usize, keys: Vec<u64>) -> Call<Vec<Option<Value>>>;
+
+    /// Quorum reads so far that took one round, two, and more, if the store says.
+    fn read_rounds(&self) -> [u64; 3] {
+        [0; 3]
+    }
+}
+
+impl Address {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Library { .. } => "library",
+            Self::Gateway { .. } => "gateway",
+            Self::Etcd { .. } => "etcd",
+        }
+    }
+
+    pub async fn connect(&self, data: Data, slots: usize) -> anyhow::Result<Box<dyn Target>> {
+        Ok(match self {
+            Self::Library { config, clients } => {
+                Box::new(library::Library::connect(config, *clients, data).await?)
+            }
+            Self::Gateway { gateways, pipelines } => {
+                Box::new(gateway::Gateways::connect(gateways, *pipelines, slots, data).await?)
+            }
+            Self::Etcd { members, connections } => {
+                Box::new(etcd::Etcd::connect(members, *connections, data).await?)
+            }
+        })
+    }
+}
