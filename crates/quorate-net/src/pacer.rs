@@ -8,6 +8,20 @@ const WINDOW: u32 = 16;
 const WORTHWHILE: f64 = 4.0;
 /// Pacing ends at once after this many turns in a row that gathered no batch.
 const THIN_TURNS: u32 = 3;
+/// A few callers that each wait for their answers look busy, but pacing only slows them. It is
+/// given up if its first window keeps less than this share of the rate, and gathers small batches.
+const KEPT_SHARE: f64 = 0.7;
+/// It is then not tried again for this many intervals.
+const REST: u32 = 1024;
+
+#[derive(Clone, Copy, Debug)]
+enum Mode {
+    Free,
+    /// The first paced window, and the rate before it.
+    Trying(f64),
+    Pacing,
+    Resting,
+}
 
 /// Keeps a busy loop's turns apart, so that each has more to batch.
 ///
@@ -16,7 +30,7 @@ const THIN_TURNS: u32 = 3;
 #[derive(Debug)]
 pub struct Pacer {
     interval: Duration,
-    pacing: bool,
+    mode: Mode,
     turn_start: Instant,
     window_start: Instant,
     /// Those in this window, from its first turn that took in several at once.
@@ -30,15 +44,8 @@ impl Pacer {
 
     /// A pacer with this interval. Zero turns pacing off.
     pub fn new(interval: Duration) -> Self {
-        let now = Instant::now();
-        Self {
-            interval,
-            pacing: false,
-            turn_start: now,
-            window_start: now,
-            operations: 0,
-            thin_turns: 0,
-        }
+        let (now, mode) = (Instant::now(), Mode::Free);
+        Self { interval, mode, turn_start: now, window_start: now, operations: 0, thin_turns: 0 }
     }
 
     /// Ends a turn, after its flush. `operations` is how many the turn took in: requests that want
@@ -50,26 +57,38 @@ impl Pacer {
         }
     }
 
+    fn is_pacing(&self) -> bool {
+        matches!(self.mode, Mode::Trying(_) | Mode::Pacing)
+    }
+
     fn end_turn(&mut self, now: Instant, operations: usize) -> Duration {
         if operations > 1 || self.operations > 0 {
             self.operations += operations;
         }
-        self.thin_turns = if operations > 1 { 0 } else { self.thin_turns.saturating_add(1) };
+        self.thin_turns = if operations > 1 || !self.is_pacing() { 0 } else { self.thin_turns + 1 };
         let window = now.saturating_duration_since(self.window_start);
-        if self.pacing && self.thin_turns >= THIN_TURNS {
-            self.begin_window(now, false);
-        } else if window > self.interval * WINDOW {
-            let rate = self.operations as f64 * self.interval.div_duration_f64(window);
-            self.begin_window(now, rate >= WORTHWHILE);
-            self.thin_turns = 0;
+        let length = if matches!(self.mode, Mode::Resting) { REST } else { WINDOW };
+        if self.thin_turns >= THIN_TURNS {
+            self.end_window(now, 0.0);
+        } else if window > self.interval * length {
+            self.end_window(now, self.operations as f64 * self.interval.div_duration_f64(window));
         }
-        let next = if self.pacing { now.max(self.turn_start + self.interval) } else { now };
+        let next = if self.is_pacing() { now.max(self.turn_start + self.interval) } else { now };
         self.turn_start = next;
         next - now
     }
 
-    fn begin_window(&mut self, now: Instant, pacing: bool) {
-        (self.window_start, self.pacing, self.operations) = (now, pacing, 0);
+    /// `rate` is the window's operations per interval.
+    fn end_window(&mut self, now: Instant, rate: f64) {
+        self.mode = match self.mode {
+            Mode::Trying(before) if rate < (before * KEPT_SHARE).min(2.0 * WORTHWHILE) => {
+                Mode::Resting
+            }
+            _ if rate < WORTHWHILE => Mode::Free,
+            Mode::Free | Mode::Resting => Mode::Trying(rate),
+            Mode::Trying(_) | Mode::Pacing => Mode::Pacing,
+        };
+        (self.window_start, self.operations, self.thin_turns) = (now, 0, 0);
     }
 }
 
@@ -95,6 +114,12 @@ mod tests {
         assert_eq!(waits(&mut pacer, &mut now, 200, 2), 0, "light");
         assert!(waits(&mut pacer, &mut now, 50, 10) > 1800, "busy");
         assert!(waits(&mut pacer, &mut now, 10, 1) <= THIN_TURNS as usize, "sequential again");
+    }
+
+    #[test]
+    fn a_few_callers_that_wait_for_their_answers_are_seldom_slowed() {
+        let (mut pacer, mut now) = (Pacer::new(Pacer::DEFAULT_INTERVAL), Instant::now());
+        assert!(waits(&mut pacer, &mut now, 80, 4) < 40);
     }
 
     #[test]

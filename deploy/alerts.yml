@@ -1,0 +1,81 @@
+# Prometheus rules. They assume the jobs `quorate-replica` and `quorate-gateway`, and that each
+# replica's target has a `group` label. docs/monitoring.md says what to do about each.
+groups:
+  - name: quorate-replicas
+    rules:
+      - alert: QuorateReplicaDown
+        expr: up{job="quorate-replica"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: QuorateGroupHasNoMargin
+        # A group of n = 3f+1 needs 2f+1 = (2n+1)/3 voters.
+        expr: >-
+          sum by (group) (quorate_replica_voting or on (instance) 0 * up{job="quorate-replica"})
+          <= (2 * count by (group) (up{job="quorate-replica"}) + 1) / 3
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} has {{ $value }} voters, and none to spare"
+      - alert: QuorateReplicaNotVoting
+        expr: quorate_replica_voting == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not voted for 15 minutes"
+      - alert: QuorateReplicaBehind
+        expr: quorate_replica_behind == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not catching up"
+      - alert: QuorateDiskFull
+        expr: quorate_replica_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes, because its disk is full"
+      - alert: QuorateStoreDamaged
+        expr: increase(quorate_replica_damage_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damage in its store"
+      - alert: QuorateSlowDisk
+        expr: histogram_quantile(0.99, rate(quorate_replica_commit_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Commits on {{ $labels.instance }} take over 100 ms"
+      - alert: QuorateEpochsDiffer
+        expr: max(quorate_replica_epoch) != min(quorate_replica_epoch)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some replicas lack the newest map"
+      - alert: QuoratePeerAccused
+        expr: count by (peer) (increase(quorate_replica_peer_lies_total[15m]) > 0)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas say that {{ $labels.peer }} sent invalid data"
+
+  - name: quorate-gateways
+    rules:
+      - alert: QuorateGatewayDown
+        expr: up{job="quorate-gateway"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: QuorateOperationsFail
+        expr: >-
+          sum by (instance) (rate(quorate_gateway_errors_total{kind!="refused"}[5m]))
+          > 0.001 * sum by (instance) (rate(quorate_gateway_commands_total[5m]))
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Over 0.1% of commands fail on {{ $labels.instance }}"
+      - alert: QuorateReplicaLies
+        expr: sum by (replica) (increase(quorate_gateway_replica_lies_total[15m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.replica }} gave a gateway answers that no honest replica gives"
