@@ -1,1 +1,13 @@
-//! The commands of the `quorate` binary.
+//! The `quorate` command, and the parts of it that other tools drive.
+
+pub mod cli;
+pub mod dev;
+pub mod operator;
+
+mod certificate;
+mod data;
+mod exit;
+mod keygen;
+mod namespace;
+mod output;
+mod status;

@@ -1,0 +1,96 @@
+//! Certificate files, and `verify`.
+//!
+//! A file holds the map of the certificate's epoch too, so any map of the cluster can check it.
+
+use std::path::{Path, PathBuf};
+
+use quorate_client::{Certificate, ClientConfig};
+use quorate_protocol::map::{Map, MapError, SignedMap};
+use serde_json::{Value, json};
+
+use crate::cli::Global;
+use crate::exit::Exit;
+use crate::output::say;
+use crate::status::names;
+
+const KIND: &str = "certificate";
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// A file written by --certificate
+    certificate: PathBuf,
+    /// Any map of the cluster, from a source that you trust. The default is the one in --config
+    #[arg(long, value_name = "PATH")]
+    map: Option<PathBuf>,
+}
+
+impl Args {
+    pub(crate) fn run(self, global: &Global) -> anyhow::Result<Exit> {
+        let trusted = trusted_map(self.map.as_deref(), global)?;
+        let (certificate, enclosed): (Certificate, SignedMap) =
+            quorate_files::read_public(&self.certificate, KIND)?;
+        let verdict = verify(&certificate, enclosed, &trusted);
+        match &verdict {
+            Ok(map) if global.json => {
+                say(json!({"valid": true, "certificate": summary(&certificate, map)}))
+            }
+            Ok(map) => say(format_args!(
+                "valid: in epoch {}, record {} of namespace {} was signed by {}",
+                certificate.epoch,
+                certificate.key.id,
+                certificate.key.namespace,
+                signers(&certificate, map).join(", "),
+            )),
+            Err(why) if global.json => say(json!({"valid": false, "cause": why.to_string()})),
+            Err(why) => say(format_args!("invalid: {why}")),
+        }?;
+        Ok(if verdict.is_ok() { Exit::Success } else { Exit::No })
+    }
+}
+
+/// The map at `path`, or else the newest that the client configuration knows.
+pub(crate) fn trusted_map(path: Option<&Path>, global: &Global) -> anyhow::Result<Map> {
+    Ok(match (path, &global.config) {
+        (Some(path), _) => quorate_files::read_map(path)?,
+        (None, Some(config)) => ClientConfig::load(config)?.newest_map()?,
+        (None, None) => anyhow::bail!("this command needs --map PATH or --config PATH"),
+    })
+}
+
+pub(crate) fn save(path: &Path, certificate: &Certificate, map: &Map) -> anyhow::Result<()> {
+    // A slip of the shell must not cost a key or a map.
+    if path.exists() && path.metadata()?.len() > 0 {
+        quorate_files::read_public::<(Certificate, SignedMap)>(path, KIND)?;
+    }
+    Ok(quorate_files::write_public(path, KIND, &(certificate, map.signed()))?)
+}
+
+pub(crate) fn summary(certificate: &Certificate, map: &Map) -> Value {
+    let version = &certificate.stamp.version;
+    json!({
+        "epoch": certificate.epoch,
+        "namespace": certificate.key.namespace.to_string(),
+        "id": certificate.key.id.to_string(),
+        "version": format!(
+            "{}.{}.{:016x}.{}", version.generation, version.counter, version.tag, version.step
+        ),
+        "digest": certificate.stamp.digest.to_string(),
+        "signers": signers(certificate, map),
+    })
+}
+
+fn signers(certificate: &Certificate, map: &Map) -> Vec<String> {
+    names(map, certificate.votes.iter().map(|vote| vote.node))
+}
+
+/// Returns the map under which `certificate` is valid.
+fn verify(certificate: &Certificate, enclosed: SignedMap, trusted: &Map) -> anyhow::Result<Map> {
+    let enclosed = Map::verify(enclosed)?;
+    let map = match trusted.advance(enclosed.signed().clone()) {
+        Ok(_) | Err(MapError::Old(_)) if trusted.epoch() == certificate.epoch => trusted.clone(),
+        Err(MapError::Old(_)) => enclosed.advance(trusted.signed().clone()).map(|_| enclosed)?,
+        newer => newer?,
+    };
+    certificate.verify(&map)?;
+    Ok(map)
+}

@@ -1,0 +1,135 @@
+//! The command line.
+
+use std::io::{self, IsTerminal, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::{CommandFactory, Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+
+use crate::exit::Exit;
+use crate::operator::{commands, overrides};
+use crate::output::note;
+use crate::{certificate, data, dev, keygen, namespace, status};
+
+/// A key-value store that stays correct and private when servers lie.
+#[derive(Debug, Parser)]
+#[command(name = "quorate", version, after_help = EXIT_CODES)]
+struct Cli {
+    #[command(flatten)]
+    global: Global,
+    #[command(subcommand)]
+    command: Command,
+}
+
+const EXIT_CODES: &str = "Exit codes: 0 success; 1 no (absent key, failed comparison, invalid \
+    certificate); 2 bad input; 3 unavailable, and nothing was applied; 4 outcome unknown; 5 a map \
+    needs signing.";
+
+/// The options that every command takes.
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Global options")]
+pub(crate) struct Global {
+    /// The client's configuration file; for serve and format, the replica's
+    #[arg(long, global = true, env = "QUORATE_CONFIG", value_name = "PATH")]
+    pub config: Option<PathBuf>,
+    /// Print results as JSON; for serve and gateway, log as JSON
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Global {
+    pub(crate) fn config(&self) -> anyhow::Result<&Path> {
+        self.config.as_deref().context("this command needs --config PATH, or QUORATE_CONFIG")
+    }
+}
+
+#[derive(Debug, Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Data(data::Command),
+    /// Check a write's certificate, offline
+    Verify(certificate::Args),
+    /// Show the health of each group and replica
+    Status(status::Args),
+    /// Serve the Redis protocol, using the keys in the client configuration
+    Gateway(quorate_gateway::Args),
+    /// Run a whole cluster on this machine
+    Dev(dev::Command),
+    /// Make a server's or the operator's key, and print the public half
+    Keygen(keygen::Args),
+    /// Prepare a new server's store, once
+    Format,
+    /// Run a replica
+    Serve,
+    /// Create a cluster, and change its servers
+    Cluster(commands::Args),
+    /// Let a waiting replica vote, on your word that its disk is intact
+    Vouch(overrides::Vouch),
+    /// Let a waiting replica do without silent servers, by counting them among the f faulty
+    Declare(overrides::Declare),
+    /// Create namespaces, and issue and revoke their credentials
+    #[command(subcommand)]
+    Namespace(namespace::Command),
+    /// Print a shell's completion script
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+/// Runs the command that the process's arguments name.
+pub fn main() -> ExitCode {
+    let Cli { global, command } = Cli::parse();
+    start_logging(&command, &global);
+    let exit = run(command, &global).unwrap_or_else(|error| {
+        let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
+        if kind != Some(io::ErrorKind::BrokenPipe) {
+            note(format_args!("error: {error:#}"));
+        }
+        Exit::of(&error)
+    });
+    ExitCode::from(exit as u8)
+}
+
+fn run(command: Command, global: &Global) -> anyhow::Result<Exit> {
+    let replica = || quorate_replica::Config::load(global.config()?);
+    match command {
+        Command::Data(command) => return command.run(global),
+        Command::Verify(args) => return args.run(global),
+        Command::Status(args) => return args.run_as_client(global),
+        Command::Cluster(args) => return args.run(global),
+        Command::Vouch(args) => return args.run(),
+        Command::Declare(args) => return args.run(),
+        Command::Namespace(command) => return command.run(global),
+        Command::Gateway(args) => quorate_gateway::run(global.config()?, args)?,
+        Command::Dev(command) => command.run()?,
+        Command::Keygen(args) => args.run()?,
+        Command::Format => quorate_replica::format(&replica()?)?,
+        Command::Serve => quorate_replica::serve(&replica()?)?,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "quorate", &mut script);
+            io::stdout().write_all(&script)?;
+        }
+    }
+    Ok(Exit::Success)
+}
+
+fn start_logging(command: &Command, global: &Global) {
+    let is_service = matches!(command, Command::Serve | Command::Gateway(_));
+    let filter = EnvFilter::try_from_env("QUORATE_LOG")
+        .unwrap_or_else(|_| EnvFilter::new(if is_service { "info" } else { "error" }));
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    if global.json {
+        logs.json().init();
+    } else {
+        logs.with_ansi(io::stderr().is_terminal()).init();
+    }
+}
+
+#[test]
+fn the_command_line_is_consistent() {
+    Cli::command().debug_assert();
+}

@@ -1,0 +1,196 @@
+//! `get`, `put`, `del` and `cas`.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use clap::ArgGroup;
+use quorate_client::{Certificate, Client, MAX_VALUE};
+use serde_json::{Value, json};
+
+use crate::certificate;
+use crate::cli::Global;
+use crate::exit::Exit;
+use crate::output::{note, say};
+
+#[derive(Debug, clap::Subcommand)]
+pub(crate) enum Command {
+    /// Print a key's value. Exits with 1 if it is absent
+    Get {
+        /// The key
+        key: OsString,
+        /// Print the value's exact bytes, with no newline after them
+        #[arg(long)]
+        raw: bool,
+    },
+    /// Write a value
+    #[command(group = ArgGroup::new("new").required(true).args(["value", "file"]))]
+    Put {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        new: NewValue,
+    },
+    /// Delete a key
+    Del(Target),
+    /// Write or delete only if the key holds what you expect. Exits with 1 if it does not
+    #[command(group = ArgGroup::new("new").required(true).args(["value", "file", "delete"]))]
+    Cas {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        new: NewValue,
+        /// Delete the key instead of writing a value
+        #[arg(long)]
+        delete: bool,
+        #[command(flatten)]
+        expected: Expected,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Target {
+    /// The key
+    key: OsString,
+    /// Save the write's certificate here, for `quorate verify`
+    #[arg(long, value_name = "PATH")]
+    certificate: Option<PathBuf>,
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct NewValue {
+    /// The value
+    #[arg(allow_negative_numbers = true)]
+    value: Option<OsString>,
+    /// Take the value from this file, or from standard input if it is -
+    #[arg(long, value_name = "PATH")]
+    file: Option<PathBuf>,
+}
+
+#[derive(Debug, clap::Args)]
+#[group(required = true, multiple = false)]
+pub(crate) struct Expected {
+    /// The value that the key must hold
+    #[arg(long, value_name = "VALUE", allow_negative_numbers = true)]
+    expect: Option<OsString>,
+    /// Take that value from this file, or from standard input if it is -
+    #[arg(long, value_name = "PATH")]
+    expect_file: Option<PathBuf>,
+    /// The key must be absent
+    #[arg(long)]
+    expect_absent: bool,
+}
+
+impl Command {
+    pub(crate) fn run(self, global: &Global) -> anyhow::Result<Exit> {
+        let client = Client::open(global.config()?)?;
+        let (target, certificate) = match self {
+            Self::Get { key, raw } => return show(client.get(key.as_bytes()).wait()?, raw, global),
+            Self::Put { target, new } => {
+                let value = bytes(new.value, new.file)?.context("a value is needed")?;
+                let certificate = client.put(target.key.as_bytes(), value).wait()?;
+                (target, certificate)
+            }
+            Self::Del(target) => {
+                let certificate = client.delete(target.key.as_bytes()).wait()?;
+                (target, certificate)
+            }
+            Self::Cas { target, new, expected, delete: _ } => {
+                let files = [&new.file, &expected.expect_file];
+                let both_piped = files.iter().all(|file| file.as_deref().is_some_and(is_stdin));
+                ensure!(!both_piped, "only one value can come from standard input");
+                let old = bytes(expected.expect, expected.expect_file)?;
+                let new = bytes(new.value, new.file)?;
+                let key = target.key.as_bytes();
+                let updated =
+                    client.compare_and_swap(key, old.as_deref(), new.as_deref()).wait()?;
+                match updated.certificate {
+                    Some(certificate) => (target, certificate),
+                    None => return mismatch(updated.previous.as_deref(), global),
+                }
+            }
+        };
+        // From here on, a failure must not read as "nothing was written".
+        Ok(report_saved(&client, &target, &certificate, global).map_or_else(
+            |error| {
+                note(format_args!("error: the write is saved, but: {error:#}"));
+                Exit::OutcomeUnknown
+            },
+            |()| Exit::Success,
+        ))
+    }
+}
+
+fn show(value: Option<Vec<u8>>, raw: bool, global: &Global) -> anyhow::Result<Exit> {
+    match &value {
+        _ if global.json => say(with_value(json!({"found": value.is_some()}), value.as_deref()))?,
+        None => note("the key is absent"),
+        Some(value) => {
+            let mut stdout = io::stdout().lock();
+            stdout.write_all(value)?;
+            stdout.write_all(if raw { b"" } else { b"\n" })?;
+            stdout.flush()?;
+        }
+    }
+    Ok(if value.is_some() { Exit::Success } else { Exit::No })
+}
+
+fn mismatch(found: Option<&[u8]>, global: &Global) -> anyhow::Result<Exit> {
+    match found {
+        _ if global.json => {
+            say(with_value(json!({"saved": false, "found": found.is_some()}), found))?;
+        }
+        None => note("not applied: the key is absent"),
+        Some(_) => note("not applied: the key holds another value"),
+    }
+    Ok(Exit::No)
+}
+
+fn report_saved(
+    client: &Client,
+    target: &Target,
+    certificate: &Certificate,
+    global: &Global,
+) -> anyhow::Result<()> {
+    let map = client.map();
+    if let Some(path) = &target.certificate {
+        certificate::save(path, certificate, &map)?;
+    }
+    if global.json {
+        say(json!({"saved": true, "certificate": certificate::summary(certificate, &map)}))?;
+    } else {
+        say(format_args!("saved, and signed by {} replicas", certificate.votes.len()))?;
+    }
+    Ok(())
+}
+
+/// Adds `value` as text if it is UTF-8, and as `value_base64` if not.
+fn with_value(mut object: Value, value: Option<&[u8]>) -> Value {
+    match value.map(|bytes| str::from_utf8(bytes).map_err(|_| bytes)) {
+        None => object["value"] = Value::Null,
+        Some(Ok(text)) => object["value"] = text.into(),
+        Some(Err(bytes)) => object["value_base64"] = BASE64_STANDARD.encode(bytes).into(),
+    }
+    object
+}
+
+fn is_stdin(path: &Path) -> bool {
+    path == "-"
+}
+
+fn bytes(argument: Option<OsString>, file: Option<PathBuf>) -> anyhow::Result<Option<Vec<u8>>> {
+    let Some(path) = file else { return Ok(argument.map(OsString::into_vec)) };
+    let read = || {
+        let source: Box<dyn Read> =
+            if is_stdin(&path) { Box::new(io::stdin()) } else { Box::new(File::open(&path)?) };
+        let mut value = Vec::new();
+        source.take(MAX_VALUE as u64 + 1).read_to_end(&mut value)?;
+        ensure!(value.len() <= MAX_VALUE, "the value is over the limit of {MAX_VALUE} bytes");
+        Ok(Some(value))
+    };
+    read().with_context(|| path.display().to_string())
+}

@@ -1,0 +1,30 @@
+//! `keygen`.
+
+use std::path::PathBuf;
+
+use quorate_files::{NODE_KEY, OPERATOR_KEY};
+use quorate_protocol::crypto::SecretKey;
+
+use crate::output::say;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// Where to write the key. It must not exist
+    file: PathBuf,
+    /// Make the operator's key, which signs maps, instead of a server's
+    #[arg(long)]
+    operator: bool,
+    /// Make nothing, and print the public half of the key in FILE
+    #[arg(long)]
+    show: bool,
+}
+
+impl Args {
+    pub(crate) fn run(self) -> anyhow::Result<()> {
+        let kind = if self.operator { OPERATOR_KEY } else { NODE_KEY };
+        if !self.show {
+            quorate_files::write_key(&self.file, kind, &SecretKey::generate(&mut rand::rng()))?;
+        }
+        Ok(say(quorate_files::read_key(&self.file, kind)?.public())?)
+    }
+}

@@ -1,0 +1,113 @@
+//! `namespace`: creating namespaces, and issuing and revoking credentials.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use quorate_client::admin::Admin;
+use quorate_client::keys::{Owner, Role};
+use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::map::Map;
+
+use crate::certificate::trusted_map;
+use crate::cli::Global;
+use crate::exit::Exit;
+use crate::operator::{Home, PATIENCE};
+use crate::output::{note, say};
+
+/// How long the credential that delivers a revocation lasts. It allows for wrong clocks.
+const COURIER_LIFE: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Debug, clap::Subcommand)]
+pub(crate) enum Command {
+    /// Admit a new namespace with the operator's key, and print its id. Needs no network
+    Create {
+        /// Where to write the owner's file, which holds the namespace's secrets. Back it up
+        owner: PathBuf,
+        #[command(flatten)]
+        home: Home,
+    },
+    /// Write a credential file, and print the public key that revokes it. Needs no network
+    Issue {
+        /// Where to write the credential
+        credential: PathBuf,
+        /// The namespace owner's file
+        #[arg(long, value_name = "PATH")]
+        owner: PathBuf,
+        /// What it may do
+        #[arg(long)]
+        role: RoleName,
+        /// When its sessions end, such as 90d or 12h. The default is never
+        #[arg(long, value_name = "DURATION")]
+        expires_in: Option<humantime::Duration>,
+    },
+    /// End a credential's sessions for good. What it wrote stays
+    Revoke {
+        /// The public key that `issue` printed
+        holder: PublicKey,
+        /// The namespace owner's file
+        #[arg(long, value_name = "PATH")]
+        owner: PathBuf,
+        /// Any map of the cluster. The default is the one in --config
+        #[arg(long, value_name = "PATH")]
+        map: Option<PathBuf>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub(crate) enum RoleName {
+    Reader,
+    Writer,
+}
+
+impl Command {
+    pub(crate) fn run(self, global: &Global) -> anyhow::Result<Exit> {
+        match self {
+            Self::Create { owner: path, home } => {
+                let owner = Owner::create(&home.newest_map()?.cluster, &home.read_key()?)?;
+                owner.save(&path)?;
+                say(owner.namespace())?;
+            }
+            Self::Issue { credential, owner, role, expires_in } => {
+                let role = match role {
+                    RoleName::Reader => Role::Reader,
+                    RoleName::Writer => Role::Writer,
+                };
+                let from_now = |life: humantime::Duration| {
+                    SystemTime::now().checked_add(*life).context("--expires-in is too long")
+                };
+                let access =
+                    Owner::load(&owner)?.issue(role, expires_in.map(from_now).transpose()?);
+                access.save(&credential)?;
+                say(access.key.public())?;
+            }
+            Self::Revoke { holder, owner, map } => {
+                return revoke(&Owner::load(&owner)?, holder, trusted_map(map.as_deref(), global)?);
+            }
+        }
+        Ok(Exit::Success)
+    }
+}
+
+fn revoke(owner: &Owner, holder: PublicKey, map: Map) -> anyhow::Result<Exit> {
+    let courier = owner.issue(Role::Reader, Some(SystemTime::now() + COURIER_LIFE));
+    let mut admin = Admin::as_client(map, &courier)?;
+    let answers = admin.deliver(&owner.revoke(holder), PATIENCE);
+    let map = admin.map();
+    for (id, node) in &map.nodes {
+        if let Some(Err(problem)) = answers.get(id) {
+            note(format_args!("{} has not been told: {problem}", node.name));
+        }
+    }
+    let is_told = |id: &&_| answers.get(*id).is_some_and(Result::is_ok);
+    let mut groups = map.layouts().flat_map(|layout| &layout.groups);
+    if let Some((group, _)) =
+        groups.find(|(_, ids)| ids.iter().filter(is_told).count() < map.quorum())
+    {
+        note(format_args!("error: fewer than 2f+1 of group {group} were told; run this again"));
+        return Ok(Exit::Unavailable);
+    }
+    let told = map.nodes.keys().filter(is_told).count();
+    say(format_args!("revoked at {told} of {} servers", map.nodes.len()))?;
+    Ok(Exit::Success)
+}

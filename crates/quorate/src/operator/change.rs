@@ -1,0 +1,209 @@
+//! Drives a change to its end. All its state is in the ledger and the replicas, so any process may
+//! be killed at any point, and running it again resumes.
+
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use quorate_client::admin::Admin;
+use quorate_client::keys::Access;
+use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::map::{Map, MapBody, Phase};
+use quorate_protocol::placement::{self, Holdup, Progress, Reports, Why};
+
+use super::{Ledger, PATIENCE, ServerList};
+use crate::output::note;
+use crate::status::{describe_overrides, describe_wait, phase_name};
+
+/// The kind of a file that holds an unsigned map.
+pub(super) const DRAFT: &str = "map-draft";
+
+const POLL: Duration = Duration::from_millis(100);
+const REPORT_EVERY: Duration = Duration::from_secs(2);
+const ADVISE_EVERY: Duration = Duration::from_secs(10);
+/// Stragglers get as long again as the others took, and at least this.
+const LEAST_GRACE: Duration = Duration::from_secs(2);
+const HOLDUPS_SHOWN: usize = 5;
+
+/// Where the operator's key is.
+#[derive(Debug)]
+pub enum Signer {
+    /// On this machine.
+    Here(SecretKey),
+    /// On another. This credential is used to talk to the replicas.
+    Elsewhere(Box<Access>),
+}
+
+impl Signer {
+    pub(super) fn admin(&self, map: Map) -> anyhow::Result<Admin> {
+        Ok(match self {
+            Self::Here(key) => Admin::as_operator(map, key)?,
+            Self::Elsewhere(access) => Admin::as_client(map, access)?,
+        })
+    }
+}
+
+/// How long a change may wait.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Pace {
+    /// Switch without waiting for the copy. No write is lost, but keys may pause until it is done
+    #[arg(long)]
+    pub skip_copy: bool,
+    /// Stop waiting after this long, such as 30m, and exit with 3. Running it again resumes
+    #[arg(long, value_name = "DURATION")]
+    pub timeout: Option<humantime::Duration>,
+}
+
+/// How far a change got.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// It has ended, and 2f+1 of every group have the final map.
+    Settled,
+    /// This draft must be signed on the machine with the key.
+    NeedsSignature(PathBuf),
+    /// It is still waiting.
+    TimedOut,
+}
+
+/// The operator, connected to the cluster.
+pub struct Change {
+    ledger: Ledger,
+    admin: Admin,
+    signer: Signer,
+}
+
+impl Change {
+    /// Connects, finishes handing out the newest map, and learns of any that is newer still.
+    pub fn connect(ledger: Ledger, signer: Signer) -> anyhow::Result<Self> {
+        // Starting one map back reaches the servers that the newest drops.
+        let start = ledger.previous().unwrap_or_else(|| ledger.newest().clone());
+        let mut change = Self { ledger, admin: signer.admin(start)?, signer };
+        change.offer()?;
+        Ok(change)
+    }
+
+    /// The newest map.
+    pub fn map(&self) -> &Map {
+        self.ledger.newest()
+    }
+
+    /// Takes the cluster to `list`, and reports progress on standard error.
+    pub fn apply(&mut self, list: &ServerList, pace: Pace) -> anyhow::Result<Outcome> {
+        self.drive(list.revise(self.map())?, pace)
+    }
+
+    /// Releases `first`, if any, and then each further step when the replicas are ready for it.
+    pub fn drive(&mut self, first: Option<MapBody>, pace: Pace) -> anyhow::Result<Outcome> {
+        let deadline = pace.timeout.and_then(|timeout| Instant::now().checked_add(*timeout));
+        let mut next = first;
+        loop {
+            if let Some(body) = next {
+                let Signer::Here(key) = &self.signer else {
+                    let path = self.ledger.home().draft_file();
+                    quorate_files::write_public(&path, DRAFT, &body)?;
+                    return Ok(Outcome::NeedsSignature(path));
+                };
+                self.ledger.sign(body, key)?;
+                self.offer()?;
+            }
+            let skip = pace.skip_copy && matches!(self.map().phase, Phase::Copying { .. });
+            if !skip && !self.wait(deadline)? {
+                return Ok(Outcome::TimedOut);
+            }
+            next = placement::proceed(self.map());
+            if next.is_none() {
+                return Ok(Outcome::Settled);
+            }
+        }
+    }
+
+    /// Waits until the newest map's phase is over. Returns false at the deadline.
+    fn wait(&mut self, deadline: Option<Instant>) -> anyhow::Result<bool> {
+        let (epoch, began) = (self.map().epoch(), Instant::now());
+        let (mut reported, mut advised, mut grace_ends) = (began, began, None);
+        note(format_args!("epoch {epoch}: {}", phase_name(&self.map().phase)));
+        loop {
+            let answers = self.admin.statuses(PATIENCE).into_iter();
+            let reports: Reports = answers.filter_map(|(id, got)| Some((id, got.ok()?))).collect();
+            self.catch_up()?;
+            anyhow::ensure!(
+                self.map().epoch() == epoch,
+                "a newer map was signed in another directory; check the server list, and apply again"
+            );
+            let (progress, now) = (placement::progress(self.map(), &reports), Instant::now());
+            if progress.may_go_on() {
+                let grace = began.elapsed().max(LEAST_GRACE);
+                if progress.stragglers.is_empty() || now >= *grace_ends.get_or_insert(now + grace) {
+                    return Ok(true);
+                }
+            }
+            let is_late = deadline.is_some_and(|deadline| now >= deadline);
+            if is_late || reported.elapsed() >= REPORT_EVERY {
+                note(summary(self.map(), &progress, &reports));
+                reported = now;
+            }
+            if is_late || advised.elapsed() >= ADVISE_EVERY {
+                advice(self.map(), &progress, &reports).iter().for_each(note);
+                advised = now;
+            }
+            if is_late {
+                return Ok(false);
+            }
+            if reports.values().any(|status| status.standing.epoch < epoch) {
+                self.offer()?;
+            }
+            // Asking less often as time passes keeps a long copy from costing the replicas much.
+            thread::sleep((began.elapsed() / 10).clamp(POLL, REPORT_EVERY));
+        }
+    }
+
+    fn offer(&mut self) -> anyhow::Result<()> {
+        self.admin.offer_map(self.ledger.newest(), PATIENCE)?;
+        self.catch_up()
+    }
+
+    /// Records a map that the replicas have and the ledger lacks, as after restoring a backup.
+    fn catch_up(&mut self) -> anyhow::Result<()> {
+        if self.admin.map().epoch() > self.map().epoch() {
+            self.ledger.record(self.admin.map())?;
+        }
+        Ok(())
+    }
+}
+
+fn summary(map: &Map, progress: &Progress, reports: &Reports) -> String {
+    let holdups = if progress.may_go_on() { &progress.stragglers } else { &progress.blockers };
+    let describe = |Holdup { node, why }: &Holdup| {
+        let left = reports.get(node).and_then(|status| status.seconds_left).map(|seconds| {
+            format!(", about {} left", humantime::format_duration(Duration::from_secs(seconds)))
+        });
+        format!("{} {why}{}", map.nodes[node].name, left.unwrap_or_default())
+    };
+    let mut shown: Vec<String> = holdups.iter().take(HOLDUPS_SHOWN).map(describe).collect();
+    if holdups.len() > shown.len() {
+        shown.push(format!("and {} more", holdups.len() - shown.len()));
+    }
+    format!("epoch {}: {}: {}", map.epoch(), phase_name(&map.phase), shown.join("; "))
+}
+
+/// The ways out, for the blockers that are making no progress.
+fn advice(map: &Map, progress: &Progress, reports: &Reports) -> Vec<String> {
+    let gainers: Vec<_> = placement::gainers(map).into_values().flatten().collect();
+    let advise = |Holdup { node, why }: &Holdup| {
+        let (name, status) = (&map.nodes[node].name, reports.get(node));
+        let swap = "if it is dead or lying, list a new server in its place and apply again";
+        let text = match status.and_then(|status| status.wait.as_ref()) {
+            _ if status.is_some_and(|status| status.seconds_left.is_some()) => return None,
+            _ if *why == Why::Copying => format!(
+                "needs 2f+1 of each group that it copies from; if they can't be had, \
+                 `quorate cluster apply --skip-copy` goes on to where `quorate declare` applies; \
+                 {swap}"
+            ),
+            Some(wait) => format!("{}; {}", describe_wait(map, wait), describe_overrides(name)),
+            None if gainers.contains(node) => format!("{why}, and gains data; {swap}"),
+            None => format!("{why}, and its group is short of 2f+1 servers that have this map"),
+        };
+        Some(format!("  {name} {text}"))
+    };
+    progress.blockers.iter().filter_map(advise).take(HOLDUPS_SHOWN).collect()
+}

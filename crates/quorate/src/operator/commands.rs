@@ -1,0 +1,178 @@
+//! `cluster`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use quorate_client::ClientConfig;
+use quorate_client::admin::Admin;
+use quorate_client::keys::Access;
+use quorate_protocol::crypto::{Cluster, PublicKey};
+use quorate_protocol::map::{MapBody, Phase};
+use quorate_protocol::placement;
+
+use super::change::DRAFT;
+use super::preview::describe;
+use super::{Change, Home, Ledger, Outcome, Pace, ServerList, Signer, ledger, overrides};
+use crate::cli::Global;
+use crate::exit::Exit;
+use crate::output::{note, say};
+use crate::status;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    home: Home,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Show where servers.toml would put servers and data. Needs no key and no network
+    Preview,
+    /// Sign a new cluster's first map. Needs no network
+    Create,
+    /// Take the cluster to servers.toml, live. Run it again to resume
+    Apply(Pace),
+    /// Call off a change that is still copying, and retire its newcomers
+    Abandon,
+    /// Sign a draft that `apply` wrote on a machine without the key. Needs no network
+    Sign {
+        /// The draft
+        draft: PathBuf,
+    },
+    /// Deliver an override that `vouch` or `declare` wrote with --out
+    Deliver {
+        /// The override
+        file: PathBuf,
+    },
+    /// Print the newest map as a server list, by group
+    Show,
+    /// Show the health of each group and replica
+    Status(status::Args),
+}
+
+impl Args {
+    pub(crate) fn run(self, global: &Global) -> anyhow::Result<Exit> {
+        let home = &self.home;
+        let list = || ServerList::load(&home.servers_file());
+        let connect = || Change::connect(Ledger::open(home)?, signer(home, global)?);
+        match self.command {
+            Command::Preview => preview(home, &list()?)?,
+            Command::Create => {
+                let ledger = Ledger::create(home, &list()?, &home.read_key()?)?;
+                say(describe(None, ledger.newest()))?;
+                note(format_args!("\nWrote {}.", home.map_file().display()));
+            }
+            Command::Apply(pace) => {
+                let list = list()?;
+                return conclude(connect()?.apply(&list, pace)?);
+            }
+            Command::Abandon => {
+                let mut change = connect()?;
+                let body = placement::abandon(change.map())
+                    .context("only a change that is still copying can be abandoned")?;
+                note("servers.toml is now out of date; `quorate cluster show` prints a new one");
+                return conclude(change.drive(Some(body), Pace::default())?);
+            }
+            Command::Sign { draft } => sign(home, &draft)?,
+            Command::Deliver { file } => {
+                return overrides::deliver_file(admin(home, global)?, &file);
+            }
+            Command::Show => {
+                let map = home.newest_map()?;
+                let text = ServerList::of(&map).to_toml(|server| {
+                    let id = map.node_with_key(&server.key);
+                    let group = id.and_then(|id| placement::target(&map).group_with(id));
+                    group.map(|group| format!(" # group {group}")).unwrap_or_default()
+                })?;
+                say(text.trim_end())?;
+            }
+            Command::Status(args) => return args.run(admin(home, global)?, global),
+        }
+        Ok(Exit::Success)
+    }
+}
+
+fn signer(home: &Home, global: &Global) -> anyhow::Result<Signer> {
+    if home.has_key() {
+        return Ok(Signer::Here(home.read_key()?));
+    }
+    let config = global.config.as_deref().with_context(|| {
+        format!(
+            "{} does not exist; give --key, or a client's --config if you sign on another machine",
+            home.key_file().display()
+        )
+    })?;
+    Ok(Signer::Elsewhere(Box::new(Access::load(&ClientConfig::load(config)?.credential_file)?)))
+}
+
+fn admin(home: &Home, global: &Global) -> anyhow::Result<Admin> {
+    signer(home, global)?.admin(home.newest_map()?)
+}
+
+fn preview(home: &Home, list: &ServerList) -> anyhow::Result<()> {
+    let Some(map) = ledger::newest(home)? else {
+        let unsigned = Cluster { operator: PublicKey([0; 32]), nonce: 0 };
+        let first = placement::first_map(unsigned, list.faults, &list.servers)?;
+        return Ok(say(describe(None, &first))?);
+    };
+    Ok(say(match list.revise(&map)? {
+        Some(draft) => describe(Some(&map), &draft),
+        None if map.phase == Phase::Settled => {
+            format!("{}\n\nThe cluster matches the list.", describe(None, &map))
+        }
+        None => {
+            format!("{}\n\nThis change is under way; `apply` resumes it.", describe(None, &map))
+        }
+    })?)
+}
+
+fn sign(home: &Home, path: &Path) -> anyhow::Result<()> {
+    let draft: MapBody = quorate_files::read_public(path, DRAFT)?;
+    let mut ledger = Ledger::open(home)?;
+    let map = ledger.newest().clone();
+    if draft != *map {
+        let (drafted, signed) = (draft.epoch(), map.epoch());
+        ensure!(
+            drafted == signed + 1,
+            "the draft is for epoch {drafted}, but the last map signed here is of epoch {signed}; \
+             take {} to the other machine, and apply again",
+            home.map_file().display(),
+        );
+        // The machine that wrote the draft has no key, so it is not trusted to skip a phase.
+        let placed = placement::target(&draft);
+        let listed = draft.nodes.iter().filter(|(id, _)| placed.group_with(**id).is_some());
+        let listed: Vec<_> = listed.map(|(_, node)| node.clone()).collect();
+        let steps = [placement::proceed(&map), placement::revise(&map, &listed).ok().flatten()];
+        let steps = steps.into_iter().chain([placement::abandon(&map)]);
+        ensure!(
+            steps.flatten().any(|step| step == draft),
+            "the draft does not follow the last map"
+        );
+        ledger.sign(draft, &home.key_for(&map)?)?;
+    }
+    say(describe(Some(&map), ledger.newest()))?;
+    note(format_args!(
+        "\nTake {} to the other machine, and apply again.",
+        home.map_file().display()
+    ));
+    Ok(())
+}
+
+fn conclude(outcome: Outcome) -> anyhow::Result<Exit> {
+    Ok(match outcome {
+        Outcome::Settled => say("the cluster is settled").map(|()| Exit::Success)?,
+        Outcome::NeedsSignature(draft) => {
+            note(format_args!(
+                "Take {} to the machine with the key, and run `quorate cluster sign` on it.",
+                draft.display()
+            ));
+            Exit::NeedsSignature
+        }
+        Outcome::TimedOut => {
+            note("error: the change is still waiting; apply again to resume it");
+            Exit::Unavailable
+        }
+    })
+}

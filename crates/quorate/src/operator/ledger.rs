@@ -1,0 +1,121 @@
+//! The record of every map signed. It is what keeps the operator from signing two for one epoch.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use quorate_protocol::crypto::{Cluster, SecretKey};
+use quorate_protocol::map::{Epoch, Map, MapBody};
+use quorate_protocol::placement;
+
+use super::{Home, ServerList};
+
+/// The sole right to add maps to a directory. A map is durable here before anyone else sees it.
+#[derive(Debug)]
+pub struct Ledger {
+    home: Home,
+    newest: Map,
+    _lock: File,
+}
+
+impl Ledger {
+    /// Signs a new cluster's first map.
+    pub fn create(home: &Home, list: &ServerList, key: &SecretKey) -> anyhow::Result<Self> {
+        let lock = lock(home)?;
+        if newest(home)?.is_some() {
+            bail!("{} has a cluster; change it with `quorate cluster apply`", home.dir.display());
+        }
+        let cluster = Cluster { operator: key.public(), nonce: rand::random() };
+        let first = Map::sign(placement::first_map(cluster, list.faults, &list.servers)?, key)?;
+        store(home, &first)?;
+        Ok(Self { home: home.clone(), newest: first, _lock: lock })
+    }
+
+    /// Opens an existing cluster's ledger. Fails if another command has it open.
+    pub fn open(home: &Home) -> anyhow::Result<Self> {
+        home.newest_map()?;
+        let lock = lock(home)?;
+        let newest = home.newest_map()?;
+        store(home, &newest)?;
+        Ok(Self { home: home.clone(), newest, _lock: lock })
+    }
+
+    /// The newest map.
+    pub fn newest(&self) -> &Map {
+        &self.newest
+    }
+
+    /// Signs and records the map of the next epoch.
+    pub fn sign(&mut self, body: MapBody, key: &SecretKey) -> anyhow::Result<()> {
+        ensure!(body.epoch() == self.newest.epoch() + 1, "the map is not the next epoch's");
+        self.record(&Map::sign(body, key)?)
+    }
+
+    /// Records a map that descends from the newest.
+    pub(super) fn record(&mut self, map: &Map) -> anyhow::Result<()> {
+        let map = self.newest.advance(map.signed().clone())?;
+        store(&self.home, &map)?;
+        self.newest = map;
+        Ok(())
+    }
+
+    /// The map before the newest, if it is on record.
+    pub(super) fn previous(&self) -> Option<Map> {
+        quorate_files::read_map(&archived(&self.home, self.newest.epoch() - 1)).ok()
+    }
+
+    pub(super) fn home(&self) -> &Home {
+        &self.home
+    }
+}
+
+/// The newer of `cluster.map`, which may have been brought from the signing machine, and the
+/// last map on record.
+pub(super) fn newest(home: &Home) -> anyhow::Result<Option<Map>> {
+    let epoch_of = |path: &Path| path.file_name()?.to_str()?.strip_suffix(".map")?.parse().ok();
+    let mut last: Option<Epoch> = None;
+    if archive(home).exists() {
+        for entry in fs::read_dir(archive(home))? {
+            last = last.max(epoch_of(&entry?.path()));
+        }
+    }
+    let recorded = last.map(|epoch| quorate_files::read_map(&archived(home, epoch))).transpose()?;
+    let published = match quorate_files::read_map(&home.map_file()) {
+        Err(error) if error.is_not_found() => None,
+        read => Some(read?),
+    };
+    let mut maps: Vec<Map> = recorded.into_iter().chain(published).collect();
+    maps.sort_by_key(|map| map.epoch());
+    if let [older, newer] = &maps[..] {
+        let agree =
+            older.digest() == newer.digest() || older.advance(newer.signed().clone()).is_ok();
+        let file = home.map_file();
+        ensure!(agree, "{} forks from the maps on record, or is another cluster's", file.display());
+    }
+    Ok(maps.pop())
+}
+
+fn store(home: &Home, map: &Map) -> anyhow::Result<()> {
+    fs::create_dir_all(archive(home))?;
+    quorate_files::write_map(&archived(home, map.epoch()), map)?;
+    Ok(quorate_files::write_map(&home.map_file(), map)?)
+}
+
+fn archive(home: &Home) -> PathBuf {
+    home.dir.join("maps")
+}
+
+fn archived(home: &Home, epoch: Epoch) -> PathBuf {
+    archive(home).join(format!("{epoch:06}.map"))
+}
+
+fn lock(home: &Home) -> anyhow::Result<File> {
+    let path = home.dir.join(".lock");
+    let file = File::create(&path).with_context(|| path.display().to_string())?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            bail!("another command is changing the cluster in {}", home.dir.display())
+        }
+        locked => Ok(locked.map(|()| file)?),
+    }
+}

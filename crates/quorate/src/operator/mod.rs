@@ -1,0 +1,107 @@
+//! The operator's work: creating a cluster, changing its servers, and ending waits.
+//!
+//! It all happens in one directory:
+//!
+//! | File | Holds |
+//! |---|---|
+//! | `servers.toml` | The servers that the cluster should have |
+//! | `operator.key` | The key that signs maps, unless it is kept elsewhere |
+//! | `maps/` | Every map that was signed |
+//! | `cluster.map` | The newest map, to give to servers and clients |
+//! | `next.draft` | A map that waits to be signed on another machine |
+
+mod change;
+pub(crate) mod commands;
+mod ledger;
+pub(crate) mod overrides;
+mod preview;
+mod server_list;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+pub use change::{Change, Outcome, Pace, Signer};
+pub use ledger::Ledger;
+use quorate_client::admin::Admin;
+use quorate_client::keys::NotTheOperator;
+use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::map::Map;
+pub use server_list::ServerList;
+
+/// How long replicas get to answer one question.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The operator's directory.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Home {
+    /// The operator's directory, which holds servers.toml and the signed maps
+    #[arg(long, global = true, env = "QUORATE_DIR", default_value = ".", value_name = "DIR")]
+    dir: PathBuf,
+    /// The operator's key. The default is operator.key in DIR
+    #[arg(long, global = true, value_name = "PATH")]
+    key: Option<PathBuf>,
+}
+
+impl Home {
+    /// The directory `dir`, with the key inside it.
+    pub fn new(dir: impl Into<PathBuf>) -> Self {
+        Self { dir: dir.into(), key: None }
+    }
+
+    /// The directory.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// The server list's path.
+    pub fn servers_file(&self) -> PathBuf {
+        self.dir.join("servers.toml")
+    }
+
+    /// The newest map's path.
+    pub fn map_file(&self) -> PathBuf {
+        self.dir.join("cluster.map")
+    }
+
+    /// The key's path.
+    pub fn key_file(&self) -> PathBuf {
+        self.key.clone().unwrap_or_else(|| self.dir.join("operator.key"))
+    }
+
+    fn draft_file(&self) -> PathBuf {
+        self.dir.join("next.draft")
+    }
+
+    fn has_key(&self) -> bool {
+        self.key.is_some() || self.key_file().exists()
+    }
+
+    /// Reads the operator's key.
+    pub fn read_key(&self) -> anyhow::Result<SecretKey> {
+        quorate_files::read_key(&self.key_file(), quorate_files::OPERATOR_KEY)
+            .context("can't read the operator's key")
+    }
+
+    /// Reads the operator's key, and checks that it is the one that signed `map`.
+    pub fn key_for(&self, map: &Map) -> anyhow::Result<SecretKey> {
+        let key = self.read_key()?;
+        ensure!(key.public() == map.cluster.operator, NotTheOperator);
+        Ok(key)
+    }
+
+    /// The newest map here. This works while a change holds the [`Ledger`].
+    pub fn newest_map(&self) -> anyhow::Result<Map> {
+        ledger::newest(self)?.with_context(|| {
+            format!(
+                "{} holds no map; give --dir, or run `quorate cluster create`",
+                self.dir.display()
+            )
+        })
+    }
+
+    /// Sessions with every replica, as the operator.
+    pub fn admin(&self) -> anyhow::Result<Admin> {
+        Ok(Admin::as_operator(self.newest_map()?, &self.read_key()?)?)
+    }
+}

@@ -1,0 +1,135 @@
+//! `servers.toml`.
+
+use std::collections::BTreeMap;
+use std::net::Ipv6Addr;
+use std::num::{NonZeroU8, NonZeroU16};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::map::{Map, MapBody, Node};
+use quorate_protocol::placement;
+use serde::de::{Deserializer, Error};
+use serde::{Deserialize, Serialize};
+
+/// The servers that a cluster should have.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ServerList {
+    /// f.
+    pub faults: u8,
+    /// A multiple of 3f+1 servers.
+    pub servers: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    faults: NonZeroU8,
+    server: Vec<Entry>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Entry {
+    #[serde(deserialize_with = "name")]
+    name: String,
+    #[serde(deserialize_with = "provider")]
+    provider: String,
+    #[serde(deserialize_with = "address")]
+    address: String,
+    #[serde(deserialize_with = "key", serialize_with = "hexadecimal")]
+    key: PublicKey,
+}
+
+impl ServerList {
+    /// The servers that `map` has once its change, if any, has ended, by group.
+    pub fn of(map: &MapBody) -> Self {
+        let members = placement::target(map).groups.values().flatten();
+        Self { faults: map.faults, servers: members.map(|id| map.nodes[id].clone()).collect() }
+    }
+
+    /// Reads a list.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let File { faults, server: entries } = quorate_files::load_toml(path)?;
+        // Two spellings would pass for two providers, and hide what one outage costs.
+        let mut spellings = BTreeMap::new();
+        for Entry { provider, .. } in &entries {
+            let first = *spellings.entry(provider.to_lowercase()).or_insert(provider);
+            let path = path.display();
+            ensure!(first == provider, "{path}: spell {first:?} and {provider:?} the same way");
+        }
+        let node = |Entry { name, provider, address, key }| Node { name, provider, address, key };
+        Ok(Self { faults: faults.get(), servers: entries.into_iter().map(node).collect() })
+    }
+
+    /// Writes the list atomically.
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        Ok(quorate_files::replace(path, self.to_toml(|_| String::new())?.as_bytes())?)
+    }
+
+    /// The list as a file, with `comment` after each server's heading.
+    pub(super) fn to_toml(&self, comment: impl Fn(&Node) -> String) -> anyhow::Result<String> {
+        let mut text = format!("faults = {}\n", self.faults);
+        for server in &self.servers {
+            let Node { name, provider, address, key } = server.clone();
+            let entry = toml::to_string(&Entry { name, provider, address, key })?;
+            text += &format!("\n[[server]]{}\n{entry}", comment(server));
+        }
+        Ok(text)
+    }
+
+    /// The map that follows `map` on the way to this list, or `None` if it is on its way already.
+    pub fn revise(&self, map: &Map) -> anyhow::Result<Option<MapBody>> {
+        let (listed, fixed) = (self.faults, map.faults);
+        ensure!(
+            listed == fixed,
+            "the list says faults = {listed}, but a cluster keeps its {fixed}"
+        );
+        placement::revise(map, &self.servers).context("the server list can't be applied")
+    }
+}
+
+fn checked<'de, D: Deserializer<'de>>(
+    input: D,
+    is_valid: fn(&str) -> bool,
+    rule: &str,
+) -> Result<String, D::Error> {
+    let text = String::deserialize(input)?.trim().to_owned();
+    if is_valid(&text) { Ok(text) } else { Err(D::Error::custom(rule)) }
+}
+
+fn is_word(text: &str) -> bool {
+    text.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && text.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c))
+}
+
+fn name<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
+    let rule = "a name is 1 to 64 letters, digits, dots, hyphens and underscores";
+    checked(input, |text| is_word(text) && text.len() <= 64, rule)
+}
+
+fn provider<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
+    let is_valid = |text: &str| (1..=64).contains(&text.len()) && !text.contains(char::is_control);
+    checked(input, is_valid, "a provider is 1 to 64 bytes of printable text")
+}
+
+fn address<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
+    let is_valid = |text: &str| {
+        text.rsplit_once(':').is_some_and(|(host, port)| {
+            let bracketed = host.strip_prefix('[').and_then(|host| host.strip_suffix(']'));
+            let is_host = is_word(host) && host.len() <= 253;
+            port.parse::<NonZeroU16>().is_ok()
+                && bracketed.map_or(is_host, |ip| ip.parse::<Ipv6Addr>().is_ok())
+        })
+    };
+    checked(input, is_valid, "an address is HOST:PORT, with an IPv6 host in brackets")
+}
+
+fn key<'de, D: Deserializer<'de>>(input: D) -> Result<PublicKey, D::Error> {
+    let rule = "a key is the 64 hexadecimal digits that `quorate keygen` printed";
+    String::deserialize(input)?.trim().parse().map_err(|_| D::Error::custom(rule))
+}
+
+fn hexadecimal<S: serde::Serializer>(key: &PublicKey, output: S) -> Result<S::Ok, S::Error> {
+    output.collect_str(key)
+}
