@@ -71,12 +71,23 @@ struct Demand {
     done_readers: isize,
 }
 
+/// An entry, and all that can follow from the value that it writes.
+#[derive(Clone, Copy)]
+struct Block {
+    /// The earliest deadline among them. It only guides the search.
+    urgency: u64,
+    /// The latest start among them, if none of their values has another writer.
+    last_start: Option<u64>,
+}
+
 struct Search {
     entries: Vec<Entry>,
-    /// The unplaced entries, as a ring of (previous, next) that ends at `entries.len()`.
+    /// The unplaced entries, as a ring of (previous, next) that ends at `links.len() - 1`.
     links: Vec<(usize, usize)>,
-    /// For a put that starts a self-contained block, the block's latest start.
-    block_start: Vec<Option<u64>>,
+    /// Open deletes are all alike and may pile up, so they follow the ring's entries, outside it.
+    /// This is the first unplaced one.
+    next_open_delete: usize,
+    blocks: Vec<Block>,
     demand: HashMap<State, Demand>,
     has_increments: bool,
     has_mismatches: bool,
@@ -91,22 +102,15 @@ impl Search {
     fn new(all: &[Entry]) -> Self {
         let has_increments = all.iter().any(|e| matches!(e.action, Action::Increment { .. }));
         let has_mismatches = all.iter().any(|e| matches!(e.action, Action::Mismatch { .. }));
-        let mut readers: HashMap<State, Vec<&Entry>> = HashMap::default();
-        for entry in all {
-            if let Some(state) = entry.action.reads() {
-                readers.entry(state).or_default().push(entry);
-            }
-        }
-        // An open write that nothing could have noticed might as well not have happened.
-        let noticed = |entry: &&Entry| {
-            let named = entry.action.writes().is_some_and(|state| readers.contains_key(&state));
-            entry.is_done() || has_increments || has_mismatches || named
-        };
-        let entries: Vec<Entry> = all.iter().filter(noticed).copied().collect();
+        let kept = if has_increments || has_mismatches { all.to_vec() } else { noticed(all) };
+        let (deletes, mut entries): (Vec<Entry>, Vec<Entry>) =
+            kept.into_iter().partition(|entry| entry.is_open() && entry.action == Action::Delete);
         let ring = entries.len() + 1;
+        entries.extend(deletes);
         let mut search = Self {
             links: (0..ring).map(|index| ((index + ring - 1) % ring, (index + 1) % ring)).collect(),
-            block_start: Vec::new(),
+            next_open_delete: ring - 1,
+            blocks: Vec::new(),
             demand: HashMap::default(),
             has_increments,
             has_mismatches,
@@ -115,37 +119,56 @@ impl Search {
             required: 0,
             entries,
         };
-        (0..ring - 1).for_each(|index| search.count(index, 1));
-        search.block_start = search.entries.iter().map(|e| search.block(e, &readers)).collect();
+        (0..search.entries.len()).for_each(|index| search.count(index, 1));
+        search.blocks = search.find_blocks();
         search
     }
 
-    /// The latest start among a done put and all that can follow from its value, if none of those
-    /// values has another writer.
-    fn block(&self, put: &Entry, readers: &HashMap<State, Vec<&Entry>>) -> Option<u64> {
-        if self.has_increments || !put.is_done() || !matches!(put.action, Action::Put { .. }) {
-            return None;
-        }
-        let (mut latest, mut members) = (0, vec![put]);
-        while let Some(member) = members.pop() {
-            latest = latest.max(member.start);
-            if let Some(state) = member.action.writes() {
-                if state.is_none() || self.demand.get(&state).is_some_and(|d| d.writers > 1) {
-                    return None;
+    fn find_blocks(&self) -> Vec<Block> {
+        let is_unique = |state: State| state.is_some() && self.demand[&state].writers == 1;
+        let mut readers: HashMap<State, Vec<usize>> = HashMap::default();
+        let (mut blocks, mut order) = (Vec::new(), Vec::new());
+        for (index, entry) in self.entries.iter().enumerate() {
+            let closed = !self.has_increments && entry.action.writes().is_none_or(is_unique);
+            blocks.push(Block {
+                urgency: entry.deadline(),
+                last_start: closed.then_some(entry.start),
+            });
+            match entry.action.reads() {
+                Some(state) if self.demand.contains_key(&state) && is_unique(state) => {
+                    readers.entry(state).or_default().push(index);
                 }
-                members.extend(readers.get(&state).into_iter().flatten());
+                _ => order.push((index, None)),
             }
         }
-        Some(latest)
+        // List each entry after its source, then fold each into its source.
+        let mut next = 0;
+        while let Some(&(index, _)) = order.get(next) {
+            let followers = self.entries[index].action.writes().and_then(|s| readers.remove(&s));
+            order.extend(followers.into_iter().flatten().map(|follower| (follower, Some(index))));
+            next += 1;
+        }
+        for (index, source) in order.into_iter().rev() {
+            let (Some(source), block) = (source, blocks[index]) else { continue };
+            let Block { urgency, last_start } = &mut blocks[source];
+            *urgency = block.urgency.min(*urgency);
+            *last_start = block.last_start.zip(*last_start).map(|(a, b)| a.max(b));
+        }
+        blocks
     }
 
     /// The unplaced entries that no unplaced entry must precede.
     fn candidates(&self) -> impl Iterator<Item = usize> {
-        let (mut index, mut horizon) = (self.entries.len(), u64::MAX);
+        let end = self.links.len() - 1;
+        let (mut index, mut horizon) = (end, u64::MAX);
+        let mut open_delete = Some(self.next_open_delete).filter(|&next| next < self.entries.len());
         std::iter::from_fn(move || {
-            index = self.links[index].1;
-            let entry = self.entries.get(index).filter(|entry| entry.start <= horizon)?;
-            horizon = horizon.min(entry.deadline());
+            let next = self.links[index].1;
+            if next == end || self.entries[next].start > horizon {
+                return open_delete.take().filter(|&next| self.entries[next].start <= horizon);
+            }
+            index = next;
+            horizon = horizon.min(self.entries[index].deadline());
             Some(index)
         })
     }
@@ -156,10 +179,13 @@ impl Search {
         let blind = |action| matches!(action, Action::Put { .. } | Action::Delete);
         let demand = self.demand.get(&self.state).copied().unwrap_or_default();
         let last_chance = !self.has_increments && demand.writers == 0;
-        let (mut choices, mut horizon) = (Vec::new(), u64::MAX);
+        let (mut choices, mut horizon, mut absence_needed) = (Vec::new(), u64::MAX, u64::MAX);
         for index in self.candidates() {
             let entry = &self.entries[index];
             horizon = horizon.min(entry.deadline());
+            if entry.action.reads() == Some(None) && self.state.is_some() {
+                absence_needed = absence_needed.min(self.blocks[index].urgency);
+            }
             let Some(after) = apply(entry.action, self.state) else { continue };
             if !entry.action.is_write() {
                 return vec![(index, after)];
@@ -176,28 +202,47 @@ impl Search {
         let mut actions = HashSet::default();
         choices.retain(|&(index, _)| actions.insert(self.entries[index].action));
 
-        // A block that can be placed whole hides behind any other blind write. Only a mismatch
-        // could have needed it later.
-        let ready = |&(index, _): &Choice| self.block_start[index].is_some_and(|at| at <= horizon);
-        if let Some(position) = choices.iter().position(ready) {
-            let block = choices.remove(position);
-            choices.retain(|&(index, _)| self.has_mismatches || !blind(self.entries[index].action));
-            choices.insert(0, block);
+        // Deletes are scarce, so it is best to do each thing only when its time has come.
+        choices.sort_by_key(|&(index, after)| match after {
+            None => self.blocks[index].urgency.min(absence_needed),
+            Some(_) => self.blocks[index].urgency,
+        });
+
+        // A put's block that can be placed whole hides behind any other blind write. Only a
+        // mismatch could have needed it later.
+        let is_blind = |&(index, _): &Choice| blind(self.entries[index].action);
+        let is_ready = |choice: &Choice| {
+            let (entry, block) = (&self.entries[choice.0], self.blocks[choice.0]);
+            is_blind(choice) && entry.is_done() && block.last_start.is_some_and(|at| at <= horizon)
+        };
+        if let Some(ready) = choices.iter().position(is_ready) {
+            let first = choices.iter().position(is_blind).unwrap_or(ready);
+            let block = choices[ready];
+            choices[first..=ready].rotate_right(1);
+            choices.retain(|choice| self.has_mismatches || !is_blind(choice) || *choice == block);
         }
         choices.reverse();
         choices
     }
 
     fn place(&mut self, index: usize, after: State) {
-        let (previous, next) = self.links[index];
-        (self.links[previous].1, self.links[next].0) = (next, previous);
+        if index < self.links.len() - 1 {
+            let (previous, next) = self.links[index];
+            (self.links[previous].1, self.links[next].0) = (next, previous);
+        } else {
+            self.next_open_delete += 1;
+        }
         self.count(index, -1);
         self.state = after;
     }
 
     fn unplace(&mut self, index: usize, before: State) {
-        let (previous, next) = self.links[index];
-        (self.links[previous].1, self.links[next].0) = (index, index);
+        if index < self.links.len() - 1 {
+            let (previous, next) = self.links[index];
+            (self.links[previous].1, self.links[next].0) = (index, index);
+        } else {
+            self.next_open_delete -= 1;
+        }
         self.count(index, 1);
         self.state = before;
     }
@@ -217,6 +262,26 @@ impl Search {
             }
         }
     }
+}
+
+/// Leaves out the open writes that nothing done could have noticed.
+fn noticed(entries: &[Entry]) -> Vec<Entry> {
+    let mut sources: HashMap<State, Vec<State>> = HashMap::default();
+    let mut wanted = Vec::new();
+    for entry in entries {
+        match (entry.action.reads(), entry.action.writes()) {
+            (Some(read), _) if entry.is_done() => wanted.push(read),
+            (Some(read), Some(wrote)) => sources.entry(wrote).or_default().push(read),
+            _ => {}
+        }
+    }
+    let mut seen = HashSet::default();
+    while let Some(state) = wanted.pop() {
+        seen.insert(state);
+        wanted.extend(sources.remove(&state).into_iter().flatten());
+    }
+    let is_seen = |entry: &Entry| entry.action.writes().is_some_and(|state| seen.contains(&state));
+    entries.iter().copied().filter(|entry| entry.is_done() || is_seen(entry)).collect()
 }
 
 /// The state after an action, if it can happen in this one.
