@@ -65,15 +65,27 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Signs `items`, of which there must be at least one, and returns their tree too.
+    /// The stamps of `items`, of which there must be at least one, and the tree of their leaves.
+    pub fn hash(namespace: Namespace, items: &[Item]) -> (Vec<Stamp>, Tree) {
+        let stamps: Vec<Stamp> = items.iter().map(Item::stamp).collect();
+        let leaves = items.iter().zip(&stamps).map(|(item, stamp)| item.leaf(namespace, stamp));
+        let tree = Tree::new(leaves.collect());
+        (stamps, tree)
+    }
+
+    /// Signs `items`, given their tree.
+    pub fn seal(cluster: &Cluster, key: &SecretKey, items: Vec<Item>, tree: &Tree) -> Self {
+        Self { items, signature: key.sign(cluster, &BatchRoot(tree.root())) }
+    }
+
+    /// Hashes and signs `items`, and returns their tree too.
     pub fn sign(
         cluster: &Cluster,
         key: &SecretKey,
         namespace: Namespace,
         items: Vec<Item>,
     ) -> (Self, Tree) {
-        let tree =
-            Tree::new(items.iter().map(|item| item.leaf(namespace, &item.stamp())).collect());
-        (Self { items, signature: key.sign(cluster, &BatchRoot(tree.root())) }, tree)
+        let (_, tree) = Self::hash(namespace, &items);
+        (Self::seal(cluster, key, items, &tree), tree)
     }
 }

@@ -43,6 +43,18 @@ pub struct Grant {
     pub expires: Option<Micros>,
 }
 
+impl Grant {
+    /// The namespace and the holder's key.
+    pub fn holder(&self) -> Holder {
+        Holder { namespace: self.namespace, key: self.holder }
+    }
+
+    /// Whether it has expired at this reading of the wall clock.
+    pub fn has_expired(&self, wall: Micros) -> bool {
+        self.expires.is_some_and(|expires| expires <= wall)
+    }
+}
+
 impl Statement for Grant {
     const DOMAIN: &'static str = "quorate/1/grant";
 }
@@ -67,7 +79,7 @@ impl Credential {
 
     /// The namespace and the holder's key.
     pub fn holder(&self) -> Holder {
-        Holder { namespace: self.grant.body.namespace, key: self.grant.body.holder }
+        self.grant.body.holder()
     }
 }
 

@@ -187,8 +187,12 @@ impl Claim {
         statement: &impl Statement,
         signature: &Signature,
     ) -> Self {
+        Self::over(signer, &statement.message(cluster), signature)
+    }
+
+    pub(crate) fn over(signer: &PublicKey, message: &[u8], signature: &Signature) -> Self {
         let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
-        Self((signer.0.into(), signature, &statement.message(cluster)).into())
+        Self((signer.0.into(), signature, message).into())
     }
 
     /// Checks this signature.

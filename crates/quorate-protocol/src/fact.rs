@@ -35,6 +35,22 @@ pub enum Topic {
     Proposal(Key, Version),
 }
 
+impl Topic {
+    /// Whether replicas spread it in the background. Only a merge needs the other kinds.
+    pub fn is_lasting(&self) -> bool {
+        !matches!(self, Self::Ceiling(_) | Self::Proposal(..))
+    }
+
+    /// The namespace that it concerns, if any.
+    pub fn namespace(&self) -> Option<Namespace> {
+        match self {
+            Self::Incarnation(_) => None,
+            Self::Writer(holder) | Self::Revoked(holder) => Some(holder.namespace),
+            Self::Ceiling(namespace) | Self::Proposal(Key { namespace, .. }, _) => Some(*namespace),
+        }
+    }
+}
+
 impl Fact {
     /// What it is about.
     pub fn topic(&self) -> Topic {
@@ -63,9 +79,7 @@ impl Fact {
             Self::Ceiling(Signed { body, .. }) => {
                 Some(Holder { namespace: body.namespace, key: body.signer })
             }
-            Self::Proposal(proposal) => {
-                Some(Holder { namespace: proposal.key.namespace, key: proposal.proof.signer })
-            }
+            Self::Proposal(proposal) => Some(proposal.writer()),
             _ => None,
         }
     }

@@ -47,10 +47,6 @@ impl Incarnations {
         }
         news
     }
-
-    pub(crate) fn insert(&mut self, trusted: Signed<Incarnation>) {
-        self.0.insert(trusted.body.node, trusted);
-    }
 }
 
 /// Whether a replica can prove that it has all it voted for.
@@ -82,6 +78,21 @@ pub struct Standing {
 }
 
 impl Standing {
+    pub(crate) fn of(map: &Map, condition: Condition) -> Self {
+        let (epoch, map) = (map.epoch(), map.digest());
+        Self { epoch, map, condition, adopting: false, behind: false, incarnations: Vec::new() }
+    }
+
+    /// Whether the replica votes.
+    pub fn is_voting(&self) -> bool {
+        self.condition == Condition::Voting
+    }
+
+    /// The numbers that it gives for `members`, as its votes sign them.
+    pub fn numbers(&self, members: &[NodeId]) -> Vec<u32> {
+        members.iter().map(|&member| self.number(member)).collect()
+    }
+
     /// The incarnation that it gives for `node`.
     pub fn incarnation(&self, node: NodeId) -> Option<&Incarnation> {
         self.incarnations.iter().map(|signed| &signed.body).find(|known| known.node == node)

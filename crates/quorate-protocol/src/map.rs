@@ -62,6 +62,16 @@ impl SlotSet {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
+    /// The slots in either set.
+    pub fn union(&self, other: &Self) -> Self {
+        Self(Box::new(std::array::from_fn(|word| self.0[word] | other.0[word])))
+    }
+
+    /// The slots in both sets.
+    pub fn intersection(&self, other: &Self) -> Self {
+        Self(Box::new(std::array::from_fn(|word| self.0[word] & other.0[word])))
+    }
+
     /// Whether every member of `other` is one of these.
     pub fn covers(&self, other: &Self) -> bool {
         self.0.iter().zip(other.0.iter()).all(|(ours, theirs)| theirs & !ours == 0)
@@ -210,6 +220,17 @@ impl MapBody {
     /// The server with this key.
     pub fn node_with_key(&self, key: &PublicKey) -> Option<NodeId> {
         self.nodes.iter().find(|(_, node)| node.key == *key).map(|(&id, _)| id)
+    }
+
+    /// The members of the group of `node` in each layout, itself included.
+    pub fn mates(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let group = self.layouts().find_map(|layout| layout.group_with(node));
+        self.layouts().filter_map(move |layout| Some(layout.members(group?))).flatten().copied()
+    }
+
+    /// The most members that a group can have over two layouts.
+    pub fn most_mates(&self) -> usize {
+        2 * (3 * self.faults() + 1)
     }
 
     /// The slots that `node` holds in any layout.

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::credential::Holder;
 use crate::crypto::{Digest, HashDomain, PublicKey, Statement};
 use crate::record::{Key, Namespace, Proof, Stamp, Version};
 use crate::time::Micros;
@@ -16,6 +17,13 @@ pub struct Ballot {
     pub time: Micros,
     /// Random for each client, which makes ballots unique.
     pub proposer: u64,
+}
+
+impl Ballot {
+    /// Outranks every ballot up to `time`. No proposer uses it.
+    pub fn highest_at(time: Micros) -> Self {
+        Self { time, proposer: u64::MAX }
+    }
 }
 
 /// What makes a write a proposal instead of a record.
@@ -48,6 +56,13 @@ pub struct Proposal {
     pub ciphertext: Bytes,
     /// Its proposer's signature.
     pub proof: Proof,
+}
+
+impl Proposal {
+    /// Who claims to have signed it.
+    pub fn writer(&self) -> Holder {
+        Holder { namespace: self.key.namespace, key: self.proof.signer }
+    }
 }
 
 /// A writer's bound on the ballots in use in its namespace.

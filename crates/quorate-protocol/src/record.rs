@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::credential::Holder;
 use crate::crypto::{Digest, HashDomain, PublicKey, Signature, byte_string};
 use crate::merkle::Path;
 
@@ -154,6 +155,11 @@ pub struct Record {
 }
 
 impl Record {
+    /// Who claims to have signed it.
+    pub fn writer(&self) -> Holder {
+        Holder { namespace: self.key.namespace, key: self.proof.signer }
+    }
+
     /// Hashes the ciphertext.
     pub fn stamp(&self) -> Stamp {
         Stamp::of(self.version, &self.ciphertext)

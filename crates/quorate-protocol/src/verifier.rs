@@ -6,7 +6,9 @@ use rand::CryptoRng;
 
 use crate::batch::{BatchRoot, is_well_formed};
 use crate::credential::{Credential, Holder, Role};
-use crate::crypto::{Claim, Cluster, Digest, HashDomain, PublicKey, Signature, Verified};
+use crate::crypto::{
+    Claim, Cluster, Digest, HashDomain, PublicKey, Signature, Statement, Verified,
+};
 use crate::fact::Fact;
 use crate::map::Map;
 use crate::proposal::Proposal;
@@ -15,22 +17,31 @@ use crate::table::RecentSet;
 
 const CHECKED_ROOTS: usize = 1 << 14;
 
-/// A writer's signature over a batch's root.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct SignedRoot {
-    pub(crate) signer: PublicKey,
-    pub(crate) root: Digest,
-    pub(crate) signature: Signature,
+/// A signature to check, unless it has been checked lately.
+#[derive(Clone, Debug)]
+pub(crate) struct SignedStatement {
+    signer: PublicKey,
+    message: Vec<u8>,
+    signature: Signature,
 }
 
-impl SignedRoot {
-    /// Covers the signature too: a record stored with a bad one could never be handed on.
-    fn cache_key(&self) -> Digest {
-        Digest::of(HashDomain::Checked, &(&self.signer, &self.root, &self.signature))
+impl SignedStatement {
+    pub(crate) fn new(
+        cluster: &Cluster,
+        signer: PublicKey,
+        statement: &impl Statement,
+        signature: Signature,
+    ) -> Self {
+        Self { signer, message: statement.message(cluster), signature }
     }
 
-    fn claim(&self, cluster: &Cluster) -> Claim {
-        Claim::new(cluster, &self.signer, &BatchRoot(self.root), &self.signature)
+    /// Covers the signature too: a record stored with a bad one could never be handed on.
+    fn cache_key(&self) -> Digest {
+        Digest::of(HashDomain::Checked, &(&self.signer, &self.message, &self.signature))
+    }
+
+    fn claim(&self) -> Claim {
+        Claim::over(&self.signer, &self.message, &self.signature)
     }
 }
 
@@ -68,30 +79,47 @@ impl Verifier {
         self.writers.get(holder).map(|verified| &verified.0)
     }
 
-    fn signed_root(&self, namespace: Namespace, leaf: Digest, proof: &Proof) -> Option<SignedRoot> {
+    pub(crate) fn signed_root(
+        &self,
+        signer: PublicKey,
+        root: Digest,
+        signature: Signature,
+    ) -> SignedStatement {
+        SignedStatement::new(&self.cluster, signer, &BatchRoot(root), signature)
+    }
+
+    fn proven_root(
+        &self,
+        namespace: Namespace,
+        leaf: Digest,
+        proof: &Proof,
+    ) -> Option<SignedStatement> {
         self.writer(&Holder { namespace, key: proof.signer })?;
-        let root = proof.path.root(leaf)?;
-        Some(SignedRoot { signer: proof.signer, root, signature: proof.signature })
+        Some(self.signed_root(proof.signer, proof.path.root(leaf)?, proof.signature))
     }
 
     /// Whether a writer of `namespace` signed `leaf`.
     pub fn signed(&mut self, namespace: Namespace, leaf: Digest, proof: &Proof) -> bool {
-        let Some(signed) = self.signed_root(namespace, leaf, proof) else { return false };
+        let Some(signed) = self.proven_root(namespace, leaf, proof) else { return false };
         let cache_key = signed.cache_key();
-        let valid = self.checked.contains(&cache_key) || signed.claim(&self.cluster).holds();
+        let valid = self.checked.contains(&cache_key) || signed.claim().holds();
         if valid {
             self.checked.insert(cache_key);
         }
         valid
     }
 
-    /// Checks many roots at once. The caller knows their signers to be writers.
-    pub(crate) fn roots(&mut self, roots: &[SignedRoot], rng: &mut impl CryptoRng) -> Vec<bool> {
-        let keys: Vec<Digest> = roots.iter().map(SignedRoot::cache_key).collect();
-        let mut unchecked: BTreeMap<Digest, &SignedRoot> = BTreeMap::new();
+    /// Checks many signatures at once, each distinct one only once.
+    pub(crate) fn check(
+        &mut self,
+        roots: &[SignedStatement],
+        rng: &mut impl CryptoRng,
+    ) -> Vec<bool> {
+        let keys: Vec<Digest> = roots.iter().map(SignedStatement::cache_key).collect();
+        let mut unchecked: BTreeMap<Digest, &SignedStatement> = BTreeMap::new();
         unchecked
             .extend(keys.iter().copied().zip(roots).filter(|(k, _)| !self.checked.contains(k)));
-        let claims = unchecked.values().map(|root| root.claim(&self.cluster)).collect();
+        let claims = unchecked.values().map(|root| root.claim()).collect();
         let mut verdicts = Claim::check_all(claims, rng).into_iter();
         unchecked.retain(|&key, _| {
             let valid = verdicts.next() == Some(true);
@@ -117,10 +145,10 @@ impl Verifier {
             }
             let stamp = record.stamp();
             let leaf = stamp.leaf(&record.key);
-            roots.push(self.signed_root(record.key.namespace, leaf, &record.proof)?);
+            roots.push(self.proven_root(record.key.namespace, leaf, &record.proof)?);
             hashed.push(Verified(Hashed { record, stamp, fingerprint: Fingerprint::of(&leaf) }));
         }
-        self.roots(&roots, rng).into_iter().all(|valid| valid).then_some(hashed)
+        self.check(&roots, rng).into_iter().all(|valid| valid).then_some(hashed)
     }
 
     /// Whether a writer proposed this, under this ballot.

@@ -73,6 +73,26 @@ pub enum Request {
     Override { request: RequestId, order: Signed<Override> },
 }
 
+impl Request {
+    /// Its id, if it is of a kind that gets a reply.
+    pub fn id(&self) -> Option<RequestId> {
+        match *self {
+            Self::Hello { .. } | Self::Map(_) | Self::Learn(_) | Self::Release { .. } => None,
+            Self::Read { request, .. }
+            | Self::Probe { request, .. }
+            | Self::Write { request, .. }
+            | Self::WriteBack { request, .. }
+            | Self::Prepare { request, .. }
+            | Self::Fence { request, .. }
+            | Self::Facts { request, .. }
+            | Self::Pull { request, .. }
+            | Self::Fetch { request, .. }
+            | Self::Status { request }
+            | Self::Override { request, .. } => Some(request),
+        }
+    }
+}
+
 /// How much of a record to show. A replica may show more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Want {
@@ -195,6 +215,26 @@ pub enum Reply {
         request: RequestId,
         why: Refusal,
     },
+}
+
+impl Reply {
+    /// The request that it answers, if any.
+    pub fn request(&self) -> Option<RequestId> {
+        match *self {
+            Self::Standing(_) | Self::Map(_) | Self::Writer(_) | Self::Denied(_) => None,
+            Self::Holds { request, .. }
+            | Self::Probed { request, .. }
+            | Self::Written { request, .. }
+            | Self::Promised { request, .. }
+            | Self::Outbid { request, .. }
+            | Self::Facts { request, .. }
+            | Self::Page { request, .. }
+            | Self::Fetched { request, .. }
+            | Self::Status { request, .. }
+            | Self::Done { request }
+            | Self::Refused { request, .. } => Some(request),
+        }
+    }
 }
 
 /// A stretch of a replica's change feed.

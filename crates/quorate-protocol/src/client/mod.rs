@@ -1,21 +1,109 @@
 //! The client's state machine.
+//!
+//! | File | Its job |
+//! |---|---|
+//! | `read`, `sightings` | get |
+//! | `probe` | The first round of a put |
+//! | `update`, `prepare` | compare-and-swap and update |
+//! | `outbox`, `write` | Signed batches, accepts and certificates |
+//! | `round`, `task`, `jobs` | Asking a group, and who waits for the answer |
+//! | `links`, `repute` | Whose answers count, and whom to ask first |
 
 mod api;
+mod context;
+mod jobs;
+mod links;
+mod outbox;
+mod prepare;
+mod probe;
+mod read;
+mod repute;
+mod round;
+mod sightings;
+mod task;
+mod update;
+mod write;
+
+use rand::rngs::ChaCha12Rng;
+use rand::{Rng, SeedableRng};
 
 pub use api::*;
 
-use crate::map::{Map, NodeId};
+use crate::credential::Role;
+use crate::map::{GroupId, Map, MapError, NodeId, SignedMap};
 use crate::record::Id;
+use crate::table::{Table, table};
 use crate::time::{Micros, Now};
+use crate::verifier::Verifier;
+use crate::wire::{Reply, Request, RequestId};
+use context::{Ballots, Context};
+use jobs::{Job, JobId, Jobs, News};
+use links::{Links, Session};
+use prepare::Prepare;
+use probe::Probe;
+use read::Read;
+use round::Round;
+use task::{Question, Task};
+use update::{Next, Updates};
+use write::Write;
+
+/// Timers are found by walking all rounds or operations, at most this often.
+const TIMER_GRAIN: Micros = 500;
+
+/// Where a round stands.
+#[derive(PartialEq, Eq)]
+enum Progress {
+    Waiting,
+    /// It may have enough votes, once their signatures are checked.
+    HasVotes,
+    Finished,
+}
 
 /// Runs operations against the replicas.
-pub struct Client<C>(C, Map);
+pub struct Client<C> {
+    cx: Context<C>,
+    tasks: Table<RequestId, Task>,
+    last_request: RequestId,
+    /// No task's time to wake is earlier.
+    next_timeout: Micros,
+    /// Reads that have not left yet, which later gets may join.
+    unsent_reads: Table<Id, RequestId>,
+    updates: Table<Id, Updates>,
+    /// Keys whose updates may need to be started.
+    stirred: Vec<Id>,
+    with_votes: Vec<RequestId>,
+}
 
-#[allow(unused_variables, clippy::todo)]
 impl<C: Cipher> Client<C> {
     /// A client with no session yet. It dials a group when it first needs it.
     pub fn new(config: Config, cipher: C) -> Self {
-        Self(cipher, config.map)
+        let Config { map, credential, key, seed, tuning } = config;
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let seed = rng.next_u64();
+        let cx = Context {
+            now: Now::default(),
+            key,
+            credential,
+            tuning,
+            cipher,
+            verifier: Verifier::new(map.cluster, seed),
+            links: Links::new(map),
+            jobs: Jobs::new(seed),
+            outbox: outbox::Outbox::default(),
+            ballots: Ballots::new(rng.next_u64() >> 1),
+            counters: Counters::default(),
+            rng,
+        };
+        Self {
+            cx,
+            tasks: table(seed),
+            last_request: 0,
+            next_timeout: Micros::MAX,
+            unsent_reads: table(seed),
+            updates: table(seed),
+            stirred: Vec::new(),
+            with_votes: Vec::new(),
+        }
     }
 
     /// Begins an operation, which ends by `deadline` on the steady clock.
@@ -27,37 +115,280 @@ impl<C: Cipher> Client<C> {
         operation: Operation,
         deadline: Micros,
     ) {
-        todo!()
+        self.cx.now = now;
+        let job = self.cx.jobs.open(Job::Operation { token, id, deadline, may_apply: false });
+        let may_write = self.cx.credential.grant.body.role == Role::Writer;
+        match operation {
+            _ if self.cx.jobs.count() > self.cx.tuning.max_in_flight => {
+                self.cx.jobs.report(job, News::Failed(Cause::Overloaded));
+            }
+            Operation::Get => self.read(job, id),
+            _ if !may_write => self.cx.jobs.report(job, News::Failed(Cause::ReadOnly)),
+            Operation::Put(plaintext) => {
+                let probe = Probe::new(&self.cx, job, self.cx.key_of(id), plaintext);
+                self.start(self.cx.group_of(&id), |_, _| Question::Probe(probe));
+            }
+            Operation::Update(function) => {
+                let updates = self.updates.entry(id).or_insert_with(|| {
+                    self.stirred.push(id);
+                    Updates::new(id)
+                });
+                updates.push(job, function);
+            }
+        }
     }
 
     /// Takes in an event.
     pub fn handle(&mut self, now: Now, event: Event) {
-        todo!()
+        self.cx.now = now;
+        let links = &mut self.cx.links;
+        match event {
+            Event::Connected(node) => {
+                links.reset(node, Some(Session::default()), None);
+                let credential = Some(Box::new(self.cx.credential.clone()));
+                let hello = Request::Hello { credential, epoch: links.map.epoch() };
+                links.outputs.push(Output::Send(node, hello));
+            }
+            Event::Disconnected(node, why) => {
+                links.reset(node, None, Some(Obstacle::Unreachable(why)))
+            }
+            Event::Reply(node, Reply::Denied(why)) => {
+                links.reset(node, None, Some(Obstacle::Denied(why)))
+            }
+            Event::Reply(node, Reply::Standing(standing)) => links.set_standing(node, standing),
+            Event::Reply(node, Reply::Map(map)) => self.offer_map(node, map),
+            Event::Reply(node, Reply::Writer(credential)) => {
+                if !self.cx.verifier.learn_writer(&credential) {
+                    self.caught_lying(node);
+                }
+            }
+            Event::Reply(node, reply) => self.hear(node, reply),
+        }
     }
 
     /// Does the work that is batched or due, and appends what the driver must do to `outputs`.
     /// Call it after each burst of calls to the others, and at [`Client::next_wake`].
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
-        todo!()
+        self.cx.now = now;
+        self.run_timers();
+        self.check_votes();
+        self.run_updates();
+        if self.cx.jobs.next_deadline <= now.steady {
+            self.end_overdue();
+            self.run_updates();
+        }
+        while let Some((group, items)) = self.cx.outbox.take(now.steady, &self.cx.tuning) {
+            self.start(group, |cx, round| Question::Write(Box::new(Write::new(cx, round, items))));
+        }
+        self.unsent_reads.clear();
+        outputs.append(&mut self.cx.links.outputs);
+        outputs.append(&mut self.cx.jobs.done);
     }
 
     /// When to poll if nothing else happens, on the steady clock.
     pub fn next_wake(&self) -> Option<Micros> {
-        todo!()
+        let outbox = self.cx.outbox.next_wake(&self.cx.tuning);
+        let timers = self.next_timeout.min(self.cx.jobs.next_deadline);
+        let is_busy = self.cx.jobs.count() > 0 || !self.tasks.is_empty();
+        Some(if is_busy { outbox.min(timers) } else { outbox }).filter(|&wake| wake < Micros::MAX)
     }
 
     /// The newest map that it knows.
     pub fn map(&self) -> &Map {
-        &self.1
+        &self.cx.links.map
     }
 
     /// What it thinks of each replica that it has dialled.
     pub fn reputations(&self) -> Vec<(NodeId, Reputation)> {
-        todo!()
+        self.cx.links.reputations()
     }
 
     /// Its totals.
     pub fn counters(&self) -> Counters {
-        todo!()
+        self.cx.counters
+    }
+
+    fn caught_lying(&mut self, node: NodeId) {
+        if let Some((_, _, link)) = self.cx.links.find(node) {
+            link.repute.lied();
+        }
+    }
+
+    fn start(
+        &mut self,
+        group: GroupId,
+        question: impl FnOnce(&mut Context<C>, &mut Round) -> Question,
+    ) -> RequestId {
+        self.last_request += 1;
+        let mut round = Round::new(&mut self.cx, self.last_request, group);
+        let question = question(&mut self.cx, &mut round);
+        self.tasks.insert(self.last_request, Task { round, question });
+        self.advance(self.last_request, false);
+        self.last_request
+    }
+
+    fn read(&mut self, job: JobId, id: Id) {
+        let unsent = self.unsent_reads.get(&id).and_then(|request| self.tasks.get_mut(request));
+        if let Some(Task { question: Question::Read(read), .. }) = unsent {
+            return read.jobs.push(job);
+        }
+        let request = self.start_read(vec![job], id);
+        self.unsent_reads.insert(id, request);
+    }
+
+    fn start_read(&mut self, jobs: Vec<JobId>, id: Id) -> RequestId {
+        self.start(self.cx.group_of(&id), |cx, round| {
+            Question::Read(Read::new(jobs, cx.key_of(id), round.group, round.seats.len()))
+        })
+    }
+
+    fn start_prepare(&mut self, job: JobId, request: crate::wire::Prepare) {
+        self.start(self.cx.group_of(&request.id), |cx, round| {
+            Question::Prepare(Box::new(Prepare::new(job, cx.key_of(request.id), request, round)))
+        });
+    }
+
+    fn hear(&mut self, node: NodeId, reply: Reply) {
+        let Some((request, (group, place, link))) = reply.request().zip(self.cx.links.find(node))
+        else {
+            return;
+        };
+        link.repute.answered(self.cx.now.steady, request);
+        if link.counts()
+            && let Some(task) =
+                self.tasks.get_mut(&request).filter(|task| task.round.group == group)
+        {
+            task.hear(&mut self.cx, place, reply);
+            self.advance(request, false);
+        }
+    }
+
+    fn advance(&mut self, request: RequestId, late: bool) {
+        let Some(task) = self.tasks.get_mut(&request) else { return };
+        let progress = task.advance(&mut self.cx, late);
+        if progress == Progress::Finished {
+            if matches!(task.question, Question::Write(_)) {
+                self.cx.outbox.finished(task.round.group);
+            }
+            self.tasks.remove(&request);
+            return;
+        }
+        self.next_timeout = self.next_timeout.min(task.round.wake);
+        if progress == Progress::HasVotes {
+            self.with_votes.push(request);
+        }
+    }
+
+    /// Moves the rounds that have waited long enough, and all of them if a link has changed.
+    fn run_timers(&mut self) {
+        let now = self.cx.now.steady;
+        let changed = std::mem::take(&mut self.cx.links.changed);
+        if !changed && now < self.next_timeout {
+            return;
+        }
+        let mut due = Vec::new();
+        self.next_timeout = Micros::MAX;
+        for (&request, task) in &self.tasks {
+            if changed || task.round.wake <= now {
+                due.push((request, task.round.wake <= now));
+            } else {
+                self.next_timeout = self.next_timeout.min(task.round.wake);
+            }
+        }
+        due.into_iter().for_each(|(request, late)| self.advance(request, late));
+        self.next_timeout = self.next_timeout.max(now + TIMER_GRAIN);
+    }
+
+    /// Checks the votes of all batches together.
+    fn check_votes(&mut self) {
+        while !self.with_votes.is_empty() {
+            let mut requests = std::mem::take(&mut self.with_votes);
+            requests.sort_unstable();
+            requests.dedup();
+            let (mut owners, mut statements) = (Vec::new(), Vec::new());
+            for request in requests {
+                let Some(task) = self.tasks.get_mut(&request) else { continue };
+                task.sync(&mut self.cx);
+                let Question::Write(write) = &mut task.question else { continue };
+                for (place, statement) in write.votes_to_check(&mut self.cx, &task.round) {
+                    owners.push((request, place));
+                    statements.push(statement);
+                }
+            }
+            let verdicts = self.cx.verifier.check(&statements, &mut self.cx.rng);
+            for (&(request, place), valid) in owners.iter().zip(verdicts) {
+                if let Some(Task { round, question: Question::Write(write) }) =
+                    self.tasks.get_mut(&request)
+                {
+                    write.checked(place, valid);
+                    if !valid {
+                        self.cx.link(round.group, place).repute.lied();
+                    }
+                }
+            }
+            owners.dedup_by_key(|(request, _)| *request);
+            owners.into_iter().for_each(|(request, _)| self.advance(request, false));
+        }
+    }
+
+    fn run_updates(&mut self) {
+        loop {
+            // News comes first: a step that has ended must not be taken for one that is under way.
+            let (id, news) = match self.cx.jobs.news.pop() {
+                Some((id, news)) => (id, Some(news)),
+                None => match self.stirred.pop() {
+                    Some(id) => (id, None),
+                    None => return,
+                },
+            };
+            let Some(updates) = self.updates.get_mut(&id) else { continue };
+            let next = match news {
+                Some(news) => updates.hear(&mut self.cx, news),
+                None => updates.resume(&mut self.cx),
+            };
+            match next {
+                Next::Wait => {}
+                Next::Prepare(job, request) => self.start_prepare(job, request),
+                Next::Read(job) => self.read(job, id),
+                Next::Idle => drop(self.updates.remove(&id)),
+            }
+        }
+    }
+
+    fn end_overdue(&mut self) {
+        let now = self.cx.now.steady;
+        for (job, id) in self.cx.jobs.overdue(now) {
+            let group = self.cx.group_of(&id);
+            let cause = self.cx.blockage(group, |_| None).unwrap_or(Cause::Deadline { group });
+            self.cx.jobs.report(job, News::Failed(cause));
+            self.stirred.push(id);
+        }
+        self.stirred.sort_unstable();
+        self.stirred.dedup();
+        self.cx.jobs.next_deadline = self.cx.jobs.next_deadline.max(now + TIMER_GRAIN);
+    }
+
+    /// Moves to a newer map. Every round starts over in the new epoch, and writes keep their versions.
+    fn offer_map(&mut self, node: NodeId, signed: SignedMap) {
+        match self.map().advance(signed) {
+            Ok(map) => self.cx.links.install(map),
+            Err(MapError::Old(_)) => return,
+            Err(_) => return self.caught_lying(node),
+        }
+        let mut items = self.cx.outbox.drain();
+        for (_, task) in self.tasks.drain().collect::<Vec<_>>() {
+            match task.question {
+                Question::Read(read) => {
+                    self.start_read(read.jobs, read.sightings.key.id);
+                }
+                Question::Probe(mut probe) => {
+                    (0..task.round.seats.len()).for_each(|place| probe.forget(place));
+                    self.start(self.cx.group_of(&probe.key.id), |_, _| Question::Probe(probe));
+                }
+                Question::Prepare(prepare) => self.start_prepare(prepare.job, prepare.request),
+                Question::Write(write) => items.extend(write.into_items()),
+            }
+        }
+        items.into_iter().for_each(|(job, item)| self.cx.post(job, item));
     }
 }

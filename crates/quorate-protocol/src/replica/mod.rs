@@ -1,26 +1,114 @@
 //! The replica's state machine.
+//!
+//! | File | Its job |
+//! |---|---|
+//! | `requests` | What each session may ask |
+//! | `reads`, `writes` | Answers and votes |
+//! | `acceptor`, `paxos` | Compare-and-swap |
+//! | `staging`, `records`, `state` | The disk |
+//! | `facts` | Maps, incarnations, credentials and ceilings |
+//! | `feed`, `follower`, `peers` | Repair |
+//! | `merge` | When it may vote |
 
+mod acceptor;
 mod api;
+mod facts;
+mod feed;
+mod follower;
+mod merge;
+mod paxos;
+mod peers;
+mod reads;
+mod records;
+mod requests;
+mod sessions;
+mod staging;
+mod state;
+mod writes;
+
+use std::collections::BTreeMap;
+
+use rand::rngs::ChaCha12Rng;
+use rand::{Rng, SeedableRng};
 
 pub use api::*;
+pub use state::format;
 
-use crate::crypto::PublicKey;
-use crate::map::Map;
-use crate::status::Status;
-use crate::storage::{Commit, Storage};
-use crate::time::{Micros, Now};
+use crate::crypto::{Digest, SecretKey, Verified};
+use crate::fact::{Fact, Topic};
+use crate::incarnation::{Condition, Standing};
+use crate::map::{Map, MapError, NodeId, SlotSet, slot};
+use crate::record::Id;
+use crate::status::{Counters, Status};
+use crate::storage::{Damaged, Position, Storage};
+use crate::time::{Micros, Now, SECOND};
+use crate::verifier::Verifier;
+use crate::wire::{Denial, Refusal, Reply, RequestId};
+use acceptor::Acceptor;
+use peers::Followers;
+use records::Records;
+use sessions::Sessions;
+use staging::{Stage, Staging, Waiter};
+use state::{Identity, Name, Notes, State};
+use writes::Unchecked;
 
-/// Keeps records and votes on writes.
-pub struct Replica<S>(S);
-
-/// The first commit of a new server's store. Without it an empty store counts as a lost disk. It
-/// proves nothing: the replica still merges before it votes.
-#[allow(unused_variables, clippy::todo)]
-pub fn format(key: &PublicKey) -> Commit {
-    todo!()
+/// Why a request got no answer.
+#[derive(Debug, thiserror::Error)]
+enum Setback {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Denied(#[from] Denial),
+    #[error(transparent)]
+    Damaged(#[from] Damaged),
 }
 
-#[allow(unused_variables, clippy::todo)]
+type Outcome<T = ()> = Result<T, Setback>;
+
+/// Keeps records and votes on writes.
+pub struct Replica<S> {
+    key: SecretKey,
+    tuning: Tuning,
+    rng: ChaCha12Rng,
+    now: Now,
+    /// What is on disk, and in effect.
+    state: State,
+    /// What will be, once everything staged is on disk.
+    next: State,
+    /// From `state`.
+    owned: SlotSet,
+    kept: SlotSet,
+    /// All but proposals, which the acceptor has, and its own incarnation.
+    facts: BTreeMap<Topic, Fact>,
+    lasting_digest: Option<Digest>,
+    verifier: Verifier,
+    records: Records<S>,
+    unchecked: Vec<Unchecked>,
+    unchecked_bytes: usize,
+    staging: Staging,
+    /// Where the feed ended when the last durable commit, and the one in flight, began.
+    marked_feed_end: Position,
+    flying_feed_end: Position,
+    acceptor: Acceptor,
+    sessions: Sessions,
+    followers: Followers,
+    fence_allowed: BTreeMap<NodeId, Micros>,
+    next_sweep: Micros,
+    counters: Counters,
+    stopped: bool,
+}
+
+/// The newer of two maps of one history.
+fn newer(stored: Map, configured: Map) -> Result<Map, MapError> {
+    match stored.epoch().cmp(&configured.epoch()) {
+        _ if stored.digest() == configured.digest() => Ok(stored),
+        _ if stored.cluster != configured.cluster => Err(MapError::Foreign),
+        std::cmp::Ordering::Equal => Err(MapError::Forked(stored.epoch())),
+        std::cmp::Ordering::Less => stored.advance(configured.signed().clone()),
+        std::cmp::Ordering::Greater => configured.advance(stored.signed().clone()),
+    }
+}
+
 impl<S: Storage> Replica<S> {
     /// Starts on a store whose contents are all durable. The driver must write the returned marker
     /// before it acts on any output.
@@ -30,25 +118,256 @@ impl<S: Storage> Replica<S> {
         storage: S,
         disk: Disk,
     ) -> Result<(Self, Marker), StartError> {
-        todo!()
+        let Config { key, map: configured, seed, tuning } = config;
+        let mut notes = Notes::read(&storage)?;
+        let condition = notes.prove(&disk);
+        let blank = Identity::new(key.public(), condition);
+        let mut identity = Identity { condition, ..notes.identity.take().unwrap_or(blank.clone()) };
+        if identity.key != blank.key {
+            return Err(StartError::WrongKey(identity.key));
+        }
+        let stored = notes.map.take().map(Map::verify).transpose()?;
+        let latest = newer(stored.clone().unwrap_or(configured.clone()), configured)?;
+        let is_stored = stored.as_ref().is_some_and(|stored| stored.digest() == latest.digest());
+
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let seed = rng.next_u64();
+        let mut staging = Staging::new(notes.commits, seed);
+        let number = identity.number();
+        if disk.damaged {
+            // What is left of the store is no longer a prefix of its history.
+            identity = blank;
+            for peer in std::mem::take(&mut notes.bookmarks).into_keys() {
+                staging.note(now.steady, Name::Cursor(peer).delete());
+            }
+        }
+        let marker = identity.marker(notes.commits.last);
+        let state = State::new(stored.unwrap_or(latest.clone()), identity);
+        let standing = Standing::of(&state.map, condition);
+        let mut replica = Self {
+            key,
+            tuning,
+            now,
+            owned: state.owned(),
+            kept: state.kept(),
+            facts: BTreeMap::new(),
+            lasting_digest: None,
+            verifier: Verifier::new(state.map.cluster, seed),
+            records: Records::new(storage, seed),
+            unchecked: Vec::new(),
+            unchecked_bytes: 0,
+            staging,
+            marked_feed_end: 0,
+            flying_feed_end: 0,
+            acceptor: Acceptor::new(seed),
+            sessions: Sessions::new(state.map.clone(), standing, seed),
+            followers: Followers::new(notes.bookmarks, rng.next_u64(), seed),
+            fence_allowed: BTreeMap::new(),
+            next_sweep: now.steady,
+            counters: Counters::default(),
+            stopped: false,
+            next: state.clone(),
+            state,
+            rng,
+        };
+        replica.recall(notes.facts)?;
+        if condition != Condition::Voting {
+            replica.reincarnate(number);
+        }
+        if !is_stored {
+            replica.next.install(latest);
+            replica.stage_map();
+        }
+        replica.take_up_duties();
+        Ok((replica, marker))
+    }
+
+    /// Takes up the facts on its own disk, which it checked when it learned them.
+    fn recall(&mut self, facts: Vec<Fact>) -> Result<(), Damaged> {
+        for fact in facts {
+            match &fact {
+                Fact::Writer(credential) => self.verifier.trust(Verified((**credential).clone())),
+                Fact::Ceiling(ceiling) => {
+                    self.acceptor.raise_ceiling(ceiling.body.namespace, ceiling.body.time);
+                }
+                Fact::Proposal(proposal) => {
+                    self.acceptor.keep_live((**proposal).clone());
+                    self.supersede(proposal.key, self.records.version(&proposal.key)?);
+                    continue;
+                }
+                _ => {}
+            }
+            self.facts.insert(fact.topic(), fact);
+        }
+        self.acceptor.forget_all();
+        Ok(())
+    }
+
+    /// Whether it votes on `id` in the epoch in effect.
+    fn check_serves(&self, id: &Id) -> Result<(), Refusal> {
+        if !self.owned.contains(slot(id)) {
+            Err(Refusal::Moved)
+        } else if self.state.is_voting() && self.state.identity.merged.contains(slot(id)) {
+            Ok(())
+        } else {
+            Err(Refusal::CatchingUp)
+        }
+    }
+
+    /// Tells a session of a setback to its request.
+    fn conclude(&mut self, session: SessionId, request: RequestId, outcome: Outcome) {
+        match outcome {
+            Ok(()) => {}
+            Err(Setback::Refused(why)) => self.sessions.refuse(session, request, why),
+            Err(Setback::Denied(why)) => self.sessions.deny(session, why),
+            Err(Setback::Damaged(damage)) => self.stop(Output::Damaged(damage)),
+        }
+    }
+
+    /// Makes `last` the only output that is left.
+    fn stop(&mut self, last: Output) {
+        if !std::mem::replace(&mut self.stopped, true) {
+            self.sessions.outputs = vec![last];
+        }
+    }
+
+    /// Acts on a commit that is durable and marked.
+    fn landed(&mut self, stage: Stage) {
+        self.counters.commits += 1;
+        self.marked_feed_end = self.flying_feed_end;
+        for held in stage.commit.records {
+            self.supersede(held.record.key, held.record.version);
+            self.records.landed(self.now.steady, held);
+        }
+        let mut votes = Vec::new();
+        for waiter in stage.waiters {
+            match waiter {
+                Waiter::Vote(vote) => votes.push(vote),
+                Waiter::Ceiling(namespace, time) => self.acceptor.raise_ceiling(namespace, time),
+                Waiter::Fence { session, request } => {
+                    self.sessions.reply(session, Reply::Done { request })
+                }
+                Waiter::WriteBack { session, request, key, stamp } => {
+                    let outcome = self.confirm_write_back(session, request, key, stamp);
+                    self.conclude(session, request, outcome);
+                }
+                Waiter::Promise(suitor) => {
+                    let outcome = self.promise(suitor);
+                    self.conclude(suitor.session, suitor.request, outcome);
+                }
+            }
+        }
+        self.vote(votes);
+        if let Some(state) = stage.state {
+            self.enter(state);
+            self.finish_merges();
+        }
+    }
+
+    fn found_disk_full(&mut self) {
+        for waiter in self.staging.stall(self.now.steady) {
+            if let Waiter::Vote(vote) = &waiter {
+                self.credit(vote.session, vote.bytes);
+            }
+            if let Some((session, request)) = waiter.request() {
+                self.sessions.refuse(session, request, Refusal::DiskFull);
+            }
+        }
+        self.stage_unchecked();
+    }
+
+    fn sweep(&mut self) {
+        let now = self.now.steady;
+        self.next_sweep = now + SECOND.min(self.tuning.proposal_memory);
+        self.sessions.sweep(self.now);
+        self.acceptor.sweep(now, self.tuning.proposal_memory);
+        self.followers.fetching.retain(|_, (_, since)| now < *since + 10 * SECOND);
     }
 }
 
-#[allow(unused_variables, clippy::todo)]
 impl<S: Storage> Machine for Replica<S> {
     fn handle(&mut self, now: Now, event: Event) {
-        todo!()
+        if self.stopped {
+            return;
+        }
+        self.now = now;
+        self.records.expire(now.steady);
+        match event {
+            Event::Opened(session, key) => self.sessions.opened(session, key, now.steady),
+            Event::Closed(session) => self.sessions.closed(session),
+            Event::Request(session, request) => {
+                let id = request.id().unwrap_or(0);
+                let outcome = self.request(session, request);
+                self.conclude(session, id, outcome);
+            }
+            Event::PeerConnected(peer) => self.with_follower(peer, |replica, follower| {
+                replica.peer_connected(follower);
+                Ok(())
+            }),
+            Event::PeerDisconnected(peer) => self.with_follower(peer, |_, follower| {
+                follower.disconnected();
+                Ok(())
+            }),
+            Event::PeerReply(peer, reply) => {
+                self.with_follower(peer, |replica, follower| replica.peer_reply(follower, reply));
+            }
+            Event::Committed(Ok(())) => {
+                if let Some(stage) = self.staging.land(self.tuning.commit_interval) {
+                    self.landed(stage);
+                }
+            }
+            Event::Committed(Err(_)) => self.found_disk_full(),
+        }
     }
+
     fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
-        todo!()
+        if !self.stopped {
+            self.now = now;
+            if self.next_sweep <= now.steady {
+                self.sweep();
+            }
+            self.poll_followers();
+            self.finish_merges();
+            if self.staging.next_wake() <= now.steady {
+                self.stage_unchecked();
+                if !self.staging.is_disk_full() {
+                    self.flying_feed_end = self.records.storage.feed_end();
+                }
+                let commit =
+                    self.staging.launch(now.steady, self.rng.next_u64(), &self.next.identity);
+                self.sessions.outputs.push(commit);
+            }
+            self.deliver_verdicts();
+        }
+        if self.stopped {
+            self.sessions.outputs.truncate(1);
+        }
+        outputs.append(&mut self.sessions.outputs);
     }
+
     fn next_wake(&self) -> Micros {
-        todo!()
+        if self.stopped {
+            return Micros::MAX;
+        }
+        let own = [self.next_sweep, self.staging.next_wake(), self.acceptor.next_wake()];
+        self.followers.iter().map(|follower| follower.wake).chain(own).min().unwrap_or(Micros::MAX)
     }
+
     fn status(&self) -> Status {
-        todo!()
+        let is_catching_up = self.followers.behind || self.is_merging() || !self.has_copied();
+        Status {
+            standing: self.sessions.standing().clone(),
+            wait: self.wait(),
+            feeds: self.followers.report(),
+            copied: self.has_copied(),
+            seconds_left: self.followers.seconds_left(self.now.steady).filter(|_| is_catching_up),
+            disk_full: self.staging.is_disk_full(),
+            sessions: self.sessions.count() as u64,
+            counters: Counters { refused: self.sessions.refused, ..self.counters },
+        }
     }
+
     fn map(&self) -> &Map {
-        todo!()
+        &self.state.map
     }
 }

@@ -1,0 +1,161 @@
+//! What every round needs: the client's identity, sessions, ballots and jobs.
+
+use rand::rngs::ChaCha12Rng;
+
+use super::jobs::Jobs;
+use super::links::{Group, Link, Links};
+use super::outbox::Outbox;
+use super::{Cause, Cipher, Counters, Obstacle, Output, Tuning};
+use crate::credential::{Credential, Holder};
+use crate::crypto::{SecretKey, Signed};
+use crate::fact::Fact;
+use crate::map::GroupId;
+use crate::proposal::{Ballot, Ceiling};
+use crate::record::{Id, Key};
+use crate::time::{Micros, Now, SECOND};
+use crate::verifier::Verifier;
+use crate::wire::{Refusal, Request};
+
+/// Issues ballots that follow the wall clock and never repeat.
+#[derive(Default)]
+pub(super) struct Ballots {
+    last: Ballot,
+    /// How far the namespace's ballots are known to run ahead of this client's clock.
+    lead: Micros,
+    ceiling: Option<Signed<Ceiling>>,
+}
+
+impl Ballots {
+    pub(super) fn new(proposer: u64) -> Self {
+        Self { last: Ballot { time: 0, proposer }, ..Self::default() }
+    }
+}
+
+pub(super) struct Context<C> {
+    pub(super) now: Now,
+    pub(super) key: SecretKey,
+    pub(super) credential: Credential,
+    pub(super) tuning: Tuning,
+    pub(super) cipher: C,
+    pub(super) rng: ChaCha12Rng,
+    pub(super) verifier: Verifier,
+    pub(super) links: Links,
+    pub(super) jobs: Jobs,
+    pub(super) outbox: Outbox,
+    pub(super) ballots: Ballots,
+    pub(super) counters: Counters,
+}
+
+impl<C: Cipher> Context<C> {
+    pub(super) fn key_of(&self, id: Id) -> Key {
+        Key { namespace: self.credential.holder().namespace, id }
+    }
+
+    pub(super) fn group_of(&self, id: &Id) -> GroupId {
+        self.links.map.layout.group_of(id)
+    }
+
+    pub(super) fn faults(&self) -> usize {
+        self.links.map.faults()
+    }
+
+    pub(super) fn quorum(&self) -> usize {
+        self.links.map.quorum()
+    }
+
+    pub(super) fn group(&mut self, group: GroupId) -> &mut Group {
+        self.links.group(self.now.steady, group)
+    }
+
+    pub(super) fn link(&mut self, group: GroupId, place: usize) -> &mut Link {
+        &mut self.group(group).links[place]
+    }
+
+    /// How long to wait for a group before asking more of its members.
+    pub(super) fn hedge(&mut self, group: GroupId) -> Micros {
+        self.tuning.min_hedge + self.group(group).latency * 3 / 2
+    }
+
+    /// Sends `request`, after the credential or ceiling that the replica needs to take it.
+    pub(super) fn send(&mut self, group: GroupId, place: usize, request: Request) {
+        let now = self.now.steady;
+        let link = &mut self.links.group(now, group).links[place];
+        let (node, Some(session)) = (link.node, &mut link.session) else { return };
+        let mut needs_ceiling = false;
+        let mut writer: Option<Holder> = None;
+        match &request {
+            Request::Read { request, .. } | Request::Probe { request, .. } => {
+                link.repute.asked(now, *request);
+            }
+            Request::WriteBack { record, .. } => writer = Some(record.writer()),
+            Request::Prepare { .. } => needs_ceiling = true,
+            Request::Write { batch, .. } => {
+                needs_ceiling = batch.items.iter().any(|item| item.bid.is_some());
+            }
+            _ => {}
+        }
+        let ceiling = self.ballots.ceiling.as_ref().filter(|_| needs_ceiling);
+        let fact = if let Some(ceiling) = ceiling.filter(|c| c.body.time > session.ceiling) {
+            session.ceiling = ceiling.body.time;
+            Some(Fact::Ceiling(ceiling.clone()))
+        } else {
+            let writer = writer.filter(|&writer| session.introduced.insert(writer));
+            let credential = writer.and_then(|writer| self.verifier.writer(&writer));
+            credential.map(|credential| Fact::Writer(Box::new(credential.clone())))
+        };
+        if let Some(fact) = fact {
+            self.links.outputs.push(Output::Send(node, Request::Learn(fact)));
+        }
+        self.links.outputs.push(Output::Send(node, request));
+    }
+
+    /// Gives up a ballot's turn, or its place in line, at every member.
+    pub(super) fn release(&mut self, id: Id, ballot: Ballot) {
+        let group = self.group_of(&id);
+        for place in self.group(group).ranking.clone() {
+            self.send(group, place, Request::Release { id, ballot });
+        }
+    }
+
+    /// A new ballot later than `above`, under a ceiling that this client has signed.
+    pub(super) fn ballot(&mut self, above: Micros) -> Option<Ballot> {
+        let Ballots { last, lead, ceiling } = &mut self.ballots;
+        *lead = (*lead).max(above.checked_add(1)?.saturating_sub(self.now.wall));
+        let time = self.now.wall.checked_add(*lead)?.max(last.time.checked_add(1)?);
+        // Whole seconds, so that most clients sign the same one and replicas check only the first.
+        // It is renewed early, so that it is on disk before a ballot needs it.
+        let limit = (time / SECOND + 2).checked_mul(SECOND)?;
+        if ceiling.as_ref().is_none_or(|ceiling| ceiling.body.time < time + SECOND / 2) {
+            let Holder { namespace, key: signer } = self.credential.holder();
+            let body = Ceiling { namespace, signer, time: limit };
+            *ceiling = Some(Signed::new(&self.links.map.cluster, &self.key, body));
+        }
+        last.time = time;
+        Some(*last)
+    }
+
+    /// Why a group has no quorum, if more than f of its members are known to be no help.
+    /// `refusal` gives what the member at a place last said to the round in question.
+    pub(super) fn blockage(
+        &mut self,
+        group: GroupId,
+        refusal: impl Fn(usize) -> Option<Refusal>,
+    ) -> Option<Cause> {
+        let (map, faults) = (self.links.map.clone(), self.faults());
+        let found = self.group(group).links.iter().enumerate().filter_map(|(place, link)| {
+            let obstacle = link.obstacle().or(refusal(place).map(Obstacle::Refused))?;
+            Some((map.nodes[&link.node].name.clone(), obstacle))
+        });
+        let obstacles: Vec<(String, Obstacle)> = found.collect();
+        let agreed =
+            |obstacle| obstacles.iter().filter(|(_, other)| other == obstacle).count() > faults;
+        for (_, obstacle) in &obstacles {
+            if let Obstacle::Denied(why) = obstacle
+                && agreed(obstacle)
+            {
+                return Some(Cause::Denied(*why));
+            }
+        }
+        (obstacles.len() > faults).then_some(Cause::Unavailable { group, obstacles })
+    }
+}

@@ -1,0 +1,116 @@
+//! Who waits for each round, and until when.
+
+use super::prepare::{Prepared, Rebuff};
+use super::{Cause, Failure, Output, Success, Token};
+use crate::certificate::Certificate;
+use crate::record::Id;
+use crate::table::{Table, table};
+use crate::time::Micros;
+
+/// Never reused, so a round whose job has ended reports to nobody.
+pub(super) type JobId = u64;
+
+pub(super) enum Job {
+    /// A caller's operation.
+    Operation {
+        token: Token,
+        id: Id,
+        deadline: Micros,
+        /// Whether something has been signed that could make it take effect.
+        may_apply: bool,
+    },
+    /// One step of a key's updates.
+    Step(Id),
+}
+
+/// How a round ended.
+pub(super) enum News {
+    Read(Option<Vec<u8>>),
+    Saved(Certificate),
+    Prepared(Prepared),
+    Chosen,
+    Outbid(Rebuff),
+    Failed(Cause),
+}
+
+pub(super) struct Jobs {
+    open: Table<JobId, Job>,
+    last: JobId,
+    /// No operation's deadline is earlier.
+    pub(super) next_deadline: Micros,
+    /// Ended steps, for the updates to act on.
+    pub(super) news: Vec<(Id, News)>,
+    pub(super) done: Vec<Output>,
+}
+
+impl Jobs {
+    pub(super) fn new(seed: u64) -> Self {
+        let (news, done) = (Vec::new(), Vec::new());
+        Self { open: table(seed), last: 0, next_deadline: Micros::MAX, news, done }
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.open.len()
+    }
+
+    pub(super) fn open(&mut self, job: Job) -> JobId {
+        if let Job::Operation { deadline, .. } = job {
+            self.next_deadline = self.next_deadline.min(deadline);
+        }
+        self.last += 1;
+        self.open.insert(self.last, job);
+        self.last
+    }
+
+    pub(super) fn is_open(&self, job: JobId) -> bool {
+        self.open.contains_key(&job)
+    }
+
+    pub(super) fn cancel(&mut self, job: JobId) {
+        self.open.remove(&job);
+    }
+
+    /// Records whether an operation may take effect. Returns false if it has ended.
+    pub(super) fn set_may_apply(&mut self, job: JobId, may: bool) -> bool {
+        let Some(Job::Operation { may_apply, .. }) = self.open.get_mut(&job) else { return false };
+        *may_apply = may;
+        true
+    }
+
+    pub(super) fn succeed(&mut self, job: JobId, success: Success) {
+        if let Some(Job::Operation { token, .. }) = self.open.remove(&job) {
+            self.done.push(Output::Done(token, Ok(success)));
+        }
+    }
+
+    pub(super) fn report(&mut self, job: JobId, news: News) {
+        let (token, outcome_unknown) = match self.open.remove(&job) {
+            Some(Job::Operation { token, may_apply, .. }) => (token, may_apply),
+            Some(Job::Step(id)) => return self.news.push((id, news)),
+            None => return,
+        };
+        let result = match news {
+            News::Read(found) => Ok(Success { found, certificate: None }),
+            News::Saved(certificate) => Ok(Success { found: None, certificate: Some(certificate) }),
+            News::Failed(cause) => Err(Failure { outcome_unknown, cause }),
+            _ => unreachable!("only steps run Paxos"),
+        };
+        self.done.push(Output::Done(token, result));
+    }
+
+    /// The operations whose deadlines have passed.
+    pub(super) fn overdue(&mut self, now: Micros) -> Vec<(JobId, Id)> {
+        let mut overdue = Vec::new();
+        self.next_deadline = Micros::MAX;
+        for (&job, open) in &self.open {
+            match *open {
+                Job::Operation { id, deadline, .. } if deadline <= now => overdue.push((job, id)),
+                Job::Operation { deadline, .. } => {
+                    self.next_deadline = self.next_deadline.min(deadline)
+                }
+                Job::Step(_) => {}
+            }
+        }
+        overdue
+    }
+}

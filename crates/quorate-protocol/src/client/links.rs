@@ -1,0 +1,270 @@
+//! A client's sessions, and which replicas' answers count.
+//!
+//! An answer counts only from a voting replica, in the client's epoch, in the latest incarnation of
+//! it that the client has heard of. Whenever that stops being so, the link's `era` changes, and
+//! rounds drop what they had from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::repute::Repute;
+use super::{Obstacle, Output, Reputation};
+use crate::credential::Holder;
+use crate::fact::Fact;
+use crate::incarnation::{Incarnations, Standing};
+use crate::map::{GroupId, Map, NodeId};
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::wire::{Refusal, Request};
+
+const RANK_EVERY: Micros = 2 * MILLISECOND;
+
+pub(super) struct Link {
+    pub(super) node: NodeId,
+    pub(super) repute: Repute,
+    pub(super) session: Option<Session>,
+    /// Why the last session ended or was denied, until another works.
+    pub(super) trouble: Option<Obstacle>,
+    /// The incarnation number in which its answers count, if they do.
+    voice: Option<u32>,
+    pub(super) era: u64,
+}
+
+/// What has passed in one session.
+#[derive(Default)]
+pub(super) struct Session {
+    pub(super) standing: Option<Arc<Standing>>,
+    /// The incarnation numbers that its votes sign.
+    pub(super) numbers: Arc<[u32]>,
+    pub(super) introduced: BTreeSet<Holder>,
+    pub(super) ceiling: Micros,
+    offered_epoch: u64,
+    offered_incarnation: u32,
+}
+
+impl Link {
+    fn new(node: NodeId) -> Self {
+        Self { node, repute: Repute::default(), session: None, trouble: None, voice: None, era: 0 }
+    }
+
+    pub(super) fn counts(&self) -> bool {
+        self.voice.is_some()
+    }
+
+    fn standing(&self) -> Option<&Standing> {
+        self.session.as_ref()?.standing.as_deref()
+    }
+
+    pub(super) fn obstacle(&self) -> Option<Obstacle> {
+        let catching_up = self.standing().filter(|standing| !standing.is_voting());
+        self.trouble.clone().or(catching_up.map(|_| Obstacle::Refused(Refusal::CatchingUp)))
+    }
+
+    /// Works out whether its answers count, and sends it the map or incarnation that it lacks.
+    fn find_voice(
+        &mut self,
+        map: &Map,
+        known: &Incarnations,
+        outputs: &mut Vec<Output>,
+    ) -> Option<u32> {
+        let session = self.session.as_mut()?;
+        let standing = session.standing.as_deref()?;
+        if standing.epoch < map.epoch() && session.offered_epoch < map.epoch() {
+            session.offered_epoch = map.epoch();
+            outputs.push(Output::Send(self.node, Request::Map(map.signed().clone())));
+        }
+        if standing.map != map.digest() || !standing.is_voting() {
+            return None;
+        }
+        let latest = known.get(self.node)?;
+        let own = standing.number(self.node);
+        if own < latest.body.number && session.offered_incarnation < latest.body.number {
+            session.offered_incarnation = latest.body.number;
+            outputs
+                .push(Output::Send(self.node, Request::Learn(Fact::Incarnation(latest.clone()))));
+        }
+        // An unproven number in one vote would spoil the whole certificate.
+        let proven =
+            standing.incarnations.iter().all(|i| i.body.number <= known.number(i.body.node));
+        (proven && own == latest.body.number).then_some(own)
+    }
+}
+
+pub(super) struct Group {
+    /// In the map's order.
+    pub(super) links: Vec<Link>,
+    /// The places of those whose answers count, best first.
+    pub(super) ranking: Vec<usize>,
+    /// How long 2f+1 of them take to answer a read.
+    pub(super) latency: Micros,
+    /// Changes whenever a link's standing or era does.
+    pub(super) serial: u64,
+    ranked: Option<Micros>,
+}
+
+impl Group {
+    fn rank(&mut self, now: Micros, quorum: usize) {
+        let mut scores: Vec<(Micros, usize)> = Vec::with_capacity(self.links.len());
+        for (place, link) in self.links.iter_mut().enumerate().filter(|(_, link)| link.counts()) {
+            let lagging =
+                link.standing().is_some_and(|standing| standing.behind || standing.adopting);
+            scores.push((link.repute.score(now) + if lagging { SECOND } else { 0 }, place));
+        }
+        scores.sort_unstable();
+        self.ranking = scores.into_iter().map(|(_, place)| place).collect();
+        let best = self.ranking.iter().take(quorum);
+        self.latency =
+            best.map(|&place| self.links[place].repute.totals.latency).max().unwrap_or(0);
+        self.ranked = Some(now);
+    }
+}
+
+/// The groups that have been dialled.
+pub(super) struct Links {
+    pub(super) map: Map,
+    groups: BTreeMap<GroupId, Group>,
+    places: BTreeMap<NodeId, (GroupId, usize)>,
+    incarnations: Incarnations,
+    serial: u64,
+    /// Whether some group's serial has changed since rounds were last told.
+    pub(super) changed: bool,
+    pub(super) outputs: Vec<Output>,
+}
+
+impl Links {
+    pub(super) fn new(map: Map) -> Self {
+        Self {
+            map,
+            groups: BTreeMap::new(),
+            places: BTreeMap::new(),
+            incarnations: Incarnations::default(),
+            serial: 0,
+            changed: false,
+            outputs: Vec::new(),
+        }
+    }
+
+    fn add_group(&mut self, group: GroupId, mut link_to: impl FnMut(NodeId) -> Option<Link>) {
+        let mut links = Vec::new();
+        for (place, &node) in self.map.layout.members(group).iter().enumerate() {
+            self.places.insert(node, (group, place));
+            links.push(link_to(node).unwrap_or_else(|| {
+                self.outputs.push(Output::Connect(node, self.map.nodes[&node].clone()));
+                Link::new(node)
+            }));
+        }
+        self.groups.insert(
+            group,
+            Group { links, ranking: Vec::new(), latency: 0, serial: 0, ranked: None },
+        );
+        self.review(group);
+    }
+
+    /// A group of the layout in force, which is dialled if need be, with its ranking up to date.
+    pub(super) fn group(&mut self, now: Micros, id: GroupId) -> &mut Group {
+        if !self.groups.contains_key(&id) {
+            self.add_group(id, |_| None);
+        }
+        let group = self.groups.get_mut(&id).expect("just added");
+        if group.ranked.is_none_or(|ranked| ranked + RANK_EVERY <= now) {
+            group.rank(now, self.map.quorum());
+        }
+        group
+    }
+
+    /// Dials one more group, whose members may know a map in which the dead ones are gone.
+    pub(super) fn explore(&mut self) {
+        if let Some(&group) = self.map.layout.groups.keys().find(|id| !self.groups.contains_key(id))
+        {
+            self.add_group(group, |_| None);
+        }
+    }
+
+    pub(super) fn find(&mut self, node: NodeId) -> Option<(GroupId, usize, &mut Link)> {
+        let &(group, place) = self.places.get(&node)?;
+        Some((group, place, &mut self.groups.get_mut(&group)?.links[place]))
+    }
+
+    /// Starts or ends a session. Nothing from the last one counts any longer.
+    pub(super) fn reset(
+        &mut self,
+        node: NodeId,
+        session: Option<Session>,
+        trouble: Option<Obstacle>,
+    ) {
+        let Some((group, _, link)) = self.find(node) else { return };
+        let was_denied = matches!(link.trouble, Some(Obstacle::Denied(_)));
+        if trouble.is_some() && !was_denied {
+            link.trouble = trouble;
+        }
+        link.repute.session_ended();
+        if std::mem::replace(&mut link.session, session).is_some() {
+            self.review(group);
+        }
+    }
+
+    pub(super) fn set_standing(&mut self, node: NodeId, standing: Arc<Standing>) {
+        let Some((group, _, link)) = self.find(node) else { return };
+        let Some(session) = &mut link.session else { return };
+        (session.standing, link.trouble) = (Some(standing), None);
+        self.take_in(node);
+        self.review(group);
+    }
+
+    /// Learns the incarnations in a standing of this epoch.
+    fn take_in(&mut self, node: NodeId) {
+        let Some(&(group, place)) = self.places.get(&node) else { return };
+        let Some(link) = self.groups.get_mut(&group).map(|group| &mut group.links[place]) else {
+            return;
+        };
+        let Some(session) = &mut link.session else { return };
+        let Some(standing) = session.standing.clone().filter(|s| s.map == self.map.digest()) else {
+            return;
+        };
+        session.numbers = standing.numbers(self.map.layout.members(group)).into();
+        let is_valid = standing.incarnations.len() <= self.map.most_mates()
+            && standing.incarnations.iter().all(|claimed| {
+                claimed.body.number <= self.incarnations.number(claimed.body.node)
+                    || self.incarnations.learn(&self.map, claimed)
+            });
+        if !is_valid {
+            link.repute.lied();
+            session.standing = None;
+        }
+    }
+
+    fn review(&mut self, id: GroupId) {
+        let Some(group) = self.groups.get_mut(&id) else { return };
+        self.serial += 1;
+        (group.serial, group.ranked, self.changed) = (self.serial, None, true);
+        for link in &mut group.links {
+            let voice = link.find_voice(&self.map, &self.incarnations, &mut self.outputs);
+            if std::mem::replace(&mut link.voice, voice) != voice {
+                link.era = self.serial;
+            }
+        }
+    }
+
+    /// Moves to a newer map, keeping the sessions that it still has a use for.
+    pub(super) fn install(&mut self, map: Map) {
+        let old_map = std::mem::replace(&mut self.map, map.clone());
+        let groups = std::mem::take(&mut self.groups);
+        let dialled: Vec<GroupId> = groups.keys().copied().collect();
+        let links = groups.into_values().flat_map(|group| group.links);
+        let mut old: BTreeMap<NodeId, Link> = links.map(|link| (link.node, link)).collect();
+        self.places.clear();
+        for group in dialled.into_iter().filter(|group| map.layout.groups.contains_key(group)) {
+            self.add_group(group, |node| {
+                old.remove(&node).filter(|_| old_map.nodes.get(&node) == map.nodes.get(&node))
+            });
+            map.layout.members(group).iter().for_each(|&node| self.take_in(node));
+            self.review(group);
+        }
+        self.outputs.extend(old.into_keys().map(Output::Disconnect));
+        self.outputs.push(Output::NewMap(map));
+    }
+
+    pub(super) fn reputations(&self) -> Vec<(NodeId, Reputation)> {
+        let links = self.groups.values().flat_map(|group| &group.links);
+        links.map(|link| (link.node, link.repute.totals)).collect()
+    }
+}

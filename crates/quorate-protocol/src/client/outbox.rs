@@ -1,0 +1,79 @@
+//! Records and proposals that wait to share a signature.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::context::Context;
+use super::jobs::JobId;
+use super::{Cipher, Tuning};
+use crate::batch::{Item, MAX_ITEMS};
+use crate::map::GroupId;
+use crate::time::Micros;
+use crate::wire::FRAME_BUDGET;
+
+#[derive(Default)]
+struct Tray {
+    items: VecDeque<(JobId, Item)>,
+    /// Batches sent and not yet finished, and when the last was sent.
+    in_flight: usize,
+    sent: Micros,
+}
+
+impl Tray {
+    /// With nothing in flight nobody waits. Otherwise items linger, so that batches grow with load.
+    fn due(&self, tuning: &Tuning) -> Micros {
+        match self.items.len() {
+            0 => Micros::MAX,
+            waiting if self.in_flight == 0 || waiting >= tuning.batch_items => 0,
+            _ => self.sent + tuning.linger,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    trays: BTreeMap<GroupId, Tray>,
+}
+
+impl Outbox {
+    pub(super) fn next_wake(&self, tuning: &Tuning) -> Micros {
+        self.trays.values().map(|tray| tray.due(tuning)).min().unwrap_or(Micros::MAX)
+    }
+
+    /// The next batch that is due.
+    pub(super) fn take(
+        &mut self,
+        now: Micros,
+        tuning: &Tuning,
+    ) -> Option<(GroupId, Vec<(JobId, Item)>)> {
+        let (&group, tray) = self.trays.iter_mut().find(|(_, tray)| tray.due(tuning) <= now)?;
+        let mut bytes = 0;
+        let fits = |(_, item): &&(JobId, Item)| {
+            let before = bytes;
+            bytes += item.ciphertext.len();
+            before < FRAME_BUDGET
+        };
+        let count =
+            tray.items.iter().take(tuning.batch_items.clamp(1, MAX_ITEMS)).take_while(fits).count();
+        (tray.in_flight, tray.sent) = (tray.in_flight + 1, now);
+        Some((group, tray.items.drain(..count).collect()))
+    }
+
+    pub(super) fn finished(&mut self, group: GroupId) {
+        if let Some(tray) = self.trays.get_mut(&group) {
+            tray.in_flight -= 1;
+        }
+    }
+
+    /// Empties it, for a new map to sort again.
+    pub(super) fn drain(&mut self) -> Vec<(JobId, Item)> {
+        std::mem::take(&mut self.trays).into_values().flat_map(|tray| tray.items).collect()
+    }
+}
+
+impl<C: Cipher> Context<C> {
+    /// Queues a record or a proposal for its group's next batch.
+    pub(super) fn post(&mut self, job: JobId, item: Item) {
+        let group = self.group_of(&item.id);
+        self.outbox.trays.entry(group).or_default().items.push_back((job, item));
+    }
+}

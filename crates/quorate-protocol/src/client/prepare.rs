@@ -1,0 +1,287 @@
+//! The first round of an update: Paxos's prepare, which is also the update's read.
+
+use bytes::Bytes;
+
+use super::context::Context;
+use super::jobs::{JobId, News};
+use super::round::Round;
+use super::sightings::Sightings;
+use super::{Cause, Cipher, Progress};
+use crate::map::GroupId;
+use crate::proposal::{Ballot, Proposal};
+use crate::record::{Key, Stamp, Version};
+use crate::time::{MILLISECOND, Micros};
+use crate::wire::{self, Answer, Pursuit, Request, Want};
+
+/// A version and ciphertext that could follow a base.
+pub(super) type Successor = (Version, Bytes);
+
+/// What a prepare found.
+pub(super) enum Prepared {
+    /// The base to build on.
+    Base {
+        version: Version,
+        plaintext: Option<Vec<u8>>,
+        /// Whether 2f+1 hold it or higher, so that it may be returned as read.
+        is_saved: bool,
+        /// The proposal that must be finished first.
+        unfinished: Option<Successor>,
+    },
+    /// The pursued instance chose this.
+    Decided(Stamp),
+    /// The pursued instance may still be open. This is the highest proposal in it, if one is later
+    /// than the pursuer's own.
+    Open(Option<Successor>),
+}
+
+/// Why a ballot failed.
+pub(super) struct Rebuff {
+    /// An honest replica has promised this much.
+    pub(super) proven: Micros,
+    /// A quorum would take a ballot above this, if all of them told the truth.
+    pub(super) claimed: Micros,
+}
+
+impl Rebuff {
+    /// How long to hope for the remaining members once 2f+1 have replied without agreeing.
+    pub(super) fn grace(cx: &mut Context<impl Cipher>, group: GroupId) -> Micros {
+        20 * MILLISECOND + 2 * cx.hedge(group)
+    }
+
+    /// Whether a ballot has failed, given how many took it and the higher ones that others name.
+    pub(super) fn weigh(
+        cx: &Context<impl Cipher>,
+        taken: usize,
+        mut outbid: Vec<Ballot>,
+        impatient: bool,
+    ) -> Option<Self> {
+        outbid.sort_unstable();
+        let proven = outbid.iter().rev().nth(cx.faults()).map(|ballot| ballot.time);
+        let short = cx.quorum().checked_sub(taken + 1)?;
+        match (proven, outbid.get(short)) {
+            (Some(proven), _) => Some(Self { proven, claimed: proven }),
+            (None, Some(needed)) if impatient => Some(Self { proven: 0, claimed: needed.time }),
+            _ => None,
+        }
+    }
+}
+
+enum Stance {
+    Unknown,
+    Promised { proposals: Vec<Proposal>, asked_for_record: bool },
+    Forgotten,
+    Outbid(Ballot),
+    Lied,
+}
+
+pub(super) struct Prepare {
+    pub(super) job: JobId,
+    pub(super) request: wire::Prepare,
+    sightings: Sightings,
+    stances: Vec<Stance>,
+    asked_for_value: bool,
+    /// When 2f+1 had first replied.
+    quorate_at: Option<Micros>,
+}
+
+impl Prepare {
+    pub(super) fn new(job: JobId, key: Key, request: wire::Prepare, round: &mut Round) -> Self {
+        round.wide = true;
+        let stances = round.seats.iter().map(|_| Stance::Unknown).collect();
+        let sightings = Sightings::new(key, round.group);
+        Self { job, request, sightings, stances, asked_for_value: false, quorate_at: None }
+    }
+
+    pub(super) fn forget(&mut self, place: usize) {
+        self.stances[place] = Stance::Unknown;
+        self.sightings.forget(place);
+    }
+
+    pub(super) fn promised(
+        &mut self,
+        place: usize,
+        answer: Answer,
+        proposals: Vec<Proposal>,
+        forgotten: bool,
+    ) -> bool {
+        if !matches!(self.stances[place], Stance::Unknown) {
+            return true;
+        }
+        let is_sound = (!forgotten || self.request.pursuit.is_some())
+            && proposals.iter().all(|proposal| proposal.key == self.sightings.key)
+            && self.sightings.add(place, answer);
+        self.stances[place] = match (is_sound, forgotten) {
+            (false, _) => Stance::Lied,
+            (true, true) => Stance::Forgotten,
+            (true, false) => Stance::Promised { proposals, asked_for_record: false },
+        };
+        is_sound
+    }
+
+    pub(super) fn outbid(&mut self, place: usize, promised: Ballot) -> bool {
+        let is_sound = promised >= self.request.ballot;
+        if matches!(self.stances[place], Stance::Unknown) {
+            self.stances[place] = if is_sound { Stance::Outbid(promised) } else { Stance::Lied };
+        }
+        is_sound
+    }
+
+    /// Takes the answer to a later read, which counts only from a member that has promised.
+    pub(super) fn answer(&mut self, place: usize, answer: Answer) -> bool {
+        !self.has_promised(place) || self.sightings.add(place, answer)
+    }
+
+    fn has_promised(&self, place: usize) -> bool {
+        matches!(self.stances[place], Stance::Promised { .. })
+    }
+
+    fn promises(&self) -> usize {
+        (0..self.stances.len()).filter(|&place| self.has_promised(place)).count()
+    }
+
+    /// The valid proposal on `base` with the highest ballot. Whoever shows a forged one is dropped.
+    fn highest_on(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        group: GroupId,
+        base: Version,
+    ) -> Option<Proposal> {
+        loop {
+            let shown = self.stances.iter().enumerate().flat_map(|(place, stance)| {
+                let proposals = match stance {
+                    Stance::Promised { proposals, .. } => proposals.as_slice(),
+                    _ => &[],
+                };
+                proposals
+                    .iter()
+                    .filter(|p| p.bid.base == base)
+                    .map(move |proposal| (place, proposal))
+            });
+            let (place, highest) = shown.max_by_key(|(_, proposal)| proposal.bid.ballot)?;
+            if cx.verifier.proposal(highest) {
+                return Some(highest.clone());
+            }
+            cx.link(group, place).repute.lied();
+            self.stances[place] = Stance::Lied;
+            self.sightings.forget(place);
+        }
+    }
+
+    /// The base is the highest authentic record, once 2f+1 that promised are known not to exceed
+    /// it. Those have shown every proposal that they accepted on it.
+    fn find_base(&mut self, cx: &mut Context<impl Cipher>, group: GroupId) -> Option<News> {
+        let quorum = cx.quorum();
+        let (stamp, index) =
+            self.sightings.in_order().into_iter().rev().find(|(stamp, index)| {
+                self.sightings.at_most(stamp).count() >= quorum
+                    && self.sightings.is_authentic(cx, *index)
+            })?;
+        let unfinished =
+            self.highest_on(cx, group, stamp.version).map(|p| (p.version, p.ciphertext));
+        if self.sightings.at_most(&stamp).count() < quorum {
+            return None;
+        }
+        let is_saved = self.sightings.at_least(&stamp).count() >= quorum;
+        Some(self.sightings.open(cx, index).map_or_else(News::Failed, |plaintext| {
+            News::Prepared(Prepared::Base {
+                version: stamp.version,
+                plaintext,
+                is_saved,
+                unfinished,
+            })
+        }))
+    }
+
+    /// Seeing no proposal, or a rival's, does not mean that the pursuer lost. Only the exact
+    /// successor or another accept decides that.
+    fn pursue(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        group: GroupId,
+        pursuit: Pursuit,
+    ) -> Option<News> {
+        for (stamp, index) in self.sightings.in_order() {
+            if stamp.version.follows(&pursuit.base) && self.sightings.is_authentic(cx, index) {
+                return Some(News::Prepared(Prepared::Decided(stamp)));
+            }
+        }
+        if self.stances.iter().filter(|stance| matches!(stance, Stance::Forgotten)).count()
+            > cx.faults()
+        {
+            return Some(News::Failed(Cause::Forgotten));
+        }
+        if self.promises() < cx.quorum() {
+            return None;
+        }
+        let later =
+            self.highest_on(cx, group, pursuit.base).filter(|p| p.bid.ballot > pursuit.since);
+        let open = Prepared::Open(later.map(|proposal| (proposal.version, proposal.ciphertext)));
+        (self.promises() >= cx.quorum()).then_some(News::Prepared(open))
+    }
+
+    fn recruit(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) {
+        let recruits = round.recruits(cx);
+        // One of the f+1 best gives the value, since the round ends without the slowest.
+        let chosen = usize::from(self.request.id.0[15]) % recruits.len().clamp(1, cx.faults() + 1);
+        for (index, place) in recruits.into_iter().enumerate() {
+            let mut prepare = self.request;
+            if index == chosen && !std::mem::replace(&mut self.asked_for_value, true) {
+                prepare.want = prepare.want.max(Want::Value);
+            }
+            round.ask(cx, place, Request::Prepare { request: round.request, prepare });
+        }
+    }
+
+    fn ask_for_records(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) {
+        for (place, stance) in self.stances.iter_mut().enumerate() {
+            if let Stance::Promised { asked_for_record, .. } = stance
+                && !std::mem::replace(asked_for_record, true)
+            {
+                let (request, id) = (round.request, self.request.id);
+                round.ask(cx, place, Request::Read { request, id, want: Want::Record });
+            }
+        }
+    }
+
+    fn decide(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Option<News> {
+        let found = match self.request.pursuit {
+            Some(pursuit) => self.pursue(cx, round.group, pursuit),
+            None if self.promises() >= cx.quorum() => self.find_base(cx, round.group),
+            None => None,
+        };
+        if found.is_some() {
+            return found;
+        }
+        let outbid = self.stances.iter().filter_map(|stance| match stance {
+            Stance::Outbid(promised) => Some(*promised),
+            _ => None,
+        });
+        let (outbid, promises): (Vec<Ballot>, _) = (outbid.collect(), self.promises());
+        if promises + outbid.len() < cx.quorum() {
+            // It is waiting in line, or for the network.
+            self.quorate_at = None;
+            return Rebuff::weigh(cx, promises, outbid, false).map(News::Outbid);
+        }
+        let now = cx.now.steady;
+        let since = *self.quorate_at.get_or_insert(now);
+        let (hedge, grace) = (cx.hedge(round.group), Rebuff::grace(cx, round.group));
+        if promises >= cx.quorum() && (since + hedge <= now || !round.is_waiting()) {
+            self.ask_for_records(cx, round);
+        }
+        let next = [since + hedge, since + grace].into_iter().find(|&time| time > now);
+        round.wake = round.wake.min(next.unwrap_or(Micros::MAX));
+        // 2f+1 promises that lead to no base include a liar's, so one more honest one is needed.
+        let stuck = match promises < cx.quorum() {
+            true => since + grace <= now || !round.is_waiting(),
+            false => since + 2 * grace <= now,
+        };
+        Rebuff::weigh(cx, promises.min(cx.quorum() - 1), outbid, stuck).map(News::Outbid)
+    }
+
+    pub(super) fn advance(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Progress {
+        self.recruit(cx, round);
+        let Some(news) = self.decide(cx, round) else { return Progress::Waiting };
+        cx.jobs.report(self.job, news);
+        Progress::Finished
+    }
+}

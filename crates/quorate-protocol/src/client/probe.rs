@@ -1,0 +1,101 @@
+//! The first round of a put, which finds a version above everything saved.
+
+use rand::Rng;
+
+use super::context::Context;
+use super::jobs::{JobId, News};
+use super::round::Round;
+use super::{Cause, Cipher, Progress};
+use crate::batch::Item;
+use crate::record::{Height, Key, Proof, Stamp, Version};
+use crate::wire::Request;
+
+pub(super) type Header = Box<(Stamp, Proof)>;
+
+pub(super) struct Probe {
+    pub(super) job: JobId,
+    pub(super) key: Key,
+    plaintext: Vec<u8>,
+    proposed: Height,
+    /// A member's place, and its header unless that is lower than proposed.
+    answers: Vec<(usize, Option<Header>)>,
+}
+
+impl Probe {
+    pub(super) fn new(cx: &Context<impl Cipher>, job: JobId, key: Key, plaintext: Vec<u8>) -> Self {
+        let proposed = Height { generation: cx.cipher.generation(), counter: cx.now.wall.max(1) };
+        Self { job, key, plaintext, proposed, answers: Vec::with_capacity(cx.quorum()) }
+    }
+
+    pub(super) fn forget(&mut self, place: usize) {
+        self.answers.retain(|(other, _)| *other != place);
+    }
+
+    pub(super) fn answer(&mut self, place: usize, header: Option<Header>) {
+        self.forget(place);
+        self.answers
+            .push((place, header.filter(|shown| shown.0.version.height() >= self.proposed)));
+    }
+
+    /// The least height above the answers of 2f+1 members. Only the highest of those needs a valid
+    /// signature, since it alone raises the counter.
+    fn decide(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        round: &Round,
+    ) -> Option<Result<Height, Cause>> {
+        let quorum = cx.quorum();
+        while self.answers.len() >= quorum {
+            self.answers.sort_by_key(|(_, header)| header.as_ref().map(|shown| shown.0.version));
+            let (place, Some(shown)) = &self.answers[quorum - 1] else {
+                return Some(Ok(self.proposed));
+            };
+            let (stamp, proof) = &**shown;
+            if cx.verifier.signed(self.key.namespace, stamp.leaf(&self.key), proof) {
+                let Height { generation, counter } = stamp.version.height();
+                if generation > self.proposed.generation {
+                    return Some(Err(Cause::Undecryptable(generation)));
+                }
+                let raised = counter.checked_add(1).map(|counter| Height { generation, counter });
+                return Some(raised.ok_or(Cause::VersionExhausted));
+            }
+            cx.link(round.group, *place).repute.lied();
+            self.answers.remove(quorum - 1);
+        }
+        None
+    }
+
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        round: &mut Round,
+        late: bool,
+    ) -> Progress {
+        match self.decide(cx, round) {
+            Some(Ok(height)) => self.store(cx, height),
+            Some(Err(cause)) => cx.jobs.report(self.job, News::Failed(cause)),
+            None => {
+                if late {
+                    round.blame_stragglers(cx);
+                }
+                let asked = round.seats.iter().filter(|seat| seat.asked).count();
+                round.wide |= late || (asked >= cx.quorum() && !round.is_waiting());
+                for place in round.recruits(cx) {
+                    let (request, id, height) = (round.request, self.key.id, self.proposed);
+                    round.ask(cx, place, Request::Probe { request, id, height });
+                }
+                return Progress::Waiting;
+            }
+        }
+        Progress::Finished
+    }
+
+    /// From here on the write keeps its version, whatever happens.
+    fn store(&self, cx: &mut Context<impl Cipher>, Height { generation, counter }: Height) {
+        if cx.jobs.set_may_apply(self.job, true) {
+            let version = Version { generation, counter, tag: cx.rng.next_u64(), step: 0 };
+            let ciphertext = cx.cipher.seal(&self.key, &version, &self.plaintext);
+            cx.post(self.job, Item { id: self.key.id, version, bid: None, ciphertext });
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! get: one round when replicas agree, and a write-back when they don't.
+
+use super::context::Context;
+use super::jobs::{JobId, News};
+use super::round::Round;
+use super::sightings::Sightings;
+use super::{Cipher, Progress};
+use crate::map::GroupId;
+use crate::record::{Key, Record, Stamp};
+use crate::wire::{Answer, Request, Want};
+
+pub(super) struct Read {
+    /// All began before the first request was sent.
+    pub(super) jobs: Vec<JobId>,
+    pub(super) sightings: Sightings,
+    /// The most that each member has been asked for or has shown, and the highest record written
+    /// back to it.
+    asked: Vec<(Want, Stamp)>,
+    /// How many members showed a whole record unasked, as they do just after a write.
+    volunteered: usize,
+    rounds: usize,
+}
+
+impl Read {
+    pub(super) fn new(jobs: Vec<JobId>, key: Key, group: GroupId, members: usize) -> Self {
+        let asked = vec![(Want::Fingerprint, Stamp::ABSENT); members];
+        Self { jobs, sightings: Sightings::new(key, group), asked, volunteered: 0, rounds: 1 }
+    }
+
+    /// Forgets what a member was asked, so that it can be asked again.
+    pub(super) fn unask(&mut self, place: usize) {
+        self.asked[place] = (Want::Fingerprint, Stamp::ABSENT);
+    }
+
+    pub(super) fn answer(&mut self, place: usize, answer: Answer) -> bool {
+        if matches!(answer, Answer::Record(_)) && self.asked[place].0 < Want::Record {
+            self.asked[place].0 = Want::Record;
+            self.volunteered += 1;
+        }
+        self.sightings.add(place, answer)
+    }
+
+    fn ask(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round, place: usize, want: Want) {
+        self.asked[place].0 = want;
+        round.ask(
+            cx,
+            place,
+            Request::Read { request: round.request, id: self.sightings.key.id, want },
+        );
+    }
+
+    /// Brings the round up to its width. One member is asked for the value, and the rest for its
+    /// fingerprint. The id picks that member, which spreads the load and suits their caches.
+    fn recruit(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> bool {
+        let recruits = round.recruits(cx);
+        let needs_value = self.asked.iter().all(|(want, _)| *want == Want::Fingerprint);
+        let chosen =
+            usize::from(self.sightings.key.id.0[15]) % recruits.len().clamp(1, cx.quorum());
+        for (index, &place) in recruits.iter().enumerate() {
+            let want = if needs_value && index == chosen { Want::Value } else { Want::Fingerprint };
+            self.ask(cx, round, place, want);
+        }
+        !recruits.is_empty()
+    }
+
+    fn decide(&mut self, cx: &mut Context<impl Cipher>) -> Option<usize> {
+        let (sightings, quorum) = (&mut self.sightings, cx.quorum());
+        if sightings.answered() < quorum {
+            return None;
+        }
+        let safe = sightings.in_order().into_iter().find(|(stamp, index)| {
+            sightings.at_most(stamp).count() >= quorum
+                && (*stamp == Stamp::ABSENT || sightings.at_least(stamp).count() >= quorum)
+                && sightings.is_authentic(cx, *index)
+        });
+        safe.map(|(_, index)| index)
+    }
+
+    /// The lowest proven record that 2f+1 are known not to exceed. Failing that, the highest, in
+    /// the hope that the answers to its write-back will show as much.
+    fn write_back_target(&mut self, cx: &mut Context<impl Cipher>) -> Option<(Record, Stamp)> {
+        let (sightings, quorum) = (&mut self.sightings, cx.quorum());
+        let (high, low): (Vec<_>, Vec<_>) = (sightings.in_order().into_iter())
+            .partition(|(stamp, _)| sightings.at_most(stamp).count() >= quorum);
+        let is_first = self.asked.iter().all(|(_, written)| *written == Stamp::ABSENT);
+        let hopeful = low.into_iter().rev().filter(|_| is_first);
+        high.into_iter()
+            .chain(hopeful)
+            .find_map(|(stamp, index)| Some((sightings.proven(cx, index)?, stamp)))
+    }
+
+    fn write_back(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> bool {
+        let Some((record, stamp)) = self.write_back_target(cx) else { return false };
+        let holders: Vec<usize> = self.sightings.at_least(&stamp).collect();
+        let mut places = cx.group(round.group).ranking.clone();
+        places.retain(|place| {
+            !holders.contains(place) && self.asked[*place].1 < stamp && !round.has_refused(*place)
+        });
+        for &place in &places {
+            self.asked[place].1 = stamp;
+            round.ask(
+                cx,
+                place,
+                Request::WriteBack { request: round.request, record: Box::new(record.clone()) },
+            );
+        }
+        !places.is_empty()
+    }
+
+    /// Asks those not yet asked, and gets the value that most have named.
+    fn widen(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> bool {
+        if std::mem::replace(&mut round.wide, true) {
+            return false;
+        }
+        let holders = self.sightings.holders_of_unshown();
+        let best =
+            cx.group(round.group).ranking.iter().copied().find(|place| holders.contains(place));
+        if let Some(place) = best {
+            self.ask(cx, round, place, Want::Value);
+        }
+        self.recruit(cx, round) || best.is_some()
+    }
+
+    fn ask_for_records(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> bool {
+        let mut places = cx.group(round.group).ranking.clone();
+        places.retain(|&place| self.asked[place].0 < Want::Record && !round.has_refused(place));
+        places.iter().for_each(|&place| self.ask(cx, round, place, Want::Record));
+        !places.is_empty()
+    }
+
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        round: &mut Round,
+        late: bool,
+    ) -> Progress {
+        if let Some(index) = self.decide(cx) {
+            self.finish(cx, round, index);
+            return Progress::Finished;
+        }
+        if late && self.rounds == 1 {
+            round.blame_stragglers(cx);
+        }
+        self.recruit(cx, round);
+        if round.is_waiting() && !late {
+            return Progress::Waiting;
+        }
+        let has_quorum = self.sightings.answered() >= cx.quorum();
+        let asked_more = (has_quorum && self.write_back(cx, round))
+            || self.widen(cx, round)
+            || (has_quorum && self.ask_for_records(cx, round));
+        if asked_more {
+            self.rounds += 1;
+            round.wake = cx.now.steady + 2 * cx.hedge(round.group);
+        }
+        Progress::Waiting
+    }
+
+    fn finish(&mut self, cx: &mut Context<impl Cipher>, round: &Round, index: usize) {
+        cx.counters.read_rounds[self.rounds.min(3) - 1] += 1;
+        // Honest replicas differ while a write is under way.
+        let may_differ = self.volunteered > 0 && self.sightings.was_shown_whole(index);
+        for place in self.sightings.dissenters(index).filter(|_| !may_differ) {
+            cx.link(round.group, place).repute.dissented();
+        }
+        let result = self.sightings.open(cx, index);
+        for (result, &job) in std::iter::repeat_n(result, self.jobs.len()).zip(&self.jobs) {
+            cx.jobs.report(job, result.map_or_else(News::Failed, News::Read));
+        }
+    }
+}

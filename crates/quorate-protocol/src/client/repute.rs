@@ -1,0 +1,73 @@
+//! How promptly and truthfully a replica has answered. It decides whom to ask first, and no answer.
+
+use super::Reputation;
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::wire::RequestId;
+
+const LIE: Micros = 10 * SECOND;
+const DISSENT: Micros = 5 * MILLISECOND;
+const MAX_PENALTY: Micros = 60 * SECOND;
+/// A timed request that has had no answer for this long is given up, and counts as taking this long.
+const GIVE_UP: Micros = SECOND;
+
+#[derive(Default)]
+pub(super) struct Repute {
+    pub(super) totals: Reputation,
+    /// Added to its latency when replicas are ranked.
+    penalty: Micros,
+    /// One request at a time is timed.
+    timed: Option<(RequestId, Micros)>,
+    aged: Micros,
+}
+
+impl Repute {
+    pub(super) fn asked(&mut self, now: Micros, request: RequestId) {
+        if self.timed.take_if(|(_, sent)| *sent + GIVE_UP < now).is_some() {
+            self.totals.latency = self.totals.latency.max(GIVE_UP);
+        }
+        self.timed.get_or_insert((request, now));
+    }
+
+    pub(super) fn answered(&mut self, now: Micros, request: RequestId) {
+        if let Some((_, sent)) = self.timed.take_if(|(timed, _)| *timed == request) {
+            let (old, sample) = (self.totals.latency, now - sent);
+            self.totals.latency = if old == 0 { sample } else { (3 * old + sample) / 4 };
+        }
+    }
+
+    pub(super) fn session_ended(&mut self) {
+        self.timed = None;
+    }
+
+    /// It had not answered after `waited`, when most had.
+    pub(super) fn was_late(&mut self, waited: Micros) {
+        self.totals.delays += 1;
+        self.totals.latency = self.totals.latency.max(2 * waited.min(GIVE_UP));
+    }
+
+    pub(super) fn lied(&mut self) {
+        self.totals.lies += 1;
+        self.penalty = (self.penalty + LIE).min(MAX_PENALTY);
+    }
+
+    pub(super) fn dissented(&mut self) {
+        self.totals.dissents += 1;
+        self.penalty = (self.penalty + DISSENT).min(MAX_PENALTY);
+    }
+
+    /// Whether it has lately been caught lying.
+    pub(super) fn is_suspect(&self) -> bool {
+        self.totals.lies > 0 && self.penalty > LIE / 100
+    }
+
+    /// Lower is better. Bad marks fade by a sixteenth a second, so a demoted replica is tried again.
+    pub(super) fn score(&mut self, now: Micros) -> Micros {
+        for _ in 0..((now - self.aged) / SECOND).min(256) {
+            self.penalty -= self.penalty.div_ceil(16);
+            self.totals.latency -= self.totals.latency / 16;
+        }
+        self.aged = now - (now - self.aged) % SECOND;
+        let waiting = self.timed.map_or(0, |(_, sent)| (now - sent).min(GIVE_UP));
+        self.totals.latency.max(waiting) + self.penalty
+    }
+}

@@ -1,0 +1,152 @@
+//! One question to one group: who has been asked, who has answered, and when to stop waiting.
+
+use super::context::Context;
+use super::{Cause, Cipher, Obstacle};
+use crate::map::GroupId;
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::wire::{Refusal, Request, RequestId};
+
+const LONGEST_WAIT: Micros = 200 * MILLISECOND;
+/// How long a round bears with a group that is known to have no quorum.
+const PATIENCE: Micros = SECOND;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Seat {
+    /// The link's era in which all this holds.
+    era: u64,
+    pub(super) asked: bool,
+    pub(super) outstanding: u8,
+    /// Caps what a liar can make a round keep.
+    replies: u8,
+    refusal: Option<Refusal>,
+}
+
+impl Seat {
+    /// Whether it has yet to be asked, or has not refused since the last timeout.
+    pub(super) fn is_free(&self) -> bool {
+        !self.asked && self.refusal.is_none()
+    }
+}
+
+pub(super) struct Round {
+    pub(super) request: RequestId,
+    pub(super) group: GroupId,
+    /// One for each member, in the map's order.
+    pub(super) seats: Vec<Seat>,
+    pub(super) wake: Micros,
+    /// Whether it asks every member now.
+    pub(super) wide: bool,
+    began: Micros,
+    timeouts: u32,
+    serial: u64,
+}
+
+impl Round {
+    pub(super) fn new(cx: &mut Context<impl Cipher>, request: RequestId, group: GroupId) -> Self {
+        let (began, wake) = (cx.now.steady, cx.now.steady + cx.hedge(group));
+        let members = cx.group(group);
+        let seats =
+            members.links.iter().map(|link| Seat { era: link.era, ..Seat::default() }).collect();
+        Self {
+            request,
+            group,
+            seats,
+            wake,
+            wide: false,
+            began,
+            timeouts: 0,
+            serial: members.serial,
+        }
+    }
+
+    /// Empties the seats whose answers no longer count, and returns their places.
+    pub(super) fn sync(&mut self, cx: &mut Context<impl Cipher>) -> Vec<usize> {
+        let group = cx.group(self.group);
+        let mut emptied = Vec::new();
+        if std::mem::replace(&mut self.serial, group.serial) != group.serial {
+            for (place, (seat, link)) in self.seats.iter_mut().zip(&group.links).enumerate() {
+                if seat.era != link.era {
+                    *seat = Seat { era: link.era, ..Seat::default() };
+                    emptied.push(place);
+                } else if seat.refusal == Some(Refusal::CatchingUp) {
+                    seat.refusal = None;
+                }
+            }
+        }
+        emptied
+    }
+
+    pub(super) fn ask(&mut self, cx: &mut Context<impl Cipher>, place: usize, request: Request) {
+        let seat = &mut self.seats[place];
+        (seat.asked, seat.outstanding) = (true, seat.outstanding.saturating_add(1));
+        seat.replies = seat.replies.saturating_sub(1);
+        cx.send(self.group, place, request);
+    }
+
+    /// The best members that are free to be asked, as many as bring the round up to its width.
+    pub(super) fn recruits(&self, cx: &mut Context<impl Cipher>) -> Vec<usize> {
+        let width = if self.wide { self.seats.len() } else { cx.quorum() + cx.tuning.extra_asks };
+        let vacancies = width.saturating_sub(self.seats.iter().filter(|seat| seat.asked).count());
+        if vacancies == 0 {
+            return Vec::new();
+        }
+        let ranking = cx.group(self.group).ranking.iter().copied();
+        ranking.filter(|&place| self.seats[place].is_free()).take(vacancies).collect()
+    }
+
+    /// Notes a reply. Returns false if the member has sent far more than it was asked for.
+    pub(super) fn replied(&mut self, place: usize) -> bool {
+        let seat = &mut self.seats[place];
+        (seat.outstanding, seat.replies) =
+            (seat.outstanding.saturating_sub(1), seat.replies.saturating_add(1));
+        seat.replies <= 4
+    }
+
+    pub(super) fn refused(&mut self, place: usize, why: Refusal) {
+        let seat = &mut self.seats[place];
+        (seat.asked, seat.refusal) = (false, Some(why));
+    }
+
+    pub(super) fn has_refused(&self, place: usize) -> bool {
+        self.seats[place].refusal.is_some()
+    }
+
+    pub(super) fn is_waiting(&self) -> bool {
+        self.seats.iter().any(|seat| seat.outstanding > 0)
+    }
+
+    /// Marks down the few that are late for a first answer when the rest have given theirs.
+    pub(super) fn blame_stragglers(&self, cx: &mut Context<impl Cipher>) {
+        let late = || (0..self.seats.len()).filter(|&place| self.seats[place].outstanding > 0);
+        if !self.wide && late().count() <= cx.faults() {
+            let waited = cx.now.steady - self.began;
+            late().for_each(|place| cx.link(self.group, place).repute.was_late(waited));
+        }
+    }
+
+    /// Backs off, and lets those that refused be asked again. Returns a cause if the round should
+    /// fail now. A `stubborn` one, whose outcome would be unknown, outwaits replicas that are down.
+    pub(super) fn time_out(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        stubborn: bool,
+    ) -> Option<Cause> {
+        let now = cx.now.steady;
+        let hedge = cx.hedge(self.group);
+        self.wake = now + (hedge << self.timeouts.min(10)).min(LONGEST_WAIT.max(hedge));
+        self.timeouts += 1;
+        let refusals: Vec<_> = self.seats.iter_mut().map(|seat| seat.refusal.take()).collect();
+        let cause = cx.blockage(self.group, |place| refusals[place])?;
+        let Cause::Unavailable { obstacles, .. } = &cause else { return Some(cause) };
+        if now < self.began + PATIENCE / 2 {
+            return None;
+        }
+        cx.links.explore();
+        let is_lasting = |(_, obstacle): &&(String, Obstacle)| match obstacle {
+            Obstacle::Refused(why) => matches!(why, Refusal::DiskFull | Refusal::Overloaded),
+            _ => !stubborn,
+        };
+        let hopeless = obstacles.iter().filter(is_lasting).count() > cx.faults();
+        (hopeless && now >= self.began + PATIENCE).then_some(cause)
+    }
+}

@@ -1,0 +1,186 @@
+//! What the members of a group have said that they hold for one key.
+//!
+//! Three things make a record safe to return:
+//!
+//! - 2f+1 members said that they hold it or a *lower* one. Then nothing newer was saved or read
+//!   before the operation began.
+//! - 2f+1 said that they hold it or a *higher* one. Then no later read goes below it.
+//! - It is authentic: f+1 gave it, or its writer's signature checks.
+//!
+//! The first two hold whatever f of those members made up, so only the record returned is checked.
+
+use bytes::Bytes;
+
+use super::context::Context;
+use super::{Cause, Cipher};
+use crate::map::GroupId;
+use crate::record::{Fingerprint, Key, Proof, Record, Stamp, Version};
+use crate::wire::Answer;
+
+/// A record that somebody has named, or the key's absence.
+struct Candidate {
+    fingerprint: Option<Fingerprint>,
+    /// Known once somebody has shown more than its fingerprint.
+    contents: Option<(Stamp, Bytes)>,
+    unchecked: Vec<(usize, Proof)>,
+    checked: Option<Proof>,
+}
+
+pub(super) struct Sightings {
+    pub(super) key: Key,
+    group: GroupId,
+    candidates: Vec<Candidate>,
+    /// A member's place and a candidate's index, sorted by place and then by arrival.
+    answers: Vec<(usize, usize)>,
+}
+
+impl Sightings {
+    pub(super) fn new(key: Key, group: GroupId) -> Self {
+        Self { key, group, candidates: Vec::new(), answers: Vec::with_capacity(10) }
+    }
+
+    fn candidate(&mut self, fingerprint: Option<Fingerprint>) -> usize {
+        let known = self.candidates.iter().position(|known| known.fingerprint == fingerprint);
+        known.unwrap_or_else(|| {
+            let contents = fingerprint.is_none().then_some((Stamp::ABSENT, Bytes::new()));
+            self.candidates.push(Candidate {
+                fingerprint,
+                contents,
+                unchecked: Vec::new(),
+                checked: None,
+            });
+            self.candidates.len() - 1
+        })
+    }
+
+    fn shown(&mut self, version: Version, ciphertext: Bytes) -> usize {
+        let is_same =
+            |(stamp, known): &(Stamp, Bytes)| stamp.version == version && *known == ciphertext;
+        let known = self.candidates.iter().position(|c| c.contents.as_ref().is_some_and(is_same));
+        known.unwrap_or_else(|| {
+            let stamp = Stamp::of(version, &ciphertext);
+            let index = self.candidate(Some(Fingerprint::of(&stamp.leaf(&self.key))));
+            self.candidates[index].contents = Some((stamp, ciphertext));
+            index
+        })
+    }
+
+    /// Takes in an answer. Returns false if it can't be an honest one.
+    pub(super) fn add(&mut self, place: usize, answer: Answer) -> bool {
+        let index = match answer {
+            Answer::Absent => self.candidate(None),
+            Answer::Fingerprint(fingerprint) => self.candidate(Some(fingerprint)),
+            Answer::Value { version, ciphertext } if version > Version::ABSENT => {
+                self.shown(version, ciphertext)
+            }
+            Answer::Record(record)
+                if record.key == self.key && record.version > Version::ABSENT =>
+            {
+                let index = self.shown(record.version, record.ciphertext);
+                self.candidates[index].unchecked.push((place, record.proof));
+                index
+            }
+            _ => return false,
+        };
+        let at = self.answers.partition_point(|&(other, _)| other <= place);
+        self.answers.insert(at, (place, index));
+        true
+    }
+
+    pub(super) fn forget(&mut self, place: usize) {
+        self.answers.retain(|&(other, _)| other != place);
+    }
+
+    /// The members that gave a candidate for which `matches` holds.
+    fn members(&self, matches: impl Fn(usize) -> bool) -> impl Iterator<Item = usize> {
+        let each = self.answers.chunk_by(|a, b| a.0 == b.0);
+        each.filter(move |answers| answers.iter().any(|answer| matches(answer.1))).map(|a| a[0].0)
+    }
+
+    pub(super) fn answered(&self) -> usize {
+        self.members(|_| true).count()
+    }
+
+    pub(super) fn stamp(&self, index: usize) -> Option<&Stamp> {
+        self.candidates[index].contents.as_ref().map(|(stamp, _)| stamp)
+    }
+
+    /// The members known to have held `stamp` or a lower one.
+    pub(super) fn at_most(&self, stamp: &Stamp) -> impl Iterator<Item = usize> {
+        self.members(move |index| self.stamp(index).is_some_and(|held| held <= stamp))
+    }
+
+    /// The members known to hold `stamp` or a higher one.
+    pub(super) fn at_least(&self, stamp: &Stamp) -> impl Iterator<Item = usize> {
+        self.members(move |index| self.stamp(index) >= Some(stamp))
+    }
+
+    /// The candidates whose contents are known, lowest first.
+    pub(super) fn in_order(&self) -> Vec<(Stamp, usize)> {
+        let indices = 0..self.candidates.len();
+        let mut known: Vec<_> =
+            indices.filter_map(|index| Some((*self.stamp(index)?, index))).collect();
+        known.sort_unstable();
+        known
+    }
+
+    /// The members that gave the most popular candidate, if nobody has shown its contents.
+    pub(super) fn holders_of_unshown(&self) -> Vec<usize> {
+        let givers = |index| self.members(move |other| other == index);
+        let popular = (0..self.candidates.len()).max_by_key(|&index| givers(index).count());
+        popular.filter(|&index| self.stamp(index).is_none()).into_iter().flat_map(givers).collect()
+    }
+
+    /// Whether anybody showed the candidate with a signature.
+    pub(super) fn was_shown_whole(&self, index: usize) -> bool {
+        let Candidate { unchecked, checked, .. } = &self.candidates[index];
+        checked.is_some() || !unchecked.is_empty()
+    }
+
+    /// The members whose first answer was another candidate.
+    pub(super) fn dissenters(&self, index: usize) -> impl Iterator<Item = usize> {
+        let each = self.answers.chunk_by(|a, b| a.0 == b.0);
+        each.filter(move |answers| answers[0].1 != index).map(|answers| answers[0].0)
+    }
+
+    /// The whole record, if somebody has shown it with a valid signature.
+    pub(super) fn proven(&mut self, cx: &mut Context<impl Cipher>, index: usize) -> Option<Record> {
+        let Candidate { contents, unchecked, checked, .. } = &mut self.candidates[index];
+        let (stamp, ciphertext) = contents.as_ref()?;
+        while let Some((place, proof)) = unchecked.pop_if(|_| checked.is_none()) {
+            if cx.verifier.signed(self.key.namespace, stamp.leaf(&self.key), &proof) {
+                *checked = Some(proof);
+            } else {
+                cx.link(self.group, place).repute.lied();
+            }
+        }
+        let proof = checked.clone()?;
+        Some(Record {
+            key: self.key,
+            version: stamp.version,
+            ciphertext: ciphertext.clone(),
+            proof,
+        })
+    }
+
+    pub(super) fn is_authentic(&mut self, cx: &mut Context<impl Cipher>, index: usize) -> bool {
+        self.candidates[index].fingerprint.is_none()
+            || self.members(|other| other == index).count() > cx.faults()
+            || self.proven(cx, index).is_some()
+    }
+
+    /// The plaintext of an authentic candidate.
+    pub(super) fn open(
+        &self,
+        cx: &mut Context<impl Cipher>,
+        index: usize,
+    ) -> Result<Option<Vec<u8>>, Cause> {
+        let Candidate { fingerprint: Some(_), contents: Some((stamp, ciphertext)), .. } =
+            &self.candidates[index]
+        else {
+            return Ok(None);
+        };
+        let plaintext = cx.cipher.open(&self.key, &stamp.version, ciphertext);
+        plaintext.map(Some).ok_or(Cause::Undecryptable(stamp.version.generation))
+    }
+}

@@ -1,0 +1,114 @@
+//! A round together with the kind of question that it asks.
+
+use super::context::Context;
+use super::jobs::{JobId, News};
+use super::prepare::Prepare;
+use super::probe::Probe;
+use super::read::Read;
+use super::round::Round;
+use super::write::Write;
+use super::{Cipher, Progress};
+use crate::wire::Reply;
+
+pub(super) enum Question {
+    Read(Read),
+    Probe(Probe),
+    Prepare(Box<Prepare>),
+    Write(Box<Write>),
+}
+
+pub(super) struct Task {
+    pub(super) round: Round,
+    pub(super) question: Question,
+}
+
+impl Task {
+    fn jobs(&self) -> Vec<JobId> {
+        match &self.question {
+            Question::Read(read) => read.jobs.clone(),
+            Question::Probe(probe) => vec![probe.job],
+            Question::Prepare(prepare) => vec![prepare.job],
+            Question::Write(write) => write.jobs().collect(),
+        }
+    }
+
+    fn forget(&mut self, place: usize) {
+        match &mut self.question {
+            Question::Read(read) => {
+                read.unask(place);
+                read.sightings.forget(place);
+            }
+            Question::Probe(probe) => probe.forget(place),
+            Question::Prepare(prepare) => prepare.forget(place),
+            Question::Write(write) => write.forget(place),
+        }
+    }
+
+    /// Drops the answers that no longer count, even those that had been counted already.
+    pub(super) fn sync(&mut self, cx: &mut Context<impl Cipher>) {
+        self.round.sync(cx).into_iter().for_each(|place| self.forget(place));
+    }
+
+    /// Takes a reply from a member whose answers count.
+    pub(super) fn hear(&mut self, cx: &mut Context<impl Cipher>, place: usize, reply: Reply) {
+        self.sync(cx);
+        if !self.round.replied(place) {
+            return;
+        }
+        let is_sound = match (&mut self.question, reply) {
+            (_, Reply::Refused { why, .. }) => {
+                self.round.refused(place, why);
+                self.forget(place);
+                true
+            }
+            (Question::Read(read), Reply::Holds { answer, .. }) => read.answer(place, answer),
+            (Question::Probe(probe), Reply::Probed { header, .. }) => {
+                probe.answer(place, header);
+                true
+            }
+            (Question::Prepare(prepare), Reply::Promised { answer, proposals, forgotten, .. }) => {
+                prepare.promised(place, answer, proposals, forgotten)
+            }
+            (Question::Prepare(prepare), Reply::Outbid { promised, .. }) => {
+                prepare.outbid(place, promised)
+            }
+            (Question::Prepare(prepare), Reply::Holds { answer, .. }) => {
+                prepare.answer(place, answer)
+            }
+            (Question::Write(write), Reply::Written { path, signature, outbid, .. }) => {
+                write.answer(cx, &self.round, place, (path, signature), outbid)
+            }
+            _ => false,
+        };
+        if !is_sound {
+            cx.link(self.round.group, place).repute.lied();
+        }
+    }
+
+    /// Sends what is to be sent, and reports if the round is decided. `late` says that its time to
+    /// wait has passed.
+    pub(super) fn advance(&mut self, cx: &mut Context<impl Cipher>, late: bool) -> Progress {
+        self.sync(cx);
+        if late {
+            let jobs = self.jobs();
+            if !jobs.iter().any(|&job| cx.jobs.is_open(job)) {
+                return Progress::Finished;
+            }
+            let stubborn = match &self.question {
+                Question::Prepare(prepare) => prepare.request.pursuit.is_some(),
+                question => matches!(question, Question::Write(_)),
+            };
+            if let Some(cause) = self.round.time_out(cx, stubborn) {
+                jobs.into_iter().for_each(|job| cx.jobs.report(job, News::Failed(cause.clone())));
+                return Progress::Finished;
+            }
+        }
+        let round = &mut self.round;
+        match &mut self.question {
+            Question::Read(read) => read.advance(cx, round, late),
+            Question::Probe(probe) => probe.advance(cx, round, late),
+            Question::Prepare(prepare) => prepare.advance(cx, round),
+            Question::Write(write) => write.advance(cx, round),
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! compare-and-swap and update: prepare, accept, store.
+//!
+//! A client runs one instance of a key at a time. All its updates that were waiting when the prepare
+//! was sent ride in it, applied in order.
+
+use bytes::Bytes;
+
+use super::context::Context;
+use super::jobs::{Job, JobId, News};
+use super::prepare::{Prepared, Rebuff, Successor};
+use super::{Cause, Cipher, Success, UpdateFn};
+use crate::batch::Item;
+use crate::certificate::Certificate;
+use crate::proposal::{Ballot, Bid};
+use crate::record::{Id, Stamp, Version};
+use crate::time::{MILLISECOND, Micros};
+use crate::wire::{self, Pursuit, Want};
+
+struct Rider {
+    job: JobId,
+    function: UpdateFn,
+    /// What the function was last given, and whether it wrote.
+    found: Option<Vec<u8>>,
+    wrote: bool,
+}
+
+/// The riders' own proposal, while it may have been accepted or is known to be chosen.
+struct Own {
+    pursuit: Pursuit,
+    successor: Successor,
+}
+
+/// The round that the client should start for a key.
+pub(super) enum Next {
+    /// None: one is under way, or its item is in the outbox.
+    Wait,
+    Prepare(JobId, wire::Prepare),
+    Read(JobId),
+    /// No update of the key is left.
+    Idle,
+}
+
+pub(super) struct Updates {
+    id: Id,
+    queue: Vec<Rider>,
+    riders: Vec<Rider>,
+    own: Option<Own>,
+    /// What the accept or store under way is for: the riders' proposal, or another's.
+    carried: Option<Successor>,
+    step: Option<JobId>,
+    /// The last ballot, while it may have a turn or a place in line.
+    ballot: Option<Ballot>,
+    /// Ballots in a row that failed on the word of f members or fewer.
+    rebuffs: u32,
+    /// Turns in a row that were lost while accepting.
+    overruns: u32,
+}
+
+impl Updates {
+    pub(super) fn new(id: Id) -> Self {
+        let (queue, riders) = (Vec::new(), Vec::new());
+        Self {
+            id,
+            queue,
+            riders,
+            own: None,
+            carried: None,
+            step: None,
+            ballot: None,
+            rebuffs: 0,
+            overruns: 0,
+        }
+    }
+
+    pub(super) fn push(&mut self, job: JobId, function: UpdateFn) {
+        self.queue.push(Rider { job, function, found: None, wrote: false });
+    }
+
+    /// Starts an instance if none is under way, or if nobody waits for that one any longer.
+    pub(super) fn resume(&mut self, cx: &mut Context<impl Cipher>) -> Next {
+        self.queue.retain(|rider| cx.jobs.is_open(rider.job));
+        if self.riders.iter().any(|rider| cx.jobs.is_open(rider.job)) {
+            return Next::Wait;
+        }
+        if let Some(step) = self.step.take() {
+            cx.jobs.cancel(step);
+        }
+        self.prepare(cx, 0)
+    }
+
+    fn begin_step(&mut self, cx: &mut Context<impl Cipher>) -> JobId {
+        *self.step.insert(cx.jobs.open(Job::Step(self.id)))
+    }
+
+    fn release(&mut self, cx: &mut Context<impl Cipher>) {
+        if let Some(ballot) = self.ballot.take() {
+            cx.release(self.id, ballot);
+        }
+    }
+
+    fn prepare(&mut self, cx: &mut Context<impl Cipher>, above: Micros) -> Next {
+        self.release(cx);
+        self.carried = None;
+        self.riders.retain(|rider| cx.jobs.is_open(rider.job));
+        if self.riders.is_empty() {
+            self.own = None;
+        }
+        if self.own.is_none() {
+            self.riders.append(&mut self.queue);
+        }
+        if self.riders.is_empty() {
+            return Next::Idle;
+        }
+        let Some(ballot) = cx.ballot(above) else { return self.fail(cx, Cause::VersionExhausted) };
+        self.ballot = Some(ballot);
+        cx.counters.prepares += 1;
+        let hedge = cx.hedge(cx.group_of(&self.id));
+        let turn = (100 * MILLISECOND + 4 * hedge) << self.overruns.min(4);
+        let pursuit = self.own.as_ref().map(|own| own.pursuit);
+        let want = if pursuit.is_some() { Want::Record } else { Want::Fingerprint };
+        let turn = turn.try_into().unwrap_or(u32::MAX);
+        Next::Prepare(
+            self.begin_step(cx),
+            wire::Prepare { id: self.id, ballot, want, turn, pursuit },
+        )
+    }
+
+    /// Applies the riders' functions in order. Returns the result if any of them wrote.
+    fn evaluate(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        mut current: Option<Vec<u8>>,
+    ) -> Option<Vec<u8>> {
+        self.riders.retain(|rider| cx.jobs.is_open(rider.job));
+        for rider in &mut self.riders {
+            let written = (rider.function)(current.as_deref());
+            rider.wrote = written.is_some();
+            let next = written.or_else(|| current.clone());
+            rider.found = std::mem::replace(&mut current, next);
+        }
+        current.filter(|_| self.riders.iter().any(|rider| rider.wrote))
+    }
+
+    fn succeed(&mut self, cx: &mut Context<impl Cipher>, certificate: Option<Certificate>) -> Next {
+        for Rider { job, found, wrote, .. } in self.riders.drain(..) {
+            cx.jobs.succeed(
+                job,
+                Success { found, certificate: certificate.clone().filter(|_| wrote) },
+            );
+        }
+        (self.rebuffs, self.overruns) = (0, 0);
+        self.prepare(cx, 0)
+    }
+
+    fn fail(&mut self, cx: &mut Context<impl Cipher>, cause: Cause) -> Next {
+        for rider in self.riders.drain(..) {
+            cx.jobs.report(rider.job, News::Failed(cause.clone()));
+        }
+        self.prepare(cx, 0)
+    }
+
+    fn set_own(&mut self, cx: &mut Context<impl Cipher>, own: Option<Own>) {
+        for rider in &self.riders {
+            cx.jobs.set_may_apply(rider.job, rider.wrote && own.is_some());
+        }
+        self.own = own;
+    }
+
+    /// Sends a successor to be accepted on `base`, or with no base to be stored. Whoever first
+    /// proposed it, it goes under this client's signature.
+    fn send(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        base: Option<Version>,
+        successor: Successor,
+    ) -> Next {
+        let bid = base.zip(self.ballot).map(|(base, ballot)| Bid { base, ballot });
+        let (version, ciphertext): (Version, Bytes) = successor.clone();
+        self.carried = Some(successor);
+        let step = self.begin_step(cx);
+        cx.post(step, Item { id: self.id, version, bid, ciphertext });
+        Next::Wait
+    }
+
+    fn prepared(&mut self, cx: &mut Context<impl Cipher>, prepared: Prepared) -> Next {
+        self.rebuffs = 0;
+        match (prepared, &self.own) {
+            (Prepared::Base { version: base, plaintext, is_saved, unfinished }, _) => {
+                match (self.evaluate(cx, plaintext), unfinished) {
+                    (None, _) if is_saved => self.succeed(cx, None),
+                    // A comparison that fails is a read, and must leave its value saved like one.
+                    (None, _) => {
+                        self.release(cx);
+                        Next::Read(self.begin_step(cx))
+                    }
+                    (Some(_), Some(unfinished)) => self.send(cx, Some(base), unfinished),
+                    (Some(plaintext), None) => self.propose(cx, base, &plaintext),
+                }
+            }
+            (Prepared::Decided(stamp), Some(Own { successor, .. }))
+                if stamp == Stamp::of(successor.0, &successor.1) =>
+            {
+                let successor = successor.clone();
+                self.release(cx);
+                self.send(cx, None, successor)
+            }
+            (Prepared::Open(later), Some(own)) => {
+                let (base, successor) = (own.pursuit.base, later.unwrap_or(own.successor.clone()));
+                self.send(cx, Some(base), successor)
+            }
+            _ => {
+                self.set_own(cx, None);
+                self.prepare(cx, 0)
+            }
+        }
+    }
+
+    fn propose(&mut self, cx: &mut Context<impl Cipher>, base: Version, plaintext: &[u8]) -> Next {
+        let Some((version, since)) = base.successor(cx.cipher.generation()).zip(self.ballot) else {
+            return self.fail(cx, Cause::VersionExhausted);
+        };
+        let successor = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
+        self.set_own(
+            cx,
+            Some(Own { pursuit: Pursuit { base, since }, successor: successor.clone() }),
+        );
+        self.send(cx, Some(base), successor)
+    }
+
+    /// Takes f+1 members' word for a promise. Fewer may be lying, so it moves toward their claim in
+    /// steps that double, and no liar can run the ballots out.
+    fn outbid(&mut self, cx: &mut Context<impl Cipher>, rebuff: Rebuff) -> Next {
+        self.overruns += u32::from(self.carried.is_some());
+        self.rebuffs = if rebuff.proven == 0 { self.rebuffs + 1 } else { 0 };
+        let stride = MILLISECOND << (2 * self.rebuffs).min(36);
+        let reach = self.ballot.map_or(0, |ballot| ballot.time).saturating_add(stride);
+        self.prepare(cx, rebuff.proven.max(rebuff.claimed.min(reach)))
+    }
+
+    /// Acts on the end of the step under way.
+    pub(super) fn hear(&mut self, cx: &mut Context<impl Cipher>, news: News) -> Next {
+        self.step = None;
+        match news {
+            News::Prepared(prepared) => self.prepared(cx, prepared),
+            News::Outbid(rebuff) => self.outbid(cx, rebuff),
+            News::Chosen => {
+                let Some(chosen) = self.carried.take() else { return self.prepare(cx, 0) };
+                if self.own.as_ref().is_some_and(|own| own.successor != chosen) {
+                    self.set_own(cx, None);
+                }
+                self.send(cx, None, chosen)
+            }
+            News::Saved(certificate) => {
+                // Storing a successor ends its proposer's turn.
+                self.ballot = None;
+                match self.own {
+                    Some(_) => self.succeed(cx, Some(certificate)),
+                    None => self.prepare(cx, 0),
+                }
+            }
+            News::Read(plaintext) => match self.evaluate(cx, plaintext) {
+                None => self.succeed(cx, None),
+                Some(_) => self.prepare(cx, 0),
+            },
+            News::Failed(cause) => self.fail(cx, cause),
+        }
+    }
+}

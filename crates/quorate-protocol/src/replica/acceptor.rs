@@ -1,0 +1,301 @@
+//! A Paxos acceptor for each key's successors, and the line in which proposers take turns.
+//!
+//! Only proposals on bases that are not yet superseded go to disk. Promises and other proposals
+//! stay in memory, and a namespace's *floor* stands in for those that were dropped or lost: ballots
+//! up to it are refused, and a pursuit from such a ballot is told "forgotten".
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+
+use super::SessionId;
+use crate::proposal::{Ballot, Proposal};
+use crate::record::{Key, Namespace, Version};
+use crate::table::{Table, table};
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::wire::{Prepare, Pursuit, RequestId};
+
+const LONGEST_TURN: Micros = 2 * SECOND;
+/// For a proposer whose accept overtook its prepare.
+const DEFAULT_TURN: Micros = 100 * MILLISECOND;
+const MAX_SUPERSEDED_BYTES: usize = 64 << 20;
+const MAX_IDLE_LINES: usize = 1 << 18;
+
+/// A prepare that has yet to be answered.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Suitor {
+    pub(super) session: SessionId,
+    pub(super) request: RequestId,
+    pub(super) key: Key,
+    pub(super) prepare: Prepare,
+}
+
+/// What to tell a suitor.
+pub(super) enum Verdict {
+    Promised,
+    Outbid(Ballot),
+    /// It left the line, and wants no answer.
+    Left,
+}
+
+/// One key's promise, and who waits for the next.
+struct Line {
+    promised: Ballot,
+    /// Until then the promised ballot has its turn. Turns serve speed only.
+    turn_ends: Micros,
+    /// The version that it has proposed in that turn.
+    proposed: Option<Version>,
+    waiting: BTreeMap<Ballot, Suitor>,
+    used: Micros,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Bounds {
+    floor: Micros,
+    /// The highest ceiling on disk.
+    ceiling: Micros,
+}
+
+pub(super) struct Acceptor {
+    lines: Table<Key, Line>,
+    bounds: BTreeMap<Namespace, Bounds>,
+    live: BTreeMap<(Key, Version), Proposal>,
+    superseded: Table<(Key, Version), Proposal>,
+    superseded_order: VecDeque<(Micros, (Key, Version))>,
+    superseded_bytes: usize,
+    /// When a line with waiters may be able to move.
+    timers: BinaryHeap<Reverse<(Micros, Key)>>,
+    /// For the replica to deliver.
+    pub(super) verdicts: Vec<(Suitor, Verdict)>,
+}
+
+fn weight(proposal: &Proposal) -> usize {
+    proposal.ciphertext.len() + 2 * size_of::<Proposal>()
+}
+
+impl Acceptor {
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            lines: table(seed),
+            bounds: BTreeMap::new(),
+            live: BTreeMap::new(),
+            superseded: table(seed),
+            superseded_order: VecDeque::new(),
+            superseded_bytes: 0,
+            timers: BinaryHeap::new(),
+            verdicts: Vec::new(),
+        }
+    }
+
+    fn bounds(&self, namespace: &Namespace) -> Bounds {
+        self.bounds.get(namespace).copied().unwrap_or_default()
+    }
+
+    /// Whether a ceiling on disk covers `ballot`.
+    pub(super) fn covers(&self, namespace: &Namespace, ballot: &Ballot) -> bool {
+        ballot.time <= self.bounds(namespace).ceiling
+    }
+
+    pub(super) fn raise_ceiling(&mut self, namespace: Namespace, time: Micros) {
+        let bounds = self.bounds.entry(namespace).or_default();
+        bounds.ceiling = bounds.ceiling.max(time);
+    }
+
+    /// After a restart or a merge: any ballot under a ceiling may have been promised.
+    pub(super) fn forget_all(&mut self) {
+        self.bounds.values_mut().for_each(|bounds| bounds.floor = bounds.ceiling);
+        for (key, line) in &mut self.lines {
+            let floor = self.bounds.get(&key.namespace).map_or(0, |bounds| bounds.floor);
+            line.promised = line.promised.max(Ballot::highest_at(floor));
+            line.turn_ends = 0;
+            self.timers.push(Reverse((0, *key)));
+        }
+    }
+
+    fn line(&mut self, now: Micros, key: Key) -> &mut Line {
+        let promised = Ballot::highest_at(self.bounds(&key.namespace).floor);
+        let new =
+            || Line { promised, turn_ends: 0, proposed: None, waiting: BTreeMap::new(), used: 0 };
+        let line = self.lines.entry(key).or_insert_with(new);
+        line.used = now;
+        line
+    }
+
+    /// Puts `suitor` in line. It gets exactly one verdict.
+    pub(super) fn prepare(&mut self, now: Micros, suitor: Suitor) {
+        let ballot = suitor.prepare.ballot;
+        let line = self.line(now, suitor.key);
+        if ballot <= line.promised {
+            let promised = line.promised;
+            let verdict =
+                if ballot == promised { Verdict::Promised } else { Verdict::Outbid(promised) };
+            return self.verdicts.push((suitor, verdict));
+        }
+        let repeated = line.waiting.insert(ballot, suitor);
+        let needs_timer = line.waiting.len() == 1 || line.turn_ends <= now;
+        self.verdicts.extend(repeated.map(|earlier| (earlier, Verdict::Left)));
+        if needs_timer {
+            self.advance(now, suitor.key);
+        }
+    }
+
+    /// Gives the turn to the oldest waiting ballot, if the last turn is over.
+    fn advance(&mut self, now: Micros, key: Key) {
+        let Some(line) = self.lines.get_mut(&key) else { return };
+        while let Some(first) = line.waiting.first_entry() {
+            if *first.key() <= line.promised {
+                self.verdicts.push((first.remove(), Verdict::Outbid(line.promised)));
+            } else if line.turn_ends <= now {
+                let suitor = first.remove();
+                (line.promised, line.proposed, line.used) = (suitor.prepare.ballot, None, now);
+                line.turn_ends = now + Micros::from(suitor.prepare.turn).min(LONGEST_TURN);
+                self.verdicts.push((suitor, Verdict::Promised));
+            } else {
+                return self.timers.push(Reverse((line.turn_ends, key)));
+            }
+        }
+    }
+
+    fn end_turn_if(&mut self, key: &Key, is_over: impl FnOnce(&Line) -> bool) {
+        if let Some(line) = self.lines.get_mut(key).filter(|line| is_over(line)) {
+            line.turn_ends = 0;
+            if !line.waiting.is_empty() {
+                self.timers.push(Reverse((0, *key)));
+            }
+        }
+    }
+
+    /// Ends the turn of `ballot`, or takes it out of line.
+    pub(super) fn release(&mut self, key: &Key, ballot: &Ballot) {
+        let left = self.lines.get_mut(key).and_then(|line| line.waiting.remove(ballot));
+        self.verdicts.extend(left.map(|suitor| (suitor, Verdict::Left)));
+        self.end_turn_if(key, |line| line.promised == *ballot);
+    }
+
+    /// Ends the turn in which `version` was proposed, now that it is stored.
+    pub(super) fn stored(&mut self, key: &Key, version: &Version) {
+        self.end_turn_if(key, |line| line.proposed == Some(*version));
+    }
+
+    /// Promises the proposal's ballot, or returns the higher one that was promised.
+    pub(super) fn admit(&mut self, now: Micros, proposal: &Proposal) -> Result<(), Ballot> {
+        let ballot = proposal.bid.ballot;
+        let line = self.line(now, proposal.key);
+        if ballot < line.promised {
+            return Err(line.promised);
+        }
+        line.proposed = Some(proposal.version);
+        if ballot > line.promised {
+            (line.promised, line.turn_ends) = (ballot, now + DEFAULT_TURN);
+            self.advance(now, proposal.key);
+        }
+        Ok(())
+    }
+
+    /// The proposal on a base that is not superseded.
+    pub(super) fn live(&self, key: Key, base: Version) -> Option<&Proposal> {
+        self.live.get(&(key, base))
+    }
+
+    /// Those proposals, in order, after `after`.
+    pub(super) fn live_after(
+        &self,
+        after: Option<(Key, Version)>,
+    ) -> impl Iterator<Item = &Proposal> {
+        use std::ops::Bound::{Excluded, Unbounded};
+        self.live.range((after.map_or(Unbounded, Excluded), Unbounded)).map(|(_, live)| live)
+    }
+
+    fn live_of(&self, key: Key) -> impl Iterator<Item = &Proposal> {
+        let from_key = self.live.range((key, Version::ABSENT)..).map(|(_, live)| live);
+        from_key.take_while(move |live| live.key == key)
+    }
+
+    pub(super) fn keep_live(&mut self, proposal: Proposal) {
+        self.live.insert((proposal.key, proposal.bid.base), proposal);
+    }
+
+    /// Drops the live proposals that `is_unwanted` picks, and returns their keys and bases.
+    pub(super) fn drop_live(&mut self, is_unwanted: impl Fn(&Key) -> bool) -> Vec<(Key, Version)> {
+        self.live.extract_if(.., |(key, _), _| is_unwanted(key)).map(|(place, _)| place).collect()
+    }
+
+    /// Remembers, for a while, a proposal on a superseded base.
+    pub(super) fn keep_superseded(&mut self, now: Micros, proposal: Proposal) {
+        let place = (proposal.key, proposal.bid.base);
+        let known = self.superseded.get(&place);
+        if known.is_some_and(|known| known.bid.ballot >= proposal.bid.ballot) {
+            return;
+        }
+        self.superseded_bytes += weight(&proposal);
+        match self.superseded.insert(place, proposal) {
+            Some(lower) => self.superseded_bytes -= weight(&lower),
+            None => self.superseded_order.push_back((now, place)),
+        }
+        while self.superseded_bytes > MAX_SUPERSEDED_BYTES {
+            self.forget_oldest();
+        }
+    }
+
+    fn forget_oldest(&mut self) {
+        let oldest = self.superseded_order.pop_front();
+        if let Some(proposal) = oldest.and_then(|(_, place)| self.superseded.remove(&place)) {
+            self.superseded_bytes -= weight(&proposal);
+            let bounds = self.bounds.entry(proposal.key.namespace).or_default();
+            bounds.floor = bounds.floor.max(proposal.bid.ballot.time);
+        }
+    }
+
+    /// Notes that a record at `version` is durable, and returns the bases that it supersedes.
+    pub(super) fn supersede(&mut self, now: Micros, key: Key, version: Version) -> Vec<Version> {
+        let bases = self.live_of(key).map(|live| live.bid.base);
+        let bases: Vec<Version> = bases.take_while(|base| *base < version).collect();
+        for base in &bases {
+            if let Some(proposal) = self.live.remove(&(key, *base)) {
+                self.keep_superseded(now, proposal);
+            }
+        }
+        bases
+    }
+
+    /// The proposals that a promise on `key` shows.
+    pub(super) fn proposals(&self, key: Key, pursuit: Option<Pursuit>) -> Vec<Proposal> {
+        let pursued = pursuit.and_then(|pursuit| self.superseded.get(&(key, pursuit.base)));
+        self.live_of(key).chain(pursued).cloned().collect()
+    }
+
+    /// Whether a proposal from `since` or later, on a superseded base, may have been dropped.
+    pub(super) fn may_have_forgotten(&self, namespace: &Namespace, since: &Ballot) -> bool {
+        since.time <= self.bounds(namespace).floor
+    }
+
+    /// Moves the lines whose turns are over.
+    pub(super) fn poll(&mut self, now: Micros) {
+        while let Some(&Reverse((_, key))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
+            self.timers.pop();
+            // A turn that is still running has a timer of its own.
+            if self.lines.get(&key).is_some_and(|line| line.turn_ends <= now) {
+                self.advance(now, key);
+            }
+        }
+    }
+
+    pub(super) fn next_wake(&self) -> Micros {
+        self.timers.peek().map_or(Micros::MAX, |timer| timer.0.0)
+    }
+
+    /// Drops the promises and superseded proposals that are older than `memory`.
+    pub(super) fn sweep(&mut self, now: Micros, memory: Micros) {
+        while self.superseded_order.front().is_some_and(|(at, _)| at + memory <= now) {
+            self.forget_oldest();
+        }
+        let memory = if self.lines.len() > MAX_IDLE_LINES { memory.min(SECOND) } else { memory };
+        self.lines.retain(|key, line| {
+            let idle = line.waiting.is_empty() && line.used + memory <= now;
+            if idle {
+                let bounds = self.bounds.entry(key.namespace).or_default();
+                bounds.floor = bounds.floor.max(line.promised.time);
+            }
+            !idle
+        });
+    }
+}

@@ -1,0 +1,169 @@
+//! Taking in facts, maps and incarnations, and what follows from each.
+
+use rand::Rng;
+
+use super::staging::Waiter;
+use super::state::{Name, State};
+use super::{Output, Replica};
+use crate::credential::Holder;
+use crate::crypto::{Digest, HashDomain, Signed};
+use crate::fact::{Fact, Topic};
+use crate::incarnation::{Condition, Incarnation, Standing};
+use crate::map::{SignedMap, slot};
+use crate::storage::{Damaged, Storage};
+
+impl<S: Storage> Replica<S> {
+    /// Takes in `fact` if it is news. Returns false if it is news that does not prove itself.
+    pub(super) fn learn(&mut self, fact: Fact) -> Result<bool, Damaged> {
+        let is_news = match &fact {
+            Fact::Incarnation(signed) if Some(signed.body.node) == self.next.me => {
+                self.is_rival(&signed.body)
+            }
+            Fact::Incarnation(signed) if !self.next.map.nodes.contains_key(&signed.body.node) => {
+                false
+            }
+            Fact::Proposal(proposal) => self.kept.contains(slot(&proposal.key.id)),
+            _ => self.facts.get(&fact.topic()).is_none_or(|known| fact.outranks(known)),
+        };
+        if !is_news {
+            return Ok(true);
+        }
+        if !self.verifier.fact(&self.next.map, &fact) {
+            return Ok(false);
+        }
+        match fact {
+            Fact::Proposal(proposal) => self.keep_proposal(*proposal)?,
+            Fact::Incarnation(rival) if Some(rival.body.node) == self.next.me => {
+                // This disk has never heard of it, so the disk is an old one.
+                self.next.identity.condition = Condition::Lost;
+                self.reincarnate(rival.body.number);
+            }
+            fact => self.keep(fact),
+        }
+        Ok(true)
+    }
+
+    /// Whether an incarnation of this replica would void its votes, or keep peers from its fence.
+    fn is_rival(&self, other: &Incarnation) -> bool {
+        let own = &self.next.identity;
+        other.number > own.number()
+            || (other.number == own.number()
+                && other.nonce != own.nonce()
+                && !self.next.is_voting())
+    }
+
+    /// Keeps a verified fact that is news.
+    fn keep(&mut self, fact: Fact) {
+        if let Some(writer) = fact.signer() {
+            self.remember_writer(writer);
+        }
+        let topic = fact.topic();
+        self.staging.note(self.now.steady, Name::Fact(topic).set(&fact));
+        if let Fact::Ceiling(Signed { body, .. }) = &fact {
+            self.staging.wait(Waiter::Ceiling(body.namespace, body.time));
+        } else {
+            self.lasting_digest = None;
+        }
+        self.facts.insert(topic, fact);
+        match topic {
+            Topic::Incarnation(_) => self.announce(),
+            Topic::Revoked(holder) => {
+                self.staging.hurry();
+                self.sessions.revoke(holder);
+            }
+            _ => {}
+        }
+    }
+
+    /// Puts a writer's credential on disk, so that what it signed can always be handed on.
+    pub(super) fn remember_writer(&mut self, writer: Holder) {
+        if !self.facts.contains_key(&Topic::Writer(writer))
+            && let Some(credential) = self.verifier.writer(&writer)
+        {
+            self.keep(Fact::Writer(Box::new(credential.clone())));
+        }
+    }
+
+    /// A hash of the facts that are not ceilings or proposals.
+    pub(super) fn lasting_digest(&mut self) -> Digest {
+        *self.lasting_digest.get_or_insert_with(|| {
+            let lasting: Vec<&Fact> =
+                self.facts.values().filter(|f| f.topic().is_lasting()).collect();
+            Digest::of(HashDomain::Facts, &lasting)
+        })
+    }
+
+    /// Stages a new incarnation, numbered above its own and `above`.
+    pub(super) fn reincarnate(&mut self, above: u32) {
+        let Some(node) = self.next.me else { return };
+        let number = self.next.identity.number().max(above).saturating_add(1);
+        let incarnation = Incarnation { node, number, nonce: self.rng.next_u64() };
+        let signed = Signed::new(&self.next.map.cluster, &self.key, incarnation);
+        self.next.identity.begin(signed, self.records.storage.feed_end());
+        self.staging.state(&self.next);
+    }
+
+    /// Stages `signed` if it is a newer map of this cluster.
+    pub(super) fn offer_map(&mut self, signed: SignedMap) {
+        if let Ok(map) = self.next.map.advance(signed) {
+            self.next.install(map);
+            self.stage_map();
+        }
+    }
+
+    pub(super) fn stage_map(&mut self) {
+        self.staging.note(self.now.steady, Name::Map.set(self.next.map.signed()));
+        // Until the map takes effect, reads may still need the slots that it gives up.
+        self.staging.keep_only(self.kept.union(&self.next.kept()));
+        let identity = &self.next.identity;
+        let missed_a_change = !identity.merged.covers(&self.next.established());
+        if identity.incarnation.is_none() || (self.next.is_voting() && missed_a_change) {
+            self.reincarnate(0);
+        }
+        self.staging.state(&self.next);
+    }
+
+    /// Puts into effect a state that is now on disk.
+    pub(super) fn enter(&mut self, state: State) {
+        let old = std::mem::replace(&mut self.state, state);
+        let identity = &self.state.identity;
+        let has_merged = !old.identity.merged.covers(&identity.merged)
+            || (self.state.is_voting() && !old.is_voting());
+        if has_merged {
+            self.acceptor.forget_all();
+        }
+        let is_new_life = old.identity.nonce() != identity.nonce();
+        if is_new_life || old.map.digest() != self.state.map.digest() {
+            self.followers.restart(self.rng.next_u64());
+        }
+        self.take_up_duties();
+    }
+
+    /// Works out what the state in effect asks of it.
+    pub(super) fn take_up_duties(&mut self) {
+        if self.state.me.is_none() && self.state.identity.incarnation.is_some() {
+            return self.stop(Output::Retired);
+        }
+        (self.owned, self.kept) = (self.state.owned(), self.state.kept());
+        self.staging.keep_only(self.kept.union(&self.next.kept()));
+        for (key, base) in self.acceptor.drop_live(|key| !self.kept.contains(slot(&key.id))) {
+            self.staging.note(self.now.steady, Name::Fact(Topic::Proposal(key, base)).delete());
+        }
+        self.choose_peers();
+        self.announce();
+    }
+
+    /// Brings the standing up to date.
+    pub(super) fn announce(&mut self) {
+        let mut standing = Standing::of(&self.state.map, self.state.identity.condition);
+        standing.adopting = self.state.is_adopting();
+        standing.behind = self.followers.behind;
+        let known = |peer| match self.facts.get(&Topic::Incarnation(peer)) {
+            Some(Fact::Incarnation(signed)) => Some(signed.clone()),
+            _ => None,
+        };
+        standing.incarnations.extend(self.state.identity.incarnation.clone());
+        standing.incarnations.extend(self.followers.mates().filter_map(known));
+        self.sessions.announce(&self.state.map, standing);
+    }
+}

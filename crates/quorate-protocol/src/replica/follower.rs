@@ -1,0 +1,365 @@
+//! Following one peer, in passes: fence it if need be, list its facts, then pull its feed to the end.
+//!
+//! A pass that reaches the feed's end has taken in everything that the peer held when the pass
+//! began, since a record that is overwritten or moved goes to the end again. Background repair and
+//! merging are both made of passes. Each peer has its own, so a liar holds back nobody else's.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::feed::FETCH_KEYS;
+use super::peers::{Follower, Pass, Step};
+use super::state::Name;
+use super::{Output, Replica};
+use crate::fact::{Fact, Topic};
+use crate::incarnation::Standing;
+use crate::map::{NodeId, slot};
+use crate::record::{Fingerprint, Key, Record};
+use crate::storage::{Damaged, Storage};
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::wire::{Page, Reply, Request, RequestId};
+
+/// Between passes while merging, and before trying again after a refusal.
+const RETRY: Micros = 20 * MILLISECOND;
+/// After a lie.
+const PENALTY: Micros = SECOND;
+/// How long to let a write that a peer lists arrive from its client.
+const GRACE: Micros = 50 * MILLISECOND;
+/// Between pages that brought nothing, which bounds the cost of an endless feed.
+const BARREN_GAP: Micros = 2 * MILLISECOND;
+/// How long other followers fetch for themselves after one of them was slow.
+const DISTRUST: Micros = 10 * SECOND;
+
+impl<S: Storage> Replica<S> {
+    /// Runs `act` with the follower of `peer` taken out of the table.
+    pub(super) fn with_follower(
+        &mut self,
+        peer: NodeId,
+        act: impl FnOnce(&mut Self, &mut Follower) -> Result<(), Damaged>,
+    ) {
+        let Some(mut follower) = self.followers.each.get_mut(&peer).and_then(Option::take) else {
+            return;
+        };
+        let result = act(self, &mut follower);
+        self.followers.each.insert(peer, Some(follower));
+        if let Err(damage) = result {
+            self.stop(Output::Damaged(damage));
+        }
+    }
+
+    fn tell(&mut self, follower: &Follower, request: Request) {
+        self.sessions.outputs.push(Output::Send(follower.peer, request));
+    }
+
+    fn ask(
+        &mut self,
+        follower: &mut Follower,
+        step: Step,
+        make: impl FnOnce(RequestId) -> Request,
+    ) {
+        self.followers.clock += 1;
+        follower.asked = Some((self.followers.clock, self.now.steady));
+        (follower.step, follower.wake) = (step, Micros::MAX);
+        self.tell(follower, make(self.followers.clock));
+    }
+
+    pub(super) fn peer_connected(&mut self, follower: &mut Follower) {
+        follower.connected = true;
+        follower.standing = None;
+        follower.abandon(0);
+        self.tell(follower, Request::Hello { credential: None, epoch: self.state.map.epoch() });
+    }
+
+    pub(super) fn peer_reply(
+        &mut self,
+        follower: &mut Follower,
+        reply: Reply,
+    ) -> Result<(), Damaged> {
+        let now = self.now.steady;
+        let is_honest = match reply {
+            Reply::Standing(standing) => self.peer_standing(follower, standing)?,
+            Reply::Map(map) => {
+                self.offer_map(map);
+                true
+            }
+            Reply::Writer(credential) => self.verifier.learn_writer(&credential),
+            reply => {
+                let is_awaited = |(asked, _): &mut (RequestId, _)| Some(*asked) == reply.request();
+                let Some((_, sent)) = follower.asked.take_if(is_awaited) else { return Ok(()) };
+                follower.round_trip = now - sent;
+                self.step_answered(follower, reply)?
+            }
+        };
+        if !is_honest {
+            follower.lies += 1;
+            follower.not_before = now + PENALTY;
+            follower.abandon(0);
+        }
+        Ok(())
+    }
+
+    fn peer_standing(
+        &mut self,
+        follower: &mut Follower,
+        standing: Arc<Standing>,
+    ) -> Result<bool, Damaged> {
+        let peer = follower.peer;
+        let number = standing.number(peer);
+        if number != follower.incarnation {
+            follower.incarnation = number;
+            (follower.fenced, follower.finished) = (None, None);
+        }
+        let essence = |s: &Standing| (s.map, s.condition, s.number(peer));
+        if follower.standing.as_deref().map(essence) != Some(essence(&standing)) {
+            follower.abandon(0);
+        }
+        follower.standing = Some(standing.clone());
+        if standing.incarnations.len() > self.state.map.most_mates() {
+            return Ok(false);
+        }
+        for incarnation in &standing.incarnations {
+            if !self.learn(Fact::Incarnation(incarnation.clone()))? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Takes the answer to the request in flight. Returns false if no honest peer would give it.
+    fn step_answered(&mut self, follower: &mut Follower, reply: Reply) -> Result<bool, Damaged> {
+        match (std::mem::replace(&mut follower.step, Step::Idle), reply) {
+            (_, Reply::Refused { .. }) => follower.abandon(self.now.steady + RETRY),
+            (Step::Fencing, Reply::Done { .. }) => {
+                let own = self.state.identity.incarnation.as_ref().map(|own| &own.body);
+                let recorded = follower.standing.as_ref().zip(self.state.me);
+                let taken = recorded.and_then(|(standing, me)| standing.incarnation(me)) == own;
+                self.followers.clock += 1;
+                follower.fenced = taken.then_some(self.followers.clock);
+                follower.abandon(if taken { 0 } else { self.now.steady + RETRY });
+            }
+            (Step::Listing { mut after }, Reply::Facts { facts, more, .. }) => {
+                if (more && facts.is_empty()) || facts.len() > FETCH_KEYS {
+                    return Ok(false);
+                }
+                for fact in facts {
+                    let topic = Some(fact.topic());
+                    if topic <= after || !self.learn(fact)? {
+                        return Ok(false);
+                    }
+                    after = topic;
+                }
+                if more { self.list(follower, after) } else { self.pull(follower) }
+            }
+            (Step::Pulling, Reply::Page { page, .. }) => {
+                let keys = if follower.brief { 0 } else { page.fingerprints.len() };
+                if page.keys.len() != keys {
+                    return Ok(false);
+                }
+                self.review(follower, page, !self.is_merging())?;
+            }
+            (Step::Fetching { page, missing, asked }, Reply::Fetched { records, covered, .. }) => {
+                return self.fetched(follower, page, missing, asked, records, covered as usize);
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    /// Takes the next step of a follower whose time has come.
+    pub(super) fn follow(&mut self, follower: &mut Follower) -> Result<(), Damaged> {
+        if self.staging.is_disk_full() || self.staging.bytes() > self.tuning.max_staged_bytes / 4 {
+            follower.wake = self.now.steady + RETRY;
+            return Ok(());
+        }
+        match std::mem::replace(&mut follower.step, Step::Idle) {
+            Step::Reviewing(page) => self.review(follower, page, false)?,
+            Step::Fetching { page, missing, .. } => self.fetch_missing(follower, page, missing)?,
+            Step::Pulling => self.pull(follower),
+            _ => self.begin_pass(follower),
+        }
+        Ok(())
+    }
+
+    fn begin_pass(&mut self, follower: &mut Follower) {
+        follower.wake = Micros::MAX;
+        let Some(standing) = follower.standing.clone() else { return };
+        if standing.epoch < self.state.map.epoch() {
+            return self.tell(follower, Request::Map(self.state.map.signed().clone()));
+        }
+        follower.wake = self.now.steady + self.tuning.pull_interval;
+        if standing.map != self.state.map.digest() {
+            return;
+        }
+        if self.state.identity.nonce() != self.next.identity.nonce() {
+            // Nobody may hear of an incarnation, or be merged from, before that is on disk.
+            return;
+        }
+        if !self.is_current(follower) {
+            if let Some(later) = self.facts.get(&Topic::Incarnation(follower.peer)).cloned() {
+                self.tell(follower, Request::Learn(later));
+            }
+            return;
+        }
+        if let Some(incarnation) = self.state.identity.incarnation.clone()
+            && !self.state.is_voting()
+            && self.followers.is_mate(follower.peer)
+            && follower.fenced.is_none()
+        {
+            return self
+                .ask(follower, Step::Fencing, |request| Request::Fence { request, incarnation });
+        }
+        self.followers.clock += 1;
+        follower.pass = Some(Pass {
+            began: self.followers.clock,
+            condition: standing.condition,
+            is_merge: self.is_merging(),
+        });
+        if self.is_merging() || follower.facts_listed != follower.facts_offered {
+            follower.facts_listed = None;
+            self.list(follower, None);
+        } else {
+            self.pull(follower);
+        }
+    }
+
+    fn list(&mut self, follower: &mut Follower, after: Option<Topic>) {
+        let lasting = !follower.pass.is_some_and(|pass| pass.is_merge);
+        self.ask(follower, Step::Listing { after }, |request| Request::Facts {
+            request,
+            after,
+            lasting,
+        });
+    }
+
+    fn pull(&mut self, follower: &mut Follower) {
+        follower.facts_listed = follower.facts_listed.or(follower.facts_offered);
+        let (cursor, brief) = (follower.bookmark.cursor, follower.brief);
+        self.ask(follower, Step::Pulling, |request| Request::Pull { request, cursor, brief });
+    }
+
+    fn lacks(&self, (key, fingerprint): &(Key, Fingerprint)) -> Result<bool, Damaged> {
+        Ok(self.kept.contains(slot(&key.id))
+            && !self.followers.seen.contains(fingerprint)
+            && self.records.storage.fingerprint(key)? != Some(*fingerprint))
+    }
+
+    /// Works out what a page lists that this replica lacks.
+    fn review(
+        &mut self,
+        follower: &mut Follower,
+        page: Box<Page>,
+        patient: bool,
+    ) -> Result<(), Damaged> {
+        let seen = &self.followers.seen;
+        if page.fingerprints.iter().all(|fingerprint| seen.contains(fingerprint)) {
+            follower.brief = true;
+            self.turn_page(follower, &page);
+        } else if patient && follower.brief {
+            (follower.step, follower.wake) = (Step::Reviewing(page), self.now.steady + GRACE);
+        } else if std::mem::take(&mut follower.brief) {
+            self.pull(follower);
+        } else {
+            let missing =
+                page.keys.iter().copied().zip(page.fingerprints.iter().copied()).collect();
+            self.fetch_missing(follower, page, missing)?;
+        }
+        Ok(())
+    }
+
+    /// Fetches some of what is missing, leaving out what another peer has just been asked for.
+    fn fetch_missing(
+        &mut self,
+        follower: &mut Follower,
+        page: Box<Page>,
+        mut missing: VecDeque<(Key, Fingerprint)>,
+    ) -> Result<(), Damaged> {
+        let now = self.now.steady;
+        let patience = 50 * MILLISECOND + 2 * follower.round_trip;
+        let mut asked = Vec::new();
+        for _ in 0..missing.len() {
+            let Some(entry) = missing.pop_front_if(|_| asked.len() < FETCH_KEYS) else { break };
+            if !self.lacks(&entry)? {
+                continue;
+            }
+            follower.has_missed = true;
+            let rival = self.followers.fetching.get(&entry.0).copied();
+            let distrusted = &mut self.followers.distrusted;
+            match rival.filter(|(peer, _)| distrusted.get(peer).is_none_or(|&until| until < now)) {
+                Some((peer, since)) if peer != follower.peer && now < since + patience => {
+                    missing.push_back(entry);
+                    continue;
+                }
+                Some((peer, _)) if peer != follower.peer => {
+                    distrusted.insert(peer, now + DISTRUST);
+                }
+                _ => {}
+            }
+            self.followers.fetching.insert(entry.0, (follower.peer, now));
+            asked.push(entry);
+        }
+        if !asked.is_empty() {
+            let keys = asked.iter().map(|(key, _)| *key).collect();
+            let step = Step::Fetching { page, missing, asked };
+            self.ask(follower, step, |request| Request::Fetch { request, keys });
+        } else if missing.is_empty() {
+            self.turn_page(follower, &page);
+        } else {
+            follower.step = Step::Fetching { page, missing, asked };
+            follower.wake = now + BARREN_GAP;
+        }
+        Ok(())
+    }
+
+    fn fetched(
+        &mut self,
+        follower: &mut Follower,
+        page: Box<Page>,
+        mut missing: VecDeque<(Key, Fingerprint)>,
+        asked: Vec<(Key, Fingerprint)>,
+        records: Vec<Record>,
+        covered: usize,
+    ) -> Result<bool, Damaged> {
+        for (key, _) in &asked {
+            self.followers.fetching.remove(key);
+        }
+        let Some((answered, rest)) = asked.split_at_checked(covered) else { return Ok(false) };
+        // A peer lists only what it holds, so it has a record for each key.
+        let keys = answered.iter().map(|(key, _)| key);
+        if covered == 0 || !records.iter().map(|record| &record.key).eq(keys) {
+            return Ok(false);
+        }
+        let Some(records) = self.verifier.records(records, &mut self.rng) else { return Ok(false) };
+        let mut news = 0;
+        for record in records {
+            news += usize::from(self.stage(record)?);
+        }
+        self.counters.repaired += news as u64;
+        missing.extend(rest);
+        follower.step = Step::Fetching { page, missing, asked: Vec::new() };
+        // A peer that lists old records costs little, and a merge is not held up by it.
+        let wasteful = news < covered / 2 && !self.is_merging();
+        follower.wake = self.now.steady + if wasteful { GRACE } else { 0 };
+        Ok(true)
+    }
+
+    /// Moves the cursor past a page, all of which is now held or staged.
+    fn turn_page(&mut self, follower: &mut Follower, page: &Page) {
+        let now = self.now.steady;
+        let has_moved = follower.bookmark.cursor != page.next;
+        if has_moved {
+            follower.bookmark.cursor = page.next;
+            self.staging.note(now, Name::Cursor(follower.peer).set(&follower.bookmark));
+        }
+        follower.facts_offered = Some(page.facts);
+        let has_missed = follower.note_progress(now, page.remaining);
+        if page.remaining > 0 {
+            let hurried = has_moved && (has_missed || self.is_merging());
+            (follower.step, follower.wake) =
+                (Step::Pulling, now + if hurried { 0 } else { BARREN_GAP });
+            return;
+        }
+        follower.finished = follower.pass.take();
+        let interval = self.tuning.pull_interval;
+        follower.abandon(now + if self.is_merging() { RETRY.min(interval) } else { interval });
+    }
+}

@@ -1,0 +1,192 @@
+//! When a replica has merged enough to vote: after a reboot or a lost disk, and on slots that a new
+//! map gives it.
+
+use std::collections::BTreeSet;
+
+use super::peers::{Follower, Pass};
+use super::{Outcome, Replica};
+use crate::crypto::Signed;
+use crate::incarnation::{Condition, Override, Remedy};
+use crate::map::{Layout, NodeId, Phase, SLOTS};
+use crate::status::Wait;
+use crate::storage::Storage;
+use crate::wire::Refusal;
+
+/// How a merge from one group's members stands.
+struct Tally {
+    /// How many more voting members it needs.
+    needed: usize,
+    missing: Vec<NodeId>,
+    lost: Vec<NodeId>,
+    /// Whether it has merged from every other member, each after all had been fenced.
+    has_everyone: bool,
+}
+
+impl<S: Storage> Replica<S> {
+    pub(super) fn is_merging(&self) -> bool {
+        !self.state.is_voting() || self.sessions.standing().adopting
+    }
+
+    /// The groups in which it may have voted, and so must fence and merge.
+    fn homes(&self) -> Vec<Vec<NodeId>> {
+        let map = &self.state.map;
+        let home =
+            |layout: &Layout| Some(layout.members(layout.group_with(self.state.me?)?).to_vec());
+        let mut homes: Vec<Vec<NodeId>> = map.layouts().filter_map(home).collect();
+        if matches!(map.phase, Phase::Copying { .. }) {
+            // Nobody has voted in the next layout yet. A newcomer still asks its future group,
+            // whose members would show it a later map if it had.
+            homes.truncate(1);
+        }
+        homes
+    }
+
+    /// The groups that hold, or held, the slots that the change under way gives it.
+    pub(super) fn sources(&self) -> Vec<Vec<NodeId>> {
+        let from = match &self.state.map.phase {
+            Phase::Settled => return Vec::new(),
+            Phase::Copying { .. } => &self.state.map.layout,
+            Phase::Switching { previous, .. } => previous,
+        };
+        let (established, merged) = (self.state.established(), &self.state.identity.merged);
+        let gained =
+            |&s: &usize| self.kept.contains(s) && !established.contains(s) && !merged.contains(s);
+        let groups: BTreeSet<_> = (0..SLOTS).filter(gained).map(|slot| from.slots[slot]).collect();
+        groups.into_iter().map(|group| from.members(group).to_vec()).collect()
+    }
+
+    /// The last whole merge from a peer, unless the peer has since been superseded.
+    fn merged_from(&self, peer: NodeId) -> Option<(&Follower, Pass)> {
+        let follower = self.followers.get(peer).filter(|follower| self.is_current(follower))?;
+        Some((follower, follower.finished.filter(|pass| pass.is_merge)?))
+    }
+
+    fn tally(&self, members: &[NodeId]) -> Tally {
+        let declared = members.iter().filter(|peer| self.followers.declared.contains(peer)).count();
+        let needed = self.state.map.quorum() - declared;
+        let mut tally = Tally { needed, missing: Vec::new(), lost: Vec::new(), has_everyone: true };
+        let (mut last_fence, mut first_pass) = (0, u64::MAX);
+        for &peer in members.iter().filter(|peer| !self.followers.declared.contains(peer)) {
+            if Some(peer) == self.state.me {
+                tally
+                    .lost
+                    .extend((self.state.identity.condition == Condition::Lost).then_some(peer));
+                continue;
+            }
+            let merged = self.merged_from(peer);
+            match merged.map(|(_, pass)| pass.condition) {
+                Some(Condition::Voting) => tally.needed = tally.needed.saturating_sub(1),
+                condition => {
+                    tally.missing.push(peer);
+                    tally.lost.extend((condition == Some(Condition::Lost)).then_some(peer));
+                }
+            }
+            match merged.and_then(|(follower, pass)| Some((follower.fenced?, pass.began))) {
+                Some((fenced, began)) => {
+                    (last_fence, first_pass) = (last_fence.max(fenced), first_pass.min(began));
+                }
+                None => tally.has_everyone = false,
+            }
+        }
+        tally.has_everyone &= last_fence < first_pass;
+        tally
+    }
+
+    /// The merges that keep it from voting at all.
+    fn unrecovered(&self) -> Vec<Tally> {
+        let faults = self.state.map.faults();
+        let tallies = self.homes().into_iter().map(|members| self.tally(&members));
+        tallies.filter(|t| t.needed > 0 && !(t.has_everyone && t.lost.len() <= faults)).collect()
+    }
+
+    /// The merges that keep it from voting on new slots.
+    fn unadopted(&self) -> Vec<Tally> {
+        let tallies = self.sources().into_iter().map(|members| self.tally(&members));
+        tallies.filter(|tally| tally.needed > 0).collect()
+    }
+
+    /// Stages the end of each merge that is complete. What it merged is staged before that.
+    pub(super) fn finish_merges(&mut self) {
+        if !self.is_merging() || self.state.me.is_none() || self.staging.is_changing_state() {
+            return;
+        }
+        if !self.state.is_voting() {
+            if self.unrecovered().is_empty() {
+                self.resume_voting();
+            }
+        } else if self.unadopted().is_empty() {
+            self.next.identity.merged = self.next.identity.merged.union(&self.owned);
+            self.staging.state(&self.next);
+        }
+    }
+
+    fn resume_voting(&mut self) {
+        self.next.identity.condition = Condition::Voting;
+        self.next.identity.merged = self.next.identity.merged.union(&self.next.established());
+        self.staging.state(&self.next);
+    }
+
+    pub(super) fn apply_override(&mut self, order: Signed<Override>) -> Outcome {
+        let map = self.state.map.clone();
+        let applies = self.is_merging()
+            && !self.staging.is_changing_state()
+            && Some(order.body.node) == self.state.me
+            && order.body.ticket == self.followers.ticket
+            && order.is_by(&map.cluster, &map.cluster.operator);
+        let identity = &self.state.identity;
+        match order.body.remedy {
+            // An intact disk is not enough if it never had the slots.
+            Remedy::Vouch
+                if applies
+                    && identity.condition == Condition::Unproven
+                    && identity.merged.covers(&self.state.established()) =>
+            {
+                self.resume_voting();
+            }
+            Remedy::Declare(faulty) if applies => {
+                let mut declared = self.followers.declared.clone();
+                declared.extend(faulty);
+                let is_tolerable = |members: &Vec<NodeId>| {
+                    members.iter().filter(|peer| declared.contains(peer)).count() <= map.faults()
+                };
+                if declared.contains(&order.body.node)
+                    || !map.layouts().flat_map(|layout| layout.groups.values()).all(is_tolerable)
+                {
+                    return Err(Refusal::Inapplicable.into());
+                }
+                self.followers.declared = declared;
+                self.finish_merges();
+            }
+            _ => return Err(Refusal::Inapplicable.into()),
+        }
+        Ok(())
+    }
+
+    /// What it waits for, if it is merging.
+    pub(super) fn wait(&self) -> Option<Wait> {
+        if !self.is_merging() {
+            return None;
+        }
+        let open = if self.state.is_voting() { self.unadopted() } else { self.unrecovered() };
+        let union = |list: fn(&Tally) -> &Vec<NodeId>| {
+            open.iter().flat_map(list).copied().collect::<BTreeSet<_>>().into_iter().collect()
+        };
+        Some(Wait {
+            ticket: self.followers.ticket,
+            needed: open.iter().map(|tally| tally.needed as u32).max().unwrap_or(0),
+            missing: union(|tally| &tally.missing),
+            lost: union(|tally| &tally.lost),
+        })
+    }
+
+    /// Whether it has once reached the end of 2f+1 feeds of each group that it takes slots from.
+    pub(super) fn has_copied(&self) -> bool {
+        let is_copied = |peer: &&NodeId| {
+            self.followers.get(**peer).is_some_and(|follower| follower.finished.is_some())
+        };
+        let enough = |members: &Vec<NodeId>| {
+            members.iter().filter(is_copied).count() >= self.state.map.quorum()
+        };
+        self.state.me.is_some() && self.sources().iter().all(enough)
+    }
+}

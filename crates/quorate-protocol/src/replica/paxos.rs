@@ -1,0 +1,116 @@
+//! Ties the acceptor to sessions, records and the disk.
+
+use super::acceptor::{Suitor, Verdict};
+use super::staging::Waiter;
+use super::state::Name;
+use super::{Outcome, Replica};
+use crate::fact::{Fact, Topic};
+use crate::proposal::{Ballot, Proposal};
+use crate::record::{Key, Version};
+use crate::storage::{Damaged, Storage};
+use crate::wire::{Denial, Refusal, Reply};
+
+/// The most prepares of one session that wait in lines.
+const MAX_IN_LINE: usize = 4096;
+
+impl<S: Storage> Replica<S> {
+    /// A ballot may be promised only under a ceiling that is on disk or on its way there.
+    fn check_ceiling(&self, key: &Key, ballot: &Ballot) -> Result<(), Denial> {
+        match self.facts.get(&Topic::Ceiling(key.namespace)) {
+            Some(Fact::Ceiling(ceiling)) if ballot.time <= ceiling.body.time => Ok(()),
+            _ => Err(Denial::Violation),
+        }
+    }
+
+    pub(super) fn prepare(&mut self, suitor: Suitor) -> Outcome {
+        self.check_serves(&suitor.key.id)?;
+        self.check_ceiling(&suitor.key, &suitor.prepare.ballot)?;
+        match self.sessions.get(suitor.session) {
+            Some(session) if session.in_line < MAX_IN_LINE => session.in_line += 1,
+            _ => return Err(Refusal::Overloaded.into()),
+        }
+        self.acceptor.prepare(self.now.steady, suitor);
+        Ok(())
+    }
+
+    /// Tells suitors what the acceptor has decided.
+    pub(super) fn deliver_verdicts(&mut self) {
+        self.acceptor.poll(self.now.steady);
+        while !self.acceptor.verdicts.is_empty() {
+            for (suitor, verdict) in std::mem::take(&mut self.acceptor.verdicts) {
+                let Suitor { session, request, key, prepare } = suitor;
+                let Some(open) = self.sessions.get(session) else {
+                    self.acceptor.release(&key, &prepare.ballot);
+                    continue;
+                };
+                open.in_line -= 1;
+                match verdict {
+                    Verdict::Promised => {
+                        let outcome = self.promise(suitor);
+                        self.conclude(session, request, outcome);
+                    }
+                    Verdict::Outbid(promised) => {
+                        self.sessions.reply(session, Reply::Outbid { request, promised });
+                    }
+                    Verdict::Left => {}
+                }
+            }
+            self.acceptor.poll(self.now.steady);
+        }
+    }
+
+    /// Sends a promise, once its ceiling is on disk.
+    pub(super) fn promise(&mut self, suitor: Suitor) -> Outcome {
+        let Suitor { session, request, key, prepare } = suitor;
+        if !self.acceptor.covers(&key.namespace, &prepare.ballot) {
+            self.check_room(0)?;
+            self.staging.wait(Waiter::Promise(suitor));
+            return Ok(());
+        }
+        let answer = self.answer(session, &key, prepare.want)?;
+        let proposals = self.acceptor.proposals(key, prepare.pursuit);
+        for proposal in &proposals {
+            self.sessions.introduce(session, proposal.writer(), &self.verifier);
+        }
+        let forgotten = match prepare.pursuit {
+            Some(pursuit) if self.acceptor.may_have_forgotten(&key.namespace, &pursuit.since) => {
+                self.records.version(&key)? > pursuit.base
+            }
+            _ => false,
+        };
+        self.sessions.reply(session, Reply::Promised { request, answer, proposals, forgotten });
+        Ok(())
+    }
+
+    /// Accepts a verified proposal, or returns the higher ballot that was promised.
+    pub(super) fn accept(&mut self, proposal: Proposal) -> Outcome<Option<Ballot>> {
+        self.check_ceiling(&proposal.key, &proposal.bid.ballot)?;
+        if let Err(promised) = self.acceptor.admit(self.now.steady, &proposal) {
+            return Ok(Some(promised));
+        }
+        self.keep_proposal(proposal)?;
+        Ok(None)
+    }
+
+    /// Keeps a verified proposal, unless one with a higher ballot is known. Showing a proposal is
+    /// always safe, whether it came by an accept or by a merge.
+    pub(super) fn keep_proposal(&mut self, proposal: Proposal) -> Result<(), Damaged> {
+        let (key, base) = (proposal.key, proposal.bid.base);
+        if self.records.version(&key)? > base {
+            self.acceptor.keep_superseded(self.now.steady, proposal);
+        } else if self.acceptor.live(key, base).is_none_or(|l| l.bid.ballot < proposal.bid.ballot) {
+            self.remember_writer(proposal.writer());
+            let fact = Fact::Proposal(Box::new(proposal.clone()));
+            self.staging.note(self.now.steady, Name::Fact(fact.topic()).set(&fact));
+            self.acceptor.keep_live(proposal);
+        }
+        Ok(())
+    }
+
+    /// Takes off the disk the proposals that a durable record supersedes.
+    pub(super) fn supersede(&mut self, key: Key, version: Version) {
+        for base in self.acceptor.supersede(self.now.steady, key, version) {
+            self.staging.note(self.now.steady, Name::Fact(Topic::Proposal(key, base)).delete());
+        }
+    }
+}

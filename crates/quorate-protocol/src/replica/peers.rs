@@ -1,0 +1,287 @@
+//! Which peers a replica follows, and how far it has got with each.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use super::state::{Bookmark, Name};
+use super::{Output, Replica};
+use crate::crypto::Digest;
+use crate::fact::{Fact, Topic};
+use crate::incarnation::{Condition, Standing};
+use crate::map::{Node, NodeId};
+use crate::record::{Fingerprint, Key};
+use crate::status::FeedStatus;
+use crate::storage::Storage;
+use crate::table::{RecentSet, Table, table};
+use crate::time::{Micros, SECOND};
+use crate::wire::{Cursor, Page, RequestId};
+
+/// How many of the newest records a replica recognises by fingerprint alone.
+const SEEN: usize = 1 << 16;
+/// A follower that has found this many pages with something missing in one pass has a backlog.
+const BACKLOG_PAGES: u64 = 4;
+
+/// Where a pass stands.
+pub(super) enum Step {
+    Idle,
+    Fencing,
+    Listing {
+        after: Option<Topic>,
+    },
+    Pulling,
+    Reviewing(Box<Page>),
+    Fetching {
+        page: Box<Page>,
+        missing: VecDeque<(Key, Fingerprint)>,
+        asked: Vec<(Key, Fingerprint)>,
+    },
+}
+
+/// How a pass began.
+#[derive(Clone, Copy)]
+pub(super) struct Pass {
+    /// On [`Followers::clock`].
+    pub(super) began: u64,
+    /// The peer's.
+    pub(super) condition: Condition,
+    /// Whether it takes in ceilings and proposals too.
+    pub(super) is_merge: bool,
+}
+
+pub(super) struct Follower {
+    pub(super) peer: NodeId,
+    node: Node,
+    pub(super) connected: bool,
+    pub(super) standing: Option<Arc<Standing>>,
+    /// The peer's incarnation number, in which `fenced` and `finished` hold.
+    pub(super) incarnation: u32,
+    /// When it recorded this replica's incarnation, on [`Followers::clock`].
+    pub(super) fenced: Option<u64>,
+    pub(super) pass: Option<Pass>,
+    /// The last pass that reached the end of its feed.
+    pub(super) finished: Option<Pass>,
+    pub(super) step: Step,
+    /// The request in flight, and when it was sent.
+    pub(super) asked: Option<(RequestId, Micros)>,
+    pub(super) wake: Micros,
+    pub(super) not_before: Micros,
+    pub(super) round_trip: Micros,
+    pub(super) bookmark: Bookmark,
+    /// Whether fingerprints alone are likely to do for the next page.
+    pub(super) brief: bool,
+    /// The hash of its lasting facts, as last seen and as last listed.
+    pub(super) facts_offered: Option<Digest>,
+    pub(super) facts_listed: Option<Digest>,
+    /// Whether the page in hand lists something that this replica lacked.
+    pub(super) has_missed: bool,
+    pages_missed: u64,
+    lag: u64,
+    /// When the lag was at its peak, and what it was.
+    peak: (Micros, u64),
+    pub(super) lies: u64,
+}
+
+impl Follower {
+    fn new(peer: NodeId, node: Node, bookmark: Bookmark) -> Self {
+        Self {
+            peer,
+            node,
+            connected: false,
+            standing: None,
+            incarnation: 0,
+            fenced: None,
+            pass: None,
+            finished: None,
+            step: Step::Idle,
+            asked: None,
+            wake: Micros::MAX,
+            not_before: 0,
+            round_trip: 0,
+            bookmark,
+            brief: false,
+            facts_offered: None,
+            facts_listed: None,
+            has_missed: false,
+            pages_missed: 0,
+            lag: 0,
+            peak: (0, 0),
+            lies: 0,
+        }
+    }
+
+    /// Drops the pass in hand, and begins another at `wake`. The cursor keeps its progress.
+    pub(super) fn abandon(&mut self, wake: Micros) {
+        (self.step, self.pass, self.asked) = (Step::Idle, None, None);
+        self.wake = wake.max(self.not_before);
+    }
+
+    pub(super) fn disconnected(&mut self) {
+        (self.connected, self.standing, self.pages_missed) = (false, None, 0);
+        self.abandon(Micros::MAX);
+    }
+
+    /// Notes that a page is done, and returns whether it listed anything that was lacking.
+    pub(super) fn note_progress(&mut self, now: Micros, remaining: u64) -> bool {
+        let has_missed = std::mem::take(&mut self.has_missed);
+        self.pages_missed =
+            if remaining == 0 { 0 } else { self.pages_missed + u64::from(has_missed) };
+        self.lag = remaining;
+        if remaining == 0 || remaining > self.peak.1 {
+            self.peak = (now, remaining);
+        }
+        has_missed
+    }
+
+    fn seconds_left(&self, now: Micros) -> Option<u64> {
+        let done = u128::from(self.peak.1.saturating_sub(self.lag));
+        let micros = (u128::from(self.lag) * u128::from(now - self.peak.0)).checked_div(done)?;
+        u64::try_from(micros / u128::from(SECOND)).ok()
+    }
+}
+
+pub(super) struct Followers {
+    /// A follower is taken out while it acts.
+    pub(super) each: BTreeMap<NodeId, Option<Follower>>,
+    /// The other members of its own group, in any layout.
+    mates: BTreeSet<NodeId>,
+    /// Bookmarks from the disk that no follower has taken up yet.
+    bookmarks: BTreeMap<NodeId, Bookmark>,
+    /// Records that it has lately staged, or found superseded.
+    pub(super) seen: RecentSet<Fingerprint>,
+    /// Which peer was last asked for a key, and when.
+    pub(super) fetching: Table<Key, (NodeId, Micros)>,
+    /// Until when nobody waits for a peer's fetches.
+    pub(super) distrusted: BTreeMap<NodeId, Micros>,
+    /// Numbers requests, and orders fences and passes.
+    pub(super) clock: u64,
+    /// Names the current wait, for an override.
+    pub(super) ticket: u64,
+    /// The peers that the operator has declared faulty for this wait.
+    pub(super) declared: BTreeSet<NodeId>,
+    pub(super) behind: bool,
+}
+
+impl Followers {
+    pub(super) fn new(bookmarks: BTreeMap<NodeId, Bookmark>, ticket: u64, seed: u64) -> Self {
+        Self {
+            each: BTreeMap::new(),
+            mates: BTreeSet::new(),
+            bookmarks,
+            seen: RecentSet::new(SEEN, seed),
+            fetching: table(seed),
+            distrusted: BTreeMap::new(),
+            clock: 0,
+            ticket,
+            declared: BTreeSet::new(),
+            behind: false,
+        }
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Follower> {
+        self.each.values().flatten()
+    }
+
+    pub(super) fn get(&self, peer: NodeId) -> Option<&Follower> {
+        self.each.get(&peer)?.as_ref()
+    }
+
+    pub(super) fn mates(&self) -> impl Iterator<Item = NodeId> {
+        self.mates.iter().copied()
+    }
+
+    pub(super) fn is_mate(&self, peer: NodeId) -> bool {
+        self.mates.contains(&peer)
+    }
+
+    /// Begins a new wait, in a new epoch or incarnation. Nothing done so far counts toward it.
+    pub(super) fn restart(&mut self, ticket: u64) {
+        self.ticket = ticket;
+        self.declared.clear();
+        self.seen.clear();
+        for follower in self.each.values_mut().flatten() {
+            (follower.fenced, follower.finished) = (None, None);
+            follower.abandon(0);
+        }
+    }
+
+    /// Whether more than `faults` peers, and so an honest one, show a backlog.
+    pub(super) fn has_backlog(&self, faults: usize) -> bool {
+        self.iter().filter(|follower| follower.pages_missed >= BACKLOG_PAGES).count() > faults
+    }
+
+    /// The median guess, which liars can't move far.
+    pub(super) fn seconds_left(&self, now: Micros) -> Option<u64> {
+        let mut guesses: Vec<u64> = self.iter().filter_map(|f| f.seconds_left(now)).collect();
+        guesses.sort_unstable();
+        guesses.get(guesses.len() / 2).copied()
+    }
+
+    pub(super) fn report(&self) -> Vec<FeedStatus> {
+        let report = |&Follower { peer, connected, lag, lies, .. }| FeedStatus {
+            peer,
+            connected,
+            lag,
+            lies,
+        };
+        self.iter().map(report).collect()
+    }
+}
+
+impl<S: Storage> Replica<S> {
+    /// Whether the peer speaks in the latest incarnation of it that is known.
+    pub(super) fn is_current(&self, follower: &Follower) -> bool {
+        matches!(
+            self.facts.get(&Topic::Incarnation(follower.peer)),
+            Some(Fact::Incarnation(known)) if known.body.number == follower.incarnation
+        )
+    }
+
+    /// Follows its own group, and the groups that it takes slots from.
+    pub(super) fn choose_peers(&mut self) {
+        let Some(me) = self.state.me else { return };
+        let (map, now) = (self.state.map.clone(), self.now.steady);
+        self.followers.mates = map.mates(me).filter(|&peer| peer != me).collect();
+        let mut wanted = self.followers.mates.clone();
+        wanted.extend(self.sources().into_iter().flatten().filter(|&peer| peer != me));
+
+        let Followers { each, bookmarks, .. } = &mut self.followers;
+        for (peer, follower) in each.extract_if(.., |peer, _| !wanted.contains(peer)) {
+            self.sessions.outputs.push(Output::Disconnect(peer));
+            bookmarks.extend(follower.map(|follower| (peer, follower.bookmark)));
+        }
+        for (&peer, node) in map.nodes.iter().filter(|(peer, _)| wanted.contains(peer)) {
+            let start = || Bookmark { cursor: Cursor::default(), slots: self.kept.clone() };
+            let place = each.entry(peer).or_default();
+            if place.as_ref().is_none_or(|follower| follower.node != *node) {
+                let bookmark = place.take().map(|old| old.bookmark).or(bookmarks.remove(&peer));
+                *place = Some(Follower::new(peer, node.clone(), bookmark.unwrap_or_else(start)));
+                self.sessions.outputs.push(Output::Connect(peer, node.clone()));
+            }
+            // A cursor says nothing about slots that were not kept all along.
+            if let Some(Follower { bookmark, .. }) =
+                place.as_mut().filter(|f| f.bookmark.slots != self.kept)
+            {
+                let cursor = Some(bookmark.cursor).filter(|_| bookmark.slots.covers(&self.kept));
+                *bookmark = Bookmark { cursor: cursor.unwrap_or_default(), ..start() };
+                self.staging.note(now, Name::Cursor(peer).set(bookmark));
+            }
+        }
+        for peer in std::mem::take(bookmarks).into_keys() {
+            self.staging.note(now, Name::Cursor(peer).delete());
+        }
+    }
+
+    /// Moves every follower whose time has come.
+    pub(super) fn poll_followers(&mut self) {
+        let now = self.now.steady;
+        let due: Vec<NodeId> =
+            self.followers.iter().filter(|f| f.wake <= now).map(|f| f.peer).collect();
+        for peer in due {
+            self.with_follower(peer, Self::follow);
+        }
+        let behind = self.followers.has_backlog(self.state.map.faults());
+        if std::mem::replace(&mut self.followers.behind, behind) != behind {
+            self.announce();
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Answers to reads, probes and write-backs.
+
+use super::staging::Waiter;
+use super::{Outcome, Replica, SessionId};
+use crate::credential::Holder;
+use crate::record::{Fingerprint, Height, Key, Record, Stamp};
+use crate::storage::Storage;
+use crate::wire::{Answer, Denial, Refusal, Reply, RequestId, Want};
+
+impl<S: Storage> Replica<S> {
+    /// What it holds for `key`, having introduced the signer if the answer names one.
+    pub(super) fn answer(&mut self, session: SessionId, key: &Key, want: Want) -> Outcome<Answer> {
+        self.check_serves(&key.id)?;
+        self.counters.lookups += 1;
+        let answer = self.records.answer(key, want)?;
+        if let Answer::Record(record) = &answer {
+            self.sessions.introduce(session, record.writer(), &self.verifier);
+        }
+        Ok(answer)
+    }
+
+    pub(super) fn read(
+        &mut self,
+        session: SessionId,
+        request: RequestId,
+        key: Key,
+        want: Want,
+    ) -> Outcome {
+        let answer = self.answer(session, &key, want)?;
+        self.sessions.reply(session, Reply::Holds { request, answer });
+        Ok(())
+    }
+
+    pub(super) fn probe(
+        &mut self,
+        session: SessionId,
+        request: RequestId,
+        key: Key,
+        height: Height,
+    ) -> Outcome {
+        self.check_serves(&key.id)?;
+        self.counters.lookups += 1;
+        let header = self.records.header_from(&key, height)?.map(Box::new);
+        if let Some(header) = &header {
+            let writer = Holder { namespace: key.namespace, key: header.1.signer };
+            self.sessions.introduce(session, writer, &self.verifier);
+        }
+        self.sessions.reply(session, Reply::Probed { request, header });
+        Ok(())
+    }
+
+    pub(super) fn write_back(
+        &mut self,
+        session: SessionId,
+        request: RequestId,
+        record: Record,
+    ) -> Outcome {
+        let (key, stamp) = (record.key, record.stamp());
+        self.check_serves(&key.id)?;
+        if !self.records.is_below(&key, &stamp)? {
+            return self.confirm_write_back(session, request, key, stamp);
+        }
+        self.check_room(0)?;
+        if self.staging.bytes() > self.tuning.max_staged_bytes / 2 {
+            return Err(Refusal::Overloaded.into());
+        }
+        if self.staging.stamp(&key) < Some(&stamp) {
+            let verified = self.verifier.records(vec![record], &mut self.rng);
+            for record in verified.ok_or(Denial::Violation)? {
+                self.stage(record)?;
+            }
+        }
+        self.staging.wait_for(&key, &stamp, Waiter::WriteBack { session, request, key, stamp });
+        Ok(())
+    }
+
+    /// Answers a write-back of the record with `stamp`, now that it or a higher one is durable.
+    pub(super) fn confirm_write_back(
+        &mut self,
+        session: SessionId,
+        request: RequestId,
+        key: Key,
+        stamp: Stamp,
+    ) -> Outcome {
+        self.check_serves(&key.id)?;
+        let written = Fingerprint::of(&stamp.leaf(&key));
+        if self.records.storage.fingerprint(&key)? != Some(written) {
+            return self.read(session, request, key, Want::Record);
+        }
+        self.sessions
+            .reply(session, Reply::Holds { request, answer: Answer::Fingerprint(written) });
+        Ok(())
+    }
+}

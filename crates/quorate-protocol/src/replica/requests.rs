@@ -1,0 +1,141 @@
+//! Decides what each session may ask, and hands its requests on.
+
+use super::acceptor::Suitor;
+use super::{Outcome, Replica, SessionId};
+use crate::credential::{Credential, Holder, Role};
+use crate::fact::{Fact, Topic};
+use crate::map::Epoch;
+use crate::record::Key;
+use crate::storage::Storage;
+use crate::wire::{Denial, Refusal, Reply, Request};
+
+use super::Machine;
+
+impl<S: Storage> Replica<S> {
+    pub(super) fn request(&mut self, session: SessionId, request: Request) -> Outcome {
+        let Some(open) = self.sessions.get(session) else { return Ok(()) };
+        let client = open.grant.as_ref().map(|grant| (grant.holder(), grant.role));
+        match (open.epoch, request, client) {
+            (None, Request::Hello { credential, epoch }, _) => {
+                self.hello(session, credential, epoch)
+            }
+            (None, ..) => Err(Denial::Violation.into()),
+            (_, Request::Map(map), _) => {
+                self.offer_map(map);
+                Ok(())
+            }
+            (_, request, Some((holder, role))) => {
+                self.client_request(session, holder, role, request)
+            }
+            (_, request, None) => self.keyed_request(session, request),
+        }
+    }
+
+    fn hello(
+        &mut self,
+        session: SessionId,
+        credential: Option<Box<Credential>>,
+        epoch: Epoch,
+    ) -> Outcome {
+        let Some(open) = self.sessions.get(session) else { return Ok(()) };
+        if let Some(credential) = credential {
+            let (holder, grant) = (credential.holder(), credential.grant.body.clone());
+            if holder.key != open.key {
+                return Err(Denial::BadCredential.into());
+            }
+            if self.verifier.writer(&holder) != Some(&credential) {
+                let verified = credential.verify(&self.state.map.cluster);
+                self.verifier.trust(verified.ok_or(Denial::BadCredential)?);
+            }
+            if grant.has_expired(self.now.wall) {
+                return Err(Denial::Expired.into());
+            }
+            if self.facts.contains_key(&Topic::Revoked(holder)) {
+                return Err(Denial::Revoked.into());
+            }
+            open.grant = Some(grant);
+        }
+        open.epoch = Some(epoch);
+        self.sessions.bring_up_to_date(session);
+        Ok(())
+    }
+
+    /// A client names keys by id alone, so it can't reach outside its namespace.
+    fn client_request(
+        &mut self,
+        session: SessionId,
+        holder: Holder,
+        role: Role,
+        request: Request,
+    ) -> Outcome {
+        let namespace = holder.namespace;
+        let key = |id| Key { namespace, id };
+        let writes = role == Role::Writer;
+        match request {
+            Request::Read { request, id, want } => self.read(session, request, key(id), want),
+            Request::WriteBack { request, record } if record.key.namespace == namespace => {
+                self.write_back(session, request, *record)
+            }
+            Request::Probe { request, id, height } if writes => {
+                self.probe(session, request, key(id), height)
+            }
+            Request::Write { request, batch } if writes => {
+                self.write(session, request, holder, batch)
+            }
+            Request::Prepare { request, prepare } if writes => {
+                self.prepare(Suitor { session, request, key: key(prepare.id), prepare })
+            }
+            Request::Release { id, ballot } if writes => {
+                self.acceptor.release(&key(id), &ballot);
+                Ok(())
+            }
+            Request::Learn(fact) if fact.topic().namespace().is_none_or(|own| own == namespace) => {
+                self.offered(fact)
+            }
+            Request::Status { request } => self.report(session, request),
+            _ => Err(Denial::Violation.into()),
+        }
+    }
+
+    /// Peers and the operator are known by their keys.
+    fn keyed_request(&mut self, session: SessionId, request: Request) -> Outcome {
+        let Some(key) = self.sessions.get(session).map(|open| open.key) else { return Ok(()) };
+        let peer = self.state.map.node_with_key(&key);
+        if peer.is_none() && key != self.state.map.cluster.operator {
+            // It may be a newcomer whose map is not on disk here yet.
+            return Err(Refusal::Inapplicable.into());
+        }
+        match (request, peer) {
+            (Request::Learn(fact), _) => self.offered(fact),
+            (Request::Status { request }, _) => self.report(session, request),
+            (Request::Facts { request, after, lasting }, _) => {
+                self.list_facts(session, request, after, lasting)
+            }
+            (Request::Override { request, order }, _) => {
+                self.apply_override(order)?;
+                self.sessions.reply(session, Reply::Done { request });
+                Ok(())
+            }
+            (Request::Fence { request, incarnation }, Some(peer)) => {
+                self.fence(session, request, peer, incarnation)
+            }
+            (Request::Pull { request, cursor, brief }, Some(peer)) => {
+                self.list_feed(session, request, peer, cursor, brief)
+            }
+            (Request::Fetch { request, keys }, Some(_)) => self.fetch(session, request, &keys),
+            _ => Err(Denial::Violation.into()),
+        }
+    }
+
+    /// Proposals come only by an accept or a merge.
+    fn offered(&mut self, fact: Fact) -> Outcome {
+        let valid = !matches!(fact, Fact::Proposal(_)) && self.learn(fact)?;
+        if valid { Ok(()) } else { Err(Denial::Violation.into()) }
+    }
+
+    fn report(&mut self, session: SessionId, request: u64) -> Outcome {
+        let status = Box::new(self.status());
+        self.sessions.reply(session, Reply::Status { request, status });
+        Ok(())
+    }
+}

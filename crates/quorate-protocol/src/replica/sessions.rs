@@ -1,0 +1,163 @@
+//! Who is at the other end of each session, and what it has been told.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::{Output, SessionId};
+use crate::credential::{Grant, Holder};
+use crate::crypto::PublicKey;
+use crate::incarnation::Standing;
+use crate::map::{Epoch, Map};
+use crate::table::{Table, table};
+use crate::time::{Micros, Now, SECOND};
+use crate::verifier::Verifier;
+use crate::wire::{Denial, Refusal, Reply, RequestId};
+
+/// How long a session may last without a credential or a key that the map knows.
+const STRANGER_PATIENCE: Micros = 10 * SECOND;
+
+pub(super) struct Session {
+    pub(super) key: PublicKey,
+    /// Present once it has shown a valid credential.
+    pub(super) grant: Option<Grant>,
+    /// The newest map that it has. Present once it has said hello.
+    pub(super) epoch: Option<Epoch>,
+    /// The bytes of its writes that wait for the disk.
+    pub(super) staged_bytes: usize,
+    /// How many of its prepares wait in line.
+    pub(super) in_line: usize,
+    opened: Micros,
+    /// The serial number of the last standing that it was sent.
+    told: u64,
+    introduced: BTreeSet<Holder>,
+}
+
+/// Every reply passes through here, so none leaves before the standing that it is given under.
+pub(super) struct Sessions {
+    open: Table<SessionId, Session>,
+    map: Map,
+    standing: Arc<Standing>,
+    serial: u64,
+    pub(super) refused: u64,
+    pub(super) outputs: Vec<Output>,
+}
+
+impl Sessions {
+    pub(super) fn new(map: Map, standing: Standing, seed: u64) -> Self {
+        let standing = Arc::new(standing);
+        Self { open: table(seed), map, standing, serial: 1, refused: 0, outputs: Vec::new() }
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.open.len()
+    }
+
+    pub(super) fn standing(&self) -> &Standing {
+        &self.standing
+    }
+
+    pub(super) fn get(&mut self, id: SessionId) -> Option<&mut Session> {
+        self.open.get_mut(&id)
+    }
+
+    pub(super) fn opened(&mut self, id: SessionId, key: PublicKey, now: Micros) {
+        let session = Session {
+            key,
+            grant: None,
+            epoch: None,
+            staged_bytes: 0,
+            in_line: 0,
+            opened: now,
+            told: 0,
+            introduced: BTreeSet::new(),
+        };
+        self.open.insert(id, session);
+    }
+
+    pub(super) fn closed(&mut self, id: SessionId) {
+        self.open.remove(&id);
+    }
+
+    /// Changes the standing. News of other replicas alone goes out with each session's next reply.
+    pub(super) fn announce(&mut self, map: &Map, standing: Standing) {
+        if standing == *self.standing {
+            return;
+        }
+        let own = |s: &Standing| (s.epoch, s.condition, s.adopting, s.behind);
+        let urgent = own(&standing) != own(&self.standing) || !standing.is_voting();
+        (self.map, self.standing, self.serial) = (map.clone(), standing.into(), self.serial + 1);
+        if urgent {
+            let ids: Vec<SessionId> = self.open.keys().copied().collect();
+            for id in ids {
+                self.bring_up_to_date(id);
+            }
+        }
+    }
+
+    /// Sends the map and the standing, if the session has said hello and lacks them.
+    pub(super) fn bring_up_to_date(&mut self, id: SessionId) -> Option<&mut Session> {
+        let session = self.open.get_mut(&id)?;
+        let epoch = session.epoch.as_mut()?;
+        if session.told != self.serial {
+            session.told = self.serial;
+            if *epoch < self.standing.epoch {
+                *epoch = self.standing.epoch;
+                self.outputs.push(Output::Reply(id, Reply::Map(self.map.signed().clone())));
+            }
+            self.outputs.push(Output::Reply(id, Reply::Standing(self.standing.clone())));
+        }
+        Some(session)
+    }
+
+    pub(super) fn reply(&mut self, id: SessionId, reply: Reply) {
+        if self.bring_up_to_date(id).is_some() {
+            self.outputs.push(Output::Reply(id, reply));
+        }
+    }
+
+    pub(super) fn refuse(&mut self, id: SessionId, request: RequestId, why: Refusal) {
+        self.refused += 1;
+        self.reply(id, Reply::Refused { request, why });
+    }
+
+    /// Sends a writer's credential, unless the session has had it.
+    pub(super) fn introduce(&mut self, id: SessionId, writer: Holder, verifier: &Verifier) {
+        if let Some(session) = self.open.get_mut(&id)
+            && !session.introduced.contains(&writer)
+            && let Some(credential) = verifier.writer(&writer)
+        {
+            session.introduced.insert(writer);
+            self.reply(id, Reply::Writer(Box::new(credential.clone())));
+        }
+    }
+
+    pub(super) fn deny(&mut self, id: SessionId, why: Denial) {
+        if self.open.remove(&id).is_some() {
+            self.outputs.extend([Output::Reply(id, Reply::Denied(why)), Output::Close(id)]);
+        }
+    }
+
+    fn deny_each(&mut self, verdict: impl Fn(&Session) -> Option<Denial>) {
+        let denied: Vec<_> =
+            self.open.iter().filter_map(|(&id, s)| Some((id, verdict(s)?))).collect();
+        denied.into_iter().for_each(|(id, why)| self.deny(id, why));
+    }
+
+    pub(super) fn revoke(&mut self, holder: Holder) {
+        self.deny_each(|session| {
+            (session.grant.as_ref()?.holder() == holder).then_some(Denial::Revoked)
+        });
+    }
+
+    /// Ends the sessions of strangers and of expired credentials.
+    pub(super) fn sweep(&mut self, now: Now) {
+        let map = self.map.clone();
+        self.deny_each(|session| match &session.grant {
+            Some(grant) => grant.has_expired(now.wall).then_some(Denial::Expired),
+            None => (now.steady > session.opened + STRANGER_PATIENCE
+                && session.key != map.cluster.operator
+                && map.node_with_key(&session.key).is_none())
+            .then_some(Denial::BadCredential),
+        });
+    }
+}

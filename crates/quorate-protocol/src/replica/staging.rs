@@ -1,0 +1,194 @@
+//! Group commit: one commit is on its way to the disk while the next one fills.
+
+use std::sync::Arc;
+
+use super::acceptor::Suitor;
+use super::state::{Commits, Identity, Name, State};
+use super::writes::OwedVote;
+use super::{Marker, Output, SessionId};
+use crate::crypto::Verified;
+use crate::map::SlotSet;
+use crate::record::{Hashed, Key, Namespace, Stamp};
+use crate::storage::Commit;
+use crate::table::{Table, table};
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::wire::RequestId;
+
+/// How long a note that nobody waits for may stay in memory.
+const LAZY: Micros = SECOND;
+const FULL_DISK_RETRY: Micros = 200 * MILLISECOND;
+
+pub(super) type Note = (Vec<u8>, Option<Vec<u8>>);
+pub(super) type Held = Arc<Verified<Hashed>>;
+
+/// Something to do once a commit is durable.
+pub(super) enum Waiter {
+    Vote(OwedVote),
+    WriteBack { session: SessionId, request: RequestId, key: Key, stamp: Stamp },
+    Promise(Suitor),
+    Fence { session: SessionId, request: RequestId },
+    Ceiling(Namespace, Micros),
+}
+
+impl Waiter {
+    /// The request that waits, if one does.
+    pub(super) fn request(&self) -> Option<(SessionId, RequestId)> {
+        match *self {
+            Self::Vote(OwedVote { session, request, .. })
+            | Self::WriteBack { session, request, .. }
+            | Self::Promise(Suitor { session, request, .. })
+            | Self::Fence { session, request } => Some((session, request)),
+            Self::Ceiling(..) => None,
+        }
+    }
+}
+
+/// One commit, and what waits for it.
+pub(super) struct Stage {
+    pub(super) commit: Commit,
+    pub(super) waiters: Vec<Waiter>,
+    /// The state that takes effect with it.
+    pub(super) state: Option<State>,
+    places: Table<Key, usize>,
+    bytes: usize,
+    /// When it should go to the disk.
+    due: Micros,
+}
+
+impl Stage {
+    fn new(seed: u64) -> Self {
+        let (commit, places) = (Commit::default(), table(seed));
+        Self { commit, waiters: Vec::new(), state: None, places, bytes: 0, due: Micros::MAX }
+    }
+
+    fn stamp(&self, key: &Key) -> Option<&Stamp> {
+        self.places.get(key).map(|&place| &self.commit.records[place].stamp)
+    }
+}
+
+pub(super) struct Staging {
+    open: Stage,
+    flying: Option<(Stage, Marker)>,
+    commits: Commits,
+    /// No commit starts before this.
+    hold_until: Micros,
+    started: Micros,
+    /// Set while the disk is full: when to try the commit in flight again.
+    retry: Option<Micros>,
+    seed: u64,
+}
+
+impl Staging {
+    pub(super) fn new(commits: Commits, seed: u64) -> Self {
+        let open = Stage::new(seed);
+        Self { open, flying: None, commits, hold_until: 0, started: 0, retry: None, seed }
+    }
+
+    fn stages(&self) -> impl Iterator<Item = &Stage> {
+        std::iter::once(&self.open).chain(self.flying.as_ref().map(|(stage, _)| stage))
+    }
+
+    /// The stamp of the highest record of `key` that is on its way to the disk.
+    pub(super) fn stamp(&self, key: &Key) -> Option<&Stamp> {
+        self.stages().find_map(|stage| stage.stamp(key))
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.stages().map(|stage| stage.bytes).sum()
+    }
+
+    pub(super) fn is_disk_full(&self) -> bool {
+        self.retry.is_some()
+    }
+
+    /// Whether a change of state has yet to take effect.
+    pub(super) fn is_changing_state(&self) -> bool {
+        self.stages().any(|stage| stage.state.is_some())
+    }
+
+    /// Asks for a commit as soon as may be.
+    pub(super) fn hurry(&mut self) {
+        self.open.due = 0;
+    }
+
+    /// Adds a record that is higher than any other of its key.
+    pub(super) fn record(&mut self, record: Held) {
+        let Stage { commit, places, bytes, .. } = &mut self.open;
+        *bytes += record.record.ciphertext.len() + size_of::<Hashed>();
+        let place = *places.entry(record.record.key).or_insert(commit.records.len());
+        match commit.records.get_mut(place) {
+            Some(lower) => *lower = record,
+            None => commit.records.push(record),
+        }
+        self.hurry();
+    }
+
+    pub(super) fn note(&mut self, now: Micros, note: Note) {
+        self.open.bytes += note.1.as_ref().map_or(0, Vec::len);
+        self.open.commit.notes.push(note);
+        self.open.due = self.open.due.min(now + LAZY);
+    }
+
+    pub(super) fn keep_only(&mut self, slots: SlotSet) {
+        self.open.commit.keep_only = Some(slots);
+    }
+
+    pub(super) fn state(&mut self, state: &State) {
+        self.open.commit.notes.push(Name::Identity.set(&state.identity));
+        self.open.state = Some(state.clone());
+        self.hurry();
+    }
+
+    /// Waits until everything staged so far is durable.
+    pub(super) fn wait(&mut self, waiter: Waiter) {
+        self.open.waiters.push(waiter);
+        self.hurry();
+    }
+
+    /// Waits until the first staged record of `key` that reaches `stamp` is durable.
+    pub(super) fn wait_for(&mut self, key: &Key, stamp: &Stamp, waiter: Waiter) {
+        match &mut self.flying {
+            Some((stage, _)) if stage.stamp(key) >= Some(stamp) => stage.waiters.push(waiter),
+            _ => self.wait(waiter),
+        }
+    }
+
+    /// When the next commit should start, or the last be tried again.
+    pub(super) fn next_wake(&self) -> Micros {
+        match self.flying {
+            Some(_) => self.retry.unwrap_or(Micros::MAX),
+            None => self.open.due.max(self.hold_until),
+        }
+    }
+
+    /// Sends the open commit to the disk under the random `name`, or the one that found the disk
+    /// full again. Call it at [`Staging::next_wake`].
+    pub(super) fn launch(&mut self, now: Micros, name: u64, identity: &Identity) -> Output {
+        self.retry = self.retry.and(Some(Micros::MAX));
+        let (stage, marker) = self.flying.get_or_insert_with(|| {
+            let mut stage = std::mem::replace(&mut self.open, Stage::new(self.seed));
+            self.open.places.reserve(stage.places.len());
+            self.commits = Commits { last: name, previous: self.commits.last };
+            stage.commit.notes.push(Name::Commits.set(&self.commits));
+            self.started = now;
+            (stage, identity.marker(name))
+        });
+        Output::Commit(stage.commit.clone(), *marker)
+    }
+
+    /// Takes the commit that is now durable. If several requests shared it, the next one is held
+    /// until `interval` after its start; a lone writer never waits.
+    pub(super) fn land(&mut self, interval: Micros) -> Option<Stage> {
+        let (stage, _) = self.flying.take()?;
+        self.retry = None;
+        self.hold_until = if stage.waiters.len() > 1 { self.started + interval } else { 0 };
+        Some(stage)
+    }
+
+    /// Keeps everything staged for a later try, and returns the requests that waited for it.
+    pub(super) fn stall(&mut self, now: Micros) -> Vec<Waiter> {
+        self.retry = Some(now + FULL_DISK_RETRY);
+        let stages = self.flying.iter_mut().map(|(stage, _)| stage).chain([&mut self.open]);
+        stages.flat_map(|stage| stage.waiters.extract_if(.., |w| w.request().is_some())).collect()
+    }
+}

@@ -1,0 +1,214 @@
+//! A replica's own durable state, its notes on disk, and the proof of a disk by its marker.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Disk, Marker};
+use crate::crypto::{PublicKey, Signed, encode};
+use crate::fact::{Fact, Topic};
+use crate::incarnation::{Condition, Incarnation};
+use crate::map::{Map, NodeId, Phase, SignedMap, SlotSet};
+use crate::storage::{Commit, Damaged, Position, Storage};
+use crate::wire::Cursor;
+
+/// How many past incarnations' cursors stay valid.
+const LINEAGE: usize = 64;
+
+/// The name of a note. A changed format takes a new variant.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) enum Name {
+    Identity,
+    Map,
+    Commits,
+    Cursor(NodeId),
+    Fact(Topic),
+}
+
+impl Name {
+    pub(super) fn set(self, value: &impl BorshSerialize) -> (Vec<u8>, Option<Vec<u8>>) {
+        (encode(&self), Some(encode(value)))
+    }
+
+    pub(super) fn delete(self) -> (Vec<u8>, Option<Vec<u8>>) {
+        (encode(&self), None)
+    }
+}
+
+/// The random names of the last two commits. One is in flight at a time, so a disk extends its
+/// marker only if the marker names one of them.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Commits {
+    pub(super) last: u64,
+    pub(super) previous: u64,
+}
+
+/// How far a peer's feed has been taken in, and for which slots.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Bookmark {
+    pub(super) cursor: Cursor,
+    pub(super) slots: SlotSet,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Identity {
+    pub(super) key: PublicKey,
+    pub(super) incarnation: Option<Signed<Incarnation>>,
+    pub(super) condition: Condition,
+    /// The slots that it has merged, and so may vote on.
+    pub(super) merged: SlotSet,
+    /// Where the feed ended, on this disk, when each past incarnation did.
+    pub(super) lineage: Vec<Cursor>,
+}
+
+impl Identity {
+    pub(super) fn new(key: PublicKey, condition: Condition) -> Self {
+        let merged = SlotSet::from_fn(|_| false);
+        Self { key, incarnation: None, condition, merged, lineage: Vec::new() }
+    }
+
+    pub(super) fn nonce(&self) -> u64 {
+        self.incarnation.as_ref().map_or(0, |own| own.body.nonce)
+    }
+
+    pub(super) fn number(&self) -> u32 {
+        self.incarnation.as_ref().map_or(0, |own| own.body.number)
+    }
+
+    /// Begins an incarnation, which may not vote until it has merged.
+    pub(super) fn begin(&mut self, incarnation: Signed<Incarnation>, feed_end: Position) {
+        self.lineage.insert(0, Cursor { issuer: self.nonce(), position: feed_end });
+        self.lineage.truncate(LINEAGE);
+        self.incarnation = Some(incarnation);
+        if self.condition == Condition::Voting {
+            self.condition = Condition::Unproven;
+        }
+    }
+
+    /// The position up to which whoever holds `cursor` has seen this disk's feed.
+    pub(super) fn resume(&self, cursor: Cursor) -> Position {
+        if cursor.issuer == self.nonce() {
+            return cursor.position;
+        }
+        let ended = self.lineage.iter().find(|past| past.issuer == cursor.issuer);
+        ended.map_or(0, |ended| ended.position.min(cursor.position))
+    }
+
+    pub(super) fn marker(&self, commit: u64) -> Marker {
+        Marker { incarnation: self.nonce(), condition: self.condition, commit }
+    }
+}
+
+/// What decides whether, and on what, a replica votes. Changes take effect once they are on disk.
+#[derive(Clone, Debug)]
+pub(super) struct State {
+    pub(super) map: Map,
+    /// Its id, if the map names its key.
+    pub(super) me: Option<NodeId>,
+    pub(super) identity: Identity,
+}
+
+impl State {
+    pub(super) fn new(map: Map, identity: Identity) -> Self {
+        Self { me: map.node_with_key(&identity.key), map, identity }
+    }
+
+    pub(super) fn is_voting(&self) -> bool {
+        self.identity.condition == Condition::Voting
+    }
+
+    fn slots(&self, of: impl FnOnce(NodeId) -> SlotSet) -> SlotSet {
+        self.me.map_or_else(|| SlotSet::from_fn(|_| false), of)
+    }
+
+    /// Its slots in the layout in force.
+    pub(super) fn owned(&self) -> SlotSet {
+        self.slots(|me| self.map.layout.slots_of(me))
+    }
+
+    /// Its slots in any layout.
+    pub(super) fn kept(&self) -> SlotSet {
+        self.slots(|me| self.map.slots_kept_by(me))
+    }
+
+    /// Its slots before the change under way. Its own group's voters all have these.
+    pub(super) fn established(&self) -> SlotSet {
+        match &self.map.phase {
+            Phase::Switching { previous, .. } => self.slots(|me| previous.slots_of(me)),
+            _ => self.owned(),
+        }
+    }
+
+    /// Whether the map has given it slots that it has still to merge from their old owners.
+    pub(super) fn is_adopting(&self) -> bool {
+        matches!(self.map.phase, Phase::Switching { .. })
+            && !self.identity.merged.covers(&self.owned())
+    }
+
+    /// Moves to a newer map. Slots that it has not held throughout no longer count as merged.
+    pub(super) fn install(&mut self, map: Map) {
+        let since = |map: &Map| match map.phase {
+            Phase::Switching { since, .. } => Some(since),
+            _ => None,
+        };
+        let same_switch = since(&map).is_some() && since(&map) == since(&self.map);
+        *self = Self::new(map, self.identity.clone());
+        if !same_switch {
+            self.identity.merged = self.identity.merged.intersection(&self.established());
+        }
+    }
+}
+
+/// Everything that a store's notes hold.
+#[derive(Default)]
+pub(super) struct Notes {
+    pub(super) identity: Option<Identity>,
+    pub(super) map: Option<SignedMap>,
+    pub(super) commits: Commits,
+    pub(super) bookmarks: BTreeMap<NodeId, Bookmark>,
+    pub(super) facts: Vec<Fact>,
+}
+
+fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Damaged> {
+    borsh::from_slice(bytes).map_err(|error| Damaged(format!("a note is unreadable: {error}")))
+}
+
+impl Notes {
+    pub(super) fn read(storage: &impl Storage) -> Result<Self, Damaged> {
+        let mut notes = Self::default();
+        for (name, value) in storage.notes()? {
+            match decode(&name)? {
+                Name::Identity => notes.identity = Some(decode(&value)?),
+                Name::Map => notes.map = Some(decode(&value)?),
+                Name::Commits => notes.commits = decode(&value)?,
+                Name::Cursor(peer) => drop(notes.bookmarks.insert(peer, decode(&value)?)),
+                Name::Fact(_) => notes.facts.push(decode(&value)?),
+            }
+        }
+        Ok(notes)
+    }
+
+    /// What the disk proves. It votes at once only if it extends the marker of a finished merge.
+    pub(super) fn prove(&self, disk: &Disk) -> Condition {
+        let Some(identity) = &self.identity else { return Condition::Lost };
+        if disk.damaged || identity.condition == Condition::Lost {
+            return Condition::Lost;
+        }
+        let Some(marker) = disk.marker else { return Condition::Unproven };
+        let extends = [self.commits.last, self.commits.previous].contains(&marker.commit);
+        if !extends || marker.condition == Condition::Lost {
+            Condition::Lost
+        } else if marker == identity.marker(marker.commit) {
+            marker.condition
+        } else {
+            Condition::Unproven
+        }
+    }
+}
+
+/// The first commit of a new server's store. Without it an empty store counts as a lost disk. It
+/// proves nothing: the replica still merges before it votes.
+pub fn format(key: &PublicKey) -> Commit {
+    let identity = Identity::new(*key, Condition::Unproven);
+    Commit { notes: vec![Name::Identity.set(&identity)], ..Commit::default() }
+}

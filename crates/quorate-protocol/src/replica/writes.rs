@@ -1,0 +1,185 @@
+//! A writer's batch, from its arrival to the vote for it.
+
+use std::sync::Arc;
+
+use super::staging::Waiter;
+use super::{Outcome, Replica, SessionId};
+use crate::batch::{Batch, Item, MAX_ITEMS, is_well_formed};
+use crate::certificate::{VoteRoot, batch_leaf};
+use crate::credential::Holder;
+use crate::crypto::{Digest, Verified};
+use crate::map::Epoch;
+use crate::merkle::{MAX_DEPTH, Tree};
+use crate::proposal::{Ballot, Proposal};
+use crate::record::{Fingerprint, Hashed, Key, Proof, Record, Stamp, Version};
+use crate::storage::{Damaged, Storage};
+use crate::wire::{Denial, Refusal, Reply, RequestId};
+
+/// A batch whose signature is checked, with the others', just before the next commit.
+pub(super) struct Unchecked {
+    session: SessionId,
+    request: RequestId,
+    writer: Holder,
+    batch: Arc<Batch>,
+    stamps: Vec<Stamp>,
+    tree: Tree,
+    bytes: usize,
+}
+
+/// A vote to cast once a commit is durable.
+pub(super) struct OwedVote {
+    pub(super) session: SessionId,
+    pub(super) request: RequestId,
+    epoch: Epoch,
+    root: Digest,
+    outbid: Vec<(u16, Ballot)>,
+    /// The successors in the batch. Storing one ends its proposer's turn.
+    successors: Vec<(Key, Version)>,
+    pub(super) bytes: usize,
+}
+
+impl<S: Storage> Replica<S> {
+    /// Whether there is room to stage anything, for a session that has `staged` bytes waiting.
+    pub(super) fn check_room(&self, staged: usize) -> Result<(), Refusal> {
+        let limit = self.tuning.max_staged_bytes;
+        if self.staging.is_disk_full() {
+            Err(Refusal::DiskFull)
+        } else if staged > limit / 4 || self.staging.bytes() + self.unchecked_bytes > limit {
+            // A session with nothing waiting gets in regardless, so a flood starves nobody else.
+            let spare = self.staging.bytes() + self.unchecked_bytes <= 2 * limit;
+            if staged == 0 && spare { Ok(()) } else { Err(Refusal::Overloaded) }
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn write(
+        &mut self,
+        session: SessionId,
+        request: RequestId,
+        writer: Holder,
+        batch: Arc<Batch>,
+    ) -> Outcome {
+        let items = &batch.items;
+        let well_formed =
+            |item: &Item| is_well_formed(&item.version, item.bid.as_ref(), &item.ciphertext);
+        if !(1..=MAX_ITEMS).contains(&items.len()) || !items.iter().all(well_formed) {
+            return Err(Denial::Violation.into());
+        }
+        items.iter().try_for_each(|item| self.check_serves(&item.id))?;
+        let staged = self.sessions.get(session).map_or(0, |session| session.staged_bytes);
+        self.check_room(staged)?;
+
+        let bytes = items.iter().map(|item| item.ciphertext.len() + 2 * size_of::<Hashed>()).sum();
+        if let Some(session) = self.sessions.get(session) {
+            session.staged_bytes += bytes;
+        }
+        self.counters.writes += items.len() as u64;
+        let (stamps, tree) = Batch::hash(writer.namespace, items);
+        self.unchecked.push(Unchecked { session, request, writer, batch, stamps, tree, bytes });
+        self.unchecked_bytes += bytes;
+        self.staging.hurry();
+        Ok(())
+    }
+
+    /// Checks the waiting batches' signatures together, and stages the valid ones.
+    pub(super) fn stage_unchecked(&mut self) {
+        let batches = std::mem::take(&mut self.unchecked);
+        self.unchecked_bytes = 0;
+        let signed = |Unchecked { writer, batch, tree, .. }: &Unchecked| {
+            self.verifier.signed_root(writer.key, tree.root(), batch.signature)
+        };
+        let roots: Vec<_> = batches.iter().map(signed).collect();
+        let verdicts = self.verifier.check(&roots, &mut self.rng);
+        for (unchecked, valid) in batches.into_iter().zip(verdicts) {
+            let Unchecked { session, request, bytes, .. } = unchecked;
+            let outcome =
+                if valid { self.stage_batch(unchecked) } else { Err(Denial::Violation.into()) };
+            if outcome.is_err() {
+                self.credit(session, bytes);
+            }
+            self.conclude(session, request, outcome);
+        }
+    }
+
+    /// Notes that `bytes` of a session's writes no longer wait.
+    pub(super) fn credit(&mut self, session: SessionId, bytes: usize) {
+        if let Some(session) = self.sessions.get(session) {
+            session.staged_bytes -= bytes;
+        }
+    }
+
+    fn stage_batch(&mut self, unchecked: Unchecked) -> Outcome {
+        let Unchecked { session, request, writer, batch, stamps, tree, bytes } = unchecked;
+        // The map may have changed since the batch arrived.
+        batch.items.iter().try_for_each(|item| self.check_serves(&item.id))?;
+        if self.staging.is_disk_full() {
+            return Err(Refusal::DiskFull.into());
+        }
+        let (epoch, root) = (self.state.map.epoch(), tree.root());
+        let (mut outbid, mut successors) = (Vec::new(), Vec::new());
+        let Batch { items, signature } = Arc::unwrap_or_clone(batch);
+        for (index, (item, stamp)) in items.into_iter().zip(stamps).enumerate() {
+            let Item { id, version, bid, ciphertext } = item;
+            let key = Key { namespace: writer.namespace, id };
+            let proof = Proof { signer: writer.key, signature, path: tree.path(index) };
+            if let Some(bid) = bid {
+                let promised = self.accept(Proposal { key, bid, version, ciphertext, proof })?;
+                outbid.extend(promised.map(|promised| (index as u16, promised)));
+                continue;
+            }
+            if version.step > 0 {
+                successors.push((key, version));
+            }
+            let fingerprint = Fingerprint::of(&tree.leaf(index));
+            let record = Record { key, version, ciphertext, proof };
+            self.stage(Verified(Hashed { record, stamp, fingerprint }))?;
+        }
+        let owed = OwedVote { session, request, epoch, root, outbid, successors, bytes };
+        self.staging.wait(Waiter::Vote(owed));
+        Ok(())
+    }
+
+    /// Stages `record` if it is the highest of its key, and returns whether it is.
+    pub(super) fn stage(&mut self, record: Verified<Hashed>) -> Result<bool, Damaged> {
+        let key = &record.record.key;
+        let is_highest = match self.staging.stamp(key) {
+            Some(staged) => *staged < record.stamp,
+            None => self.records.is_below(key, &record.stamp)?,
+        };
+        self.followers.seen.insert(record.fingerprint);
+        if is_highest {
+            self.remember_writer(record.record.writer());
+            self.staging.record(Arc::new(record));
+        }
+        Ok(is_highest)
+    }
+
+    /// Signs once for all the batches of a durable commit.
+    pub(super) fn vote(&mut self, mut owed: Vec<OwedVote>) {
+        for vote in &owed {
+            self.credit(vote.session, vote.bytes);
+        }
+        let (epoch, voting) = (self.state.map.epoch(), self.state.is_voting());
+        for late in owed.extract_if(.., |vote| vote.epoch != epoch || !voting) {
+            let why = if voting { Refusal::Moved } else { Refusal::CatchingUp };
+            self.sessions.refuse(late.session, late.request, why);
+        }
+        let map = self.state.map.clone();
+        let Some(group) = self.state.me.and_then(|me| map.layout.group_with(me)) else { return };
+        let incarnations = self.sessions.standing().numbers(map.layout.members(group));
+        for owed in owed.chunks_mut(1 << MAX_DEPTH) {
+            let tree = Tree::new(owed.iter().map(|vote| batch_leaf(&vote.root)).collect());
+            let statement = VoteRoot { epoch, incarnations: &incarnations, root: tree.root() };
+            let signature = self.key.sign(&map.cluster, &statement);
+            for (index, vote) in owed.iter_mut().enumerate() {
+                let (request, outbid) = (vote.request, std::mem::take(&mut vote.outbid));
+                let reply = Reply::Written { request, path: tree.path(index), signature, outbid };
+                self.sessions.reply(vote.session, reply);
+            }
+        }
+        for (key, version) in owed.iter().flat_map(|vote| &vote.successors) {
+            self.acceptor.stored(key, version);
+        }
+    }
+}
