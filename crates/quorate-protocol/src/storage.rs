@@ -9,6 +9,9 @@ use crate::record::{Fingerprint, Hashed, Height, Key, Record};
 /// A place in a store's change feed. The feed starts at 0.
 pub type Position = u64;
 
+/// A note's name and value.
+pub type Note = (Vec<u8>, Vec<u8>);
+
 /// A read failed its checksum, or the disk failed. It never stands for "absent".
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the store is damaged: {0}")]
@@ -54,7 +57,7 @@ pub trait Storage {
     fn feed_end(&self) -> Position;
 
     /// Every note, as a name and a value. Read once, at start-up.
-    fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged>;
+    fn notes(&self) -> Result<Vec<Note>, Damaged>;
 }
 
 /// Changes that become durable together or not at all.
