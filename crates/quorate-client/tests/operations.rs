@@ -1,0 +1,209 @@
+//! Each call of the library, against a running cluster.
+
+mod support;
+
+use std::num::NonZeroUsize;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use quorate_client::keys::Role;
+use quorate_client::{Cause, Change, Client, Error, MAX_NAME, MAX_VALUE, Options, Reason, Tuning};
+use quorate_protocol::certificate::CertificateError;
+use support::{PATIENCE, TestCluster};
+
+fn some(text: &str) -> Option<Vec<u8>> {
+    Some(text.into())
+}
+
+fn increment(value: Option<&[u8]>) -> Change {
+    let count = value.map_or(0, |bytes| u64::from_le_bytes(bytes.try_into().unwrap()));
+    Change::Set((count + 1).to_le_bytes().into())
+}
+
+#[tokio::test]
+async fn another_client_sees_puts_and_deletes() -> Result<(), Error> {
+    let cluster = TestCluster::start(1);
+    let (writer, reader) = (cluster.client(), cluster.client());
+    assert_eq!(reader.get("k").await?, None);
+    for value in ["first", "", "third"] {
+        writer.put("k", value).await?;
+        assert_eq!(reader.get("k").await?, some(value));
+    }
+    writer.delete("k").await?;
+    assert_eq!(reader.get("k").await?, None);
+    writer.put("", [0, 255]).await?;
+    assert_eq!(reader.get("").await?, Some(vec![0, 255]));
+    assert!(writer.traffic().bytes_sent > 0 && writer.counters().items == 5);
+    Ok(())
+}
+
+#[test]
+fn conditional_writes_compare_first() -> Result<(), Error> {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client();
+    let swap = |expected: Option<&str>, new: Option<&str>| {
+        let swap =
+            client.compare_and_swap("k", expected.map(str::as_bytes), new.map(str::as_bytes));
+        swap.wait().map(|updated| (updated.wrote(), updated.previous))
+    };
+    assert_eq!(swap(Some(""), Some("a"))?, (false, None));
+    assert!(client.create("k", "a").wait()?.wrote());
+    assert!(!client.create("k", "b").wait()?.wrote());
+    assert_eq!(swap(Some("b"), Some("c"))?, (false, some("a")));
+    assert_eq!(swap(Some("a"), Some("c"))?, (true, some("a")));
+    assert_eq!(swap(Some("c"), None)?, (true, some("c")));
+    assert!(client.create("k", "d").wait()?.wrote(), "a deleted key is absent");
+
+    let kept = client.update("k", |_| Change::Keep).wait()?;
+    assert_eq!((kept.wrote(), kept.previous), (false, some("d")));
+    assert!(client.update("k", |_| Change::Delete).wait()?.wrote());
+    assert_eq!(client.get("k").wait()?, None);
+    Ok(())
+}
+
+#[tokio::test]
+async fn contended_updates_each_apply_once() -> Result<(), Error> {
+    let cluster = TestCluster::start(1);
+    let clients: Vec<Client> = (0..8).map(|_| cluster.client()).collect();
+    let mut seen = Vec::new();
+    for _ in 0..5 {
+        let updates = clients.iter().cycle().take(80).map(|client| client.update("n", increment));
+        for updated in join_all(updates).await {
+            seen.push(updated?.previous.map_or(0, |v| u64::from_le_bytes(v.try_into().unwrap())));
+        }
+    }
+    seen.sort_unstable();
+    assert_eq!(seen, Vec::from_iter(0..400));
+    assert_eq!(clients[0].get("n").await?, Some(400u64.to_le_bytes().into()));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_multi_get_keeps_its_order_across_groups_and_fails_key_by_key() -> Result<(), Error> {
+    let cluster = TestCluster::start(2);
+    let client = cluster.client();
+    let mut names: Vec<String> = (0..3000).map(|n| format!("key-{n}")).collect();
+    for put in join_all(names.iter().step_by(2).map(|name| client.put(name, name))).await {
+        put?;
+    }
+    names.push("x".repeat(MAX_NAME + 1));
+    let mut results = client.multi_get(&names).await;
+    assert_eq!(results.pop(), Some(Err(Error::NotApplied(Reason::NameTooLong(MAX_NAME + 1)))));
+    assert_eq!(results.len(), 3000);
+    for (n, result) in results.into_iter().enumerate() {
+        assert_eq!(result?, some(&names[n]).filter(|_| n % 2 == 0));
+    }
+    assert_eq!(client.multi_get([""; 0]).await, []);
+    Ok(())
+}
+
+#[test]
+fn the_limits_are_exact() -> Result<(), Error> {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client();
+    let (name, value) = (vec![7; MAX_NAME], vec![9; MAX_VALUE]);
+    client.put(&name, &value).wait()?;
+    assert!(client.compare_and_swap(&name, Some(&value), Some(&value)).wait()?.wrote());
+
+    let long = vec![0; MAX_VALUE + 1];
+    let refusal = Some(Error::NotApplied(Reason::ValueTooLong(MAX_VALUE + 1)));
+    assert_eq!(client.put(&name, &long).wait().err(), refusal);
+    assert_eq!(client.create("other", &long).wait().err(), refusal);
+    assert_eq!(client.update(&name, move |_| Change::Set(long.clone())).wait().err(), refusal);
+    assert!(client.get(&name).wait()? == Some(value));
+    Ok(())
+}
+
+#[test]
+fn a_panic_fails_only_its_own_update() -> Result<(), Error> {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client();
+    let before = client.update("n", increment);
+    let panicking = client.update("n", |_| panic!("a bug in the application"));
+    let after = client.update("n", increment);
+    assert_eq!(panicking.wait(), Err(Error::NotApplied(Reason::Panicked)));
+    assert!(before.wait()?.wrote() && after.wait()?.wrote());
+    assert_eq!(client.get("n").wait()?, Some(2u64.to_le_bytes().into()));
+    Ok(())
+}
+
+#[test]
+fn operations_outlive_their_futures_and_their_client() -> Result<(), Error> {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client();
+    (0..100).for_each(|_| drop(client.update("n", increment)));
+    let last = client.put("k", "v");
+    drop(client);
+    last.wait()?;
+
+    let (reader, started) = (cluster.client(), Instant::now());
+    while reader.get("n").wait()? != Some(100u64.to_le_bytes().into()) {
+        assert!(started.elapsed() < PATIENCE, "the dropped updates did not each apply once");
+    }
+    Ok(())
+}
+
+#[test]
+fn bytes_in_flight_are_bounded() -> Result<(), Error> {
+    let cluster = TestCluster::start(1);
+    let tuning = Tuning { max_bytes_in_flight: NonZeroUsize::new(10_000), ..Tuning::default() };
+    let options = Options { timeout: PATIENCE, tuning, map_cache_file: None };
+    let access = cluster.owner.issue(Role::Writer, None);
+    let client = Client::new(cluster.map.clone(), &access, options).unwrap();
+    // Holds the client's thread, so that nothing ends.
+    let ((entered, held), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
+    let blocker = client.update("b", move |_| {
+        _ = (entered.send(()), released.recv());
+        Change::Keep
+    });
+    held.recv().unwrap();
+    let big = client.put("k", [0; 10_000]);
+    let overloaded = Error::NotApplied(Reason::Protocol(Cause::Overloaded));
+    assert_eq!(client.get("k").wait(), Err(overloaded));
+    drop(release);
+    blocker.wait()?;
+    big.wait()?;
+    assert_eq!(client.get("k").wait()?, Some(vec![0; 10_000]));
+    Ok(())
+}
+
+#[test]
+fn a_certificate_verifies_with_the_cluster_gone() -> Result<(), Error> {
+    let mut cluster = TestCluster::start(1);
+    let client = cluster.client();
+    let put = client.put("k", "v").wait()?;
+    let created = client.create("c", "v").wait()?.certificate.unwrap();
+    cluster.servers.clear();
+
+    for (name, mut certificate) in [("k", put), ("c", created)] {
+        assert_eq!(certificate.key.id, client.id(name));
+        assert_eq!(certificate.verify(&cluster.map), Ok(()));
+        certificate.stamp.version.counter += 1;
+        assert!(matches!(certificate.verify(&cluster.map), Err(CertificateError::BadVote(_))));
+    }
+    Ok(())
+}
+
+#[test]
+fn too_many_servers_down_is_an_error_that_names_them() -> Result<(), Error> {
+    let mut cluster = TestCluster::start(1);
+    cluster.servers[0].stop();
+    cluster.client().put("k", "v").wait()?;
+    cluster.servers[1].stop();
+
+    // With an hour's timeout, only a client that gives up early lets this test end.
+    let client = cluster.client().with_timeout(Duration::from_secs(3600));
+    for error in [client.get("k").wait().unwrap_err(), client.put("k", "w").wait().unwrap_err()] {
+        assert!(matches!(error, Error::NotApplied(Reason::Protocol(Cause::Unavailable { .. }))));
+        let text = error.to_string();
+        assert!(text.contains("server-0") && text.contains("server-1"), "{text}");
+    }
+
+    cluster.servers[0].start(|replica| replica);
+    let started = Instant::now();
+    while client.get("k").wait() != Ok(some("v")) {
+        assert!(started.elapsed() < PATIENCE, "one restart did not restore service");
+    }
+    Ok(())
+}

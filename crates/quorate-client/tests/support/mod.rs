@@ -1,0 +1,6 @@
+//! What the tests share. Each uses a part of it.
+#![allow(dead_code)]
+
+mod cluster;
+
+pub use cluster::*;

@@ -1,0 +1,35 @@
+# Sealing names and values
+
+## Problem
+
+Servers must learn no name or value, must not be able to move a ciphertext to another key or version, and must not tell
+a delete from a write. Rival proposals share a version, so a nonce can't be derived from the version. Many processes
+share one data key and don't coordinate, so nonces must be random, and AES-GCM allows only 2^32 random 96-bit nonces
+under one key: about 30 hours at 40,000 writes a second.
+
+## Choice
+
+XAES-256-GCM, from RustCrypto's `xaes-256-gcm`, with a random 192-bit nonce. It is specified, it runs on the AES
+instructions, and nothing has to be counted or rotated for its sake.
+
+| Sealing 324 bytes, with 106 of associated data | µs |
+|---|---|
+| AES-256-GCM (`aes-gcm` 0.11), whose nonce is too short | 0.53 |
+| XAES-256-GCM (`xaes-256-gcm` 0.1) | 0.91 |
+| XChaCha20-Poly1305 (`chacha20poly1305` 0.11) | 2.13 |
+
+Each is the best of 20 loops of 20,000 calls, on a busy AMD EPYC machine. The id's HMAC took 0.12 µs.
+
+Deriving one subkey for each process and caching it would save at most the 0.4 µs between the first two rows. We left that: readers would need
+a cache of other processes' subkeys, and the construction would be ours instead of a library's.
+
+## Smaller decisions
+
+- The value comes first in the plaintext and the name and flags last. A read then truncates the decrypted buffer and
+  hands it over, with no second copy.
+- The name is stored, though the associated data already binds the id. Listing needs it, and comparing it on every read turns
+  a collision of ids, or a faulty writer's mix-up, into an error instead of another key's value.
+- A delete is a flag with an empty value, so it is exactly as long as a write of an empty value. Lengths are not padded:
+  sizes are a stated leak.
+- With hashed names, a wrong secret looks like an empty store. So the operator's admission of a namespace commits to the id
+  key and the first data key, and the client checks that before it dials.
