@@ -2,4 +2,6 @@
 
 pub mod attack;
 pub mod bench;
+pub mod chaos;
+pub mod cluster;
 pub mod history;

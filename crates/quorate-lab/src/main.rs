@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Parser;
-use quorate_lab::{bench, history};
+use quorate_lab::{bench, chaos, cluster, history};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -12,6 +12,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(version)]
 enum Command {
+    Cluster(cluster::Args),
+    Replica(cluster::replica::Args),
+    Chaos(chaos::Args),
+    #[command(hide = true)]
+    ChaosClient(chaos::load::Args),
     Bench(Box<bench::Args>),
     Report(bench::ReportArgs),
     /// One of the bench's client processes.
@@ -27,6 +32,10 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
+        Command::Cluster(args) => args.run(),
+        Command::Replica(args) => args.run(),
+        Command::Chaos(args) => args.run(),
+        Command::ChaosClient(args) => chaos::load::run(&args),
         Command::Bench(args) => args.run(),
         Command::Report(args) => args.run(),
         Command::BenchWorker => bench::worker(),

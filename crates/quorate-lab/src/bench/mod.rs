@@ -6,7 +6,7 @@
 
 mod analysis;
 mod args;
-mod clock;
+pub(crate) mod clock;
 mod data;
 mod flights;
 mod generator;

@@ -1,0 +1,56 @@
+//! What can happen to the directories of a replica that is not running.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+/// Every file under `dir`, in order.
+pub fn files_under(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in walkdir::WalkDir::new(dir).sort_by_file_name() {
+        let entry = entry?;
+        files.extend(entry.file_type().is_file().then(|| entry.into_path()));
+    }
+    Ok(files)
+}
+
+/// Leaves `dir` there, and empty.
+pub fn empty(dir: &Path) -> io::Result<()> {
+    if dir.exists() {
+        fs::remove_dir_all(dir)?;
+    }
+    fs::create_dir_all(dir)
+}
+
+/// Makes `to` hold what `from` holds, and nothing else.
+pub fn mirror(from: &Path, to: &Path) -> io::Result<()> {
+    empty(to)?;
+    for file in files_under(from)? {
+        let copy = to.join(file.strip_prefix(from).map_err(io::Error::other)?);
+        fs::create_dir_all(copy.parent().unwrap_or(to))?;
+        fs::copy(file, copy)?;
+    }
+    Ok(())
+}
+
+/// Flips a bit of one file, zeroes a block of it, cuts it short or deletes it, and says which.
+pub fn damage(dir: &Path, rng: &mut impl RngExt) -> io::Result<String> {
+    let mut files = files_under(dir)?;
+    files.retain(|file| file.metadata().is_ok_and(|metadata| metadata.len() > 0));
+    let Some(path) = files.choose(rng) else { return Ok("no file".into()) };
+    // A store may allocate ahead, and harm to its zeros would be none.
+    let bytes = fs::read(path)?;
+    let at = rng.random_range(0..=bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0));
+    let file = OpenOptions::new().write(true).open(path)?;
+    let (what, done) = match rng.random_range(0..6) {
+        0 => ("deleted", fs::remove_file(path)),
+        1 => ("cut short", file.set_len(at as u64)),
+        2 => ("zeroed", file.write_all_at(&[0; 4096][..4096.min(bytes.len() - at)], at as u64)),
+        _ => ("flipped", file.write_all_at(&[bytes[at] ^ 0x10], at as u64)),
+    };
+    done.map(|()| format!("{} {what} at {at}", path.file_name().unwrap_or_default().display()))
+}

@@ -1,0 +1,275 @@
+//! Real processes under load and under faults, judged by what their clients sent and got.
+
+mod crowd;
+pub mod disks;
+mod door;
+pub mod load;
+mod nemesis;
+mod task;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{fmt, fs, thread};
+
+use anyhow::{Context, anyhow, ensure};
+use clap::ValueEnum;
+use quorate::dev;
+use quorate_client::Client;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use self::crowd::Crowd;
+use self::door::{Door, Operation};
+use self::load::Recorder;
+pub use self::nemesis::Fault;
+use self::nemesis::Nemesis;
+use crate::cluster::{self, Programs, Rig};
+use crate::history::{self, Entry, Outcome, Summary};
+
+const TICK: Duration = Duration::from_millis(20);
+/// How long each stage of recovery may take, once the faults have stopped.
+const RECOVERY_LIMIT: Duration = Duration::from_secs(90);
+const FINAL_READERS: usize = 8;
+
+/// Break a cluster under load in random ways, heal it, and check all that its clients saw.
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Args {
+    /// Picks the faults and the operations. The processes' timing differs from run to run.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// For how many seconds to inflict faults.
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    duration: u32,
+    /// The mean time between faults.
+    #[arg(long, value_name = "MS", default_value_t = 700)]
+    gap: u32,
+    /// Inflict only these. The default is all.
+    #[arg(long, value_delimiter = ',', value_name = "FAULT")]
+    only: Vec<Fault>,
+    /// How many liars each group of 3f+1 tolerates.
+    #[arg(long, value_name = "F", default_value_t = 3)]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..))]
+    faults: u8,
+    /// How many groups to start with.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=64))]
+    groups: u16,
+    /// How many gateways to run, each with a client of its own.
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    #[arg(value_parser = clap::value_parser!(u16).range(..=64))]
+    gateways: u16,
+    /// How many replicas of the first group lie [default: f]
+    #[arg(long, value_name = "N")]
+    liars: Option<u8>,
+    /// A built-in attack, or a script's path [default: mixed]
+    #[arg(long, value_name = "NAME_OR_SCRIPT")]
+    attack: Option<String>,
+    /// A new directory for the run's files. The default is a temporary one, kept only on failure.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+/// What a run that passed did.
+#[derive(Debug)]
+pub struct Report {
+    /// How often each fault was inflicted.
+    pub faults: BTreeMap<Fault, u32>,
+    /// The lies that the liars delivered, since each last started.
+    pub lies: u64,
+    /// What was checked.
+    pub checked: Summary,
+    /// How many operations succeeded while faults were being inflicted.
+    pub answered: usize,
+    /// From the end of the last fault until every honest replica voted.
+    pub recovery: Duration,
+}
+
+impl Args {
+    /// Does one run, and prints its report.
+    pub fn run(&self) -> anyhow::Result<()> {
+        let interrupted = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, interrupted.clone())?;
+        }
+        println!("{}", self.execute(&Programs::find()?, &interrupted)?);
+        Ok(())
+    }
+
+    /// Does one run, which fails if `interrupted` is set.
+    pub fn execute(&self, programs: &Programs, interrupted: &AtomicBool) -> anyhow::Result<Report> {
+        ensure!(self.liars <= Some(self.faults), "more than f liars is outside the threat model");
+        let dir = match &self.dir {
+            None => tempfile::Builder::new().prefix("quorate-chaos-").tempdir()?.keep(),
+            Some(dir) => {
+                fs::create_dir(dir).with_context(|| format!("can't create {}", dir.display()))?;
+                dir.clone()
+            }
+        };
+        let failed = || format!("seed {} failed; its files are in {}", self.seed, dir.display());
+        let report = self.execute_in(&dir, programs, interrupted).with_context(failed)?;
+        if self.dir.is_none() {
+            fs::remove_dir_all(dir)?;
+        }
+        Ok(report)
+    }
+
+    fn cluster(&self, dir: &Path) -> cluster::Args {
+        let dev = dev::Args {
+            dir: dir.join("cluster"),
+            faults: Some(self.faults),
+            groups: Some(self.groups),
+            gateways: Some(self.gateways),
+            base_port: Some(0),
+            ..dev::Args::default()
+        };
+        let (liars, attack) = (self.liars.unwrap_or(self.faults).into(), self.attack.clone());
+        cluster::Args { dev, liars, attack, seed: self.seed, rtt: Some(0), transcripts: false }
+    }
+
+    fn execute_in(
+        &self,
+        dir: &Path,
+        programs: &Programs,
+        interrupted: &AtomicBool,
+    ) -> anyhow::Result<Report> {
+        let Programs { quorate, lab } = programs.clone();
+        let rig = Rig::start(&self.cluster(dir), programs)?;
+        let origin = load::clock();
+        let menu = if self.only.is_empty() { Fault::value_variants() } else { &self.only };
+        let nemesis = Nemesis::new(self.seed, menu.to_vec(), dir.to_owned(), quorate)?;
+        let crowd = Crowd::start(lab, dir.join("clients"), rig.manifest(), self.seed, origin)?;
+        let mut run = Run { nemesis, crowd, rig, origin, interrupted };
+
+        let (duration, gap) = (self.duration.into(), self.gap.into());
+        let afflicted = run.afflict(Duration::from_secs(duration), Duration::from_millis(gap));
+        let healed_at = load::clock() - origin;
+        let served = afflicted.and_then(|()| Ok((run.heal()?, run.read_back()?)));
+
+        // A wrong answer matters more than a stall, so the record is checked whatever happened.
+        let mut entries = run.crowd.entries()?;
+        entries.extend(served.iter().flat_map(|(_, last)| last));
+        let checked = history::check(&entries)?;
+        let (recovery, _) = served?;
+        ensure!(checked.undecided == 0, "{} keys could not be decided", checked.undecided);
+        let in_time = |entry: &&Entry| entry.outcome == Outcome::Done && entry.end < healed_at;
+        let answered = entries.iter().filter(in_time).count();
+        let lies = run.rig.lies().values().sum();
+        Ok(Report { faults: run.nemesis.inflicted, lies, checked, answered, recovery })
+    }
+}
+
+struct Run<'a> {
+    nemesis: Nemesis,
+    crowd: Crowd,
+    rig: Rig,
+    origin: u64,
+    interrupted: &'a AtomicBool,
+}
+
+impl Run<'_> {
+    fn tick(&mut self) -> anyhow::Result<()> {
+        thread::sleep(TICK);
+        ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
+        self.rig.tend()?;
+        self.crowd.has_left()?;
+        self.nemesis.relent(&mut self.rig, false)
+    }
+
+    fn afflict(&mut self, duration: Duration, gap: Duration) -> anyhow::Result<()> {
+        let began = Instant::now();
+        let mut next = began + gap;
+        while began.elapsed() < duration {
+            self.tick()?;
+            if Instant::now() >= next {
+                self.nemesis.strike(&mut self.rig, &mut self.crowd)?;
+                next = Instant::now() + self.nemesis.draw_gap(gap);
+            }
+        }
+        Ok(())
+    }
+
+    /// Undoes every fault but the liars, and says how long the cluster took to recover.
+    fn heal(&mut self) -> anyhow::Result<Duration> {
+        self.nemesis.relent(&mut self.rig, true)?;
+        self.nemesis.note("all faults are undone")?;
+        let began = Instant::now();
+        let changed =
+            self.wait("finish the map's change", |run| Ok(!run.nemesis.is_changing_the_map()));
+        let limit = if changed.is_ok() { RECOVERY_LIMIT } else { Duration::ZERO };
+        self.rig.wait_until_voting(limit).and(changed)?;
+        let recovery = began.elapsed();
+        self.nemesis.note("all honest replicas vote")?;
+        self.crowd.dismiss();
+        self.wait("finish the clients' operations", |run| run.crowd.has_left())?;
+        Ok(recovery)
+    }
+
+    fn wait(
+        &mut self,
+        goal: &str,
+        is_reached: impl Fn(&mut Self) -> anyhow::Result<bool>,
+    ) -> anyhow::Result<()> {
+        let began = Instant::now();
+        while !is_reached(self)? {
+            ensure!(began.elapsed() < RECOVERY_LIMIT, "could not {goal} in {RECOVERY_LIMIT:?}");
+            self.tick()?;
+        }
+        Ok(())
+    }
+
+    /// Reads every key with a new client, updates it, and then uses each gateway. Nothing may fail.
+    fn read_back(&mut self) -> anyhow::Result<Vec<Entry>> {
+        let keys: BTreeSet<u64> = self.crowd.entries()?.iter().map(|entry| entry.key).collect();
+        let (keys, manifest) = (Vec::from_iter(keys), self.rig.manifest());
+        let client = Client::open(&manifest.client_config)?.with_timeout(RECOVERY_LIMIT);
+        let path = self.crowd.history(0);
+        let history = Mutex::new(history::Writer::create(&path)?);
+        let origin = self.origin;
+        let visit = |door, number: usize, keys: &[u64]| {
+            let mut recorder = Recorder::new(door, number as u32, origin, &history);
+            for &key in keys {
+                let is_counter = load::is_counter(key);
+                let fresh = recorder.fresh_value();
+                let update =
+                    if is_counter { Operation::Increment } else { Operation::Replace(fresh) };
+                for operation in [Operation::Get, update] {
+                    let done = recorder.perform(key, operation)?;
+                    done.map_err(|failed| anyhow!("healed, but key {key}: {}", failed.why))?;
+                }
+            }
+            anyhow::Ok(())
+        };
+        thread::scope(|scope| {
+            let shares = keys.chunks(keys.len().div_ceil(FINAL_READERS).max(1)).enumerate();
+            let spawn = |(number, keys)| {
+                let (door, visit) = (Door::Library(client.clone()), &visit);
+                scope.spawn(move || visit(door, number, keys))
+            };
+            let readers: Vec<_> = shares.map(spawn).collect();
+            readers.into_iter().try_for_each(|reader| reader.join().expect("a reader panicked"))
+        })?;
+        for (index, gateway) in manifest.gateways.iter().enumerate() {
+            let door = Door::gateway(&gateway.address.to_string())?;
+            visit(door, FINAL_READERS + index, &keys[..keys.len().min(16)])?;
+        }
+        history::read(&path)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Summary { operations, unknown, keys, .. } = self.checked;
+        let each = |(fault, count): (&Fault, &u32)| format!("{count} {}", fault.name());
+        writeln!(f, "faults     {}", self.faults.iter().map(each).collect::<Vec<_>>().join(", "))?;
+        writeln!(f, "lies       {} since each liar last started", self.lies)?;
+        writeln!(f, "answered   {} operations under faults", self.answered)?;
+        writeln!(f, "recovered  in {:.1} s", self.recovery.as_secs_f64())?;
+        write!(
+            f,
+            "checked    {operations} operations on {keys} keys, {unknown} of unknown outcome: "
+        )?;
+        write!(f, "linearizable")
+    }
+}

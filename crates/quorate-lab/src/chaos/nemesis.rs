@@ -1,0 +1,305 @@
+//! Draws faults, inflicts them and undoes them, and keeps inside the threat model.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::Write;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
+use quorate::dev::NodeEntry;
+use quorate_protocol::incarnation::Condition;
+use quorate_protocol::map::GroupId;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+use super::crowd::Crowd;
+use super::disks;
+use super::task::Task;
+use crate::cluster::Rig;
+use crate::cluster::relay::Cut;
+
+/// How long a fault lasts, in milliseconds.
+const HOLD: RangeInclusive<u64> = 100..=1500;
+/// How long replicas get to say whether they have recovered their disks.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// A kind of fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Fault {
+    /// Kill up to f replicas.
+    Kill,
+    /// Freeze up to f+1 replicas.
+    Pause,
+    /// Hold back one direction, or both, of some or all connections to up to f+1 replicas.
+    Cut,
+    /// Kill up to f replicas, and empty their runtime directories.
+    Reboot,
+    /// Kill a replica, and empty its disk.
+    Wipe,
+    /// Kill a replica, and damage one of its files.
+    Damage,
+    /// Kill a replica, and put back an older copy of its disk.
+    Rollback,
+    /// Kill more than f replicas of a group.
+    Outage,
+    /// Reboot every replica of a group.
+    Blackout,
+    /// Kill a gateway.
+    KillGateway,
+    /// Kill a client, and start another.
+    KillClient,
+    /// Run `quorate dev replace`.
+    Replace,
+    /// Run `quorate dev grow`, once at most.
+    Grow,
+}
+
+impl Fault {
+    /// Faults that stall a group are rarer, or there would be few answers to check.
+    fn weight(self) -> u32 {
+        match self {
+            Self::Blackout | Self::Grow => 1,
+            Self::Outage | Self::Replace | Self::KillGateway => 2,
+            Self::Reboot | Self::Wipe | Self::Damage | Self::Rollback | Self::KillClient => 3,
+            Self::Kill | Self::Pause | Self::Cut => 5,
+        }
+    }
+
+    /// As `--only` spells it.
+    pub(super) fn name(self) -> String {
+        self.to_possible_value().expect("none is skipped").get_name().into()
+    }
+}
+
+enum Undo {
+    Revive,
+    Resume,
+    Mend { reset: bool },
+}
+
+pub(super) struct Nemesis {
+    rng: Xoshiro256PlusPlus,
+    menu: Vec<Fault>,
+    dir: PathBuf,
+    quorate: PathBuf,
+    began: Instant,
+    journal: File,
+    /// The processes under a fault, and when and how it ends.
+    afflicted: BTreeMap<String, (Instant, Undo)>,
+    /// Replicas whose disks were harmed, with the nonce of the incarnation that had them. A group
+    /// has at most f, so one of the f+1 honest voters for any saved write still has it.
+    harmed: BTreeMap<String, (GroupId, u64)>,
+    /// Replicas of whose disks there is an older copy.
+    copied: BTreeSet<String>,
+    change: Option<Task>,
+    pub inflicted: BTreeMap<Fault, u32>,
+}
+
+impl Nemesis {
+    pub fn new(
+        seed: u64,
+        menu: Vec<Fault>,
+        dir: PathBuf,
+        quorate: PathBuf,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            menu,
+            journal: File::create(dir.join("faults.log"))?,
+            dir,
+            quorate,
+            began: Instant::now(),
+            afflicted: BTreeMap::new(),
+            harmed: BTreeMap::new(),
+            copied: BTreeSet::new(),
+            change: None,
+            inflicted: BTreeMap::new(),
+        })
+    }
+
+    /// From half of `mean` to one and a half times it.
+    pub fn draw_gap(&mut self, mean: Duration) -> Duration {
+        mean.mul_f64(self.rng.random_range(0.5..1.5))
+    }
+
+    /// Inflicts one fault, unless the one that it draws has no victim to spare.
+    pub fn strike(&mut self, rig: &mut Rig, crowd: &mut Crowd) -> anyhow::Result<()> {
+        let fault = *self.menu.choose_weighted(&mut self.rng, |fault| fault.weight())?;
+        let manifest = rig.manifest();
+        let faults = usize::from(manifest.faults);
+        // The first group, which has the liars, gets most.
+        let any_group = manifest.nodes.choose(&mut self.rng).context("no replicas")?.group;
+        let group = if self.rng.random() { 0 } else { any_group };
+        let mut free = manifest.nodes;
+        free.retain(|node| node.group == group && !self.afflicted.contains_key(&node.name));
+        free.shuffle(&mut self.rng);
+        let count = match fault {
+            Fault::Kill | Fault::Reboot => self.rng.random_range(1..=faults),
+            Fault::Pause | Fault::Cut => self.rng.random_range(1..=faults + 1),
+            Fault::Outage => self.rng.random_range(faults + 1..=3 * faults + 1),
+            _ => free.len(),
+        };
+        let victims = &free[..count.min(free.len())];
+        let report = match fault {
+            Fault::Kill | Fault::Outage => self.kill(rig, victims, false)?,
+            Fault::Reboot | Fault::Blackout => self.kill(rig, victims, true)?,
+            Fault::Pause => self.pause(rig, victims)?,
+            Fault::Cut => self.cut(rig, victims)?,
+            Fault::Wipe | Fault::Damage | Fault::Rollback => self.harm(rig, fault, victims)?,
+            Fault::KillGateway => {
+                let names: Vec<_> = (0..manifest.gateways.len()).map(Rig::gateway_name).collect();
+                let Some(name) = names.choose(&mut self.rng) else { return Ok(()) };
+                rig.kill(&[name])?;
+                self.afflict(name, Undo::Revive);
+                name.clone()
+            }
+            Fault::KillClient => crowd.replace_one(&mut self.rng)?,
+            Fault::Replace | Fault::Grow if self.change.is_some() => String::new(),
+            Fault::Replace => match victims.first() {
+                Some(victim) => self.begin_change(&["replace", &victim.name])?,
+                None => String::new(),
+            },
+            Fault::Grow if self.inflicted.contains_key(&fault) => String::new(),
+            Fault::Grow => self.begin_change(&["grow"])?,
+        };
+        if !report.is_empty() {
+            *self.inflicted.entry(fault).or_default() += 1;
+            self.note(&format!("{}: {report}", fault.name()))?;
+        }
+        Ok(())
+    }
+
+    /// Undoes the faults that have run their time, or with `all`, every one.
+    pub fn relent(&mut self, rig: &mut Rig, all: bool) -> anyhow::Result<()> {
+        let is_due = |_: &String, (end, _): &mut (Instant, Undo)| all || *end <= Instant::now();
+        for (name, (_, undo)) in self.afflicted.extract_if(.., is_due).collect::<Vec<_>>() {
+            match undo {
+                Undo::Revive => rig.revive(&name)?,
+                Undo::Resume => rig.set_paused(&name, false)?,
+                Undo::Mend { reset } => rig.relay(&name, |relay| {
+                    if reset {
+                        relay.reset();
+                    }
+                    relay.cut(Cut::default());
+                })?,
+            }
+            self.note(&format!("back: {name}"))?;
+        }
+        if let Some(status) = self.change.as_mut().map(Task::status).transpose()?.flatten() {
+            ensure!(status.success(), "a change of the map failed; see changes.log");
+            self.change = None;
+            self.note("the change is done")?;
+        }
+        Ok(())
+    }
+
+    pub fn is_changing_the_map(&self) -> bool {
+        self.change.is_some()
+    }
+
+    pub fn note(&mut self, what: &str) -> anyhow::Result<()> {
+        Ok(writeln!(self.journal, "{} us: {what}", self.began.elapsed().as_micros())?)
+    }
+
+    fn afflict(&mut self, name: &str, undo: Undo) {
+        let end = Instant::now() + Duration::from_millis(self.rng.random_range(HOLD));
+        self.afflicted.insert(name.to_owned(), (end, undo));
+    }
+
+    fn copy_of(&self, node: &NodeEntry) -> PathBuf {
+        self.dir.join("old-disks").join(&node.name)
+    }
+
+    fn kill(&mut self, rig: &mut Rig, nodes: &[NodeEntry], reboot: bool) -> anyhow::Result<String> {
+        rig.kill(&names(nodes))?;
+        for node in nodes {
+            if reboot {
+                disks::empty(&node.runtime_dir)?;
+            }
+            let rolls_back = self.menu.contains(&Fault::Rollback);
+            if rolls_back
+                && !self.harmed.contains_key(&node.name)
+                && !self.copied.contains(&node.name)
+            {
+                disks::mirror(&node.data_dir, &self.copy_of(node))?;
+                self.copied.insert(node.name.clone());
+            }
+            self.afflict(&node.name, Undo::Revive);
+        }
+        Ok(names(nodes).join(" "))
+    }
+
+    fn pause(&mut self, rig: &Rig, nodes: &[NodeEntry]) -> anyhow::Result<String> {
+        for node in nodes {
+            rig.set_paused(&node.name, true)?;
+            self.afflict(&node.name, Undo::Resume);
+        }
+        Ok(names(nodes).join(" "))
+    }
+
+    fn cut(&mut self, rig: &Rig, nodes: &[NodeEntry]) -> anyhow::Result<String> {
+        let mut reports = Vec::new();
+        for node in nodes {
+            let share = if self.rng.random() { 1.0 } else { 0.5 };
+            let ways = [(share, 0.0), (0.0, share), (share, share)];
+            let (inbound, outbound) = ways[self.rng.random_range(0..ways.len())];
+            rig.relay(&node.name, |relay| relay.cut(Cut { inbound, outbound }))?;
+            let reset = self.rng.random();
+            self.afflict(&node.name, Undo::Mend { reset });
+            reports.push(format!("{} (in {inbound}, out {outbound})", node.name));
+        }
+        Ok(reports.join(" "))
+    }
+
+    /// Harms the disk of the first of `nodes` that its group can spare.
+    fn harm(&mut self, rig: &mut Rig, fault: Fault, nodes: &[NodeEntry]) -> anyhow::Result<String> {
+        let statuses = rig.statuses(PATIENCE);
+        let voting_as = |name: &String| {
+            let (id, status) = statuses.get(name)?;
+            let nonce = status.standing.incarnation(*id)?.nonce;
+            (status.standing.condition == Condition::Voting).then_some(nonce)
+        };
+        // Damage may lie unnoticed, so only a merge under a new incarnation counts as recovery.
+        let present = rig.nodes();
+        self.harmed.retain(|name, (_, old)| {
+            names(&present).contains(&name.as_str())
+                && voting_as(name).is_none_or(|new| new == *old)
+        });
+        let faults = usize::from(rig.manifest().faults);
+        let spare = nodes.iter().find_map(|node| {
+            let others = self.harmed.iter().filter(|(name, _)| **name != node.name);
+            let fits = others.filter(|(_, (group, _))| *group == node.group).count() < faults;
+            let has_copy = fault != Fault::Rollback || self.copied.contains(&node.name);
+            Some((node, voting_as(&node.name).filter(|_| fits && has_copy && !node.liar)?))
+        });
+        let Some((node, nonce)) = spare else { return Ok(String::new()) };
+        self.harmed.insert(node.name.clone(), (node.group, nonce));
+        let reboot = self.rng.random();
+        self.kill(rig, std::slice::from_ref(node), reboot)?;
+        let detail = match fault {
+            Fault::Damage => disks::damage(&node.data_dir, &mut self.rng)?,
+            Fault::Rollback => {
+                self.copied.remove(&node.name);
+                disks::mirror(&self.copy_of(node), &node.data_dir).map(|()| "older disk")?.into()
+            }
+            _ => disks::empty(&node.data_dir).map(|()| "empty disk")?.into(),
+        };
+        Ok(format!("{} ({detail}{})", node.name, if reboot { ", rebooted" } else { "" }))
+    }
+
+    fn begin_change(&mut self, arguments: &[&str]) -> anyhow::Result<String> {
+        let mut command = Command::new(&self.quorate);
+        command.arg("dev").args(arguments).arg("--dir").arg(self.dir.join("cluster"));
+        self.change = Some(Task::spawn(command, &self.dir.join("changes.log"))?);
+        Ok(arguments.join(" "))
+    }
+}
+
+fn names(nodes: &[NodeEntry]) -> Vec<&str> {
+    nodes.iter().map(|node| node.name.as_str()).collect()
+}
