@@ -20,8 +20,11 @@ the two system calls.
 - **A count of requests per turn, not only of bytes.** A 30-byte read can ask for 1 MiB, so one 256 KiB socket read
   could ask for gigabytes. Taking 128 requests a turn, and none while 2 MiB of replies wait, bounds that at about 130 MiB
   for a session. Only the accepting side pauses, or both ends could wait for each other.
-- **A short first frame** in place of a "trusted" flag from the replica. The replica ends any session whose `Hello` it
-  refuses before the next frame is parsed, so the transport needs no knowledge of credentials.
+- **1,024 requests a turn in all**, since the state machine builds its replies before the transport can count them.
+- **Strangers are dropped first.** The first design had only a short first frame and a cap on all buffers, on the guess
+  that a replica ends every session whose `Hello` has no valid credential. A test showed otherwise: an unknown key is
+  kept for 10 s, since it may be a server that is joining. Strangers could then have filled the buffers, and had real
+  clients dropped. The driver now marks known sessions as trusted.
 
 ## Pacing
 

@@ -10,17 +10,20 @@ pub struct Limits {
     pub connections: usize,
     /// How long a dial may take, and how long a caller has to send its first frame.
     pub handshake: Duration,
-    /// The longest first frame from a caller, in bytes. A replica ends a session whose first frame
-    /// it does not allow, so strangers never get to send long ones.
+    /// The longest first frame from a caller, in bytes.
     pub first_frame: usize,
     /// How many of a caller's requests one poll reports. Each may ask for a 1 MiB value, so this
     /// also bounds how far past `pause_output` its replies can go.
     pub requests_per_turn: usize,
+    /// Once a poll has reported this many requests, other connections wait for the next. Replies
+    /// are built before they are queued, so no other limit bounds the memory that they take.
+    pub total_requests_per_turn: usize,
     /// A caller's requests are left unread while this many bytes wait to go to it.
     pub pause_output: usize,
     /// A connection is dropped if this many bytes wait to go to it.
     pub max_output: usize,
-    /// While all connections together hold more bytes than this, the largest is dropped.
+    /// While all connections together hold more bytes than this, the largest is dropped. Callers
+    /// that the driver has not [trusted](crate::Endpoint::trust) go first.
     pub max_buffered: usize,
 }
 
@@ -31,6 +34,7 @@ impl Default for Limits {
             handshake: Duration::from_secs(5),
             first_frame: 8 << 10,
             requests_per_turn: 128,
+            total_requests_per_turn: 1024,
             pause_output: 2 << 20,
             max_output: 256 << 20,
             max_buffered: 1 << 30,

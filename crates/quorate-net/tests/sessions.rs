@@ -232,6 +232,42 @@ fn a_session_past_either_cap_is_dropped() {
 }
 
 #[test]
+fn a_stranger_is_dropped_before_a_trusted_session_that_holds_more() {
+    let mut pair = Pair::new(Limits { max_buffered: 4 * MIB, ..Limits::default() });
+    let trusted = pair.open();
+    pair.server.endpoint.trust(trusted);
+    let _first = std::mem::replace(&mut pair.client, Side::new(2, Limits::default()));
+    let stranger = pair.open();
+    pair.server.endpoint.reply(trusted, &value(1, 3 * MIB));
+    pair.server.endpoint.reply(stranger, &value(1, 2 * MIB));
+    pair.until_closed();
+    assert!(matches!(pair.server.events[..], [Event::Closed(closed)] if closed == stranger));
+}
+
+#[test]
+fn busy_sessions_take_turns_within_the_budget() {
+    let limits = Limits { requests_per_turn: 4, total_requests_per_turn: 4, ..Limits::default() };
+    let mut pair = Pair::new(limits);
+    let mut clients = [(); 3].map(|()| {
+        pair.open();
+        std::mem::replace(&mut pair.client, Side::new(2, Limits::default()))
+    });
+    for client in &mut clients {
+        (0..400).for_each(|request| client.endpoint.send(NODE, &Request::Status { request }));
+        client.endpoint.flush();
+    }
+    let mut turns = Vec::new();
+    pair.until(|pair| {
+        assert!(pair.server.events.len() <= 4);
+        if let Some(Event::Request(session, _)) = pair.server.events.drain(..).next() {
+            turns.push(session);
+        }
+        turns.len() == 300
+    });
+    assert!(turns[100..200].windows(3).all(|w| w[0] != w[1] && w[0] != w[2]), "{turns:?}");
+}
+
+#[test]
 fn closing_delivers_what_came_before_even_to_a_caller_that_keeps_sending() {
     let mut pair = Pair::new(Limits::default());
     let session = pair.open();

@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use quorate_net::{Endpoint, Pacer};
-use quorate_protocol::replica::{Event, Machine, Output};
+use quorate_protocol::map::Map;
+use quorate_protocol::replica::{Event, Machine, Output, SessionId};
 use quorate_protocol::storage::Damaged;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use quorate_protocol::wire::Request;
@@ -71,7 +72,11 @@ impl<M: Machine> EventLoop<'_, '_, M> {
     fn take_in(&mut self, wake: Micros) -> Result<usize, Exit> {
         let timeout = Duration::from_micros(wake.saturating_sub(Now::read().steady));
         let (mut now, mut operations) = (None, 0);
-        let mut handle = |event| self.machine.handle(*now.get_or_insert_with(Now::read), event);
+        let mut known = Vec::new();
+        let mut handle = |event| {
+            known.extend(identified(&event, self.machine.map()));
+            self.machine.handle(*now.get_or_insert_with(Now::read), event);
+        };
         let polled = self.endpoint.poll(Some(timeout), |event| {
             handle(match event {
                 quorate_net::Event::Opened(session, key) => Event::Opened(session, key),
@@ -95,6 +100,7 @@ impl<M: Machine> EventLoop<'_, '_, M> {
         if let Some(outcome) = self.disk.outcome()? {
             handle(Event::Committed(outcome));
         }
+        known.into_iter().for_each(|session| self.endpoint.trust(session));
         Ok(operations)
     }
 
@@ -126,6 +132,17 @@ impl<M: Machine> EventLoop<'_, '_, M> {
         self.log.status(now, &status, map);
         self.health.publish(status, map, self.endpoint);
         Ok(())
+    }
+}
+
+/// The session, if `event` shows that it is no stranger's. The machine closes one whose credential
+/// is bad before any more of it is read.
+fn identified(event: &Event, map: &Map) -> Option<SessionId> {
+    match event {
+        Event::Opened(session, key) if *key == map.cluster.operator => Some(*session),
+        Event::Opened(session, key) => map.node_with_key(key).map(|_| *session),
+        Event::Request(session, Request::Hello { credential: Some(_), .. }) => Some(*session),
+        _ => None,
     }
 }
 

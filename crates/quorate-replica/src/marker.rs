@@ -65,7 +65,12 @@ impl MarkerFile {
         self.disk
     }
 
-    /// Replaces the marker. A replica that was started as damaged carries that in its markers.
+    /// Writes a new replica's first marker. Damage stays on record until it has committed.
+    pub(crate) fn start(&mut self, marker: Marker) -> io::Result<()> {
+        self.replace(Disk { marker: Some(marker), ..self.disk })
+    }
+
+    /// Writes a commit's marker.
     pub(crate) fn write(&mut self, marker: Marker) -> io::Result<()> {
         self.replace(Disk { marker: Some(marker), damaged: false })
     }
@@ -128,8 +133,10 @@ mod tests {
     fn damage_is_remembered_in_any_boot() {
         let (dir, mut file) = marked();
         file.condemn().unwrap();
-        drop(file);
         let lost = Marker { condition: Condition::Lost, ..MARKER };
+        assert_eq!(file.disk().marker, Some(lost));
+        file.start(lost).unwrap();
+        drop(file);
         assert_eq!(found(dir.path(), 1), (Some(lost), true));
         assert_eq!(found(dir.path(), 2), (None, true));
     }

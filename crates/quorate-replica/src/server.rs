@@ -106,7 +106,7 @@ impl Server<'_> {
             tuning: config.tuning.into(),
         };
         let replica = match Replica::start(Now::read(), settings, store.reader.clone(), disk) {
-            Ok((replica, first)) => marker.write(first).map(|()| replica)?,
+            Ok((replica, first)) => marker.start(first).map(|()| replica)?,
             Err(StartError::Damaged(damage)) => return Ok(Exit::Damaged(damage)),
             Err(error) => bail!("can't start on the store in {:?}: {error}", config.data_dir),
         };

@@ -75,6 +75,7 @@ struct Connection {
     deadline: Instant,
     /// Its share of [`Endpoint::buffered`].
     counted: usize,
+    trusted: bool,
     in_ready: bool,
     in_dirty: bool,
 }
@@ -161,6 +162,11 @@ impl Endpoint {
         self.queue(session, reply);
     }
 
+    /// Says that a session is no stranger's, so that strangers can't crowd it out of memory.
+    pub fn trust(&mut self, session: SessionId) {
+        self.connections.entry(session).and_modify(|connection| connection.trusted = true);
+    }
+
     /// Ends a session after sending what is queued.
     pub fn close(&mut self, session: SessionId) {
         let Some(connection) = self.connections.get_mut(&session) else { return };
@@ -217,7 +223,15 @@ impl Endpoint {
         })?;
 
         let mut turn = take(&mut self.ready);
-        for id in turn.drain(..) {
+        let (mut served, mut requests) = (0, 0);
+        while let Some(&id) = turn.get(served)
+            && requests < self.limits.total_requests_per_turn
+        {
+            served += 1;
+            let mut handler = |event| {
+                requests += usize::from(matches!(event, Event::Request(..)));
+                handler(event);
+            };
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.in_ready = false;
             let before = connection.phase;
@@ -227,6 +241,7 @@ impl Endpoint {
             }
             self.settle(id, result);
         }
+        turn.drain(..served);
         turn.append(&mut self.ready);
         self.ready = turn;
 
@@ -257,6 +272,7 @@ impl Endpoint {
             phase: Phase::Handshake,
             deadline: Instant::now() + self.limits.handshake,
             counted: 0,
+            trusted: node.is_some(),
             in_ready: false,
             in_dirty: false,
         };
@@ -289,8 +305,9 @@ impl Endpoint {
         if connection.wants_to_read(&self.limits) {
             enlist(&mut self.ready, &mut connection.in_ready, id);
         }
+        let rank = |c: &Connection| (!c.trusted && c.counted > 0, c.counted);
         while self.buffered > self.limits.max_buffered
-            && let Some((&largest, _)) = self.connections.iter().max_by_key(|(_, c)| c.counted)
+            && let Some((&largest, _)) = self.connections.iter().max_by_key(|(_, c)| rank(c))
         {
             self.fail(largest, Failure::Backlog);
         }

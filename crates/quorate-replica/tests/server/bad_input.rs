@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::AtomicBool;
 
 use quorate_protocol::record::{Id, Key, Namespace};
-use quorate_protocol::wire::{MAX_FRAME, Reply, Request};
+use quorate_protocol::wire::{MAX_FRAME, Refusal, Reply, Request};
 use quorate_replica::{Config, Tuning};
 
 use crate::caller::Caller;
@@ -79,15 +79,20 @@ fn strangers_and_malformed_frames_harm_nothing() {
         noise.write_all(&[0xff; 1000]).unwrap();
         let _ = noise.read_to_end(&mut Vec::new());
     }
-    let stolen = Some(Box::new(honest.credential()));
-    for hello in [None, Some(None), Some(stolen)] {
+    let stolen = Box::new(honest.credential());
+    for hello in [None, Some(stolen)] {
         let mut stranger = Caller::silent(&cluster, server, &key(200));
-        if let Some(credential) = hello {
-            stranger.send(Request::Hello { credential, epoch: 1 });
+        if hello.is_some() {
+            stranger.send(Request::Hello { credential: hello, epoch: 1 });
         }
         assert!(matches!(stranger.read(0), Some(Reply::Denied(_))));
         assert_eq!(stranger.reply(), None);
     }
+    // An unknown key with no credential may be a server that is joining, so it is kept a while.
+    let mut unknown = Caller::silent(&cluster, server, &key(200));
+    unknown.send(Request::Hello { credential: None, epoch: 1 });
+    assert_eq!(unknown.read(0), Some(Reply::Refused { request: 0, why: Refusal::Inapplicable }));
+
     let keys = vec![Key { namespace: Namespace([0; 8]), id: Id([0; 16]) }; MAX_FRAME / 16];
     assert_eq!(Caller::writer(&cluster, 0).ask(Request::Fetch { request: 1, keys }), None);
 

@@ -13,7 +13,7 @@ use quorate_protocol::placement;
 use quorate_replica::{Config, Tuning};
 use tempfile::TempDir;
 
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(30);
 
 pub fn key(name: u8) -> SecretKey {
     SecretKey::from_seed([name; 32])
