@@ -5,6 +5,8 @@
 //! apart: 12 pick the shard and 96 are stored. Among 500 million keys, the chance that any two
 //! collide is about 2^-50.
 
+use std::array;
+use std::hint::black_box;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -13,6 +15,8 @@ use siphasher::sip128::SipHasher13;
 
 /// Enough that regrowing one, which blocks its readers, copies 4 MB at 500 million keys.
 const SHARDS: usize = 1 << 12;
+/// How many lookups [`Index::visit`] overlaps.
+const OVERLAP: usize = 16;
 
 /// How many bytes one unit of a record's weight stands for.
 pub const WEIGHT_UNIT: u32 = 16;
@@ -188,8 +192,40 @@ impl Index {
         Digest { shard: (hash.h2 >> 32) as u32 % SHARDS as u32, high: hash.h1, low: hash.h2 as u32 }
     }
 
+    /// Calls `visit` with each item and its key's digest. A lookup is mostly a wait for memory, so
+    /// this fetches the cells of several keys at once beforehand.
+    pub fn visit<'a, T>(
+        &self,
+        items: &'a [T],
+        key: impl Fn(&T) -> &Key,
+        mut visit: impl FnMut(&'a T, Digest),
+    ) {
+        for items in items.chunks(OVERLAP) {
+            let digests: [_; OVERLAP] =
+                array::from_fn(|n| items.get(n).map(|i| self.digest(key(i))));
+            // Taking a lock waits for earlier loads, so all the locks come first.
+            let shards = digests.map(|digest| self.shards[digest?.shard as usize].try_lock());
+            let mut touched = 0;
+            for (shard, digest) in shards.iter().zip(digests) {
+                if let (Some(shard), Some(digest)) = (shard, digest) {
+                    let nearby = shard.cells[shard.home(digest.high)..].iter().step_by(2).take(4);
+                    nearby.for_each(|cell| touched ^= cell.high);
+                }
+            }
+            black_box(touched);
+            drop(shards);
+            items
+                .iter()
+                .zip(digests.into_iter().flatten())
+                .for_each(|(i, digest)| visit(i, digest));
+        }
+    }
+
     pub fn get(&self, key: &Key) -> Option<(Fingerprint, Location)> {
-        let digest = self.digest(key);
+        self.find(self.digest(key))
+    }
+
+    pub fn find(&self, digest: Digest) -> Option<(Fingerprint, Location)> {
         let shard = self.shards[digest.shard as usize].lock();
         let cell = &shard.cells[shard.find(digest).ok()?];
         Some((cell.fingerprint, cell.location))
@@ -257,37 +293,38 @@ mod tests {
     use super::*;
 
     proptest! {
-        #[test]
-        fn a_shard_acts_as_a_map(
-            steps in prop::collection::vec((any::<u8>(), 0..3_u32, any::<bool>()), 0..2000),
-            crowded: bool,
-        ) {
-            let (mut shard, mut model) = (Shard::default(), HashMap::new());
-            let digest = |high: u8, low| {
-                let high = if crowded { u64::MAX - u64::from(high) } else { u64::from(high) << 56 };
-                Digest { shard: 0, high, low: u32::MAX - low }
-            };
-            for (step, (high, low, add)) in steps.into_iter().enumerate() {
-                let wanted = digest(high, low);
-                let found = shard.find(wanted);
-                let location = found.ok().map(|at| shard.cells[at].location);
-                prop_assert_eq!(location, model.get(&(high, low)).copied());
-                match found {
-                    Err(at) if add => {
-                        let location = Location::new(0, step as u32, 1);
-                        let (high, low, _) = (wanted.high, wanted.low, model.insert((high, low), location));
-                        shard.insert_at(at, Cell { high, low, location, ..Cell::EMPTY });
+            #[test]
+            fn a_shard_acts_as_a_map(
+                steps in prop::collection::vec((any::<u8>(), 0..3_u32, any::<bool>()), 0..2000),
+                crowded: bool,
+            ) {
+                let (mut shard, mut model) = (Shard::default(), HashMap::new());
+                let digest = |high: u8, low| {
+                    let high = if crowded { u64::MAX - u64::from(high) } else { u64::from(high) << 56 };
+                    Digest { shard: 0, high, low: u32::MAX - low }
+                };
+                for (step, (high, low, add)) in steps.into_iter().enumerate() {
+                    let wanted = digest(high, low);
+                    let found = shard.find(wanted);
+                    let location = found.ok().map(|at| shard.cells[at].location);
+                    prop_assert_eq!(location, model.get(&(high, low)).copied());
+                    match found {
+                        Err(at) if add => {
+                            let location = Location::new(0, step as u32, 1);
+                            model.insert((high, low), location);
+    let Digest { high, low, .. } = wanted;
+                            shard.insert_at(at, Cell { high, low, location, ..Cell::EMPTY });
+                        }
+                        Ok(at) if !add => {
+                            shard.remove_at(at);
+                            model.remove(&(high, low));
+                        }
+                        _ => {}
                     }
-                    Ok(at) if !add => {
-                        shard.remove_at(at);
-                        model.remove(&(high, low));
-                    }
-                    _ => {}
                 }
+                prop_assert_eq!(shard.keys, model.len());
             }
-            prop_assert_eq!(shard.keys, model.len());
         }
-    }
 
     #[test]
     fn a_key_takes_at_most_40_bytes() {

@@ -156,8 +156,9 @@ impl Reclaimer<'_> {
         let (mut moving, mut bytes, mut quota) = (Vec::new(), 0, MIN_MOVE);
         for page in victim.pages().take_while(|_| victim.live_bytes() > 0) {
             self.check_stop()?;
-            let mut entries = victim.entries(page)?;
-            entries.retain(|entry| self.state.is_current(victim, entry));
+            let entries = victim.entries(page)?;
+            let current = self.state.current(victim, &entries, |entry| entry);
+            let entries: Vec<Entry> = current.into_iter().copied().collect();
             for run in segment::runs(&entries) {
                 let span = victim.span(run, victim.length())?;
                 for block in segment::blocks(run) {
@@ -182,7 +183,7 @@ impl Reclaimer<'_> {
         retired: Option<u64>,
     ) -> Result<usize, CommitError> {
         take_turn(&self.appender, |appender| {
-            let current = moving.iter().filter(|(entry, _)| self.state.is_current(victim, entry));
+            let current = self.state.current(victim, moving, |(entry, _)| entry).into_iter();
             let records = current.map(|(entry, record)| (record, entry.fingerprint));
             appender.append(&Meta { retired, ..Meta::default() }, records, &mut || Ok(()))?;
             if retired.is_some() {

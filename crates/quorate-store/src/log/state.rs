@@ -93,13 +93,16 @@ impl State {
         let segments = self.segments.read();
         segment.credit(entries);
         let mut new_keys = 0;
-        for entry in entries.iter().filter(|entry| !entry.is_hole()) {
-            let (digest, new) = (self.index.digest(&entry.key), segment.location(entry));
+        self.index.visit(entries, Entry::key, |entry, digest| {
+            if entry.is_hole() {
+                return;
+            }
+            let new = segment.location(entry);
             match self.index.offer(digest, entry.fingerprint, new, |old| keep(old, new)) {
                 Some(loser) => segments.at(loser).release(&entry.key, loser),
                 None => new_keys += 1,
             }
-        }
+        });
         self.index.count(new_keys);
     }
 
@@ -110,9 +113,28 @@ impl State {
         }
     }
 
-    pub fn is_current(&self, segment: &Segment, entry: &Entry) -> bool {
-        !entry.is_hole()
-            && self.index.get(&entry.key).is_some_and(|(_, at)| at == segment.location(entry))
+    /// Those of `items` whose entries in `segment` are current.
+    pub fn current<'a, T>(
+        &self,
+        segment: &Segment,
+        items: &'a [T],
+        entry: impl Fn(&T) -> &Entry,
+    ) -> Vec<&'a T> {
+        let mut current = Vec::with_capacity(items.len());
+        self.index.visit(
+            items,
+            |item| entry(item).key(),
+            |item, digest| {
+                if self
+                    .index
+                    .find(digest)
+                    .is_some_and(|(_, at)| at == segment.location(entry(item)))
+                {
+                    current.push(item);
+                }
+            },
+        );
+        current
     }
 }
 
@@ -152,9 +174,11 @@ impl Storage for State {
         });
         if recent.is_none() {
             // By fingerprint and not by location: the segment may be gone, and its place reused.
-            let current = |&(key, listed): &_| self.fingerprint(&key) == Ok(Some(listed));
-            let stored = segment.entries(range.clone())?;
-            entries.extend(stored.iter().filter(|e| !e.is_hole()).map(listing).filter(current));
+            self.index.visit(&segment.entries(range.clone())?, Entry::key, |entry, digest| {
+                if self.index.find(digest).is_some_and(|(found, _)| found == entry.fingerprint) {
+                    entries.push(listing(entry));
+                }
+            });
         }
         // Read again, so that it covers whatever superseded the entries that were left out.
         let end = self.feed_end();

@@ -31,6 +31,10 @@ impl Entry {
         Self { key, fingerprint: Fingerprint([0; 12]), offset, weight: 0 }
     }
 
+    pub fn key(&self) -> &Key {
+        &self.key
+    }
+
     pub fn is_hole(&self) -> bool {
         self.weight == 0
     }
