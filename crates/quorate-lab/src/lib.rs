@@ -4,4 +4,5 @@ pub mod attack;
 pub mod bench;
 pub mod chaos;
 pub mod cluster;
+pub mod demo;
 pub mod history;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Parser;
-use quorate_lab::{bench, chaos, cluster, history};
+use quorate_lab::{bench, chaos, cluster, demo, history};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -17,6 +17,7 @@ enum Command {
     Chaos(chaos::Args),
     #[command(hide = true)]
     ChaosClient(chaos::load::Args),
+    Demo(demo::Args),
     Bench(Box<bench::Args>),
     Report(bench::ReportArgs),
     /// One of the bench's client processes.
@@ -36,6 +37,7 @@ fn main() -> anyhow::Result<()> {
         Command::Replica(args) => args.run(),
         Command::Chaos(args) => args.run(),
         Command::ChaosClient(args) => chaos::load::run(&args),
+        Command::Demo(args) => args.run(),
         Command::Bench(args) => args.run(),
         Command::Report(args) => args.run(),
         Command::BenchWorker => bench::worker(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::{ValueEnum, value_parser};
+use quorate::dev::Manifest;
 use serde::{Deserialize, Serialize};
 
 use super::data::{Data, ID_BYTES, MAX_PROCESSES, MAX_SESSION};
@@ -273,33 +274,4 @@ fn shard(text: &str) -> anyhow::Result<(u32, u32)> {
     let (index, count) = (index.parse()?, count.parse()?);
     ensure!(index < count && count <= 10_000, "expected I < N <= 10000");
     Ok((index, count))
-}
-
-/// The parts of dev.json that the bench uses.
-#[derive(Deserialize)]
-struct Manifest {
-    client_config: PathBuf,
-    gateways: Vec<Gateway>,
-    nodes: Vec<Node>,
-}
-
-#[derive(Deserialize)]
-struct Gateway {
-    address: SocketAddr,
-    pid: u32,
-}
-
-#[derive(Deserialize)]
-struct Node {
-    liar: bool,
-    pid: u32,
-    runtime_dir: PathBuf,
-}
-
-impl Manifest {
-    fn load(dir: &std::path::Path) -> anyhow::Result<Self> {
-        let path = dir.join("dev.json");
-        let context = || format!("can't read {}", path.display());
-        serde_json::from_slice(&std::fs::read(&path).with_context(context)?).with_context(context)
-    }
 }
