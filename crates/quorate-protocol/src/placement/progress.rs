@@ -38,7 +38,7 @@ pub struct Holdup {
 pub struct Progress {
     /// These stop it. One that never becomes ready must be swapped out with [`super::revise`].
     pub blockers: Vec<Holdup>,
-    /// These are still copying and may be liars. Waiting for them a while shortens the pause.
+    /// These are not ready to switch, and may be liars. Waiting a while shortens the pause.
     pub stragglers: Vec<Holdup>,
 }
 
@@ -51,8 +51,9 @@ impl Progress {
 
 /// Judges `map`'s phase.
 ///
-/// - **Copying.** Each server that gains slots must have copied them. A group may leave up to f
-///   behind once f+1 others have finished, which shows that an honest server has had the time.
+/// - **Copying.** Each server that gains slots must have copied them and be able to vote, or a
+///   new group would be given keys that it can't serve. A group may leave up to f behind once f+1
+///   others are ready, which shows that an honest server has had the time.
 /// - **Switching.** Each server that gains slots, with no exception, must have this map, vote, and
 ///   have merged them. So must 2f+1 of each affected group have this map.
 /// - **Settled.** 2f+1 of every group must have this map.
@@ -77,7 +78,11 @@ pub fn progress(map: &Map, reports: &Reports) -> Progress {
         }
         Phase::Copying { .. } => {
             for members in gainers(map).values() {
-                let late = unready(members, |status| (!status.copied).then_some(Why::Copying));
+                let late = unready(members, |status| match status.standing.condition {
+                    _ if !status.copied => Some(Why::Copying),
+                    Condition::Voting => None,
+                    Condition::Unproven | Condition::Lost => Some(Why::Merging),
+                });
                 if late.len() <= map.faults() && members.len() - late.len() > map.faults() {
                     progress.stragglers.extend(late);
                 } else {

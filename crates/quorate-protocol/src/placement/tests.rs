@@ -169,7 +169,7 @@ fn liars_cannot_block_the_switch_but_every_gainer_must_merge() {
     reports.get_mut(&NodeId(12)).unwrap().copied = false;
     let verdict = progress(&copying, &reports);
     assert_eq!((verdict.may_go_on(), verdict.stragglers.len()), (true, 3));
-    reports.get_mut(&NodeId(13)).unwrap().copied = false;
+    reports.get_mut(&NodeId(13)).unwrap().standing.condition = Condition::Unproven;
     assert_eq!(blockers(&copying, &reports).len(), 4);
 
     let switching = step(&copying);

@@ -1,0 +1,231 @@
+//! Changing the servers of a running cluster.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use quorate::operator::ServerList;
+use quorate_client::{Change, Client};
+use quorate_protocol::map::{Node, Phase};
+
+use crate::harness::{Background, Dev, eventually, is_alive, kill, run};
+
+const COUNTERS: usize = 32;
+const COLD_KEYS: usize = 500;
+
+/// Increments counters until told to stop. No operation may fail, and none may be lost or repeated.
+struct Load {
+    stop: Arc<AtomicBool>,
+    rounds: JoinHandle<u64>,
+}
+
+fn client(dev: &Dev) -> Client {
+    Client::open(dev.manifest().client_config).unwrap().with_timeout(Duration::from_secs(30))
+}
+
+fn number(value: Option<&[u8]>) -> u64 {
+    value.map_or(0, |bytes| u64::from_le_bytes(bytes.try_into().unwrap()))
+}
+
+impl Load {
+    fn start(dev: &Dev) -> Self {
+        let (client, stop) = (client(dev), Arc::new(AtomicBool::new(false)));
+        let cold: Vec<_> =
+            (0..COLD_KEYS).map(|key| client.put(format!("cold{key}"), "v")).collect();
+        cold.into_iter().for_each(|put| drop(put.wait().unwrap()));
+        let stopped = stop.clone();
+        let rounds = thread::spawn(move || {
+            let increment =
+                |old: Option<&[u8]>| Change::Set((number(old) + 1).to_le_bytes().into());
+            let mut round = 0;
+            while !stopped.load(Ordering::Relaxed) {
+                let update = |key| client.update(format!("counter{key}"), increment);
+                let put = client.put("round", round.to_string());
+                for update in (0..COUNTERS).map(update).collect::<Vec<_>>() {
+                    assert_eq!(number(update.wait().unwrap().previous.as_deref()), round);
+                }
+                put.wait().unwrap();
+                assert_eq!(client.get("round").wait().unwrap(), Some(round.to_string().into()));
+                round += 1;
+            }
+            round
+        });
+        Self { stop, rounds }
+    }
+
+    /// Returns how many rounds it did.
+    fn stop(self) -> u64 {
+        self.stop.store(true, Ordering::Relaxed);
+        self.rounds.join().unwrap()
+    }
+}
+
+fn check_data(dev: &Dev, rounds: u64) {
+    assert!(rounds > 0);
+    let client = client(dev);
+    for key in 0..COUNTERS {
+        assert_eq!(number(client.get(format!("counter{key}")).wait().unwrap().as_deref()), rounds);
+    }
+    let cold: Vec<_> = (0..COLD_KEYS).map(|key| client.get(format!("cold{key}"))).collect();
+    cold.into_iter().for_each(|get| assert_eq!(get.wait().unwrap().unwrap(), b"v"));
+}
+
+fn edit(dev: &Dev, change: impl FnOnce(&mut Vec<Node>)) {
+    let path = dev.path("cluster/operator/servers.toml");
+    let mut list = ServerList::load(&path).unwrap();
+    change(&mut list.servers);
+    list.save(&path).unwrap();
+}
+
+fn names(dev: &Dev) -> String {
+    let names: Vec<String> = dev.manifest().nodes.into_iter().map(|node| node.name).collect();
+    names.join(" ").replace("node-", "")
+}
+
+fn phase(dev: &Dev) -> Phase {
+    quorate_files::read_map(&dev.path("cluster/operator/cluster.map")).unwrap().phase.clone()
+}
+
+#[test]
+fn replacing_growing_and_draining_under_writes_lose_nothing() {
+    let mut dev = Dev::start("");
+    let load = Load::start(&dev);
+
+    let old = dev.node("node-0");
+    dev.run("dev replace node-0 --dir cluster").ok();
+    assert!(!is_alive(old.pid) && !dev.path("cluster/nodes/node-0/node.key").exists());
+    kill(dev.node("node-1").pid);
+    dev.run("dev replace node-1 --dir cluster").ok();
+    dev.run("dev replace node-1 --dir cluster").fails(2, "no server called");
+    dev.run("dev grow --dir cluster").ok();
+    assert_eq!(names(&dev), "2 3 4 5 6 7 8 9");
+
+    let first: Vec<_> = dev.manifest().nodes.into_iter().filter(|node| node.group == 0).collect();
+    edit(&dev, |servers| servers.retain(|server| first.iter().all(|old| old.name != server.name)));
+    assert!(dev.run("cluster preview").ok().contains("50.0% of the keys change group"));
+    dev.run("cluster apply").ok();
+    eventually("dev.json shows it", || names(&dev) == "6 7 8 9");
+
+    edit(&dev, |servers| servers[0].address = servers[0].address.replace("127.0.0.1", "localhost"));
+    dev.run("cluster apply").ok();
+    eventually("dev.json shows it", || dev.manifest().epoch == 14);
+    let rounds = load.stop();
+    check_data(&dev, rounds);
+    dev.stop();
+    dev.resume("");
+    assert_eq!(names(&dev), "6 7 8 9");
+    check_data(&dev, rounds);
+}
+
+#[test]
+fn a_change_resumes_after_every_process_is_stopped() {
+    let mut dev = Dev::start("--gateways 0");
+    let load = Load::start(&dev);
+    dev.run("put k v").ok();
+    let rounds = load.stop();
+    // With two of four down the newcomers can't copy, so the change is sure to be unfinished.
+    ["node-0", "node-1"].map(|name| kill(dev.node(name).pid));
+    let grow = Background::start(&mut dev.command("dev grow --dir cluster"), &dev.path("grow.log"));
+    eventually("it is copying", || phase(&dev) != Phase::Settled);
+    dev.run("cluster apply").fails(2, "another command is changing");
+    grow.kill();
+    dev.stop();
+
+    dev.resume("");
+    dev.run("dev grow --dir cluster").ok();
+    assert_eq!((names(&dev).as_str(), dev.manifest().epoch), ("0 1 2 3 4 5 6 7", 4));
+    check_data(&dev, rounds);
+}
+
+/// Lists a server that was never started in the place of `node-0`.
+fn list_a_dead_newcomer(dev: &Dev, name: &str) -> std::net::TcpListener {
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let key = dev.run(&format!("keygen {name}.key")).ok().parse().unwrap();
+    let address = silent.local_addr().unwrap().to_string();
+    edit(dev, |servers| {
+        servers[0] = Node { name: name.into(), key, address, ..servers[0].clone() }
+    });
+    silent
+}
+
+#[test]
+fn a_dead_newcomer_is_named_and_can_be_abandoned_or_swapped() {
+    let dev = Dev::start("--gateways 0");
+    let load = Load::start(&dev);
+    let _ghost = list_a_dead_newcomer(&dev, "ghost");
+    dev.run("cluster apply --timeout 1ms").fails(3, "ghost does not answer");
+    dev.run("cluster abandon").ok();
+    fs::write(dev.path("cluster/operator/servers.toml"), dev.run("cluster show").ok()).unwrap();
+    assert!(dev.run("cluster preview").ok().contains("matches the list"));
+
+    let _wraith = list_a_dead_newcomer(&dev, "wraith");
+    dev.run("cluster apply --skip-copy --timeout 1ms").fails(3, "list a new server in its place");
+    assert!(matches!(phase(&dev), Phase::Switching { .. }));
+    dev.run("cluster abandon").fails(2, "still copying");
+    dev.run("dev replace wraith --dir cluster").ok();
+    assert_eq!(names(&dev), "1 2 3 4");
+    check_data(&dev, load.stop());
+}
+
+#[test]
+fn a_change_that_is_short_of_a_quorum_names_its_override() {
+    let dev = Dev::start("--gateways 0");
+    dev.run("put k v").ok();
+    ["node-0", "node-1"].map(|name| kill(dev.node(name).pid));
+    let mut replace = dev.command("dev replace node-0 --dir cluster");
+    let replace = Background::start(&mut replace, &dev.path("replace.log"));
+    eventually("it is copying", || phase(&dev) != Phase::Settled);
+    replace.kill();
+    eventually("the newcomer is up", || dev.status_of("node-4")["state"] == "joining");
+    dev.run("cluster apply --timeout 1ms").fails(3, "--skip-copy");
+    dev.run("cluster apply --skip-copy --timeout 1ms").fails(3, "`quorate declare node-4");
+    dev.run("declare node-4 --faulty node-1").ok();
+    dev.run("cluster apply").ok();
+    assert_eq!(dev.run("get k").ok(), "v");
+}
+
+#[test]
+fn maps_can_be_signed_on_a_machine_with_no_network() {
+    let dev = Dev::start("--groups 2 --gateways 0");
+    let load = Load::start(&dev);
+    let (online, vault) = (dev.path("cluster/operator"), dev.path("vault"));
+    fs::create_dir(&vault).unwrap();
+    fs::rename(online.join("operator.key"), vault.join("operator.key")).unwrap();
+    fs::copy(online.join("cluster.map"), vault.join("cluster.map")).unwrap();
+    let second: Vec<_> = dev.manifest().nodes.into_iter().filter(|node| node.group == 1).collect();
+    edit(&dev, |servers| servers.retain(|server| second.iter().all(|old| old.name != server.name)));
+
+    for phase in ["copying", "switching", "settled"] {
+        dev.run("cluster apply").fails(5, "quorate cluster sign");
+        let signed = run(&vault, "cluster sign ../cluster/operator/next.draft").ok();
+        assert!(signed.contains(phase), "{signed}");
+        quorate_files::replace(
+            &online.join("cluster.map"),
+            &fs::read(vault.join("cluster.map")).unwrap(),
+        )
+        .unwrap();
+    }
+    dev.run("cluster apply").ok();
+    eventually("dev.json shows it", || dev.manifest().nodes.len() == 4);
+    check_data(&dev, load.stop());
+}
+
+#[test]
+fn a_restored_directory_catches_up_before_it_signs() {
+    let dev = Dev::start("--gateways 0");
+    let (operator, backup) = (dev.path("cluster/operator"), dev.path("backup"));
+    fs::create_dir(&backup).unwrap();
+    for file in ["operator.key", "cluster.map", "servers.toml"] {
+        fs::copy(operator.join(file), backup.join(file)).unwrap();
+    }
+    edit(&dev, |servers| servers[0].provider = "moved".into());
+    dev.run("cluster apply").ok();
+    let list = fs::read_to_string(backup.join("servers.toml")).unwrap();
+    fs::write(backup.join("servers.toml"), list.replace("east", "elsewhere")).unwrap();
+    run(&backup, "cluster apply").ok();
+    let read = |dir: &std::path::Path| fs::read(dir.join("maps/000002.map")).unwrap();
+    assert_eq!(read(&backup), read(&operator));
+    assert_eq!(dev.run("status --json").json()["epoch"], 3);
+}

@@ -1,0 +1,101 @@
+//! Reads, writes, certificates and credentials.
+
+use std::fs;
+
+use quorate_protocol::certificate::Certificate;
+use quorate_protocol::map::SignedMap;
+use serde_json::json;
+
+use crate::harness::{Dev, eventually, finish, run};
+
+#[test]
+fn values_go_in_and_come_out() {
+    let dev = Dev::start("");
+    dev.run("get k").fails(1, "absent");
+    assert_eq!(dev.run("get k --json").json(), json!({"found": false, "value": null}));
+    dev.run("put k -5").ok();
+    assert_eq!(dev.run("get k").stdout, b"-5\n");
+
+    dev.run("cas k 6 --expect 5").fails(1, "another value");
+    let refused = dev.run("--json cas k 6 --expect-absent").json();
+    assert_eq!(refused, json!({"saved": false, "found": true, "value": "-5"}));
+    dev.run("cas k 6 --expect -5").ok();
+    dev.run("cas k --delete --expect 6").ok();
+    dev.run("cas k 7 --expect-absent").ok();
+    assert_eq!(dev.run("del k --json").json()["saved"], true);
+    dev.run("get k").exits(1);
+
+    let largest: Vec<u8> = (0..=255).cycle().take(1 << 20).collect();
+    finish(&mut dev.command("put blob --file -"), &largest).ok();
+    assert!(dev.run("get blob --raw").stdout == largest);
+    fs::write(dev.path("old"), &largest).unwrap();
+    finish(&mut dev.command("cas blob --file - --expect-file old"), b"\xff\0").ok();
+    assert_eq!(dev.run("get blob --json").json()["value_base64"], "/wA=");
+
+    finish(&mut dev.command("put blob --file -"), &vec![0; (1 << 20) + 1]).fails(2, "limit");
+    dev.run(&format!("put {} v", "k".repeat(1025))).fails(2, "limit is 1024");
+    dev.run("put blob --file nowhere").fails(2, "nowhere");
+    dev.run("cas blob --file - --expect-file -").fails(2, "only one value");
+    dev.run("cas blob v").fails(2, "--expect");
+    assert_eq!(dev.run("get blob --raw").stdout, b"\xff\0");
+}
+
+#[test]
+fn a_certificate_is_checked_offline_against_any_map_of_its_cluster() {
+    let mut dev = Dev::start("");
+    dev.run("put k 1 --certificate first").ok();
+    dev.run("dev replace node-0 --dir cluster").ok();
+    dev.run("put k 2 --certificate second").ok();
+    dev.run("put k 3 --certificate cluster/operator/operator.key").fails(4, "is saved");
+    dev.run("keygen --operator --show cluster/operator/operator.key").ok();
+    dev.stop();
+
+    for map in ["maps/000001.map", "maps/000002.map", "cluster.map"] {
+        for file in ["first", "second"] {
+            let said = run(dev.dir(), &format!("verify {file} --map cluster/operator/{map}")).ok();
+            assert!(said.starts_with("valid"), "{said}");
+        }
+    }
+    let (mut certificate, map): (Certificate, SignedMap) =
+        quorate_files::read_public(&dev.path("second"), "certificate").unwrap();
+    certificate.stamp.version.counter += 1;
+    quorate_files::write_public(&dev.path("forged"), "certificate", &(certificate, map)).unwrap();
+    assert!(dev.run("verify forged").exits(1).contains("does not verify"));
+
+    fs::create_dir(dev.path("other")).unwrap();
+    fs::copy(dev.path("cluster/operator/servers.toml"), dev.path("other/servers.toml")).unwrap();
+    dev.run("cluster create --dir other --key cluster/operator/operator.key").ok();
+    assert!(dev.run("verify first --map other/cluster.map").exits(1).contains("another cluster"));
+}
+
+#[test]
+fn credentials_are_confined_and_can_be_revoked() {
+    let dev = Dev::start("");
+    dev.run("namespace create owner").ok();
+    dev.run("namespace create owner").fails(2, "never overwritten");
+    let issue = |name: &str, flags: &str| {
+        let config =
+            format!("map_file = 'cluster/operator/cluster.map'\ncredential_file = '{name}'");
+        fs::write(dev.path(&format!("{name}.toml")), config).unwrap();
+        dev.run(&format!("namespace issue {name} --owner owner {flags}")).ok()
+    };
+    let writer = issue("writer", "--role writer --expires-in 1d");
+    issue("reader", "--role reader");
+    issue("expired", "--role reader --expires-in 0s");
+
+    dev.run("--config writer.toml put k secret").ok();
+    assert_eq!(dev.run("--config reader.toml get k").ok(), "secret");
+    dev.run("get k").fails(1, "absent");
+    dev.run("--config reader.toml put k other").fails(2, "reading only");
+    dev.run("--config expired.toml get k").fails(2, "expired");
+
+    assert_eq!(
+        dev.run(&format!("namespace revoke {writer} --owner owner")).ok(),
+        "revoked at 4 of 4 servers"
+    );
+    eventually("it is refused", || {
+        dev.run("--config writer.toml get k").stderr.contains("revoked")
+    });
+    assert_eq!(dev.run("--config reader.toml get k").ok(), "secret");
+    dev.run("namespace issue x --owner writer --role reader").fails(2, "kind is `credential`");
+}

@@ -1,0 +1,9 @@
+//! Drives the `quorate` binary as its users do, against clusters of real processes.
+
+mod changes;
+mod data;
+mod deployment;
+mod dev;
+mod harness;
+mod offline;
+mod recovery;

@@ -1,0 +1,70 @@
+//! Status under faults, and the operator's overrides.
+
+use crate::harness::{Dev, empty, eventually, kill};
+
+#[test]
+fn status_follows_failures() {
+    let dev = Dev::start("--gateways 0");
+    let summary = || {
+        let report = dev.run("status --json").json();
+        format!("{} {}", report["health"].as_str().unwrap(), report["groups"][0]["margin"])
+    };
+    assert_eq!(summary(), "healthy 1");
+    kill(dev.node("node-0").pid);
+    assert_eq!(summary(), "degraded 0");
+    assert!(dev.run("status").ok().contains("unreachable"));
+    dev.run("cluster status --strict").exits(1);
+    kill(dev.node("node-1").pid);
+    assert_eq!(summary(), "unavailable -1");
+    dev.run("status").exits(3);
+    dev.run("put k v").fails(3, "not applied");
+
+    let _back = dev.restart(&dev.node("node-0"));
+    eventually("it votes again", || summary() == "degraded 0");
+    dev.run("put k v").ok();
+}
+
+#[test]
+fn vouching_ends_a_rebooted_replicas_wait() {
+    let dev = Dev::start("--gateways 0");
+    dev.run("put k v").ok();
+    dev.run("vouch node-1").fails(2, "not waiting");
+    dev.run("vouch nobody").fails(2, "no server called");
+    let rebooted = dev.node("node-1");
+    kill(dev.node("node-0").pid);
+    kill(rebooted.pid);
+    empty(&rebooted.runtime_dir);
+    let _back = dev.restart(&rebooted);
+    eventually("it waits", || {
+        dev.status_of("node-1")["waits_for"] == "needs 1 more voting peer among node-0"
+    });
+    assert!(dev.run("status").exits(3).contains("`quorate vouch node-1`"));
+
+    let ticket: u64 = dev.status_of("node-1")["ticket"].as_str().unwrap().parse().unwrap();
+    dev.run(&format!("vouch node-1 --ticket {} --out stale", ticket ^ 1)).ok();
+    dev.run("cluster deliver stale").fails(2, "refused");
+    dev.run(&format!("vouch node-1 --ticket {ticket} --out fresh")).ok();
+    dev.run("cluster deliver fresh").ok();
+    eventually("it votes", || dev.status_of("node-1")["state"] == "voting");
+    assert_eq!(dev.run("get k").ok(), "v");
+    dev.run("cluster deliver fresh").fails(2, "refused");
+}
+
+#[test]
+fn declaring_ends_a_lost_replicas_wait() {
+    let dev = Dev::start("--gateways 0");
+    dev.run("put k v").ok();
+    let wiped = dev.node("node-1");
+    kill(dev.node("node-0").pid);
+    kill(wiped.pid);
+    empty(&wiped.data_dir);
+    let _back = dev.restart(&wiped);
+    eventually("it waits", || dev.status_of("node-1")["state"] == "lost");
+
+    dev.run("vouch node-1").fails(2, "refused");
+    dev.run("declare node-1 --faulty node-0,node-2").fails(2, "but f is 1");
+    dev.run("declare node-1 --faulty node-1").fails(2, "can't be among");
+    dev.run("declare node-1 --faulty node-0").ok();
+    eventually("it votes", || dev.status_of("node-1")["state"] == "voting");
+    assert_eq!(dev.run("get k").ok(), "v");
+}
