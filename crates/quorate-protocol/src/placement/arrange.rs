@@ -38,6 +38,7 @@ pub(super) fn layout(body: &mut MapBody, servers: &[Node]) -> Result<Layout, Pla
 
     fill(&mut groups, size, newcomers, &body.nodes);
     for (&group, members) in &mut groups {
+        members.sort_unstable();
         keep_places(members, target(body).members(group));
         keep_places(members, body.layout.members(group));
     }

@@ -126,7 +126,7 @@ fn a_change_resumes_after_every_process_is_stopped() {
     dev.run("put k v").ok();
     let rounds = load.stop();
     // With two of four down the newcomers can't copy, so the change is sure to be unfinished.
-    ["node-0", "node-1"].map(|name| kill(dev.node(name).pid));
+    [dev.node("node-0").pid, dev.node("node-1").pid].into_iter().for_each(kill);
     let grow = Background::start(&mut dev.command("dev grow --dir cluster"), &dev.path("grow.log"));
     eventually("it is copying", || phase(&dev) != Phase::Settled);
     dev.run("cluster apply").fails(2, "another command is changing");
@@ -173,7 +173,7 @@ fn a_dead_newcomer_is_named_and_can_be_abandoned_or_swapped() {
 fn a_change_that_is_short_of_a_quorum_names_its_override() {
     let dev = Dev::start("--gateways 0");
     dev.run("put k v").ok();
-    ["node-0", "node-1"].map(|name| kill(dev.node(name).pid));
+    [dev.node("node-0").pid, dev.node("node-1").pid].into_iter().for_each(kill);
     let mut replace = dev.command("dev replace node-0 --dir cluster");
     let replace = Background::start(&mut replace, &dev.path("replace.log"));
     eventually("it is copying", || phase(&dev) != Phase::Settled);
