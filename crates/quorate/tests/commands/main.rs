@@ -4,6 +4,7 @@ mod changes;
 mod data;
 mod deployment;
 mod dev;
+mod gateway;
 mod harness;
 mod offline;
 mod recovery;

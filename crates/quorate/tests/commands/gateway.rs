@@ -1,0 +1,163 @@
+//! The gateway as a process, in front of real replicas.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::thread;
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use crate::harness::{Background, Dev, eventually, signal};
+
+struct Peer(BufReader<TcpStream>);
+
+impl Peer {
+    fn connect(address: SocketAddr) -> Self {
+        let stream = TcpStream::connect(address).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        Self(BufReader::new(stream))
+    }
+
+    fn send(&mut self, commands: &str) {
+        self.0.get_mut().write_all(format!("{commands}\r\n").as_bytes()).unwrap();
+    }
+
+    /// A string's text, or the line of any other simple reply. Empty once the gateway has closed.
+    fn reply(&mut self) -> String {
+        let mut line = || (&mut self.0).lines().next().map(Result::unwrap).unwrap_or_default();
+        let first = line();
+        if first.starts_with('$') && first != "$-1" { line() } else { first }
+    }
+
+    fn ask(&mut self, command: &str) -> String {
+        self.send(command);
+        self.reply()
+    }
+}
+
+/// One more gateway, with its HTTP endpoints.
+struct Gateway {
+    process: Background,
+    address: SocketAddr,
+    http: SocketAddr,
+}
+
+impl Gateway {
+    fn start(dev: &Dev) -> Self {
+        let mut command = dev.command("gateway --listen 127.0.0.1:0 --metrics 127.0.0.1:0");
+        command.env("QUORATE_LOG", "debug");
+        let process = Background::start(&mut command, &dev.path("gateway.log"));
+        let logged = |event: &str| -> Option<SocketAddr> {
+            let log = fs::read_to_string(dev.path("gateway.log")).unwrap();
+            log.split_once(&format!("{event} address="))?.1.split_whitespace().next()?.parse().ok()
+        };
+        eventually("the gateway listens", || logged("gateway listening").is_some());
+        let (address, http) = (logged("gateway listening"), logged("serving metrics"));
+        Self { process, address: address.unwrap(), http: http.unwrap() }
+    }
+
+    fn get(&self, path: &str) -> String {
+        let (mut peer, mut response) = (Peer::connect(self.http), String::new());
+        peer.send(&format!("GET {path} HTTP/1.1\r\nHost: localhost\r\n"));
+        peer.0.read_to_string(&mut response).unwrap();
+        response
+    }
+
+    fn await_status(&self, path: &str, status: &str) {
+        eventually(path, || self.get(path).starts_with(&format!("HTTP/1.1 {status}")));
+    }
+}
+
+/// Signals two of the four replicas, which is one more than the cluster can do without.
+fn signal_two(dev: &Dev, which: Signal) {
+    dev.manifest().nodes[..2].iter().for_each(|node| signal(node.pid, which));
+}
+
+#[test]
+fn counts_through_two_gateways_are_each_given_once_and_in_order() {
+    let dev = Dev::start("--gateways 2");
+    let gateways = dev.manifest().gateways;
+    let count = |peer: usize| {
+        let mut peer = Peer::connect(gateways[peer % 2].address);
+        let mut counts: Vec<u32> = Vec::new();
+        for _ in 0..10 {
+            peer.send(&"INCR hits\n".repeat(25));
+            counts.extend((0..25).map(|_| peer.reply()).map(|reply| {
+                reply.trim_start_matches(':').parse::<u32>().unwrap_or_else(|_| panic!("{reply}"))
+            }));
+        }
+        assert!(counts.is_sorted());
+        counts
+    };
+    let mut counts: Vec<u32> = thread::scope(|scope| {
+        let peers: Vec<_> = (0..8).map(|peer| scope.spawn(move || count(peer))).collect();
+        peers.into_iter().flat_map(|peer| peer.join().unwrap()).collect()
+    });
+    counts.sort_unstable();
+    assert_eq!(counts, Vec::from_iter(1..=2000));
+    assert_eq!(dev.run("get hits").ok(), "2000");
+}
+
+#[test]
+fn an_outage_is_reported_and_what_was_not_applied_stays_so() {
+    let dev = Dev::start("");
+    let gateway = Gateway::start(&dev);
+    let mut peer = Peer::connect(gateway.address);
+    gateway.await_status("/readyz", "200");
+    assert_eq!(peer.ask("SET private-key private-value"), "+OK");
+
+    signal_two(&dev, Signal::STOP);
+    let refusal = peer.ask("SET private-key other");
+    gateway.await_status("/readyz", "503");
+    gateway.await_status("/livez", "200");
+    signal_two(&dev, Signal::CONT);
+    assert!(refusal.starts_with("-NOTAPPLIED "), "{refusal}");
+    gateway.await_status("/readyz", "200");
+    assert_eq!(peer.ask("GET private-key"), "private-value");
+
+    let metrics = gateway.get("/metrics");
+    let lies = format!(r#"replica_lies_total{{replica="{}"}} 0"#, dev.manifest().nodes[0].name);
+    for line in [
+        r#"commands_total{command="set"} 2"#,
+        r#"command_duration_seconds_count{command="get"} 1"#,
+        r#"errors_total{kind="not_applied"} 1"#,
+        "connections 1",
+        &lies,
+    ] {
+        assert!(metrics.contains(&format!("\nquorate_gateway_{line}\n")), "{line}\n{metrics}");
+    }
+    let log = fs::read_to_string(dev.path("gateway.log")).unwrap();
+    assert!(!(log + &metrics).contains("private-"));
+}
+
+#[test]
+fn shutdown_finishes_the_commands_in_flight() {
+    let dev = Dev::start("");
+    let mut gateway = Gateway::start(&dev);
+    let (mut peer, mut idle) = (Peer::connect(gateway.address), Peer::connect(gateway.address));
+    assert_eq!(idle.ask("INCR n"), ":1");
+
+    signal_two(&dev, Signal::STOP);
+    // Both go in one packet, so the first reply shows that the gateway has taken the second.
+    assert_eq!(peer.ask("PING\nINCR n"), "+PONG");
+    signal(gateway.process.0.id(), Signal::TERM);
+    assert_eq!(idle.reply(), "");
+    signal_two(&dev, Signal::CONT);
+    assert_eq!([peer.reply(), peer.reply()], [":2", ""]);
+    assert!(gateway.process.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_gateway_that_cannot_start_says_why() {
+    let dev = Dev::start("");
+    let taken = dev.manifest().gateways[0].address;
+    for (flags, cause) in [
+        (format!("--listen {taken}"), "Address already in use"),
+        ("--password-file absent".into(), "absent"),
+        ("--tls-cert dev.log --tls-key dev.log".into(), "dev.log: expected certificates in PEM"),
+    ] {
+        let ran = dev.run(&format!("gateway {flags}"));
+        assert!(ran.code != 0 && ran.stderr.contains(cause), "{ran:?}");
+    }
+}
