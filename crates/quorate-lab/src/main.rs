@@ -1,6 +1,7 @@
 //! The `quorate-lab` command.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
 use clap::Parser;
 use quorate_lab::{bench, chaos, cluster, demo, history};
@@ -31,8 +32,16 @@ enum Command {
     },
 }
 
-fn main() -> anyhow::Result<()> {
-    match Command::parse() {
+fn main() -> anyhow::Result<ExitCode> {
+    // Cargo builds no other package's binary for this one's tests, so they link this as `quorate`.
+    if std::env::args_os().next().is_some_and(|program| Path::new(&program).ends_with("quorate")) {
+        return Ok(quorate::cli::main());
+    }
+    run(Command::parse()).map(|()| ExitCode::SUCCESS)
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
         Command::Cluster(args) => args.run(),
         Command::Replica(args) => args.run(),
         Command::Chaos(args) => args.run(),

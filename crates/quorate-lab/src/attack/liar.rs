@@ -102,6 +102,7 @@ pub struct Liar<M> {
     running_set: AttackSet,
     reviewed: Option<Micros>,
     keeps_oldest: bool,
+    churns: bool,
     attacks_peers: bool,
     /// What each connected peer last said of itself.
     peers: BTreeMap<NodeId, Condition>,
@@ -128,6 +129,7 @@ impl<M: Machine> Liar<M> {
             running_set: AttackSet::default(),
             reviewed: None,
             keeps_oldest: false,
+            churns: false,
             attacks_peers: false,
             peers: BTreeMap::new(),
             next_churn: 0,
@@ -146,6 +148,7 @@ impl<M: Machine> Liar<M> {
         script.steps.truncate(MAX_STEPS);
         let all: AttackSet = script.steps.iter().flat_map(|step| step.attacks.clone()).collect();
         self.keeps_oldest = all.needing(Need::OldestRecords).is_some();
+        self.churns |= all.needing(Need::Incarnations).is_some();
         self.script = script;
         self.reviewed = None;
     }
@@ -253,7 +256,7 @@ impl<M: Machine> Liar<M> {
     }
 
     /// Sends `honest`, or the first lie that the attacks on its request have to tell.
-    fn answer(&mut self, now: Now, id: SessionId, honest: Reply) {
+    fn answer(&mut self, now: Now, id: SessionId, mut honest: Reply) {
         let Some(session) = self.sessions.get_mut(&id) else {
             return self.outbox.send_in(id, None, Output::Reply(id, honest));
         };
@@ -264,7 +267,13 @@ impl<M: Machine> Liar<M> {
                 return self.props.memory.keep_record(*record, as_previous);
             }
             _ if request == Some(OWN_REQUEST) => return,
-            Reply::Standing(ref standing) => session.standing = Some(standing.clone()),
+            Reply::Standing(ref mut standing) => {
+                // The replica takes its made-up incarnations for signs of a lost disk.
+                if self.churns && standing.condition == Condition::Lost {
+                    Arc::make_mut(standing).condition = Condition::Unproven;
+                }
+                session.standing = Some(standing.clone());
+            }
             Reply::Writer(ref credential) => {
                 session.writers_shown.insert(credential.holder());
                 self.props.memory.keep_writer(credential);

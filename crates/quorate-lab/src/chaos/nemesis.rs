@@ -83,6 +83,8 @@ enum Undo {
 }
 
 pub(super) struct Nemesis {
+    /// Draws only the kinds of fault, so that their order does not depend on timing.
+    kinds: Xoshiro256PlusPlus,
     rng: Xoshiro256PlusPlus,
     menu: Vec<Fault>,
     dir: PathBuf,
@@ -108,7 +110,8 @@ impl Nemesis {
         quorate: PathBuf,
     ) -> anyhow::Result<Self> {
         Ok(Self {
-            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            kinds: Xoshiro256PlusPlus::seed_from_u64(seed),
+            rng: Xoshiro256PlusPlus::seed_from_u64(!seed),
             menu,
             journal: File::create(dir.join("faults.log"))?,
             dir,
@@ -129,7 +132,7 @@ impl Nemesis {
 
     /// Inflicts one fault, unless the one that it draws has no victim to spare.
     pub fn strike(&mut self, rig: &mut Rig, crowd: &mut Crowd) -> anyhow::Result<()> {
-        let fault = *self.menu.choose_weighted(&mut self.rng, |fault| fault.weight())?;
+        let fault = *self.menu.choose_weighted(&mut self.kinds, |fault| fault.weight())?;
         let manifest = rig.manifest();
         let faults = usize::from(manifest.faults);
         // The first group, which has the liars, gets most.

@@ -1,0 +1,32 @@
+//! Short runs of `quorate-lab chaos`.
+
+use std::sync::atomic::AtomicBool;
+
+use clap::Parser;
+use quorate_lab::chaos::{Args, Fault, Report};
+
+use crate::fixture::PROGRAMS;
+
+fn run(flags: &str) -> Report {
+    let args = Args::parse_from(["chaos"].into_iter().chain(flags.split(' ')));
+    let report = args.execute(&PROGRAMS, &AtomicBool::new(false)).unwrap();
+    assert!(report.answered > 0 && !report.faults.is_empty(), "{report}");
+    report
+}
+
+#[test]
+fn ten_replicas_keep_their_promises_through_any_faults() {
+    run("--seed 1 --duration 10");
+}
+
+#[test]
+fn servers_are_replaced_under_faults() {
+    let report = run("--seed 2 --duration 6 --faults 1 --only replace,cut,wipe");
+    assert!(report.faults.contains_key(&Fault::Replace), "{report}");
+}
+
+#[test]
+fn a_group_is_added_under_faults() {
+    let report = run("--seed 2 --duration 6 --faults 1 --only grow,kill");
+    assert!(report.faults.contains_key(&Fault::Grow), "{report}");
+}

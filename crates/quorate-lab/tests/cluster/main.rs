@@ -1,0 +1,9 @@
+//! Whole clusters: real processes, sockets and disks, used through the client library.
+
+mod attacks;
+mod chaos;
+mod command;
+mod fixture;
+mod privacy;
+mod recovery;
+mod resources;
