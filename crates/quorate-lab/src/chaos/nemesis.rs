@@ -61,7 +61,7 @@ pub enum Fault {
 
 impl Fault {
     /// Faults that stall a group are rarer, or there would be few answers to check.
-    fn weight(self) -> u32 {
+    fn weight(self) -> usize {
         match self {
             Self::Blackout | Self::Grow => 1,
             Self::Outage | Self::Replace | Self::KillGateway => 2,
@@ -83,10 +83,12 @@ enum Undo {
 }
 
 pub(super) struct Nemesis {
-    /// Draws only the kinds of fault, so that their order does not depend on timing.
+    /// Only shuffles the deck, so that the faults' order does not depend on timing.
     kinds: Xoshiro256PlusPlus,
     rng: Xoshiro256PlusPlus,
     menu: Vec<Fault>,
+    /// The faults to come. The first deck has one of each, so that short runs miss none.
+    deck: Vec<Fault>,
     dir: PathBuf,
     quorate: PathBuf,
     began: Instant,
@@ -109,8 +111,11 @@ impl Nemesis {
         dir: PathBuf,
         quorate: PathBuf,
     ) -> anyhow::Result<Self> {
+        let (mut kinds, mut deck) = (Xoshiro256PlusPlus::seed_from_u64(seed), menu.clone());
+        deck.shuffle(&mut kinds);
         Ok(Self {
-            kinds: Xoshiro256PlusPlus::seed_from_u64(seed),
+            kinds,
+            deck,
             rng: Xoshiro256PlusPlus::seed_from_u64(!seed),
             menu,
             journal: File::create(dir.join("faults.log"))?,
@@ -132,7 +137,11 @@ impl Nemesis {
 
     /// Inflicts one fault, unless the one that it draws has no victim to spare.
     pub fn strike(&mut self, rig: &mut Rig, crowd: &mut Crowd) -> anyhow::Result<()> {
-        let fault = *self.menu.choose_weighted(&mut self.kinds, |fault| fault.weight())?;
+        if self.deck.is_empty() {
+            self.deck.extend(self.menu.iter().flat_map(|&fault| vec![fault; fault.weight()]));
+            self.deck.shuffle(&mut self.kinds);
+        }
+        let fault = self.deck.pop().context("no fault is allowed")?;
         let manifest = rig.manifest();
         let faults = usize::from(manifest.faults);
         // The first group, which has the liars, gets most.
