@@ -186,7 +186,8 @@ impl Admin {
         self.last_request
     }
 
-    /// Sends `requests` to each of `nodes`, and lets `judge` say when a node has answered.
+    /// Sends `requests` to each of `nodes`, and lets `judge` say when a node has answered. A node
+    /// that is overloaded is sent the last request again.
     fn ask<T>(
         &mut self,
         nodes: BTreeMap<NodeId, Node>,
@@ -212,6 +213,11 @@ impl Admin {
                     Heard::Connected => return connected.push(id),
                     Heard::Ended(problem) => Err(problem),
                     Heard::Reply(Reply::Refused { request, why }) if request == current => {
+                        if let (Refusal::Overloaded, Some(again)) = (why, requests.last()) {
+                            answers.insert(id, Err(Problem::Refused(why)));
+                            follow_ups.insert(id, (Instant::now(), again.clone()));
+                            return;
+                        }
                         Err(Problem::Refused(why))
                     }
                     Heard::Reply(reply) => match judge(reply) {

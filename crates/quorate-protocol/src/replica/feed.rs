@@ -20,7 +20,7 @@ const FENCE_GAP: Micros = 50 * MILLISECOND;
 
 impl<S: Storage> Replica<S> {
     /// After a restart its standing names an old incarnation, until the new one is on disk.
-    fn check_incarnated(&self) -> Result<(), Refusal> {
+    pub(super) fn check_incarnated(&self) -> Result<(), Refusal> {
         let current = self.state.identity.nonce() == self.next.identity.nonce();
         if current { Ok(()) } else { Err(Refusal::CatchingUp) }
     }

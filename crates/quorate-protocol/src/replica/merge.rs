@@ -127,9 +127,12 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(super) fn apply_override(&mut self, order: Signed<Override>) -> Outcome {
+        if self.staging.is_changing_state() {
+            // That passes with the next commit, so the operator should ask again.
+            return Err(Refusal::Overloaded.into());
+        }
         let map = self.state.map.clone();
         let applies = self.is_merging()
-            && !self.staging.is_changing_state()
             && Some(order.body.node) == self.state.me
             && order.body.ticket == self.followers.ticket
             && order.is_by(&map.cluster, &map.cluster.operator);
@@ -164,7 +167,8 @@ impl<S: Storage> Replica<S> {
 
     /// What it waits for, if it is merging.
     pub(super) fn wait(&self) -> Option<Wait> {
-        if !self.is_merging() {
+        // The wait begins once the new incarnation is on disk. An earlier ticket would be void.
+        if !self.is_merging() || self.check_incarnated().is_err() {
             return None;
         }
         let open = if self.state.is_voting() { self.unadopted() } else { self.unrecovered() };
