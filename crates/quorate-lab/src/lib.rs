@@ -6,3 +6,4 @@ pub mod chaos;
 pub mod cluster;
 pub mod demo;
 pub mod history;
+pub mod sim;

@@ -24,6 +24,8 @@ enum Command {
     /// One of the bench's client processes.
     #[command(hide = true)]
     BenchWorker,
+    /// Run the protocol's state machines under seeded faults, in virtual time.
+    Sim(quorate_lab::sim::Args),
     /// Check that recorded histories, taken together, are linearizable.
     Check {
         /// Histories whose times come from one clock.
@@ -50,6 +52,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench(args) => args.run(),
         Command::Report(args) => args.run(),
         Command::BenchWorker => bench::worker(),
+        Command::Sim(args) => args.run(),
         Command::Check { files } => check(&files),
     }
 }

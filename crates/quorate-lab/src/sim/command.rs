@@ -1,0 +1,60 @@
+//! `quorate-lab sim`.
+
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::time::Instant;
+
+use super::{Options, run_all};
+
+/// The command's options.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// One seed, or FIRST..END, which leaves out END.
+    #[arg(long, default_value = "0..2000", value_parser = seeds)]
+    seeds: Range<u64>,
+    /// f [default: mostly 1, sometimes 2 or 3]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=5))]
+    faults: Option<u8>,
+    /// [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Print all that happens. Takes one seed.
+    #[arg(long)]
+    trace: bool,
+    /// Stop once this many seeds have failed.
+    #[arg(long, default_value = "10")]
+    max_failures: NonZeroUsize,
+}
+
+fn seeds(text: &str) -> anyhow::Result<Range<u64>> {
+    let range = match text.split_once("..") {
+        Some((first, end)) => first.parse()?..end.parse()?,
+        None => text.parse::<u64>().map(|seed| seed..seed.saturating_add(1))?,
+    };
+    anyhow::ensure!(!range.is_empty(), "the range holds no seed");
+    Ok(range)
+}
+
+impl Args {
+    /// Runs the seeds and prints the report. Fails if any seed does.
+    pub fn run(self) -> anyhow::Result<()> {
+        let Self { seeds, faults, threads, trace, max_failures } = self;
+        anyhow::ensure!(!trace || seeds.end - seeds.start == 1, "--trace takes one seed");
+        let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
+        let began = Instant::now();
+        let report = run_all(seeds, Options { faults, trace }, threads, max_failures.get());
+        for (what, times) in &report.coverage {
+            println!("{times:>12}  {what}");
+        }
+        for (seed, finding) in &report.failures {
+            println!("seed {seed}: {finding}");
+        }
+        let (seconds, failed) = (began.elapsed().as_secs_f64(), report.failures.len());
+        println!("{} seeds in {seconds:.1} s on {threads} threads, {failed} failed", report.seeds);
+        anyhow::ensure!(
+            failed == 0,
+            "replay a seed with the same options, --seeds SEED and --trace"
+        );
+        Ok(())
+    }
+}

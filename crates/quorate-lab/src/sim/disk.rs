@@ -1,0 +1,130 @@
+//! A store in memory, with a change feed that compacts.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use quorate_protocol::crypto::Verified;
+use quorate_protocol::map::{SlotSet, slot};
+use quorate_protocol::record::{Fingerprint, Hashed, Height, Key, Record, Stamp};
+use quorate_protocol::storage::{Commit, Damaged, FeedPage, Position, Storage};
+
+use super::env::Env;
+
+/// All that a disk holds. A clone is a snapshot.
+#[derive(Clone, Default)]
+pub struct Image {
+    records: BTreeMap<Key, (Position, Arc<Verified<Hashed>>)>,
+    feed: BTreeMap<Position, (Key, Fingerprint)>,
+    end: Position,
+    notes: BTreeMap<Vec<u8>, Rc<[u8]>>,
+    keep_only: Option<SlotSet>,
+    /// A record that fails its checksum.
+    pub rotten: Option<Key>,
+}
+
+impl Image {
+    pub fn stamp(&self, key: &Key) -> Stamp {
+        self.records.get(key).map_or(Stamp::ABSENT, |(_, record)| record.stamp)
+    }
+
+    pub fn keys(&self) -> Vec<Key> {
+        self.records.keys().copied().collect()
+    }
+
+    fn append(&mut self, record: Arc<Verified<Hashed>>) {
+        self.feed.insert(self.end, (record.record.key, record.fingerprint));
+        self.records.insert(record.record.key, (self.end, record));
+        self.end += 1;
+    }
+
+    pub fn apply(&mut self, commit: &Commit) {
+        commit.records.iter().for_each(|record| self.append(record.clone()));
+        for (name, value) in &commit.notes {
+            match value {
+                Some(value) => self.notes.insert(name.clone(), value[..].into()),
+                None => self.notes.remove(name),
+            };
+        }
+        if commit.keep_only.is_some() {
+            self.keep_only.clone_from(&commit.keep_only);
+        }
+    }
+
+    /// Drops records that are no longer needed, and the feed's superseded entries.
+    pub fn compact(&mut self) {
+        if let Some(slots) = &self.keep_only {
+            self.records.retain(|key, _| slots.contains(slot(&key.id)));
+        }
+        self.feed.retain(|at, (key, _)| self.records.get(key).is_some_and(|(now, _)| now == at));
+    }
+
+    /// Moves some records to the feed's end, as reclaiming space does.
+    pub fn shuffle(&mut self, env: &mut Env) {
+        for key in self.keys().into_iter().filter(|_| env.chance(0.5)) {
+            self.append(self.records[&key].1.clone());
+        }
+        self.compact();
+    }
+
+    /// Opens the store after a stop. Returns whether it had to drop damage, which takes the
+    /// rotten record and whatever lay near it.
+    pub fn reopen(&mut self, env: &mut Env) -> bool {
+        self.keep_only = None;
+        let Some(rotten) = self.rotten.take() else { return false };
+        let spread = env.one_of([0.0, 0.3]);
+        self.records.retain(|key, _| *key != rotten && !env.chance(spread));
+        self.notes.retain(|_, _| !env.chance(spread));
+        self.compact();
+        true
+    }
+
+    fn read(&self, key: &Key) -> Result<Option<&Hashed>, Damaged> {
+        if self.rotten == Some(*key) {
+            return Err(Damaged("a record failed its checksum".into()));
+        }
+        Ok(self.records.get(key).map(|(_, record)| &***record))
+    }
+}
+
+/// What a replica can see of its disk.
+#[derive(Clone, Default)]
+pub struct Store {
+    pub image: Rc<RefCell<Image>>,
+    /// Whether [`Storage::is_surely_below`] ever says yes.
+    pub shortcuts: bool,
+}
+
+impl Storage for Store {
+    fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
+        Ok(self.image.borrow().read(key)?.map(|held| held.fingerprint))
+    }
+
+    fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
+        Ok(self.image.borrow().read(key)?.map(|held| held.record.clone()))
+    }
+
+    fn is_surely_below(&self, key: &Key, height: Height) -> bool {
+        let image = self.image.borrow();
+        let held = image.records.get(key);
+        self.shortcuts && held.is_none_or(|(_, held)| held.stamp.version.height() < height)
+    }
+
+    fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {
+        let image = self.image.borrow();
+        let mut rest = image.feed.range(from..);
+        let entries: Vec<_> = rest.by_ref().take(limit.max(1)).map(|(_, entry)| *entry).collect();
+        entries.iter().try_for_each(|(key, _)| image.read(key).map(drop))?;
+        Ok(FeedPage { entries, next: rest.next().map_or(image.end, |(at, _)| *at), end: image.end })
+    }
+
+    fn feed_end(&self) -> Position {
+        self.image.borrow().end
+    }
+
+    fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {
+        let notes = &self.image.borrow().notes;
+        Ok(notes.iter().map(|(name, value)| (name.clone(), value.to_vec())).collect())
+    }
+}

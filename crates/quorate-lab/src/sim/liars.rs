@@ -1,0 +1,42 @@
+//! Gives each liar its script, every time that it starts.
+
+use quorate_protocol::replica::{Machine, Replica};
+use quorate_protocol::time::MILLISECOND;
+use rand::RngExt;
+
+use super::disk::Store;
+use super::env::Host;
+use super::world::World;
+use crate::attack::{AttackId, Clients, Liar, Plot, Script, Step};
+
+/// Liars are honest before the storm, and honest with peers and the operator after it.
+pub fn corrupt(world: &mut World, index: usize, replica: Replica<Store>) -> Box<dyn Machine> {
+    let World { env, plan, nemesis, servers, .. } = world;
+    let millis = |micros| u32::try_from(micros / MILLISECOND).unwrap_or(u32::MAX).max(1);
+    let every: Vec<AttackId> = AttackId::all().collect();
+    let mut script = match env.below(3) {
+        0 => Script::named("amnesiac").expect("the script is built in"),
+        _ => Script::default(),
+    };
+    for _ in 0..env.below(4) {
+        let attacks = (0..env.one_of([1, 1, 4])).filter_map(|_| env.pick(&every)).collect();
+        script.steps.push(Step {
+            attacks,
+            turn_ms: millis(plan.storm / 8),
+            chance: env.one_of([0.3, 1.0]),
+            delay_ms: millis(env.between(plan.weather.latency, plan.storm / 2)),
+            clients: Clients::Fraction(env.one_of([0.5, 1.0, 1.0])),
+            status: nemesis.storming && env.chance(0.3),
+            ..Step::default()
+        });
+    }
+    script.steps.retain(|_| nemesis.storming || nemesis.over);
+    script.steps.iter_mut().for_each(|step| step.peers = nemesis.storming);
+    let names: Vec<_> = script.steps.iter().map(|step| &step.attacks).collect();
+    env.trace(Host::Server(index), format_args!("lies: {names:?}"));
+    let seed = *nemesis.conspiracy.get_or_insert_with(|| env.rng.random());
+    let mut liar =
+        Liar::new(replica, servers[&index].key.clone(), Plot { script, seed, rank: index });
+    liar.attack_peers_now();
+    Box::new(liar)
+}

@@ -1,0 +1,119 @@
+//! A deterministic simulator that runs the real client and replica under a seed and virtual time.
+//!
+//! A run starts a cluster, batters it within the threat model while users work on a few keys, lets
+//! it recover, and judges what happened. The seed decides everything, so a failure replays.
+
+mod command;
+mod disk;
+mod env;
+mod liars;
+mod nemesis;
+mod network;
+mod operator;
+mod oracle;
+mod plan;
+mod run;
+mod server;
+mod trace;
+mod user;
+mod values;
+mod world;
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::Mutex;
+
+pub use self::command::Args;
+pub use self::env::Coverage;
+use self::env::Env;
+pub use self::oracle::{Check, Finding};
+use self::plan::Plan;
+use self::world::World;
+
+/// What a seed does not decide.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// f. By default it is mostly 1, and sometimes 2 or 3.
+    pub faults: Option<u8>,
+    /// Whether to print all that happens.
+    pub trace: bool,
+}
+
+/// How one run went.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Run {
+    /// The first check that failed.
+    pub finding: Option<Finding>,
+    /// What happened, and how often.
+    pub coverage: Coverage,
+    /// A hash of the whole schedule.
+    pub digest: u64,
+}
+
+/// Runs one seed.
+pub fn run(seed: u64, options: Options) -> Run {
+    let simulate = || {
+        let mut env = Env::new(seed, options.trace);
+        let plan = Plan::draw(&mut env, options.faults);
+        env.count(
+            ["run: f = 1", "run: f = 2", "run: f = 3 or more"]
+                [usize::from(plan.faults.clamp(1, 3)) - 1],
+        );
+        let mut world = World::new(env, plan);
+        world.start();
+        world.storm();
+        world.calm();
+        world.recover();
+        world.judge();
+        world.env.add("run: steps", world.steps);
+        Run {
+            finding: world.oracle.finding,
+            digest: world.env.digest(),
+            coverage: world.env.coverage,
+        }
+    };
+    catch_unwind(simulate).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let detail = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default().into();
+        Run { finding: Some(Finding { check: Check::NoPanic, detail }), ..Run::default() }
+    })
+}
+
+/// How many runs went.
+#[derive(Debug, Default)]
+pub struct Report {
+    /// How many seeds ran.
+    pub seeds: u64,
+    /// The seeds that failed, in order.
+    pub failures: Vec<(u64, Finding)>,
+    /// Summed over all of them.
+    pub coverage: Coverage,
+}
+
+/// Runs `seeds` on `threads`, and starts no more once `max_failures` have failed.
+pub fn run_all(seeds: Range<u64>, options: Options, threads: usize, max_failures: usize) -> Report {
+    let shared = Mutex::new((seeds, Report::default()));
+    let lock = || shared.lock().expect("a run's panic is caught");
+    let next = || {
+        let (seeds, report) = &mut *lock();
+        seeds.next().filter(|_| report.failures.len() < max_failures)
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                while let Some(seed) = next() {
+                    let Run { finding, coverage, .. } = run(seed, options);
+                    let report = &mut lock().1;
+                    report.seeds += 1;
+                    report.failures.extend(finding.map(|finding| (seed, finding)));
+                    for (what, times) in coverage {
+                        *report.coverage.entry(what).or_default() += times;
+                    }
+                }
+            });
+        }
+    });
+    let mut report = std::mem::take(&mut lock().1);
+    report.failures.sort_by_key(|(seed, _)| *seed);
+    report
+}

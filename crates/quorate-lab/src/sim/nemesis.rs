@@ -1,0 +1,349 @@
+//! Faults, and the limits of the threat model that they stay within.
+//!
+//! Some strike at random times. Others are traps: when a host sends a request, some of its links
+//! stall, and whoever answers first is struck. That leaves votes in flight across a recovery far
+//! more often than chance would.
+
+use quorate_protocol::map::GroupId;
+use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::wire::{Reply, Request};
+
+use super::env::{Host, Task};
+use super::server::{Amnesia, Fate, Server, TWIN};
+use super::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// Nothing passes from the host to one other.
+    Stall,
+    /// The host is cut off from many others, one way or both.
+    Partition,
+    Break,
+    Pause,
+    ClockJump,
+    ClientCrash,
+    /// The marker survives.
+    Kill,
+    Reboot,
+    /// Most of a group reboots.
+    Blackout,
+    Wipe,
+    /// To an earlier snapshot, with the marker kept or lost.
+    Rollback,
+    Damage,
+    DiskFull,
+    Compaction,
+    /// For good.
+    Death,
+    /// A liar goes back to an earlier snapshot, marker and all.
+    Restore,
+    /// A liar becomes two processes, and each session reaches one of them.
+    Twin,
+}
+
+impl Fault {
+    pub const ALL: [Self; 17] = {
+        use Fault::*;
+        [
+            Stall,
+            Partition,
+            Break,
+            Pause,
+            ClockJump,
+            ClientCrash,
+            Kill,
+            Reboot,
+            Blackout,
+            Wipe,
+            Rollback,
+            Damage,
+            DiskFull,
+            Compaction,
+            Death,
+            Restore,
+            Twin,
+        ]
+    };
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Stall => "fault: stall",
+            Self::Partition => "fault: partition",
+            Self::Break => "fault: broken session",
+            Self::Pause => "fault: pause",
+            Self::ClockJump => "fault: clock jump",
+            Self::ClientCrash => "fault: client crash",
+            Self::Kill => "fault: kill",
+            Self::Reboot => "fault: reboot",
+            Self::Blackout => "fault: blackout",
+            Self::Wipe => "fault: wipe",
+            Self::Rollback => "fault: rollback",
+            Self::Damage => "fault: damage",
+            Self::DiskFull => "fault: disk full",
+            Self::Compaction => "fault: records moved",
+            Self::Death => "fault: death",
+            Self::Restore => "fault: liar restored with its marker",
+            Self::Twin => "fault: liar's twin",
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Nemesis {
+    pub storming: bool,
+    /// Whether the storm has been and gone.
+    pub over: bool,
+    /// The seed that the liars share.
+    pub conspiracy: Option<u64>,
+    /// More than f disks of a group have been lost at once, so it may never answer again.
+    pub overwhelmed: bool,
+    /// The host whose next answer springs the trap.
+    trap: Option<Host>,
+    traps_set: usize,
+}
+
+const MAX_TRAPS: usize = 12;
+
+impl Nemesis {
+    pub fn springs(&mut self, to: Host, reply: &Reply) -> bool {
+        let is_vote = matches!(
+            reply,
+            Reply::Written { .. }
+                | Reply::Holds { .. }
+                | Reply::Promised { .. }
+                | Reply::Done { .. }
+                | Reply::Page { .. }
+        );
+        self.trap.take_if(|host| *host == to && is_vote).is_some() && self.storming
+    }
+}
+
+impl World {
+    pub fn members(&self, group: GroupId) -> impl Iterator<Item = &Server> {
+        let real = self.servers.range(..TWIN).map(|(_, server)| server);
+        real.filter(move |server| server.group == group)
+    }
+
+    /// Whether `group` can stand one more liar or dead server.
+    pub fn can_spare(&self, group: GroupId) -> bool {
+        let f = usize::from(self.plan.faults);
+        let faulty = self.members(group).filter(|server| server.is_faulty()).count();
+        let forgetful = self.members(group).filter(|s| s.amnesia != Amnesia::default()).count();
+        faulty < f && faulty + 1 + forgetful <= 2 * f
+    }
+
+    /// Notes that a disk is about to lose something, unless that could leave a write with no honest
+    /// copy and the replicas unable to tell.
+    fn may_forget(&mut self, index: usize, harm: Amnesia) -> bool {
+        let server = self.server(index);
+        let (group, before) = (server.group, server.amnesia);
+        server.amnesia = Amnesia { lost: before.lost || harm.lost, old: before.old || harm.old };
+        let current = |server: &&Server| self.operator.map().nodes.contains_key(&server.node);
+        let count = |holds: fn(Amnesia) -> bool| {
+            self.members(group).filter(current).filter(|server| holds(server.amnesia)).count()
+        };
+        let (lost, old, any) = (count(|a| a.lost), count(|a| a.old), count(|a| a.lost || a.old));
+        let faulty = self.members(group).filter(|server| server.is_faulty()).count();
+        let f = usize::from(self.plan.faults);
+        let allowed = (lost <= f && any + faulty <= 2 * f) || (self.plan.reckless && old == 0);
+        self.nemesis.overwhelmed |= allowed && lost > f;
+        let server = self.server(index);
+        server.ever_lost |= allowed && harm.lost;
+        if !allowed {
+            server.amnesia = before;
+        }
+        allowed
+    }
+
+    fn hosts(&self) -> Vec<Host> {
+        let serving = self.servers.iter().filter(|(_, server)| server.fate == Fate::Serving);
+        let servers = serving.map(|(&index, _)| Host::Server(index));
+        servers.chain((0..self.users.len()).map(Host::User)).collect()
+    }
+
+    fn duration(&mut self) -> Micros {
+        self.env.between(self.plan.weather.latency, self.plan.storm / 2)
+    }
+
+    pub fn strike_anywhere(&mut self) {
+        let Some(fault) = self.env.pick(&self.plan.menu) else { return };
+        let mut hosts = self.hosts();
+        while self.nemesis.storming && !hosts.is_empty() {
+            let (host, duration) =
+                (hosts.swap_remove(self.env.below(hosts.len())), self.duration());
+            if self.strike(host, fault, duration) {
+                return;
+            }
+        }
+    }
+
+    pub fn maybe_crash_in_commit(&mut self, index: usize) {
+        if self.nemesis.storming && self.env.chance(self.plan.commit_crashes) {
+            let fault = self.env.one_of([Fault::Kill, Fault::Kill, Fault::Reboot]);
+            let downtime = self.duration() / 4;
+            self.strike(Host::Server(index), fault, downtime);
+        }
+    }
+
+    pub fn maybe_set_trap(&mut self, host: Host, request: &Request) {
+        let weight = match request {
+            Request::Fence { .. } | Request::WriteBack { .. } => 1.0,
+            Request::Write { .. } => 0.3,
+            Request::Prepare { .. } | Request::Read { .. } => 0.1,
+            _ => return,
+        };
+        let ready = self.nemesis.storming && self.nemesis.traps_set < MAX_TRAPS;
+        if !ready || !self.env.chance(self.plan.traps * weight) {
+            return;
+        }
+        self.nemesis.trap = Some(host);
+        self.nemesis.traps_set += 1;
+        let least = 30 * self.plan.weather.latency;
+        for other in self.hosts() {
+            if matches!(other, Host::Server(_)) && self.env.chance(0.6) {
+                let until = self.env.now + self.env.between(least, self.plan.storm);
+                self.env.trace(host, format_args!("is stalled toward {other} until {until}"));
+                self.network.stall(host, other, until);
+            }
+        }
+    }
+
+    pub fn spring_trap(&mut self, asker: Host, answerer: Host) {
+        use Fault::*;
+        let fault =
+            self.env.one_of([Wipe, Wipe, Rollback, Rollback, Reboot, Kill, Restore, ClientCrash]);
+        let victim = if fault == ClientCrash { asker } else { answerer };
+        let downtime = self.env.up_to(self.plan.weather.latency);
+        if self.strike(victim, fault, downtime) {
+            self.env.count("fault: trap sprung");
+        }
+    }
+
+    /// Returns whether the fault applies to that host, and is within the threat model.
+    pub fn strike(&mut self, host: Host, fault: Fault, duration: Micros) -> bool {
+        let until = self.env.now + duration;
+        match (fault, host) {
+            (Fault::Stall, _) => {
+                let Some(other) = self.env.pick(&self.hosts()) else { return false };
+                self.network.stall(host, other, until);
+            }
+            (Fault::Partition, _) => {
+                let (out, back) = self.env.one_of([(true, true), (true, false), (false, true)]);
+                let share = self.env.one_of([0.5, 1.0]);
+                for other in self.hosts().into_iter().filter(|_| self.env.chance(share)) {
+                    for (from, to, _) in
+                        [(host, other, out), (other, host, back)].iter().filter(|way| way.2)
+                    {
+                        self.network.stall(*from, *to, until);
+                    }
+                }
+            }
+            (Fault::Break, _) => {
+                for (wire, _) in self.network.wires(host) {
+                    if self.env.chance(0.5) {
+                        self.network.cut(&mut self.env, wire);
+                    }
+                }
+            }
+            (Fault::Pause, _) => self.process(host).paused_until = until,
+            (Fault::ClockJump, _) => {
+                let jump = self.env.between(self.plan.weather.latency, 100_000 * SECOND) as i64;
+                self.process(host).skew = self.env.one_of([jump, -jump]);
+            }
+            (Fault::ClientCrash, Host::User(index)) => {
+                self.stop_user(index);
+                self.env.after(duration / 4, Task::Start(host));
+            }
+            (_, Host::Server(index)) => {
+                let serving = self.servers.get(&index).is_some_and(|s| s.fate == Fate::Serving);
+                if !serving || !self.strike_server(index, fault, duration) {
+                    return false;
+                }
+            }
+            _ => return false,
+        }
+        self.env.trace(host, format_args!("suffers {fault:?} for {duration}"));
+        self.env.count(fault.name());
+        true
+    }
+
+    fn strike_server(&mut self, index: usize, fault: Fault, duration: Micros) -> bool {
+        let Server { group, liar, ever_lost, .. } = self.servers[&index];
+        let keeps_marker = self.env.chance(0.5);
+        match fault {
+            Fault::Kill => self.restart_server(index, duration),
+            Fault::Reboot => self.reboot(index, duration),
+            Fault::Blackout => {
+                for member in Vec::from_iter(self.members(group).map(|server| server.node.0)) {
+                    if self.env.chance(0.8) {
+                        let downtime = self.env.up_to(duration);
+                        self.reboot(member as usize, downtime);
+                    }
+                }
+            }
+            Fault::Wipe if self.may_forget(index, Amnesia { lost: true, old: false }) => {
+                self.restart_server(index, duration);
+                self.server(index).store.image.take();
+                self.server(index).marker.take_if(|_| !keeps_marker);
+            }
+            Fault::Rollback
+                if self
+                    .may_forget(index, Amnesia { lost: keeps_marker || ever_lost, old: true }) =>
+            {
+                self.restart_server(index, duration);
+                let snapshot = self.some_snapshot(index);
+                self.roll_back(index, snapshot);
+                self.server(index).marker.take_if(|_| !keeps_marker);
+            }
+            Fault::Damage => {
+                let held = self.servers[&index].store.image.borrow().keys();
+                let Some(key) = self.env.pick(&held) else { return false };
+                if !self.may_forget(index, Amnesia { lost: true, old: true }) {
+                    return false;
+                }
+                self.server(index).store.image.borrow_mut().rotten = Some(key);
+            }
+            Fault::DiskFull => self.server(index).full_until = self.env.now + duration,
+            Fault::Compaction => {
+                self.servers[&index].store.image.borrow_mut().shuffle(&mut self.env)
+            }
+            Fault::Death if !liar && self.can_spare(group) => {
+                self.stop_server(index);
+                self.server(index).fate = Fate::Dead;
+            }
+            Fault::Restore if liar => {
+                self.restart_server(index, duration / 8);
+                let snapshot = self.some_snapshot(index);
+                self.roll_back(index, snapshot);
+                self.server(index).marker = self.servers[&index].snapshots[snapshot].1;
+            }
+            Fault::Twin if liar && index < TWIN && !self.servers.contains_key(&(index + TWIN)) => {
+                self.restart_server(index, 0);
+                let first = &self.servers[&index];
+                let mut twin = Server::new(first.node, group, first.key.clone(), first.map.clone());
+                twin.store.image.replace(first.store.image.borrow().clone());
+                (twin.liar, twin.marker) = (true, first.marker);
+                self.servers.insert(index + TWIN, twin);
+                self.start_server(index + TWIN);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    pub fn reboot(&mut self, index: usize, downtime: Micros) {
+        self.restart_server(index, downtime);
+        self.server(index).marker = None;
+    }
+
+    /// A recent one more often than not.
+    fn some_snapshot(&mut self, index: usize) -> usize {
+        let count = self.servers[&index].snapshots.len();
+        count.saturating_sub(1 + self.env.between(1, count as u64) as usize)
+    }
+
+    pub fn roll_back(&mut self, index: usize, snapshot: usize) {
+        let server = self.server(index);
+        server.store.image.replace(server.snapshots[snapshot].0.clone());
+    }
+}

@@ -1,0 +1,232 @@
+//! The checks. Some judge only what users saw. The others watch disks and messages, and fail as
+//! soon as some schedule could give a wrong answer, whether or not this one goes on to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use quorate_protocol::certificate::Certificate;
+use quorate_protocol::map::NodeId;
+use quorate_protocol::record::{Key, Stamp, Version};
+use quorate_protocol::storage::Commit;
+use quorate_protocol::wire::{Refusal, Reply, Request};
+
+use super::env::Host;
+use super::network::Wire;
+use super::values::{Lineage, exposed, lineage};
+use super::world::World;
+use crate::history::{self, Action, Entry, Outcome, Value};
+
+/// What a run must satisfy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Check {
+    /// The users' history, with its final reads, is linearizable.
+    Linearizable,
+    /// At most f of the honest replicas that answer for a key lack what was saved or read.
+    Durable,
+    /// Only an update's last call takes effect, and nothing does that was "not applied".
+    AtMostOnce,
+    /// A version has one value, and a value one version.
+    OneSuccessor,
+    /// Honest replicas store only what a writer sent as a record.
+    Authentic,
+    /// Each write's certificate verifies, and covers it.
+    Certified,
+    /// No honest party is called a liar, or turned away.
+    Unframed,
+    /// After the faults, merges and map changes end, replicas converge, and operations succeed.
+    Liveness,
+    /// The state machines keep to their interfaces.
+    Contract,
+    /// Nothing panics.
+    NoPanic,
+}
+
+/// A check that failed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Finding {
+    /// Which.
+    pub check: Check,
+    /// How.
+    pub detail: String,
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.check, self.detail)
+    }
+}
+
+#[derive(Default)]
+pub struct Oracle {
+    pub finding: Option<Finding>,
+    pub history: Vec<Entry>,
+    ticks: u64,
+    /// Every record that a client has sent to be stored.
+    stored: BTreeMap<(Key, Version), (Stamp, Lineage)>,
+    /// The same, by the number of the value.
+    stamps: BTreeMap<Value, Stamp>,
+    /// The highest record of each key that an operation has saved or returned.
+    saved: BTreeMap<Key, Stamp>,
+}
+
+impl Oracle {
+    /// Keeps the first failure, which ends the run.
+    pub fn fail(&mut self, check: Check, detail: String) {
+        self.finding.get_or_insert(Finding { check, detail });
+    }
+
+    /// The history's clock. It orders even what happens at one instant.
+    pub fn tick(&mut self) -> u64 {
+        self.ticks += 1;
+        self.ticks
+    }
+
+    fn note_stored(&mut self, key: Key, stamp: Stamp, values: Lineage) {
+        let value = values.last().copied().unwrap_or(Value::MAX);
+        let first = *self.stamps.entry(value).or_insert(stamp);
+        let (rival, _) = *self.stored.entry((key, stamp.version)).or_insert((stamp, values));
+        if let Some(other) = [first, rival].into_iter().find(|other| *other != stamp) {
+            let detail = format!("value {value} is stored as {stamp:?}, beside {other:?}");
+            self.fail(Check::OneSuccessor, detail);
+        }
+    }
+
+    /// Judges the whole history, once every operation is in it.
+    pub fn judge_history(&mut self) {
+        match history::check(&self.history) {
+            Ok(summary) if summary.undecided == 0 => {}
+            Ok(_) => self.fail(Check::Linearizable, "the checker could not decide".into()),
+            Err(violation) => self.fail(Check::Linearizable, violation.to_string()),
+        }
+        let live = self.history.iter().filter(|entry| entry.outcome != Outcome::NotApplied);
+        let allowed: BTreeSet<Value> = live.filter_map(|entry| written(entry.action)).collect();
+        let mut applied = self.stored.values().flat_map(|(_, values)| values);
+        if let Some(value) = applied.find(|value| !allowed.contains(value)) {
+            self.fail(Check::AtMostOnce, format!("value {value} was given up, yet stored"));
+        }
+    }
+}
+
+fn written(action: Action) -> Option<Value> {
+    match action {
+        Action::Put { value } => Some(value),
+        Action::Update { wrote, .. } => wrote,
+        _ => None,
+    }
+}
+
+impl World {
+    /// Sees what a client sends.
+    pub fn observe_request(&mut self, request: &Request) {
+        match request {
+            Request::Write { batch, .. } => {
+                for item in batch.items.iter().filter(|item| item.bid.is_none()) {
+                    let key = Key { id: item.id, ..self.keys[0] };
+                    self.oracle.note_stored(key, item.stamp(), lineage(exposed(&item.ciphertext)));
+                }
+            }
+            Request::WriteBack { .. } => self.env.count("request: write-back"),
+            Request::Prepare { prepare, .. } if prepare.pursuit.is_some() => {
+                self.env.count("request: prepare in pursuit");
+            }
+            _ => {}
+        }
+    }
+
+    /// Sees what an honest replica answers.
+    pub fn observe_reply(&mut self, host: Host, wire: Wire, reply: &Reply) {
+        self.env.count(match reply {
+            Reply::Probed { header: Some(_), .. } => "reply: probe shown a header",
+            Reply::Written { outbid, .. } if !outbid.is_empty() => "reply: accept outbid",
+            Reply::Promised { forgotten: true, .. } => "reply: forgotten",
+            Reply::Promised { proposals, .. } if !proposals.is_empty() => "reply: proposal shown",
+            Reply::Outbid { .. } => "reply: prepare outbid",
+            Reply::Refused { why: Refusal::CatchingUp, .. } => "reply: catching up",
+            Reply::Refused { why: Refusal::Moved, .. } => "reply: moved",
+            Reply::Refused { why: Refusal::DiskFull, .. } => "reply: disk full",
+            Reply::Denied(denial) => {
+                // A server that is not in the replica's map is a stranger to it, and rightly so.
+                if let Some(user @ Host::User(_)) = self.network.dialer(wire) {
+                    self.oracle.fail(Check::Unframed, format!("{host} denied {user}: {denial}"));
+                }
+                "reply: denied"
+            }
+            _ => return,
+        });
+    }
+
+    pub fn check_commit(&mut self, index: usize, commit: &Commit) {
+        let (server, host) = (&self.servers[&index], Host::Server(index));
+        if server.in_flight.is_some() {
+            self.oracle.fail(Check::Contract, format!("{host} has two commits in flight"));
+        }
+        let mut keys = BTreeSet::new();
+        for held in commit.records.iter().filter(|_| !server.liar) {
+            let (key, stamp) = (held.record.key, held.stamp);
+            if !keys.insert(key) || stamp <= server.store.image.borrow().stamp(&key) {
+                self.oracle.fail(Check::Contract, format!("{host} goes back to {stamp:?}"));
+            }
+            if self.oracle.stored.get(&(key, stamp.version)).is_none_or(|(sent, _)| *sent != stamp)
+            {
+                self.oracle.fail(Check::Authentic, format!("{host} stores {stamp:?}"));
+            }
+        }
+    }
+
+    pub fn judge_accusation(&mut self, accuser: Host, node: NodeId, lies: u64) {
+        self.env.add("lies: noticed", lies);
+        if lies > 0 && !self.servers[&(node.0 as usize)].liar {
+            self.oracle.fail(Check::Unframed, format!("{accuser} calls honest {node} a liar"));
+        }
+    }
+
+    pub fn judge_certificate(&mut self, key: Key, action: Action, certificate: &Certificate) {
+        let map = self.operator.maps.iter().find(|map| map.epoch() == certificate.epoch);
+        let verdict = certificate.verify(map.unwrap_or(self.operator.map()));
+        let stored = self.oracle.stored.get(&(key, certificate.stamp.version));
+        // Puts that are sent together share the certificate of the one that wins.
+        let covers = |(stamp, values): &(Stamp, Lineage)| {
+            let Action::Update { wrote: Some(value), .. } = action else { return true };
+            *stamp == certificate.stamp && values.contains(&value)
+        };
+        if verdict.is_err() || certificate.key != key || !stored.is_some_and(covers) {
+            self.oracle.fail(Check::Certified, format!("{action:?}: {verdict:?}, {stored:?}"));
+        }
+        self.note_saved(key, certificate.stamp);
+    }
+
+    pub fn judge_read(&mut self, key: Key, found: Option<Value>) {
+        if let Some(&stamp) = found.and_then(|value| self.oracle.stamps.get(&value)) {
+            self.note_saved(key, stamp);
+        }
+    }
+
+    fn note_saved(&mut self, key: Key, stamp: Stamp) {
+        let saved = self.oracle.saved.entry(key).or_insert(stamp);
+        *saved = stamp.max(*saved);
+        self.check_quorums();
+    }
+
+    /// If f+1 honest replicas of one epoch lack a saved record, f liars can join them in a quorum
+    /// that has never heard of it.
+    pub fn check_quorums(&mut self) {
+        let mut lacking: BTreeMap<(Key, u64), Vec<NodeId>> = BTreeMap::new();
+        for server in self.servers.values().filter(|server| !server.liar) {
+            let Some(epoch) = server.serves() else { continue };
+            let layout = &self.operator.maps[epoch as usize - 1].layout;
+            for (key, saved) in &self.oracle.saved {
+                if layout.members(layout.group_of(&key.id)).contains(&server.node)
+                    && server.store.image.borrow().stamp(key) < *saved
+                {
+                    lacking.entry((*key, epoch)).or_default().push(server.node);
+                }
+            }
+        }
+        let f = usize::from(self.plan.faults);
+        if let Some(((key, epoch), nodes)) = lacking.iter().find(|(_, nodes)| nodes.len() > f) {
+            let saved = self.oracle.saved[key];
+            let detail = format!("{nodes:?} answer in epoch {epoch} without {saved:?} of {key:?}");
+            self.oracle.fail(Check::Durable, detail);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The shape of one run. Each seed turns on its own few kinds of trouble, so that no kind hides
+//! another.
+
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
+use quorate_protocol::{client, replica};
+
+use super::env::Env;
+use super::nemesis::Fault;
+use super::network::Weather;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// f.
+    pub faults: u8,
+    pub groups: usize,
+    /// In each group.
+    pub liars: usize,
+    pub keys: usize,
+    pub users: usize,
+    pub generation: u32,
+    /// How long faults go on.
+    pub storm: Micros,
+    /// Whether they begin before the cluster has first come up.
+    pub rough_start: bool,
+    /// About how many operations begin meanwhile.
+    pub operations: usize,
+    /// They begin in this many bursts.
+    pub bursts: usize,
+    /// The weights of gets, puts and updates.
+    pub mix: [usize; 3],
+    /// The share of operations with a short deadline.
+    pub hasty: f64,
+    pub weather: Weather,
+    /// The usual time of an fsync.
+    pub fsync: Micros,
+    /// The kinds of fault that strike.
+    pub menu: Vec<Fault>,
+    /// How many strike at random times.
+    pub strikes: usize,
+    /// The chance that a request sets a trap: see [`super::nemesis`].
+    pub traps: f64,
+    /// The chance of a crash at each step of a commit.
+    pub commit_crashes: f64,
+    /// Whether more than f disks of a group may be empty at once, which may stop it for good.
+    pub reckless: bool,
+    pub map_changes: usize,
+    /// Whether the operator overrides waits that would have ended by themselves.
+    pub impatient: bool,
+    /// Whether stores drop what they may at once.
+    pub eager_compaction: bool,
+    pub client: client::Tuning,
+    pub replica: replica::Tuning,
+}
+
+impl Plan {
+    pub fn draw(env: &mut Env, faults: Option<u8>) -> Self {
+        let drawn = match env.below(50) {
+            0 => 3,
+            1..4 => 2,
+            _ => 1,
+        };
+        let faults = faults.unwrap_or(drawn);
+        let f = usize::from(faults);
+        let latency = env.one_of([100, 500, 2 * MILLISECOND, 10 * MILLISECOND]);
+        let storm = latency * env.one_of([100, 300, 1000]);
+        let share = env.one_of([0.15, 0.3, 0.7]);
+        let mut menu: Vec<Fault> = Fault::ALL.into_iter().filter(|_| env.chance(share)).collect();
+        menu.push(env.one_of(Fault::ALL));
+        let some_liars = env.below(f + 1);
+        Self {
+            faults,
+            groups: env.one_of([1, 1, 1, 1, 1, 1, 1, 2]),
+            liars: env.one_of([0, some_liars, f, f]),
+            keys: env.one_of([1, 1, 2, 3, 6]),
+            users: env.one_of([2, 2, 3, 4]),
+            generation: env.one_of([0, 1]),
+            storm,
+            rough_start: env.chance(0.05),
+            operations: env.one_of([10, 16, 28]),
+            bursts: env.one_of([1, 3, 6, 12]),
+            mix: env.one_of([[2, 2, 2], [1, 0, 4], [1, 1, 4], [3, 2, 0], [4, 1, 1]]),
+            hasty: env.one_of([0.0, 0.0, 0.1, 0.4]),
+            weather: Weather {
+                latency,
+                stragglers: env.one_of([0.0, 0.01, 0.05, 0.2]),
+                worst: storm / env.one_of([2, 8, 20]),
+            },
+            fsync: latency * env.one_of([1, 4, 12]) / 4,
+            menu,
+            strikes: env.one_of([1, 4, 8, 16]) * f,
+            traps: env.one_of([0.0, 0.02, 0.1, 0.3]),
+            commit_crashes: env.one_of([0.0, 0.0, 0.0, 0.01, 0.03]),
+            reckless: env.chance(0.05),
+            map_changes: env.one_of([0, 0, 0, 0, 0, 0, 1, 1, 2, 3]),
+            impatient: env.chance(0.2),
+            eager_compaction: env.chance(0.6),
+            client: client::Tuning {
+                extra_asks: env.one_of([0, 0, 1, f]),
+                min_hedge: env.one_of([latency, 2 * MILLISECOND, 8 * latency]),
+                linger: env.one_of([0, latency, MILLISECOND]),
+                batch_items: env.one_of([1, 2, 64, 64]),
+                ..Default::default()
+            },
+            replica: replica::Tuning {
+                commit_interval: env.one_of([0, latency, MILLISECOND]),
+                pull_interval: env.one_of([storm / 8, storm, 4 * storm]).max(20 * MILLISECOND),
+                page_records: env.one_of([1, 1, 2, 3, 2048]),
+                proposal_memory: env.one_of([20 * latency, storm / 2, 10 * SECOND, 10 * SECOND]),
+                ..Default::default()
+            },
+        }
+    }
+
+    /// No trouble but what a directed schedule brings about.
+    pub fn quiet(env: &mut Env) -> Self {
+        let latency = 100;
+        Self {
+            groups: 1,
+            liars: 0,
+            keys: 1,
+            users: 4,
+            storm: SECOND,
+            rough_start: false,
+            operations: 0,
+            hasty: 0.0,
+            weather: Weather { latency, stragglers: 0.0, worst: 4 * latency },
+            fsync: latency,
+            strikes: 0,
+            traps: 0.0,
+            commit_crashes: 0.0,
+            reckless: false,
+            map_changes: 0,
+            impatient: false,
+            client: client::Tuning::default(),
+            replica: replica::Tuning { pull_interval: 60 * SECOND, ..Default::default() },
+            ..Self::draw(env, Some(1))
+        }
+    }
+}

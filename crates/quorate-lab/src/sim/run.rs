@@ -1,0 +1,168 @@
+//! The course of a run: start, storm, calm, and the last reads.
+
+use std::fmt::Write;
+
+use quorate_protocol::map::Phase;
+use quorate_protocol::time::{Micros, SECOND};
+
+use super::env::{Host, Task};
+use super::network::Weather;
+use super::oracle::Check;
+use super::server::{Fate, Server, TWIN};
+use super::trace;
+use super::user::{Kind, PATIENCE, User};
+use super::world::World;
+
+impl World {
+    /// Runs until `done` holds, which it must.
+    pub fn demand(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
+        if self.run_until(PATIENCE + SECOND, done) {
+            return;
+        }
+        let mut detail = format!("{what}: not after {} s", PATIENCE / SECOND);
+        for (index, server) in &self.servers {
+            let Server { liar, fate, amnesia, .. } = server;
+            let status = server.machine.as_ref().map(|machine| machine.status());
+            let state = status.map(|s| format!("{}, {:?}", trace::standing(&s.standing), s.wait));
+            let _ = write!(detail, "\n  s{index} liar {liar}, {fate:?}, {amnesia:?}: {state:?}");
+        }
+        self.oracle.fail(Check::Liveness, detail);
+    }
+
+    pub fn start(&mut self) {
+        if !self.plan.rough_start {
+            let storm_weather =
+                std::mem::replace(&mut self.network.weather, self.plan.weather.fair());
+            self.demand("the cluster starts", |world| {
+                world.servers.values().all(|s| s.serves().is_some())
+            });
+            self.network.weather = storm_weather;
+        }
+    }
+
+    pub fn storm(&mut self) {
+        self.env.trace(Host::Operator, format_args!("the storm begins"));
+        self.nemesis.storming = true;
+        self.restart_liars();
+        let (storm, latency) = (self.plan.storm, self.plan.weather.latency);
+        let bursts: Vec<Micros> = (0..self.plan.bursts).map(|_| self.env.up_to(storm)).collect();
+        let near_a_burst = |world: &mut Self, spread: Micros| {
+            world.env.pick(&bursts).unwrap_or(0) + world.env.between(1, spread * latency)
+        };
+        for _ in 0..self.plan.operations {
+            let (delay, user) = (near_a_burst(self, 30), self.env.below(self.users.len()));
+            self.env.after(delay, Task::Submit(user));
+        }
+        for (task, count) in [
+            (Task::Strike, self.plan.strikes),
+            (Task::Start(Host::Operator), self.plan.map_changes),
+        ] {
+            for _ in 0..count {
+                let times = [near_a_burst(self, 60), self.env.up_to(storm)];
+                let delay = self.env.one_of(times).saturating_sub(5 * latency);
+                self.env.after(delay, task);
+            }
+        }
+        self.run_for(storm + 60 * latency);
+    }
+
+    /// A liar picks its attack as it starts.
+    fn restart_liars(&mut self) {
+        for index in Vec::from_iter(self.servers.keys().copied()) {
+            if self.servers[&index].liar {
+                self.restart_server(index, 0);
+            }
+        }
+    }
+
+    /// Ends the faults. Clocks stay wrong, the dead stay dead, and liars still lie to clients.
+    pub fn calm(&mut self) {
+        self.env.trace(Host::Operator, format_args!("the calm begins"));
+        self.nemesis.storming = false;
+        self.nemesis.over = true;
+        self.network.weather = self.plan.weather.fair();
+        self.network.release(&mut self.env, |_, _| true);
+        for twin in Vec::from_iter(self.servers.range(TWIN..).map(|(&index, _)| index)) {
+            self.stop_server(twin);
+            self.servers.remove(&twin);
+        }
+        for index in Vec::from_iter(self.servers.keys().copied()) {
+            let server = self.server(index);
+            server.full_until = 0;
+            // A liar may have outlived its own incarnation, and the scrubber finds any damage.
+            if server.liar {
+                self.reboot(index, 0);
+            } else if server.machine.is_none() || server.store.image.borrow().rotten.is_some() {
+                self.restart_server(index, 0);
+            }
+        }
+    }
+
+    fn honest_members(&self) -> impl Iterator<Item = &Server> {
+        let listed = |server: &&Server| self.operator.map().nodes.contains_key(&server.node);
+        self.servers.values().filter(|s| !s.liar && s.fate != Fate::Dead).filter(listed)
+    }
+
+    fn is_settled(&self) -> bool {
+        let map = self.operator.map();
+        map.phase == Phase::Settled
+            && self.honest_members().all(|server| server.serves() == Some(map.epoch()))
+    }
+
+    fn has_converged(&self) -> bool {
+        self.keys.iter().all(|key| {
+            let group = self.operator.map().layout.group_of(&key.id);
+            let holders = self.honest_members().filter(|server| server.group == group);
+            let mut stamps = holders.map(|server| server.store.image.borrow().stamp(key));
+            stamps.next().is_none_or(|first| stamps.all(|stamp| stamp == first))
+        })
+    }
+
+    fn is_idle(&self) -> bool {
+        self.users.iter().all(User::is_idle)
+    }
+
+    /// Checks that all comes right by itself, and that nothing saved is gone.
+    pub fn recover(&mut self) {
+        let mut patience = PATIENCE;
+        if self.nemesis.overwhelmed {
+            self.env.count("run: more than f disks lost, safety only");
+            patience = self.plan.storm;
+            self.run_for(self.plan.storm);
+        } else {
+            self.demand("merges and map changes end", Self::is_settled);
+            self.demand("operations end", Self::is_idle);
+            self.demand("replicas converge", Self::has_converged);
+        }
+        // Give word of the last recoveries time to reach the clients.
+        self.run_for(self.plan.weather.worst * 4 + self.env.now / 8);
+        for index in 0..self.users.len() {
+            let client = self.users[index].client.as_ref();
+            if !client.is_some_and(|client| self.leads_to_the_cluster(client.map())) {
+                self.stop_user(index);
+                self.start_user(index);
+            }
+            if let Some((key, kind)) = self.draw_operation() {
+                self.submit(index, key, kind, patience);
+            }
+        }
+        self.demand("operations end", Self::is_idle);
+        let reader = self.env.below(self.users.len());
+        (0..self.keys.len()).for_each(|key| self.submit(reader, key, Kind::Get, patience));
+        self.demand("the last reads end", Self::is_idle);
+    }
+
+    pub fn judge(&mut self) {
+        (0..self.users.len()).for_each(|index| self.stop_user(index));
+        Vec::from_iter(self.servers.keys().copied())
+            .into_iter()
+            .for_each(|i| self.retire_machine(i));
+        self.oracle.judge_history();
+    }
+}
+
+impl Weather {
+    fn fair(self) -> Self {
+        Self { stragglers: 0.0, worst: 4 * self.latency, ..self }
+    }
+}

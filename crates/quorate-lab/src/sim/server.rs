@@ -1,0 +1,351 @@
+//! Drives a replica as the real server does: its sessions, its commits and its marker.
+
+use std::sync::Arc;
+
+use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::incarnation::{Condition, Standing};
+use quorate_protocol::map::{GroupId, Map, NodeId};
+use quorate_protocol::replica::{self, Config, Disk, Event, Machine, Marker, Output, Replica};
+use quorate_protocol::storage::{Commit, DiskFull};
+use quorate_protocol::time::Micros;
+use rand::RngExt;
+
+use super::disk::{Image, Store};
+use super::env::{Host, Task};
+use super::network::{Arrival, End, Packet};
+use super::oracle::Check;
+use super::world::World;
+use super::{liars, trace};
+
+/// Added to a liar's index for a second process with the same key.
+pub const TWIN: usize = 1000;
+
+/// How far a commit has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Issued,
+    Durable,
+    Marked,
+    Visible,
+}
+
+pub struct InFlight {
+    commit: Commit,
+    marker: Marker,
+    pub stage: Stage,
+}
+
+/// What has been done to a disk since its replica last finished a merge.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Amnesia {
+    /// The replica may know that its disk is lost.
+    pub lost: bool,
+    /// It may lack something and not know it.
+    pub old: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Serving,
+    /// It will never start again, and so is one of the f faulty.
+    Dead,
+    Retired,
+}
+
+pub struct Server {
+    pub node: NodeId,
+    pub group: GroupId,
+    pub key: SecretKey,
+    pub liar: bool,
+    pub fate: Fate,
+    pub amnesia: Amnesia,
+    pub ever_lost: bool,
+    /// The map in its configuration file.
+    pub map: Map,
+    pub store: Store,
+    pub marker: Option<Marker>,
+    /// The disk and the marker after each commit.
+    pub snapshots: Vec<(Image, Option<Marker>)>,
+    pub full_until: Micros,
+    pub machine: Option<Box<dyn Machine>>,
+    /// As of its last poll, while it is up.
+    pub standing: Option<Standing>,
+    pub in_flight: Option<InFlight>,
+    commits: u64,
+}
+
+impl Server {
+    /// A server with a newly formatted store.
+    pub fn new(node: NodeId, group: GroupId, key: SecretKey, map: Map) -> Self {
+        let mut image = Image::default();
+        image.apply(&replica::format(&key.public()));
+        let store = Store::default();
+        store.image.replace(image.clone());
+        Self {
+            node,
+            group,
+            key,
+            liar: false,
+            fate: Fate::Serving,
+            amnesia: Amnesia::default(),
+            ever_lost: false,
+            map,
+            store,
+            marker: None,
+            snapshots: vec![(image, None)],
+            full_until: 0,
+            machine: None,
+            standing: None,
+            in_flight: None,
+            commits: 0,
+        }
+    }
+
+    pub fn is_faulty(&self) -> bool {
+        self.liar || self.fate == Fate::Dead
+    }
+
+    /// The epoch in which it answers for all of its slots, if it does.
+    pub fn serves(&self) -> Option<u64> {
+        let standing = self.standing.as_ref()?;
+        (standing.condition == Condition::Voting && !standing.adopting).then_some(standing.epoch)
+    }
+
+    fn apply(&mut self, commit: &Commit, compact: bool) {
+        let mut image = self.store.image.borrow_mut();
+        image.apply(commit);
+        if compact {
+            image.compact();
+        }
+        let mut snapshot = image.clone();
+        snapshot.rotten = None;
+        self.snapshots.push((snapshot, self.marker));
+    }
+}
+
+impl World {
+    pub fn server(&mut self, index: usize) -> &mut Server {
+        self.servers.get_mut(&index).expect("the server exists")
+    }
+
+    pub fn start_server(&mut self, index: usize) {
+        let host = Host::Server(index);
+        let startable = |server: &Server| server.machine.is_none() && server.fate == Fate::Serving;
+        if !self.servers.get(&index).is_some_and(startable) {
+            return;
+        }
+        self.process(host).born = self.env.now;
+        let now = self.clock(host);
+        let server = self.servers.get_mut(&index).expect("the server exists");
+        let damaged = server.store.image.borrow_mut().reopen(&mut self.env);
+        server.store.shortcuts = self.env.chance(0.5);
+        let (key, map, seed) = (server.key.clone(), server.map.clone(), self.env.rng.random());
+        let config = Config { key, map, seed, tuning: self.plan.replica };
+        let disk = Disk { marker: server.marker, damaged };
+        let (replica, marker) = match Replica::start(now, config, server.store.clone(), disk) {
+            Ok(started) => started,
+            Err(error) => return self.oracle.fail(Check::Contract, format!("{host}: {error}")),
+        };
+        self.env.trace(host, format_args!("starts on {disk:?} as {marker:?}"));
+        self.env.count(match marker.condition {
+            Condition::Voting => "start: voting at once",
+            Condition::Unproven => "start: unproven",
+            Condition::Lost => "start: lost",
+        });
+        server.marker = Some(marker);
+        let machine = match server.liar {
+            true => liars::corrupt(self, index, replica),
+            false => Box::new(replica),
+        };
+        self.server(index).machine = Some(machine);
+        self.poll_by(host, self.env.now);
+    }
+
+    /// Kills the process. A commit that was not yet durable is kept or lost.
+    pub fn stop_server(&mut self, index: usize) {
+        self.retire_machine(index);
+        self.halt(Host::Server(index));
+        let kept = self.env.chance(0.5);
+        let server = self.server(index);
+        server.standing = None;
+        let Some(InFlight { commit, stage, .. }) = server.in_flight.take() else { return };
+        if matches!(stage, Stage::Durable | Stage::Marked) || (stage == Stage::Issued && kept) {
+            server.apply(&commit, false);
+        }
+        self.env.count(match stage {
+            Stage::Issued if kept => "crash: before durable, commit kept",
+            Stage::Issued => "crash: before durable, commit lost",
+            Stage::Durable => "crash: before the marker",
+            Stage::Marked => "crash: before visible",
+            Stage::Visible => "crash: before Committed",
+        });
+    }
+
+    /// Drops a server's machine, after a last look at its report.
+    pub fn retire_machine(&mut self, index: usize) {
+        let Some(machine) = self.server(index).machine.take() else { return };
+        if self.servers[&index].liar {
+            return;
+        }
+        let status = machine.status();
+        self.env.add("replica: records repaired", status.counters.repaired);
+        for feed in status.feeds {
+            self.judge_accusation(Host::Server(index), feed.peer, feed.lies);
+        }
+    }
+
+    /// Kills the process, and starts it again after `downtime`.
+    pub fn restart_server(&mut self, index: usize, downtime: Micros) {
+        self.stop_server(index);
+        self.env.after(downtime, Task::Start(Host::Server(index)));
+    }
+
+    fn tell_server(&mut self, index: usize, event: Event) {
+        let now = self.clock(Host::Server(index));
+        if let Some(machine) = &mut self.server(index).machine {
+            machine.handle(now, event);
+            self.poll_soon(Host::Server(index));
+        }
+    }
+
+    pub fn server_receives(&mut self, index: usize, arrival: Arrival) {
+        let Arrival { wire, end, from, node, packet, .. } = arrival;
+        if self.servers.get(&index).is_none_or(|server| server.machine.is_none()) {
+            self.network.close(&mut self.env, wire, end);
+            return;
+        }
+        let event = match (packet, end) {
+            (Packet::Open, End::Acceptor) => {
+                self.network.accept(&mut self.env, wire);
+                let key = match from {
+                    Host::Server(peer) => &self.servers[&(peer % TWIN)].key,
+                    Host::User(user) => &self.users[user].key,
+                    Host::Operator => &self.operator.key,
+                };
+                Event::Opened(wire, key.public())
+            }
+            (Packet::Open, End::Dialer) => Event::PeerConnected(node),
+            (Packet::Close, End::Acceptor) => Event::Closed(wire),
+            (Packet::Close, End::Dialer) => Event::PeerDisconnected(node),
+            (Packet::Request(request), _) => Event::Request(wire, request),
+            (Packet::Reply(reply), _) => Event::PeerReply(node, reply),
+        };
+        self.tell_server(index, event);
+    }
+
+    pub fn poll_server(&mut self, index: usize) {
+        let host = Host::Server(index);
+        let now = self.clock(host);
+        let Some(machine) = &mut self.server(index).machine else { return };
+        let mut outputs = Vec::new();
+        machine.poll(now, &mut outputs);
+        let (wake, standing) = (machine.next_wake(), machine.status().standing);
+        self.wake_at(host, wake);
+        self.note_standing(index, standing);
+        for output in outputs {
+            if self.servers[&index].machine.is_some() {
+                self.obey_server(index, output);
+            }
+        }
+    }
+
+    fn note_standing(&mut self, index: usize, standing: Standing) {
+        let server = self.servers.get_mut(&index).expect("the server exists");
+        if server.standing.as_ref() == Some(&standing) {
+            return;
+        }
+        self.env.trace(Host::Server(index), format_args!("is {}", trace::standing(&standing)));
+        if let Some(before) = &server.standing {
+            match (before.condition, standing.condition) {
+                (Condition::Lost, Condition::Voting) => self.env.count("merge: of a lost disk"),
+                (Condition::Unproven, Condition::Voting) => self.env.count("merge: unproven disk"),
+                _ if before.adopting && !standing.adopting => self.env.count("merge: of new slots"),
+                _ => {}
+            }
+        }
+        server.standing = Some(standing);
+        if server.serves().is_some() && server.store.image.borrow().rotten.is_none() {
+            server.amnesia = Amnesia::default();
+        }
+        self.check_quorums();
+    }
+
+    fn obey_server(&mut self, index: usize, output: Output) {
+        let host = Host::Server(index);
+        match output {
+            Output::Reply(wire, reply) => {
+                if !self.servers[&index].liar {
+                    self.observe_reply(host, wire, &reply);
+                }
+                self.network.reply(&mut self.env, wire, reply);
+            }
+            Output::Close(wire) => drop(self.network.close(&mut self.env, wire, End::Acceptor)),
+            Output::Connect(node, _) => self.network.connect(&mut self.env, host, node),
+            Output::Disconnect(node) => self.network.disconnect(&mut self.env, host, node),
+            Output::Send(node, request) => {
+                self.maybe_set_trap(host, &request);
+                self.network.send(&mut self.env, host, node, request);
+            }
+            Output::Commit(commit, marker) => self.begin_commit(index, commit, marker),
+            Output::Damaged(_) => {
+                self.env.count("replica: found damage");
+                let downtime = self.env.between(1, self.plan.weather.worst);
+                self.restart_server(index, downtime);
+            }
+            Output::Retired => {
+                self.env.count("replica: retired");
+                let node = self.servers[&index].node;
+                if self.operator.map().nodes.contains_key(&node) {
+                    self.oracle.fail(Check::Contract, format!("{host} retired while in the map"));
+                }
+                self.stop_server(index);
+                self.server(index).fate = Fate::Retired;
+            }
+        }
+    }
+
+    fn begin_commit(&mut self, index: usize, commit: Commit, marker: Marker) {
+        self.check_commit(index, &commit);
+        let server = self.server(index);
+        server.commits += 1;
+        server.in_flight = Some(InFlight { commit, marker, stage: Stage::Issued });
+        let task = Task::Commit(index, server.commits);
+        let slow = self.env.chance(self.network.weather.stragglers);
+        let most = if slow { self.network.weather.worst } else { 2 * self.plan.fsync };
+        let delay = self.env.between(self.plan.fsync / 2, most);
+        self.env.after(delay, task);
+    }
+
+    pub fn advance_commit(&mut self, index: usize, number: u64) {
+        let Some(server) = self.servers.get_mut(&index).filter(|s| s.commits == number) else {
+            return;
+        };
+        let Some(mut flight) = server.in_flight.take() else { return };
+        flight.stage = match flight.stage {
+            Stage::Issued if self.env.now < server.full_until => {
+                self.env.count("commit: disk full");
+                return self.tell_server(index, Event::Committed(Err(DiskFull)));
+            }
+            Stage::Issued => Stage::Durable,
+            Stage::Durable => {
+                server.marker = Some(flight.marker);
+                Stage::Marked
+            }
+            Stage::Marked => {
+                server.apply(&flight.commit, self.plan.eager_compaction);
+                let Commit { records, notes, .. } = &flight.commit;
+                let stamps =
+                    records.iter().map(Arc::as_ref).map(|r| (r.record.key.id, r.fingerprint));
+                let line =
+                    format_args!("commits {:?}, {} notes", Vec::from_iter(stamps), notes.len());
+                self.env.trace(Host::Server(index), line);
+                Stage::Visible
+            }
+            Stage::Visible => return self.tell_server(index, Event::Committed(Ok(()))),
+        };
+        server.in_flight = Some(flight);
+        let delay = self.env.up_to(self.plan.fsync / 4);
+        self.env.after(delay, Task::Commit(index, number));
+        self.maybe_crash_in_commit(index);
+    }
+}

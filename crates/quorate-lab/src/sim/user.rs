@@ -1,0 +1,281 @@
+//! Drives a client, gives it work, and records what it was asked and what it answered.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use quorate_protocol::client::{
+    Cause, Client, Config, Event, Failure, Operation, Output, Success, Token,
+};
+use quorate_protocol::credential::{Credential, Role};
+use quorate_protocol::crypto::{SecretKey, encode};
+use quorate_protocol::time::{Micros, SECOND};
+use rand::RngExt;
+
+use super::env::{Host, Task};
+use super::network::{Arrival, Packet};
+use super::oracle::Check;
+use super::values::{Transparent, lineage, number};
+use super::world::World;
+use crate::history::{Action, Entry, Outcome, Value};
+
+/// The deadline of an operation that must succeed.
+pub const PATIENCE: Micros = 600 * SECOND;
+
+/// Each operation owns this many value numbers: one for each call of its function.
+const CALLS: Value = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Get,
+    Put,
+    Update,
+    /// An update that writes after some values only.
+    Swap,
+}
+
+struct Running {
+    entry: Entry,
+    /// What an update's function last read and returned.
+    last_call: Arc<Mutex<Option<Action>>>,
+    must_succeed: bool,
+}
+
+pub struct User {
+    pub key: SecretKey,
+    credential: Credential,
+    pub client: Option<Client<Transparent>>,
+    running: BTreeMap<Token, Running>,
+}
+
+impl User {
+    pub fn is_idle(&self) -> bool {
+        self.running.is_empty()
+    }
+}
+
+fn update(token: Token, picky: bool, last_call: Arc<Mutex<Option<Action>>>) -> Operation {
+    let mut calls = 0;
+    Operation::Update(Box::new(move |current| {
+        calls += 1;
+        let (read, wrote) = (number(current), token * CALLS + calls % CALLS);
+        let declines = picky && (read.unwrap_or(0) / CALLS + token).is_multiple_of(2);
+        *last_call.lock().expect("a run has one thread") = Some(match declines {
+            true => Action::Get { found: read },
+            false => Action::Update { read, wrote: Some(wrote) },
+        });
+        let mut values = current.map(lineage).unwrap_or_default();
+        values.push(wrote);
+        (!declines).then(|| encode(&values))
+    }))
+}
+
+impl World {
+    pub fn add_user(&mut self) {
+        let index = self.users.len();
+        let (key, credential) = match self.users.last() {
+            Some(other) if self.env.chance(0.6) => (other.key.clone(), other.credential.clone()),
+            _ => {
+                let key = SecretKey::generate(&mut self.env.rng);
+                let credential = self.operator.grant(key.public(), Role::Writer);
+                (key, credential)
+            }
+        };
+        self.users.push(User { key, credential, client: None, running: BTreeMap::new() });
+        self.start_user(index);
+    }
+
+    pub fn start_user(&mut self, index: usize) {
+        if self.users[index].client.is_some() {
+            return;
+        }
+        let maps = self.operator.maps.iter().filter(|map| self.leads_to_the_cluster(map));
+        let map =
+            self.env.pick(&Vec::from_iter(maps.cloned())).unwrap_or(self.operator.map().clone());
+        if map.epoch() < self.operator.map().epoch() {
+            self.env.count("client: started with an old map");
+        }
+        self.process(Host::User(index)).born = self.env.now;
+        let user = &mut self.users[index];
+        let (key, credential) = (user.key.clone(), user.credential.clone());
+        let (seed, nonce) = self.env.rng.random();
+        let config = Config { map, credential, key, seed, tuning: self.plan.client };
+        user.client =
+            Some(Client::new(config, Transparent { generation: self.plan.generation, nonce }));
+    }
+
+    /// Kills the client. Its operations never return.
+    pub fn stop_user(&mut self, index: usize) {
+        let host = Host::User(index);
+        self.halt(host);
+        for running in std::mem::take(&mut self.users[index].running).into_values() {
+            self.env.count("operation: client crashed");
+            self.record(running, Outcome::Pending);
+        }
+        let Some(client) = self.users[index].client.take() else { return };
+        let [_, two, more] = client.counters().read_rounds;
+        self.env.add("read: two rounds", two);
+        self.env.add("read: more rounds", more);
+        for (node, reputation) in client.reputations() {
+            self.judge_accusation(host, node, reputation.lies);
+        }
+    }
+
+    pub fn submit_any(&mut self, index: usize) {
+        if self.nemesis.storming {
+            let Some((key, kind)) = self.draw_operation() else { return };
+            let patience = match self.env.chance(self.plan.hasty) {
+                true => self.env.between(self.plan.weather.latency, self.plan.weather.worst),
+                false => 4 * self.plan.storm,
+            };
+            self.submit(index, key, kind, patience);
+        }
+    }
+
+    pub fn draw_operation(&mut self) -> Option<(usize, Kind)> {
+        let update = self.env.one_of([Kind::Update, Kind::Update, Kind::Swap]);
+        let weighted = [Kind::Get, Kind::Put, update].into_iter().zip(self.plan.mix);
+        let kinds: Vec<Kind> = weighted.flat_map(|(kind, weight)| vec![kind; weight]).collect();
+        let some_key = self.env.below(self.keys.len());
+        Some((self.env.one_of([0, some_key, some_key]), self.env.pick(&kinds)?))
+    }
+
+    /// Begins an operation. With the full [`PATIENCE`] it must succeed.
+    pub fn submit(&mut self, index: usize, key: usize, kind: Kind, patience: Micros) {
+        let host = Host::User(index);
+        let (now, start) = (self.clock(host), self.oracle.tick());
+        let user = &mut self.users[index];
+        let Some(client) = &mut user.client else { return };
+        let (token, last_call) = (start, Arc::default());
+        let value = token * CALLS;
+        let (operation, action) = match kind {
+            Kind::Get => (Operation::Get, Action::Get { found: None }),
+            Kind::Put => (Operation::Put(encode(&[value][..])), Action::Put { value }),
+            Kind::Update | Kind::Swap => {
+                let operation = update(token, kind == Kind::Swap, Arc::clone(&last_call));
+                (operation, Action::Get { found: None })
+            }
+        };
+        let id = self.keys[key].id;
+        self.env.trace(host, format_args!("begins {token}: {kind:?} {id:?} within {patience}"));
+        let outcome = Outcome::Pending;
+        let entry = Entry { client: index as u32, key: key as u64, action, start, end: 0, outcome };
+        user.running
+            .insert(token, Running { entry, last_call, must_succeed: patience == PATIENCE });
+        client.submit(now, token, id, operation, now.steady + patience);
+        self.poll_soon(host);
+    }
+
+    pub fn user_receives(&mut self, index: usize, Arrival { node, packet, .. }: Arrival) {
+        let event = match packet {
+            Packet::Open => Event::Connected(node),
+            Packet::Reply(reply) => Event::Reply(node, reply),
+            Packet::Close | Packet::Request(_) => Event::Disconnected(node, "closed".into()),
+        };
+        let now = self.clock(Host::User(index));
+        if let Some(client) = &mut self.users[index].client {
+            client.handle(now, event);
+            self.poll_soon(Host::User(index));
+        }
+    }
+
+    pub fn poll_user(&mut self, index: usize) {
+        let host = Host::User(index);
+        let now = self.clock(host);
+        let Some(client) = &mut self.users[index].client else { return };
+        let mut outputs = Vec::new();
+        client.poll(now, &mut outputs);
+        if let Some(wake) = client.next_wake() {
+            self.wake_at(host, wake);
+        }
+        for output in outputs {
+            match output {
+                Output::Connect(node, _) => self.network.connect(&mut self.env, host, node),
+                Output::Disconnect(node) => self.network.disconnect(&mut self.env, host, node),
+                Output::Send(node, request) => {
+                    self.observe_request(&request);
+                    self.maybe_set_trap(host, &request);
+                    self.network.send(&mut self.env, host, node, request);
+                }
+                Output::Done(token, result) => self.finish(index, token, result),
+                Output::NewMap(_) => self.env.count("client: learned a map"),
+            }
+        }
+    }
+
+    fn finish(&mut self, index: usize, token: Token, result: Result<Success, Failure>) {
+        let host = Host::User(index);
+        let Some(running) = self.users[index].running.remove(&token) else {
+            return self.oracle.fail(Check::Contract, format!("operation {token} ended twice"));
+        };
+        match result {
+            Ok(success) => self.succeed(host, running, success),
+            Err(failure) => self.fall_short(host, running, failure),
+        }
+        // An operation that begins just after another ends is the sharpest test of their order.
+        if self.nemesis.storming && self.plan.operations > 0 && self.env.chance(0.3) {
+            let next = self.env.below(self.users.len());
+            self.env.after(0, Task::Submit(next));
+        }
+    }
+
+    fn succeed(&mut self, host: Host, mut running: Running, success: Success) {
+        let (token, key) = (running.entry.start, self.keys[running.entry.key as usize]);
+        let found = number(success.found.as_deref());
+        self.env.trace(host, format_args!("ends {token}, having found {found:?}"));
+        if let Action::Get { found: seen } = &mut running.entry.action {
+            *seen = found;
+        }
+        let action = self.record(running, Outcome::Done);
+        let (read, name) = match action {
+            Action::Get { found } => (found, "operation: read"),
+            Action::Update { read, .. } => (read, "operation: update"),
+            _ => (None, "operation: put"),
+        };
+        self.env.count(name);
+        if read != found || action.is_write() != success.certificate.is_some() {
+            self.oracle.fail(Check::Contract, format!("{action:?} returned {success:?}"));
+        }
+        match &success.certificate {
+            Some(certificate) => self.judge_certificate(key, action, certificate),
+            None => self.judge_read(key, found),
+        }
+    }
+
+    fn fall_short(&mut self, host: Host, running: Running, failure: Failure) {
+        let token = running.entry.start;
+        self.env.trace(host, format_args!("fails {token}: {failure:?}"));
+        // Replicas that keep proposals for a few round trips only may forget at any time.
+        let excused =
+            failure.cause == Cause::Forgotten && self.plan.replica.proposal_memory < SECOND;
+        if running.must_succeed && !excused {
+            self.oracle.fail(Check::Liveness, format!("operation {token}: {}", failure.cause));
+        }
+        self.env.count(match failure.cause {
+            Cause::Deadline { .. } => "failure: deadline",
+            Cause::Unavailable { .. } => "failure: unavailable",
+            Cause::Forgotten => "failure: forgotten",
+            cause => {
+                return self.oracle.fail(Check::Contract, format!("operation {token}: {cause}"));
+            }
+        });
+        let (outcome, name) = match failure.outcome_unknown {
+            true => (Outcome::Unknown, "operation: outcome unknown"),
+            false => (Outcome::NotApplied, "operation: not applied"),
+        };
+        self.env.count(name);
+        self.record(running, outcome);
+    }
+
+    fn record(
+        &mut self,
+        Running { mut entry, last_call, .. }: Running,
+        outcome: Outcome,
+    ) -> Action {
+        if let Some(action) = *last_call.lock().expect("a run has one thread") {
+            entry.action = action;
+        }
+        let end = self.oracle.tick();
+        self.oracle.history.push(Entry { end, outcome, ..entry });
+        entry.action
+    }
+}

@@ -1,0 +1,51 @@
+//! The values that users write, and a cipher that hides nothing so that the checks can read them.
+
+use bytes::Bytes;
+use quorate_protocol::client::Cipher;
+use quorate_protocol::crypto::encode;
+use quorate_protocol::record::{Key, Version};
+
+use crate::history::Value;
+
+/// A plaintext: the number of a put, then that of each update which has followed it. No number is
+/// used twice, so the last one stands for the whole.
+pub type Lineage = Vec<Value>;
+
+/// Reads a plaintext. One that nobody wrote gets a number that nobody uses.
+pub fn lineage(plaintext: &[u8]) -> Lineage {
+    borsh::from_slice(plaintext).unwrap_or(vec![Value::MAX])
+}
+
+/// The number of a plaintext, or `None` for an absent key.
+pub fn number(plaintext: Option<&[u8]>) -> Option<Value> {
+    plaintext.map(|plaintext| lineage(plaintext).last().copied().unwrap_or(Value::MAX))
+}
+
+const NONCE: usize = size_of::<u64>();
+
+/// The plaintext inside a ciphertext.
+pub fn exposed(ciphertext: &[u8]) -> &[u8] {
+    ciphertext.get(NONCE..).unwrap_or_default()
+}
+
+/// Puts a nonce before the plaintext. It opens anything, so a forgery that the protocol lets
+/// through shows up as a wrong answer.
+pub struct Transparent {
+    pub generation: u32,
+    pub nonce: u64,
+}
+
+impl Cipher for Transparent {
+    fn generation(&self) -> u32 {
+        self.generation
+    }
+
+    fn seal(&mut self, _: &Key, _: &Version, plaintext: &[u8]) -> Bytes {
+        self.nonce = self.nonce.wrapping_add(1);
+        [&encode(&self.nonce), plaintext].concat().into()
+    }
+
+    fn open(&mut self, _: &Key, _: &Version, ciphertext: &[u8]) -> Option<Vec<u8>> {
+        Some(exposed(ciphertext).to_vec())
+    }
+}
