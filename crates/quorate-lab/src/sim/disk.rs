@@ -9,8 +9,7 @@ use quorate_protocol::crypto::Verified;
 use quorate_protocol::map::{SlotSet, slot};
 use quorate_protocol::record::{Fingerprint, Hashed, Height, Key, Record, Stamp};
 use quorate_protocol::storage::{Commit, Damaged, FeedPage, Position, Storage};
-
-use super::env::Env;
+use rand::{Rng, RngExt};
 
 /// All that a disk holds. A clone is a snapshot.
 #[derive(Clone, Default)]
@@ -61,8 +60,8 @@ impl Image {
     }
 
     /// Moves some records to the feed's end, as reclaiming space does.
-    pub fn shuffle(&mut self, env: &mut Env) {
-        for key in self.keys().into_iter().filter(|_| env.chance(0.5)) {
+    pub fn shuffle(&mut self, rng: &mut impl Rng) {
+        for key in self.keys().into_iter().filter(|_| rng.random_bool(0.5)) {
             self.append(self.records[&key].1.clone());
         }
         self.compact();
@@ -70,12 +69,12 @@ impl Image {
 
     /// Opens the store after a stop. Returns whether it had to drop damage, which takes the
     /// rotten record and whatever lay near it.
-    pub fn reopen(&mut self, env: &mut Env) -> bool {
+    pub fn reopen(&mut self, rng: &mut impl Rng) -> bool {
         self.keep_only = None;
         let Some(rotten) = self.rotten.take() else { return false };
-        let spread = env.one_of([0.0, 0.3]);
-        self.records.retain(|key, _| *key != rotten && !env.chance(spread));
-        self.notes.retain(|_, _| !env.chance(spread));
+        let spread = if rng.random() { 0.3 } else { 0.0 };
+        self.records.retain(|key, _| *key != rotten && !rng.random_bool(spread));
+        self.notes.retain(|_, _| !rng.random_bool(spread));
         self.compact();
         true
     }

@@ -305,7 +305,7 @@ impl World {
             }
             Fault::DiskFull => self.server(index).full_until = self.env.now + duration,
             Fault::Compaction => {
-                self.servers[&index].store.image.borrow_mut().shuffle(&mut self.env)
+                self.servers[&index].store.image.borrow_mut().shuffle(&mut self.env.rng)
             }
             Fault::Death if !liar && self.can_spare(group) => {
                 self.stop_server(index);

@@ -1,0 +1,189 @@
+//! Four live replicas and a client, with the fuzzer editing what goes into or out of one replica.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use quorate_protocol::client::{self, Cipher, Client, Failure, Operation, Success};
+use quorate_protocol::crypto::encode;
+use quorate_protocol::map::NodeId;
+use quorate_protocol::record::{Id, Key, Version};
+use quorate_protocol::replica::{self, Disk, Event, Machine, Output, Replica};
+use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
+use quorate_protocol::wire::{Reply, Request};
+
+use crate::Edit;
+use crate::disk::Store;
+use crate::keys::{CREDENTIAL, KEYS, MAP, WRITER};
+
+/// The replica whose messages are edited.
+const VICTIM: usize = 0;
+const PATIENCE: Micros = 5 * SECOND;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Edited {
+    Requests,
+    Replies,
+}
+
+struct Plain;
+
+impl Cipher for Plain {
+    fn generation(&self) -> u32 {
+        0
+    }
+
+    fn seal(&mut self, _: &Key, _: &Version, plaintext: &[u8]) -> Bytes {
+        Bytes::copy_from_slice(plaintext)
+    }
+
+    fn open(&mut self, _: &Key, _: &Version, ciphertext: &[u8]) -> Option<Vec<u8>> {
+        Some(ciphertext.to_vec())
+    }
+}
+
+/// A session is named by its dialler: a replica's index, or [`WRITER`].
+enum Delivery {
+    Replica(usize, Event),
+    Client(client::Event),
+}
+
+struct Cluster<'a> {
+    now: Now,
+    replicas: Vec<(Replica<Store>, Store)>,
+    client: Client<Plain>,
+    queue: VecDeque<Delivery>,
+    edited: Edited,
+    edits: &'a [Edit],
+    messages: usize,
+    result: Option<Result<Success, Failure>>,
+}
+
+impl Cluster<'_> {
+    fn start(&mut self, index: usize, seed: u8) {
+        let store = Store::default();
+        store.image.borrow_mut().apply(&replica::format(&KEYS[index].public()));
+        let (key, map, tuning) = (KEYS[index].clone(), MAP.clone(), Default::default());
+        let config = replica::Config { key, map, seed: [seed; 32], tuning };
+        let (replica, _) = Replica::start(self.now, config, store.clone(), Disk::default()).unwrap();
+        self.replicas.push((replica, store));
+    }
+
+    /// Returns `None` if the edited bytes no longer decode.
+    fn edit<T: BorshSerialize + BorshDeserialize>(&mut self, message: T, it: bool) -> Option<T> {
+        if !it {
+            return Some(message);
+        }
+        self.messages += 1;
+        let mut bytes = encode(&message);
+        let edits = self.edits.iter().filter(|edit| usize::from(edit.target) == self.messages);
+        edits.for_each(|edit| edit.apply(&mut bytes));
+        T::deserialize(&mut &bytes[..]).ok()
+    }
+
+    fn connect(&mut self, from: usize, to: NodeId) {
+        let opened = Event::Opened(from as u64, KEYS[from].public());
+        self.queue.push_back(Delivery::Replica(to.0 as usize, opened));
+        self.queue.push_back(match from {
+            WRITER => Delivery::Client(client::Event::Connected(to)),
+            _ => Delivery::Replica(from, Event::PeerConnected(to)),
+        });
+    }
+
+    fn send(&mut self, from: usize, to: NodeId, request: Request) {
+        let to = to.0 as usize;
+        let request = self.edit(request, to == VICTIM && self.edited == Edited::Requests);
+        let event = request.map(|request| Event::Request(from as u64, request));
+        self.queue.extend(event.map(|event| Delivery::Replica(to, event)));
+    }
+
+    fn reply(&mut self, from: usize, to: usize, reply: Reply) {
+        let node = NodeId(from as u32);
+        let reply = self.edit(reply, from == VICTIM && self.edited == Edited::Replies);
+        self.queue.extend(reply.map(|reply| match to {
+            WRITER => Delivery::Client(client::Event::Reply(node, reply)),
+            _ => Delivery::Replica(to, Event::PeerReply(node, reply)),
+        }));
+    }
+
+    fn poll_replica(&mut self, index: usize) {
+        let mut outputs = Vec::new();
+        self.replicas[index].0.poll(self.now, &mut outputs);
+        for output in outputs {
+            match output {
+                Output::Connect(to, _) => self.connect(index, to),
+                Output::Send(to, request) => self.send(index, to, request),
+                Output::Reply(to, reply) => self.reply(index, to as usize, reply),
+                Output::Commit(commit, _) => {
+                    let (replica, store) = &mut self.replicas[index];
+                    store.image.borrow_mut().apply(&commit);
+                    replica.handle(self.now, Event::Committed(Ok(())));
+                }
+                Output::Close(_) | Output::Disconnect(_) => {}
+                Output::Damaged(_) | Output::Retired => panic!("a message stopped a replica"),
+            }
+        }
+    }
+
+    fn poll_client(&mut self) {
+        let mut outputs = Vec::new();
+        self.client.poll(self.now, &mut outputs);
+        for output in outputs {
+            match output {
+                client::Output::Connect(to, _) => self.connect(WRITER, to),
+                client::Output::Send(to, request) => self.send(WRITER, to, request),
+                client::Output::Done(_, result) => self.result = Some(result),
+                client::Output::Disconnect(_) | client::Output::NewMap(_) => {}
+            }
+        }
+    }
+
+    /// Runs for `duration`, or until the operation under way ends.
+    fn run(&mut self, duration: Micros) -> Option<Result<Success, Failure>> {
+        let end = self.now.steady + duration;
+        while self.result.is_none() && self.now.steady <= end {
+            for delivery in std::mem::take(&mut self.queue) {
+                match delivery {
+                    Delivery::Replica(index, event) => self.replicas[index].0.handle(self.now, event),
+                    Delivery::Client(event) => self.client.handle(self.now, event),
+                }
+            }
+            (0..self.replicas.len()).for_each(|index| self.poll_replica(index));
+            self.poll_client();
+            let wakes = self.replicas.iter().map(|(replica, _)| replica.next_wake());
+            let wake = wakes.chain(self.client.next_wake()).min().filter(|_| self.queue.is_empty());
+            let steady = wake.unwrap_or(0).max(self.now.steady + MILLISECOND / 10);
+            self.now = Now { steady, wall: SECOND + steady };
+        }
+        self.result.take()
+    }
+
+    fn perform(&mut self, operation: Operation) -> Success {
+        self.client.submit(self.now, 0, Id([1; 16]), operation, self.now.steady + PATIENCE);
+        self.run(2 * PATIENCE).expect("it ends").expect("three replicas are enough")
+    }
+}
+
+/// Starts the cluster and works on one key. Whatever one replica hears or says, the answers must
+/// be right.
+pub fn play(edited: Edited, edits: &[Edit]) {
+    let (map, credential, key) = (MAP.clone(), CREDENTIAL.clone(), KEYS[WRITER].clone());
+    let tuning = client::Tuning { extra_asks: 1, ..Default::default() };
+    let client = Client::new(client::Config { map, credential, key, seed: [9; 32], tuning }, Plain);
+    let (now, replicas, queue) = Default::default();
+    let mut cluster = Cluster { now, replicas, client, queue, edited, edits, messages: 0, result: None };
+    (0..4).for_each(|index| cluster.start(index, index as u8));
+    cluster.run(100 * MILLISECOND);
+    // A new cluster needs an honest answer from every member.
+    if !cluster.replicas.iter().skip(1).all(|(replica, _)| replica.status().wait.is_none()) {
+        return;
+    }
+    let append = || Operation::Update(Box::new(|old| Some([old?, b"+"].concat())));
+    cluster.perform(Operation::Put(b"a".to_vec()));
+    cluster.perform(append());
+    cluster.run(SECOND);
+    cluster.perform(append());
+    assert_eq!(cluster.perform(Operation::Get).found.as_deref(), Some(&b"a++"[..]));
+    cluster.run(SECOND);
+    assert_eq!(cluster.perform(Operation::Get).found.as_deref(), Some(&b"a++"[..]));
+}
