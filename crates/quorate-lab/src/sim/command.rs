@@ -51,10 +51,7 @@ impl Args {
         }
         let (seconds, failed) = (began.elapsed().as_secs_f64(), report.failures.len());
         println!("{} seeds in {seconds:.1} s on {threads} threads, {failed} failed", report.seeds);
-        anyhow::ensure!(
-            failed == 0,
-            "replay a seed with the same options, --seeds SEED and --trace"
-        );
+        anyhow::ensure!(failed == 0, "to replay a seed, pass it to --seeds and add --trace");
         Ok(())
     }
 }

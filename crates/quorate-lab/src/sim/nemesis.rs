@@ -4,6 +4,7 @@
 //! stall, and whoever answers first is struck. That leaves votes in flight across a recovery far
 //! more often than chance would.
 
+use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::GroupId;
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
@@ -124,35 +125,46 @@ impl World {
         real.filter(move |server| server.group == group)
     }
 
-    /// Whether `group` can stand one more liar or dead server.
+    /// The members that the newest map names.
+fn listed(&self, group: GroupId) -> impl Iterator<Item = &Server> {
+self.members(group).filter(|server| self.operator.map().nodes.contains_key(&server.node))
+}
+
+/// Whether `group` can stand one more liar or dead server.
     pub fn can_spare(&self, group: GroupId) -> bool {
         let f = usize::from(self.plan.faults);
         let faulty = self.members(group).filter(|server| server.is_faulty()).count();
-        let forgetful = self.members(group).filter(|s| s.amnesia != Amnesia::default()).count();
+        let forgetful = self.members(group).filter(|s| s.amnesia != Amnesia::None).count();
         faulty < f && faulty + 1 + forgetful <= 2 * f
     }
 
     /// Notes that a disk is about to lose something, unless that could leave a write with no honest
     /// copy and the replicas unable to tell.
     fn may_forget(&mut self, index: usize, harm: Amnesia) -> bool {
-        let server = self.server(index);
-        let (group, before) = (server.group, server.amnesia);
-        server.amnesia = Amnesia { lost: before.lost || harm.lost, old: before.old || harm.old };
-        let current = |server: &&Server| self.operator.map().nodes.contains_key(&server.node);
-        let count = |holds: fn(Amnesia) -> bool| {
-            self.members(group).filter(current).filter(|server| holds(server.amnesia)).count()
-        };
-        let (lost, old, any) = (count(|a| a.lost), count(|a| a.old), count(|a| a.lost || a.old));
+        let group = self.servers[&index].group;
+        let others = self.listed(group).filter(|other| other.node != self.servers[&index].node);
+        let mut harms: Vec<Amnesia> = others.map(|other| other.amnesia).collect();
+        let harm = harm.max(self.servers[&index].amnesia);
+        harms.push(harm);
+        harms.retain(|harm| *harm != Amnesia::None);
         let faulty = self.members(group).filter(|server| server.is_faulty()).count();
         let f = usize::from(self.plan.faults);
-        let allowed = (lost <= f && any + faulty <= 2 * f) || (self.plan.reckless && old == 0);
-        self.nemesis.overwhelmed |= allowed && lost > f;
-        let server = self.server(index);
-        server.ever_lost |= allowed && harm.lost;
-        if !allowed {
-            server.amnesia = before;
+        let is_safe = harms.len() + faulty <= 2 * f || !harms.contains(&Amnesia::Hidden);
+        let allowed = harms.len() <= f || (self.plan.reckless && is_safe);
+        if allowed {
+            let server = self.server(index);
+            (server.amnesia, server.ever_harmed) = (harm, true);
         }
         allowed
+    }
+
+    /// Notes whether more than f members of `group` know that their disks are lost.
+    pub fn count_losses(&mut self, group: GroupId) {
+        let is_lost = |server: &&Server| {
+            !server.liar && server.standing.as_ref().is_some_and(|s| s.condition == Condition::Lost)
+        };
+        let lost = self.listed(group).filter(is_lost).count();
+        self.nemesis.overwhelmed |= lost > usize::from(self.plan.faults);
     }
 
     fn hosts(&self) -> Vec<Host> {
@@ -268,7 +280,7 @@ impl World {
     }
 
     fn strike_server(&mut self, index: usize, fault: Fault, duration: Micros) -> bool {
-        let Server { group, liar, ever_lost, .. } = self.servers[&index];
+        let Server { group, liar, .. } = self.servers[&index];
         let keeps_marker = self.env.chance(0.5);
         match fault {
             Fault::Kill => self.restart_server(index, duration),
@@ -281,14 +293,14 @@ impl World {
                     }
                 }
             }
-            Fault::Wipe if self.may_forget(index, Amnesia { lost: true, old: false }) => {
+            Fault::Wipe if self.may_forget(index, Amnesia::Evident) => {
                 self.restart_server(index, duration);
                 self.server(index).store.image.take();
                 self.server(index).marker.take_if(|_| !keeps_marker);
             }
             Fault::Rollback
                 if self
-                    .may_forget(index, Amnesia { lost: keeps_marker || ever_lost, old: true }) =>
+                    .may_forget(index, Amnesia::Hidden) =>
             {
                 self.restart_server(index, duration);
                 let snapshot = self.some_snapshot(index);
@@ -298,7 +310,7 @@ impl World {
             Fault::Damage => {
                 let held = self.servers[&index].store.image.borrow().keys();
                 let Some(key) = self.env.pick(&held) else { return false };
-                if !self.may_forget(index, Amnesia { lost: true, old: true }) {
+                if !self.may_forget(index, Amnesia::Hidden) {
                     return false;
                 }
                 self.server(index).store.image.borrow_mut().rotten = Some(key);

@@ -200,12 +200,13 @@ impl World {
         let Some(wait) = &self.operator.reports[&node].wait else { return };
         let (ticket, server) = (wait.ticket, &self.servers[&(node.0 as usize)]);
         // The report may be from before the disk was harmed, but then so is its ticket.
-        let intact = server.amnesia == Amnesia::default();
+        let intact = server.amnesia == Amnesia::None;
         let those = |picked: fn(&Server) -> bool| -> Vec<NodeId> {
             let listed = self.operator.map().nodes.keys().copied();
             listed.filter(|id| *id != node && picked(&self.servers[&(id.0 as usize)])).collect()
         };
         let (faulty, dead) = (those(Server::is_faulty), those(|s| s.fate == Fate::Dead));
+        let is_outnumbered = wait.lost.len() > usize::from(self.plan.faults);
         let impatient = self.nemesis.storming && self.plan.impatient;
         let remedy = match self.env.below(4) {
             0 if impatient && intact => Remedy::Vouch,
@@ -214,6 +215,8 @@ impl World {
                 let Some(order) = self.env.pick(&self.operator.orders) else { return };
                 return self.instruct(node, Request::Override { request: 0, order });
             }
+            // A liar that says its disk is lost can stop a merge from every member.
+            _ if self.nemesis.over && is_outnumbered && !faulty.is_empty() => Remedy::Declare(faulty),
             _ if self.nemesis.over && !dead.is_empty() => Remedy::Declare(dead),
             _ => return,
         };
@@ -235,7 +238,7 @@ impl World {
         self.poll_by(Host::Operator, self.env.now + pause);
         let is_needed = self.operator.maps.len() > 1
             || self.plan.impatient
-            || self.servers.values().any(|server| server.fate == Fate::Dead);
+            || self.servers.values().any(|s| s.fate == Fate::Dead || s.liar && self.nemesis.over && s.serves().is_none());
         if !is_needed {
             return;
         }

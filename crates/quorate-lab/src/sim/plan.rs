@@ -41,7 +41,7 @@ pub struct Plan {
     pub traps: f64,
     /// The chance of a crash at each step of a commit.
     pub commit_crashes: f64,
-    /// Whether more than f disks of a group may be empty at once, which may stop it for good.
+    /// Whether more than f disks of a group may be harmed at once, which may stop it for good.
     pub reckless: bool,
     pub map_changes: usize,
     /// Whether the operator overrides waits that would have ended by themselves.
@@ -90,7 +90,7 @@ impl Plan {
             strikes: env.one_of([1, 4, 8, 16]) * f,
             traps: env.one_of([0.0, 0.02, 0.1, 0.3]),
             commit_crashes: env.one_of([0.0, 0.0, 0.0, 0.01, 0.03]),
-            reckless: env.chance(0.05),
+            reckless: env.chance(0.15),
             map_changes: env.one_of([0, 0, 0, 0, 0, 0, 1, 1, 2, 3]),
             impatient: env.chance(0.2),
             eager_compaction: env.chance(0.6),

@@ -19,7 +19,7 @@ impl World {
         if self.run_until(PATIENCE + SECOND, done) {
             return;
         }
-        let mut detail = format!("{what}: not after {} s", PATIENCE / SECOND);
+        let mut detail = format!("{what}: not by {} s, step {}", self.env.now / SECOND, self.steps);
         for (index, server) in &self.servers {
             let Server { liar, fate, amnesia, .. } = server;
             let status = server.machine.as_ref().map(|machine| machine.status());
@@ -125,12 +125,13 @@ impl World {
     /// Checks that all comes right by itself, and that nothing saved is gone.
     pub fn recover(&mut self) {
         let mut patience = PATIENCE;
-        if self.nemesis.overwhelmed {
+self.demand("merges and map changes end", |w| w.is_settled() || w.nemesis.overwhelmed);
+if self.nemesis.overwhelmed {
             self.env.count("run: more than f disks lost, safety only");
             patience = self.plan.storm;
             self.run_for(self.plan.storm);
         } else {
-            self.demand("merges and map changes end", Self::is_settled);
+            
             self.demand("operations end", Self::is_idle);
             self.demand("replicas converge", Self::has_converged);
         }

@@ -35,13 +35,14 @@ pub struct InFlight {
     pub stage: Stage,
 }
 
-/// What has been done to a disk since its replica last finished a merge.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Amnesia {
-    /// The replica may know that its disk is lost.
-    pub lost: bool,
-    /// It may lack something and not know it.
-    pub old: bool,
+/// The worst that has been done to a disk since its replica last finished a merge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Amnesia {
+    None,
+    /// It was emptied, which the replica can always tell.
+    Evident,
+    /// It may lack something with nothing to show for it.
+    Hidden,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +60,7 @@ pub struct Server {
     pub liar: bool,
     pub fate: Fate,
     pub amnesia: Amnesia,
-    pub ever_lost: bool,
+    pub ever_harmed: bool,
     /// The map in its configuration file.
     pub map: Map,
     pub store: Store,
@@ -87,8 +88,7 @@ impl Server {
             key,
             liar: false,
             fate: Fate::Serving,
-            amnesia: Amnesia::default(),
-            ever_lost: false,
+            amnesia: Amnesia::None, ever_harmed: false,
             map,
             store,
             marker: None,
@@ -263,10 +263,14 @@ impl World {
                 _ => {}
             }
         }
-        server.standing = Some(standing);
+        if standing.condition == Condition::Lost && !server.ever_harmed && !server.liar {
+ self.oracle.fail(Check::Unframed, format!("s{index} takes its sound disk for lost"));
+ }
+ server.standing = Some(standing);
         if server.serves().is_some() && server.store.image.borrow().rotten.is_none() {
-            server.amnesia = Amnesia::default();
-        }
+            server.amnesia = Amnesia::None; }
+let group = server.group;
+self.count_losses(group);
         self.check_quorums();
     }
 
