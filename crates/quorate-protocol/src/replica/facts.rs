@@ -145,6 +145,7 @@ impl<S: Storage> Replica<S> {
             return self.stop(Output::Retired);
         }
         (self.owned, self.kept) = (self.state.owned(), self.state.kept());
+        self.sources = self.find_sources();
         self.staging.keep_only(self.kept.union(&self.next.kept()));
         for (key, base) in self.acceptor.drop_live(|key| !self.kept.contains(slot(&key.id))) {
             self.staging.note(self.now.steady, Name::Fact(Topic::Proposal(key, base)).delete());

@@ -42,7 +42,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// The groups that hold, or held, the slots that the change under way gives it.
-    pub(super) fn sources(&self) -> Vec<Vec<NodeId>> {
+    pub(super) fn find_sources(&self) -> Vec<Vec<NodeId>> {
         let from = match &self.state.map.phase {
             Phase::Settled => return Vec::new(),
             Phase::Copying { .. } => &self.state.map.layout,
@@ -101,7 +101,7 @@ impl<S: Storage> Replica<S> {
 
     /// The merges that keep it from voting on new slots.
     fn unadopted(&self) -> Vec<Tally> {
-        let tallies = self.sources().into_iter().map(|members| self.tally(&members));
+        let tallies = self.sources.iter().map(|members| self.tally(members));
         tallies.filter(|tally| tally.needed > 0).collect()
     }
 
@@ -191,6 +191,6 @@ impl<S: Storage> Replica<S> {
         let enough = |members: &Vec<NodeId>| {
             members.iter().filter(is_copied).count() >= self.state.map.quorum()
         };
-        self.state.me.is_some() && self.sources().iter().all(enough)
+        self.state.me.is_some() && self.sources.iter().all(enough)
     }
 }

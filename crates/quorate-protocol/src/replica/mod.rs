@@ -78,6 +78,7 @@ pub struct Replica<S> {
     /// From `state`.
     owned: SlotSet,
     kept: SlotSet,
+    sources: Vec<Vec<NodeId>>,
     /// All but proposals, which the acceptor has, and its own incarnation.
     facts: BTreeMap<Topic, Fact>,
     lasting_digest: Option<Digest>,
@@ -150,6 +151,7 @@ impl<S: Storage> Replica<S> {
             now,
             owned: state.owned(),
             kept: state.kept(),
+            sources: Vec::new(),
             facts: BTreeMap::new(),
             lasting_digest: None,
             verifier: Verifier::new(state.map.cluster, seed),

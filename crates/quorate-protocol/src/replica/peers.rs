@@ -242,7 +242,7 @@ impl<S: Storage> Replica<S> {
         let (map, now) = (self.state.map.clone(), self.now.steady);
         self.followers.mates = map.mates(me).filter(|&peer| peer != me).collect();
         let mut wanted = self.followers.mates.clone();
-        wanted.extend(self.sources().into_iter().flatten().filter(|&peer| peer != me));
+        wanted.extend(self.sources.iter().flatten().copied().filter(|&peer| peer != me));
 
         let Followers { each, bookmarks, .. } = &mut self.followers;
         for (peer, follower) in each.extract_if(.., |peer, _| !wanted.contains(peer)) {
