@@ -290,7 +290,7 @@ impl Acceptor {
         }
         let memory = if self.lines.len() > MAX_IDLE_LINES { memory.min(SECOND) } else { memory };
         self.lines.retain(|key, line| {
-            let idle = line.waiting.is_empty() && line.used + memory <= now;
+            let idle = line.waiting.is_empty() && line.turn_ends.max(line.used + memory) <= now;
             if idle {
                 let bounds = self.bounds.entry(key.namespace).or_default();
                 bounds.floor = bounds.floor.max(line.promised.time);

@@ -151,6 +151,12 @@ impl Sessions {
 
     /// Ends the sessions of strangers and of expired credentials.
     pub(super) fn sweep(&mut self, now: Now) {
+        // One that has not said hello may be a paused client, whose credential is good.
+        let is_mute = |session: &Session| {
+            session.epoch.is_none() && now.steady > session.opened + STRANGER_PATIENCE
+        };
+        let mute = self.open.extract_if(|_, session| is_mute(session));
+        self.outputs.extend(mute.map(|(id, _)| Output::Close(id)));
         let map = self.map.clone();
         self.deny_each(|session| match &session.grant {
             Some(grant) => grant.has_expired(now.wall).then_some(Denial::Expired),
