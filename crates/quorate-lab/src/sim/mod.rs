@@ -14,6 +14,8 @@ mod oracle;
 mod plan;
 mod run;
 mod server;
+#[cfg(test)]
+mod tests;
 mod trace;
 mod user;
 mod values;

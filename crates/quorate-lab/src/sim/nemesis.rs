@@ -126,11 +126,11 @@ impl World {
     }
 
     /// The members that the newest map names.
-fn listed(&self, group: GroupId) -> impl Iterator<Item = &Server> {
-self.members(group).filter(|server| self.operator.map().nodes.contains_key(&server.node))
-}
+    fn listed(&self, group: GroupId) -> impl Iterator<Item = &Server> {
+        self.members(group).filter(|server| self.operator.map().nodes.contains_key(&server.node))
+    }
 
-/// Whether `group` can stand one more liar or dead server.
+    /// Whether `group` can stand one more liar or dead server.
     pub fn can_spare(&self, group: GroupId) -> bool {
         let f = usize::from(self.plan.faults);
         let faulty = self.members(group).filter(|server| server.is_faulty()).count();
@@ -298,10 +298,7 @@ self.members(group).filter(|server| self.operator.map().nodes.contains_key(&serv
                 self.server(index).store.image.take();
                 self.server(index).marker.take_if(|_| !keeps_marker);
             }
-            Fault::Rollback
-                if self
-                    .may_forget(index, Amnesia::Hidden) =>
-            {
+            Fault::Rollback if self.may_forget(index, Amnesia::Hidden) => {
                 self.restart_server(index, duration);
                 let snapshot = self.some_snapshot(index);
                 self.roll_back(index, snapshot);

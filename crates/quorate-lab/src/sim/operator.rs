@@ -216,7 +216,9 @@ impl World {
                 return self.instruct(node, Request::Override { request: 0, order });
             }
             // A liar that says its disk is lost can stop a merge from every member.
-            _ if self.nemesis.over && is_outnumbered && !faulty.is_empty() => Remedy::Declare(faulty),
+            _ if self.nemesis.over && is_outnumbered && !faulty.is_empty() => {
+                Remedy::Declare(faulty)
+            }
             _ if self.nemesis.over && !dead.is_empty() => Remedy::Declare(dead),
             _ => return,
         };
@@ -238,7 +240,9 @@ impl World {
         self.poll_by(Host::Operator, self.env.now + pause);
         let is_needed = self.operator.maps.len() > 1
             || self.plan.impatient
-            || self.servers.values().any(|s| s.fate == Fate::Dead || s.liar && self.nemesis.over && s.serves().is_none());
+            || self.servers.values().any(|s| {
+                s.fate == Fate::Dead || s.liar && self.nemesis.over && s.serves().is_none()
+            });
         if !is_needed {
             return;
         }

@@ -110,30 +110,4 @@ impl Plan {
             },
         }
     }
-
-    /// No trouble but what a directed schedule brings about.
-    pub fn quiet(env: &mut Env) -> Self {
-        let latency = 100;
-        Self {
-            groups: 1,
-            liars: 0,
-            keys: 1,
-            users: 4,
-            storm: SECOND,
-            rough_start: false,
-            operations: 0,
-            hasty: 0.0,
-            weather: Weather { latency, stragglers: 0.0, worst: 4 * latency },
-            fsync: latency,
-            strikes: 0,
-            traps: 0.0,
-            commit_crashes: 0.0,
-            reckless: false,
-            map_changes: 0,
-            impatient: false,
-            client: client::Tuning::default(),
-            replica: replica::Tuning { pull_interval: 60 * SECOND, ..Default::default() },
-            ..Self::draw(env, Some(1))
-        }
-    }
 }

@@ -125,18 +125,18 @@ impl World {
     /// Checks that all comes right by itself, and that nothing saved is gone.
     pub fn recover(&mut self) {
         let mut patience = PATIENCE;
-self.demand("merges and map changes end", |w| w.is_settled() || w.nemesis.overwhelmed);
-if self.nemesis.overwhelmed {
+        self.demand("merges and map changes end", |w| w.is_settled() || w.nemesis.overwhelmed);
+        if self.nemesis.overwhelmed {
             self.env.count("run: more than f disks lost, safety only");
             patience = self.plan.storm;
             self.run_for(self.plan.storm);
         } else {
-            
             self.demand("operations end", Self::is_idle);
             self.demand("replicas converge", Self::has_converged);
         }
-        // Give word of the last recoveries time to reach the clients.
-        self.run_for(self.plan.weather.worst * 4 + self.env.now / 8);
+        // Word of the last recoveries must reach the clients. Sometimes promises age out too.
+        let lull = if self.env.chance(0.05) { 12 * SECOND } else { 0 };
+        self.run_for(lull + self.plan.weather.worst * 4 + self.env.now / 8);
         for index in 0..self.users.len() {
             let client = self.users[index].client.as_ref();
             if !client.is_some_and(|client| self.leads_to_the_cluster(client.map())) {

@@ -88,7 +88,8 @@ impl Server {
             key,
             liar: false,
             fate: Fate::Serving,
-            amnesia: Amnesia::None, ever_harmed: false,
+            amnesia: Amnesia::None,
+            ever_harmed: false,
             map,
             store,
             marker: None,
@@ -264,13 +265,14 @@ impl World {
             }
         }
         if standing.condition == Condition::Lost && !server.ever_harmed && !server.liar {
- self.oracle.fail(Check::Unframed, format!("s{index} takes its sound disk for lost"));
- }
- server.standing = Some(standing);
+            self.oracle.fail(Check::Unframed, format!("s{index} takes its sound disk for lost"));
+        }
+        server.standing = Some(standing);
         if server.serves().is_some() && server.store.image.borrow().rotten.is_none() {
-            server.amnesia = Amnesia::None; }
-let group = server.group;
-self.count_losses(group);
+            server.amnesia = Amnesia::None;
+        }
+        let group = server.group;
+        self.count_losses(group);
         self.check_quorums();
     }
 

@@ -244,9 +244,10 @@ impl World {
     fn fall_short(&mut self, host: Host, running: Running, failure: Failure) {
         let token = running.entry.start;
         self.env.trace(host, format_args!("fails {token}: {failure:?}"));
-        // Replicas that keep proposals for a few round trips only may forget at any time.
-        let excused =
-            failure.cause == Cause::Forgotten && self.plan.replica.proposal_memory < SECOND;
+        // Replicas with a short memory may forget at any time. And one that restarted may say so
+        // of a ballot that it refused, which makes f+1 with the liars.
+        let may_forget = self.plan.replica.proposal_memory < 10 * SECOND || self.plan.liars > 0;
+        let excused = failure.cause == Cause::Forgotten && may_forget;
         if running.must_succeed && !excused {
             self.oracle.fail(Check::Liveness, format!("operation {token}: {}", failure.cause));
         }

@@ -1,0 +1,44 @@
+use super::*;
+
+#[test]
+fn seeds_pass_and_reach_the_rare_paths() {
+    let threads = std::thread::available_parallelism().unwrap().get().min(8);
+    let report = run_all(0..2000, Options::default(), threads, 3);
+    assert_eq!(report.failures, []);
+    for path in [
+        "change: dead newcomer swapped",
+        "change: drain",
+        "change: grow",
+        "client: started with an old map",
+        "commit: disk full",
+        "crash: before Committed",
+        "crash: before durable, commit kept",
+        "crash: before durable, commit lost",
+        "crash: before the marker",
+        "crash: before visible",
+        "fault: liar's twin",
+        "lies: noticed",
+        "merge: of a lost disk",
+        "merge: of new slots",
+        "operation: not applied",
+        "operation: outcome unknown",
+        "override: declared",
+        "override: vouched",
+        "replica: found damage",
+        "reply: forgotten",
+        "reply: proposal shown",
+        "request: prepare in pursuit",
+        "request: write-back",
+        "run: f = 3 or more",
+    ] {
+        assert!(report.coverage.contains_key(path), "never ran: {path}");
+    }
+}
+
+#[test]
+fn a_seed_replays_identically() {
+    let runs = || (0..40).map(|seed| run(seed, Options::default())).collect::<Vec<Run>>();
+    let first = runs();
+    assert_eq!(first, std::thread::spawn(runs).join().unwrap());
+    assert!(first.windows(2).all(|pair| pair[0].digest != pair[1].digest));
+}
