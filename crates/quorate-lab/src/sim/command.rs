@@ -46,9 +46,7 @@ impl Args {
         for (what, times) in &report.coverage {
             println!("{times:>12}  {what}");
         }
-        for (seed, finding) in &report.failures {
-            println!("seed {seed}: {finding}");
-        }
+
         let (seconds, failed) = (began.elapsed().as_secs_f64(), report.failures.len());
         println!("{} seeds in {seconds:.1} s on {threads} threads, {failed} failed", report.seeds);
         anyhow::ensure!(failed == 0, "to replay a seed, pass it to --seeds and add --trace");

@@ -92,7 +92,7 @@ pub struct Report {
     pub coverage: Coverage,
 }
 
-/// Runs `seeds` on `threads`, and starts no more once `max_failures` have failed.
+/// Runs `seeds` on `threads`, prints each failure, and starts no more after `max_failures`.
 pub fn run_all(seeds: Range<u64>, options: Options, threads: usize, max_failures: usize) -> Report {
     let shared = Mutex::new((seeds, Report::default()));
     let lock = || shared.lock().expect("a run's panic is caught");
@@ -107,7 +107,10 @@ pub fn run_all(seeds: Range<u64>, options: Options, threads: usize, max_failures
                     let Run { finding, coverage, .. } = run(seed, options);
                     let report = &mut lock().1;
                     report.seeds += 1;
-                    report.failures.extend(finding.map(|finding| (seed, finding)));
+                    if let Some(finding) = finding {
+                        println!("seed {seed}: {finding}");
+                        report.failures.push((seed, finding));
+                    }
                     for (what, times) in coverage {
                         *report.coverage.entry(what).or_default() += times;
                     }

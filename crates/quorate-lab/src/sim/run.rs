@@ -124,16 +124,14 @@ impl World {
 
     /// Checks that all comes right by itself, and that nothing saved is gone.
     pub fn recover(&mut self) {
-        let mut patience = PATIENCE;
         self.demand("merges and map changes end", |w| w.is_settled() || w.nemesis.overwhelmed);
         if self.nemesis.overwhelmed {
             self.env.count("run: more than f disks lost, safety only");
-            patience = self.plan.storm;
-            self.run_for(self.plan.storm);
-        } else {
-            self.demand("operations end", Self::is_idle);
-            self.demand("replicas converge", Self::has_converged);
+            (0..self.keys.len()).for_each(|key| self.submit(0, key, Kind::Get, self.plan.storm));
+            return self.run_for(self.plan.storm);
         }
+        self.demand("operations end", Self::is_idle);
+        self.demand("replicas converge", Self::has_converged);
         // Word of the last recoveries must reach the clients. Sometimes promises age out too.
         let lull = if self.env.chance(0.05) { 12 * SECOND } else { 0 };
         self.run_for(lull + self.plan.weather.worst * 4 + self.env.now / 8);
@@ -144,12 +142,12 @@ impl World {
                 self.start_user(index);
             }
             if let Some((key, kind)) = self.draw_operation() {
-                self.submit(index, key, kind, patience);
+                self.submit(index, key, kind, PATIENCE);
             }
         }
         self.demand("operations end", Self::is_idle);
         let reader = self.env.below(self.users.len());
-        (0..self.keys.len()).for_each(|key| self.submit(reader, key, Kind::Get, patience));
+        (0..self.keys.len()).for_each(|key| self.submit(reader, key, Kind::Get, PATIENCE));
         self.demand("the last reads end", Self::is_idle);
     }
 
