@@ -11,7 +11,7 @@ use prometheus_client::metrics::TypedMetric;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use quorate_client::{Client, Reputation};
+use quorate_client::{Client, Reason, Reputation};
 use tokio_util::sync::CancellationToken;
 
 use crate::limits::Budget;
@@ -22,13 +22,14 @@ const PROBE_KEYS: usize = 8;
 
 pub(crate) struct Probe {
     registry: Registry,
-    reachable: Mutex<Result<(), String>>,
+    /// How the last probe ended.
+    reachable: Mutex<Option<Result<(), Reason>>>,
     stopping: CancellationToken,
 }
 
 impl Probe {
     pub(crate) fn new(registry: Registry, stopping: CancellationToken) -> Arc<Self> {
-        let reachable = Mutex::new(Err("the cluster has not answered yet".into()));
+        let reachable = Mutex::new(None);
         Arc::new(Self { registry, reachable, stopping })
     }
 
@@ -38,14 +39,12 @@ impl Probe {
         let client = client.with_timeout(PROBE_TIMEOUT);
         loop {
             let reads = (0..PROBE_KEYS).map(|key| client.get(format!("quorate:probe:{key}")));
-            let now = select_ok(reads).await.map(drop).map_err(|error| error.reason().to_string());
-            let before = std::mem::replace(&mut *self.reachable.lock().unwrap(), now.clone());
+            let now = select_ok(reads).await.map(drop).map_err(|error| error.reason().clone());
+            let before = self.reachable.lock().unwrap().replace(now.clone());
             match now {
-                Ok(()) if before.is_err() => tracing::info!("the cluster answers"),
-                Err(cause) if before.is_ok() => {
-                    tracing::warn!(?cause, "the cluster does not answer")
-                }
-                _ => {}
+                _ if before.is_some_and(|before| before.is_ok() == now.is_ok()) => {}
+                Ok(()) => tracing::info!("the cluster answers"),
+                Err(why) => tracing::warn!(cause = why.to_string(), "the cluster does not answer"),
             }
             tokio::time::sleep(PROBE_EVERY).await;
         }
@@ -63,7 +62,15 @@ impl quorate_net::http::Probe for Probe {
         if self.stopping.is_cancelled() {
             return Err("shutting down".into());
         }
-        self.reachable.lock().unwrap().clone()
+        let probed = self.reachable.lock().unwrap().clone();
+        probed.ok_or("the cluster has not answered yet")?.map_err(|why| why.to_string())
+    }
+
+    fn live(&self) -> Result<(), String> {
+        match *self.reachable.lock().unwrap() {
+            Some(Err(Reason::Stopped)) => Err(Reason::Stopped.to_string()),
+            _ => Ok(()),
+        }
     }
 }
 
