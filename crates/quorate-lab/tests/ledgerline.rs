@@ -49,7 +49,10 @@ fn attempt(
 async fn work(config: &str, round: usize) -> Result<()> {
     let ledger = Ledger(Client::open(config)?);
     let numbers = round * TRANSFERS_A_ROUND..(round + 1) * TRANSFERS_A_ROUND;
-    let report = async |done| Ok(println!("\ndone {}", serde_json::to_string(&done)?));
+    let report = async |done| {
+        println!("\ndone {}", serde_json::to_string(&done)?);
+        Ok(())
+    };
     attempt(&ledger, numbers).try_for_each(report).await
 }
 
