@@ -20,6 +20,7 @@ use crate::keys::Access;
 use crate::link::Link;
 use crate::multi_get::MultiGet;
 use crate::pending::{Finish, Name, Pending, Updated, Veto};
+use crate::scan::{Scan, ScanPosition};
 use crate::seal::Namer;
 
 /// Longer timeouts are cut to this, so that deadlines can't overflow.
@@ -49,7 +50,7 @@ pub struct Client {
 }
 
 struct Shared {
-    namespace: Namespace,
+    access: Access,
     namer: Namer,
     link: Link,
 }
@@ -71,7 +72,7 @@ impl Client {
         access.check(&map.cluster)?;
         let timeout = options.timeout;
         let shared = Shared {
-            namespace: access.credential.holder().namespace,
+            access: access.clone(),
             namer: Namer::new(&access.secrets),
             link: driver::spawn(map, access, options)?,
         };
@@ -155,9 +156,22 @@ impl Client {
         })
     }
 
+    /// Streams the namespace's keys and values, each at most once, in no useful order.
+    ///
+    /// It gives every key that exists from its start to its end, whatever f liars do. Each value is
+    /// read linearizably when its turn comes, so the whole is not a snapshot.
+    pub fn scan(&self) -> Scan {
+        self.scan_from(ScanPosition::default())
+    }
+
+    /// Resumes a scan from [`Scan::position`].
+    pub fn scan_from(&self, position: ScanPosition) -> Scan {
+        Scan::new(self.clone(), position)
+    }
+
     /// The namespace that it reads and writes.
     pub fn namespace(&self) -> Namespace {
-        self.shared.namespace
+        self.access().credential.holder().namespace
     }
 
     /// What servers and certificates call the key `name`.
@@ -183,6 +197,14 @@ impl Client {
     /// The bytes that it has exchanged with replicas.
     pub fn traffic(&self) -> Traffic {
         self.shared.link.report().traffic
+    }
+
+    pub(crate) fn access(&self) -> &Access {
+        &self.shared.access
+    }
+
+    pub(crate) fn timeout_micros(&self) -> Micros {
+        self.timeout.min(LONGEST_TIMEOUT).as_micros() as Micros
     }
 
     fn write(&self, envelope: Envelope) -> Pending<Certificate> {
@@ -216,8 +238,7 @@ impl Client {
         finish: Finish<T>,
     ) -> Pending<T> {
         let (completion, pending) = Pending::new(finish);
-        let timeout = self.timeout.min(LONGEST_TIMEOUT).as_micros() as Micros;
-        match self.shared.link.submit(id, operation, bytes, timeout, completion) {
+        match self.shared.link.submit(id, operation, bytes, self.timeout_micros(), completion) {
             Ok(()) => pending,
             Err(reason) => Pending::refused(reason),
         }

@@ -52,6 +52,16 @@ pub(crate) fn spawn(map: Map, access: &Access, options: Options) -> io::Result<L
     Ok(link)
 }
 
+/// Leaves out the events of accepted sessions, which a client has none of.
+pub(crate) fn client_event(event: quorate_net::Event) -> Option<Event> {
+    match event {
+        quorate_net::Event::Reply(node, reply) => Some(Event::Reply(node, reply)),
+        quorate_net::Event::Connected(node) => Some(Event::Connected(node)),
+        quorate_net::Event::Disconnected(node, why) => Some(Event::Disconnected(node, why)),
+        _ => None,
+    }
+}
+
 struct Driver {
     machine: Machine<Sealer>,
     endpoint: Endpoint,
@@ -101,12 +111,7 @@ impl Driver {
         };
         let mut woke = None;
         self.endpoint.poll(timeout, |event| {
-            let event = match event {
-                quorate_net::Event::Reply(node, reply) => Event::Reply(node, reply),
-                quorate_net::Event::Connected(node) => Event::Connected(node),
-                quorate_net::Event::Disconnected(node, why) => Event::Disconnected(node, why),
-                _ => return,
-            };
+            let Some(event) = client_event(event) else { return };
             self.machine.handle(*woke.get_or_insert_with(Now::read), event);
         })?;
         Ok(Now::read())

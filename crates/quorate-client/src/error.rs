@@ -52,9 +52,21 @@ pub enum Reason {
     /// A writer of the namespace stored something else than this key's name and a value.
     #[error("the record holds another key's name, or is in a format that this client can't read")]
     Malformed,
+    /// A scan met a slot with more keys than [`crate::Scan::max_ids`] allows.
+    #[error("one slot has more than {0} keys, the most that this scan may hold")]
+    SlotTooLarge(usize),
+    /// The system refused a scan a thread or a poller.
+    #[error("can't start a listing: {0}")]
+    System(String),
     /// The client's thread has ended, and has logged why.
     #[error("the client has stopped")]
     Stopped,
+}
+
+impl From<std::io::Error> for Reason {
+    fn from(error: std::io::Error) -> Self {
+        Self::System(error.to_string())
+    }
 }
 
 /// Why a client could not be opened.

@@ -2,6 +2,43 @@
 //!
 //! A [`Client`] encrypts and signs, and talks to the replicas directly. It runs on its own thread,
 //! so its futures work under any async runtime, or with none.
+//!
+//! ```
+//! # #[allow(dead_code)]
+//! # mod fixture { include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/support/cluster.rs")); }
+//! # #[tokio::main]
+//! # async fn main() -> anyhow::Result<()> {
+//! # let cluster = fixture::TestCluster::start(1);
+//! # let config_file = cluster.config();
+//! use quorate_client::{Change, Client};
+//!
+//! let client = Client::open(config_file)?;
+//!
+//! // A write is saved once 2f+1 replicas have signed for it. Anyone with the map can check that.
+//! let certificate = client.put("greeting", "hello").await?;
+//! certificate.verify(&client.map())?;
+//!
+//! // Both reads are under way before either is awaited.
+//! let (greeting, missing) = (client.get("greeting"), client.get("missing"));
+//! assert_eq!(greeting.await?, Some(b"hello".to_vec()));
+//! assert_eq!(missing.await?, None);
+//!
+//! let exclaim = |value: Option<&[u8]>| match value {
+//!     Some(text) => Change::Set([text, b"!"].concat()),
+//!     None => Change::Keep,
+//! };
+//! match client.update("greeting", exclaim).await {
+//!     Ok(updated) => assert!(updated.wrote()),
+//!     Err(error) if error.is_outcome_unknown() => println!("it may have been applied: {error}"),
+//!     Err(error) => println!("it is safe to try again: {error}"),
+//! }
+//!
+//! let swapped = client.compare_and_swap("greeting", Some(b"hello"), None).await?;
+//! assert!(!swapped.wrote());
+//! assert_eq!(swapped.previous, Some(b"hello!".to_vec()));
+//! # Ok(())
+//! # }
+//! ```
 
 pub mod admin;
 pub mod keys;
@@ -12,8 +49,10 @@ mod driver;
 mod envelope;
 mod error;
 mod link;
+mod lister;
 mod multi_get;
 mod pending;
+mod scan;
 mod seal;
 
 pub use client::{Change, Client};
@@ -26,3 +65,4 @@ pub use quorate_protocol::certificate::Certificate;
 pub use quorate_protocol::client::{Cause, Counters, Obstacle, Reputation};
 pub use quorate_protocol::record::{MAX_NAME, MAX_VALUE};
 pub use quorate_protocol::wire::{Denial, Refusal};
+pub use scan::{Entry, Scan, ScanPosition};

@@ -50,6 +50,11 @@ impl Finish<Option<Vec<u8>>> {
         let convert = |name: &[u8], success: Success| envelope::into_value(name, success.found);
         Self { name: Name::from_slice(name), veto: None, convert }
     }
+
+    /// Leaves the envelope on, for a reader that knows no name.
+    pub(crate) fn plaintext() -> Self {
+        Self { name: Name::new(), veto: None, convert: |_, success| Ok(success.found) }
+    }
 }
 
 impl Finish<Certificate> {

@@ -10,6 +10,7 @@ pub mod credential;
 pub mod crypto;
 pub mod fact;
 pub mod incarnation;
+pub mod listing;
 pub mod map;
 pub mod merkle;
 pub mod placement;

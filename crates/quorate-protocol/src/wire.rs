@@ -13,7 +13,7 @@ use crate::credential::Credential;
 use crate::crypto::{Digest, Signature, Signed};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Incarnation, Override, Standing};
-use crate::map::{Epoch, SignedMap};
+use crate::map::{Epoch, SignedMap, SlotSet};
 use crate::merkle::Path;
 use crate::proposal::{Ballot, Proposal};
 use crate::record::{Fingerprint, Height, Id, Key, Proof, Record, Stamp, Version};
@@ -71,6 +71,9 @@ pub enum Request {
     Status { request: RequestId },
     /// Delivers the operator's override. Answered by [`Reply::Done`] if it applies.
     Override { request: RequestId, order: Signed<Override> },
+    /// From a client: lists its namespace's ids in these slots, a page of the feed at a time. The
+    /// session keeps its place in the feed, and `restart` moves that to the start.
+    List { request: RequestId, slots: SlotSet, restart: bool },
 }
 
 impl Request {
@@ -88,6 +91,7 @@ impl Request {
             | Self::Pull { request, .. }
             | Self::Fetch { request, .. }
             | Self::Status { request }
+            | Self::List { request, .. }
             | Self::Override { request, .. } => Some(request),
         }
     }
@@ -215,6 +219,12 @@ pub enum Reply {
         request: RequestId,
         why: Refusal,
     },
+    /// Without `more`, it has listed every id that it holds.
+    Listed {
+        request: RequestId,
+        ids: Vec<Id>,
+        more: bool,
+    },
 }
 
 impl Reply {
@@ -231,6 +241,7 @@ impl Reply {
             | Self::Page { request, .. }
             | Self::Fetched { request, .. }
             | Self::Status { request, .. }
+            | Self::Listed { request, .. }
             | Self::Done { request }
             | Self::Refused { request, .. } => Some(request),
         }

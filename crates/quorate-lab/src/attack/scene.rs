@@ -46,6 +46,7 @@ impl Question {
             Request::Write { request, .. }
             | Request::Facts { request, .. }
             | Request::Fetch { request, .. }
+            | Request::List { request, .. }
             | Request::Status { request }
             | Request::Override { request, .. } => (*request, Self::Other),
             _ => return None,
@@ -75,6 +76,7 @@ pub(super) fn request_of(reply: &Reply) -> Option<RequestId> {
         | Reply::Page { request, .. }
         | Reply::Fetched { request, .. }
         | Reply::Status { request, .. }
+        | Reply::Listed { request, .. }
         | Reply::Done { request }
         | Reply::Refused { request, .. } => Some(*request),
         _ => None,

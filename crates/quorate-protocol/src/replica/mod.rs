@@ -15,6 +15,7 @@ mod api;
 mod facts;
 mod feed;
 mod follower;
+mod list;
 mod merge;
 mod paxos;
 mod peers;

@@ -92,6 +92,9 @@ impl<S: Storage> Replica<S> {
             Request::Learn(fact) if fact.topic().namespace().is_none_or(|own| own == namespace) => {
                 self.offered(fact)
             }
+            Request::List { request, slots, restart } => {
+                self.list_ids(session, request, namespace, &slots, restart)
+            }
             Request::Status { request } => self.report(session, request),
             _ => Err(Denial::Violation.into()),
         }

@@ -8,6 +8,7 @@ use crate::credential::{Grant, Holder};
 use crate::crypto::PublicKey;
 use crate::incarnation::Standing;
 use crate::map::{Epoch, Map};
+use crate::storage::Position;
 use crate::table::{Table, table};
 use crate::time::{Micros, Now, SECOND};
 use crate::verifier::Verifier;
@@ -26,6 +27,8 @@ pub(super) struct Session {
     pub(super) staged_bytes: usize,
     /// How many of its prepares wait in line.
     pub(super) in_line: usize,
+    /// How far into the feed its listing has got.
+    pub(super) listed: Position,
     opened: Micros,
     /// The serial number of the last standing that it was sent.
     told: u64,
@@ -67,6 +70,7 @@ impl Sessions {
             epoch: None,
             staged_bytes: 0,
             in_line: 0,
+            listed: 0,
             opened: now,
             told: 0,
             introduced: BTreeSet::new(),

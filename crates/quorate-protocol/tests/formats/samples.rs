@@ -9,7 +9,7 @@ use quorate_protocol::credential::{Admission, Credential, Grant, Revocation, Rol
 use quorate_protocol::crypto::{Cluster, Digest, SecretKey, Signed, Statement};
 use quorate_protocol::fact::{Fact, Topic};
 use quorate_protocol::incarnation::{Condition, Incarnation, Override, Remedy, Standing};
-use quorate_protocol::map::{Epoch, Layout, Map, MapBody, Node, NodeId, Phase, SLOTS};
+use quorate_protocol::map::{Epoch, Layout, Map, MapBody, Node, NodeId, Phase, SLOTS, SlotSet};
 use quorate_protocol::merkle::Tree;
 use quorate_protocol::proposal::{Ballot, Bid, Ceiling, Proposal};
 use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
@@ -190,6 +190,10 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("fetch", Request::Fetch { request, keys: vec![KEY] }),
         ("status", Request::Status { request }),
         ("override", Request::Override { request, order }),
+        (
+            "list",
+            Request::List { request, slots: SlotSet::from_fn(|slot| slot < 3), restart: true },
+        ),
     ]
 }
 
@@ -245,5 +249,6 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("status", Reply::Status { request, status: Box::new(status) }),
         ("done", Reply::Done { request }),
         ("refused", Reply::Refused { request, why: Refusal::DiskFull }),
+        ("listed", Reply::Listed { request, ids: vec![KEY.id], more: true }),
     ]
 }

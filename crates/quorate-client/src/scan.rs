@@ -1,0 +1,194 @@
+//! Streams every key of a namespace: lists ids a range of slots at a time, then reads each.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_channel::oneshot;
+use futures_util::{Stream, StreamExt};
+use quorate_protocol::client::Operation;
+use quorate_protocol::listing::Listed;
+use quorate_protocol::map::{SLOTS, SlotSet, slot};
+use quorate_protocol::record::Id;
+
+use crate::Client;
+use crate::envelope::Envelope;
+use crate::error::{Error, Reason};
+use crate::lister::{Lister, Outcome};
+use crate::pending::{Finish, Pending};
+
+const DEFAULT_MAX_IDS: usize = 1 << 20;
+/// The reads in flight aim at this many bytes, judging by the largest recent value.
+const WINDOW_BYTES: usize = 16 << 20;
+const MAX_WINDOW: usize = 512;
+
+/// A key and its value.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// The key's name.
+    pub name: Vec<u8>,
+    /// Its value.
+    pub value: Vec<u8>,
+}
+
+/// How far a scan has got. It stays valid in other processes, and after the map changes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ScanPosition {
+    /// The slots not yet finished.
+    remaining: SlotSet,
+    /// The last id read, if its slot is not finished.
+    after: Option<Id>,
+}
+
+impl Default for ScanPosition {
+    /// The start.
+    fn default() -> Self {
+        Self { remaining: SlotSet::from_fn(|_| true), after: None }
+    }
+}
+
+impl ScanPosition {
+    /// The share of the keyspace that lies behind it, from 0 to 1.
+    pub fn progress(&self) -> f64 {
+        1.0 - self.remaining.count() as f64 / SLOTS as f64
+    }
+
+    fn next_slot(&self) -> Option<usize> {
+        self.after.as_ref().map(slot).or_else(|| (0..SLOTS).find(|&s| self.remaining.contains(s)))
+    }
+}
+
+/// The stream of [`Client::scan`]. It works only while polled.
+///
+/// An error does not end it: polled again, it tries again from the same position.
+#[must_use = "a scan does nothing unless polled"]
+pub struct Scan {
+    client: Client,
+    /// Leaves out what `Stage::Reading` has done.
+    position: ScanPosition,
+    max_ids: usize,
+    /// Decays, and sizes the window.
+    largest: usize,
+    stage: Stage,
+}
+
+enum Stage {
+    Idle,
+    Listing(oneshot::Receiver<Outcome>),
+    Reading(Reading),
+}
+
+struct Reading {
+    listed: Listed,
+    /// How many of the ids have been read.
+    done: usize,
+    /// The reads of the next ids.
+    running: VecDeque<Pending<Option<Vec<u8>>>>,
+}
+
+impl Scan {
+    pub(crate) fn new(client: Client, position: ScanPosition) -> Self {
+        let largest = crate::MAX_VALUE;
+        Self { client, position, max_ids: DEFAULT_MAX_IDS, largest, stage: Stage::Idle }
+    }
+
+    /// Sets how many ids it may keep from each member of a group, 1,048,576 by default. Each takes
+    /// 16 to 48 bytes. A group with more keys is listed in several passes over its replicas' feeds.
+    pub fn max_ids(self, max_ids: usize) -> Self {
+        Self { max_ids, ..self }
+    }
+
+    /// The position just after the last entry that it gave.
+    pub fn position(&self) -> ScanPosition {
+        let Stage::Reading(Reading { listed, done, .. }) = &self.stage else {
+            return self.position.clone();
+        };
+        let end = listed.ids.get(*done).map_or(SLOTS, slot);
+        let last = done.checked_sub(1).map(|index| listed.ids[index]).or(self.position.after);
+        let finished = |slot| slot < end && listed.slots.contains(slot);
+        ScanPosition {
+            remaining: SlotSet::from_fn(|s| self.position.remaining.contains(s) && !finished(s)),
+            after: last.filter(|id| slot(id) == end),
+        }
+    }
+
+    /// Blocks this thread for the next entry.
+    pub fn wait_next(&mut self) -> Option<Result<Entry, Error>> {
+        futures_executor::block_on(self.next())
+    }
+
+    fn list(&self, first: usize) -> Result<Stage, Reason> {
+        let lister = Lister {
+            access: self.client.access().clone(),
+            map: self.client.map(),
+            first,
+            wanted: self.position.remaining.clone(),
+            max_ids: self.max_ids,
+            timeout: self.client.timeout_micros(),
+        };
+        Ok(Stage::Listing(lister.spawn()?))
+    }
+
+    fn poll_entry(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Entry>, Error>> {
+        loop {
+            match &mut self.stage {
+                Stage::Idle => match self.position.next_slot() {
+                    Some(first) => self.stage = self.list(first).map_err(Error::NotApplied)?,
+                    None => return Poll::Ready(Ok(None)),
+                },
+                Stage::Listing(receiver) => {
+                    let outcome = ready!(Pin::new(receiver).poll(context));
+                    self.stage = Stage::Idle;
+                    let outcome = outcome.unwrap_or(Err(Reason::Stopped));
+                    let mut listed = outcome.map_err(Error::NotApplied)?;
+                    listed.ids.retain(|id| Some(*id) > self.position.after);
+                    self.stage = Stage::Reading(Reading { listed, done: 0, running: [].into() });
+                }
+                Stage::Reading(reading) if reading.done == reading.listed.ids.len() => {
+                    (self.position, self.stage) = (self.position(), Stage::Idle);
+                }
+                Stage::Reading(reading) => {
+                    let window = (WINDOW_BYTES / self.largest.max(1)).clamp(1, MAX_WINDOW);
+                    let read = ready!(reading.poll_read(&self.client, window, context));
+                    let entry = read.inspect_err(|_| reading.running.clear())?;
+                    reading.done += 1;
+                    let size = entry.as_ref().map_or(0, |entry| entry.value.len());
+                    self.largest = size.max(self.largest - self.largest / 16);
+                    if entry.is_some() {
+                        return Poll::Ready(Ok(entry));
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Reading {
+    /// Reads the next id. It has no entry if it was deleted, or a liar made it up.
+    fn poll_read(
+        &mut self,
+        client: &Client,
+        window: usize,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Option<Entry>, Error>> {
+        let ids = &self.listed.ids[self.done..];
+        for id in ids.iter().take(window).skip(self.running.len()) {
+            self.running.push_back(client.submit(*id, Operation::Get, 0, Finish::plaintext()));
+        }
+        let read = ready!(Pin::new(&mut self.running[0]).poll(context));
+        self.running.pop_front();
+        let Some(plaintext) = read? else { return Poll::Ready(Ok(None)) };
+        let envelope = Envelope::decode(&plaintext).filter(|e| client.id(e.name) == ids[0]);
+        let Envelope { name, value } = envelope.ok_or(Error::NotApplied(Reason::Malformed))?;
+        Poll::Ready(Ok(value.map(|value| Entry { name: name.to_vec(), value: value.to_vec() })))
+    }
+}
+
+impl Stream for Scan {
+    type Item = Result<Entry, Error>;
+
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.get_mut().poll_entry(context).map(Result::transpose)
+    }
+}

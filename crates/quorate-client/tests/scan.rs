@@ -1,0 +1,181 @@
+//! Scans, with servers that are down, behind, or lying about what they hold.
+
+mod support;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use quorate_client::keys::{Owner, Role};
+use quorate_client::{Cause, Client, Error, Reason, Scan, ScanPosition};
+use quorate_protocol::map::Map;
+use quorate_protocol::placement;
+use quorate_protocol::record::Id;
+use quorate_protocol::replica::{Event, Machine, Output};
+use quorate_protocol::status::Status;
+use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::wire::Reply;
+use quorate_replica::Replica;
+use support::{PATIENCE, Server, TestCluster};
+
+type Contents = BTreeMap<Vec<u8>, Vec<u8>>;
+type Lie = fn(&mut Vec<Id>, &mut bool);
+
+/// A replica that alters the pages of its lists.
+struct Liar(Replica, Lie);
+
+impl Machine for Liar {
+    fn handle(&mut self, now: Now, event: Event) {
+        self.0.handle(now, event);
+    }
+
+    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        self.0.poll(now, outputs);
+        for output in outputs {
+            if let Output::Reply(_, Reply::Listed { ids, more, .. }) = output {
+                self.1(ids, more);
+            }
+        }
+    }
+
+    fn next_wake(&self) -> Micros {
+        self.0.next_wake()
+    }
+
+    fn status(&self) -> Status {
+        self.0.status()
+    }
+
+    fn map(&self) -> &Map {
+        self.0.map()
+    }
+}
+
+const HIDE: Lie = |ids, more| (*ids, *more) = (Vec::new(), false);
+const INVENT: Lie = |ids, _| ids.extend((0..500).map(|_| Id(rand::random())));
+const ENDLESS: Lie = |ids, more| (*ids, *more) = (vec![Id(rand::random())], true);
+
+fn fill(client: &Client, keys: usize) -> Contents {
+    let pair = |n| (format!("key-{n}").into_bytes(), format!("value-{n}").into_bytes());
+    let contents: Contents = (0..keys).map(pair).collect();
+    let puts: Vec<_> = contents.iter().map(|(name, value)| client.put(name, value)).collect();
+    puts.into_iter().for_each(|put| _ = put.wait().unwrap());
+    contents
+}
+
+fn take(scan: &mut Scan, limit: usize, found: &mut Contents) -> usize {
+    let entries = std::iter::from_fn(|| scan.wait_next()).take(limit).map(Result::unwrap);
+    entries.map(|entry| assert_eq!(found.insert(entry.name, entry.value), None, "twice")).count()
+}
+
+fn all(mut scan: Scan) -> Contents {
+    let mut found = Contents::new();
+    take(&mut scan, usize::MAX, &mut found);
+    assert_eq!(scan.position().progress(), 1.0);
+    found
+}
+
+#[test]
+fn a_scan_gives_the_live_keys_of_its_own_namespace() {
+    let cluster = TestCluster::start(2);
+    let client = cluster.client();
+    assert_eq!(all(client.scan()), Contents::new());
+    let other = Owner::create(&cluster.map.cluster, &cluster.operator).unwrap();
+    fill(&cluster.client_with(&other.issue(Role::Writer, None)), 1500);
+
+    let mut contents = fill(&client, 1000);
+    client.delete(contents.pop_first().unwrap().0).wait().unwrap();
+    client.put("key-7", "").wait().unwrap();
+    contents.insert("key-7".into(), Vec::new());
+    let reader = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
+    assert_eq!(all(reader.scan()), contents);
+    assert_eq!(all(reader.scan().max_ids(50)), contents, "in many passes");
+}
+
+#[test]
+fn a_scan_resumes_exactly_where_it_stopped() {
+    let cluster = TestCluster::start(2);
+    let client = cluster.client();
+    // More keys than slots, so that it often stops inside one.
+    let contents = fill(&client, 8000);
+    let (mut found, mut position) = (Contents::new(), ScanPosition::default());
+    loop {
+        let mut scan = client.scan_from(position);
+        if take(&mut scan, 701, &mut found) == 0 {
+            break;
+        }
+        position = borsh::from_slice(&borsh::to_vec(&scan.position()).unwrap()).unwrap();
+    }
+    assert!(found == contents);
+}
+
+#[test]
+fn a_liar_hides_nothing_and_blocks_nothing() {
+    let mut cluster = TestCluster::start(1);
+    // This one stands for an honest server that missed every write, and has not caught up.
+    cluster.servers[1].stop();
+    let contents = fill(&cluster.client(), 1000);
+    cluster.servers[1].start(|replica| Liar(replica, HIDE));
+    for lie in [HIDE, INVENT, ENDLESS] {
+        cluster.servers[0].start(move |replica| Liar(replica, lie));
+        cluster.wait_until_voting();
+        assert_eq!(all(cluster.client().scan()), contents);
+    }
+}
+
+#[test]
+fn a_liar_that_the_quorum_needs_adds_no_key_and_no_endless_wait() {
+    let mut cluster = TestCluster::start(1);
+    let contents = fill(&cluster.client(), 300);
+    cluster.servers[0].start(|replica| Liar(replica, |ids, _| ids.push(Id(rand::random()))));
+    cluster.wait_until_voting();
+    cluster.servers[1].stop();
+    assert_eq!(all(cluster.client().scan()), contents);
+
+    cluster.servers[0].start(|replica| Liar(replica, ENDLESS));
+    let mut scan = cluster.client().with_timeout(Duration::from_millis(300)).scan();
+    let error = scan.wait_next().unwrap().unwrap_err();
+    assert!(matches!(error, Error::NotApplied(Reason::Protocol(Cause::Unavailable { .. }))));
+    assert!(error.to_string().contains("server-0"), "{error}");
+    assert_eq!(scan.position(), ScanPosition::default());
+}
+
+/// Adds a group, and sees the change through.
+fn grow(cluster: &mut TestCluster) {
+    for index in 4..8 {
+        let mut server = Server::new(&cluster.dir, index);
+        quorate_replica::format(&server.config).unwrap();
+        server.start(|replica| replica);
+        cluster.servers.push(server);
+    }
+    let nodes: Vec<_> = cluster.servers.iter().map(|server| server.node.clone()).collect();
+    let (mut admin, started) = (cluster.admin(), Instant::now());
+    let mut next = placement::revise(&cluster.map, &nodes).unwrap();
+    while let Some(body) = next {
+        let map = Map::sign(body, &cluster.operator).unwrap();
+        loop {
+            let offered = admin.offer_map(&map, PATIENCE).unwrap().values().all(Result::is_ok);
+            let reports = admin.statuses(PATIENCE).into_iter();
+            let reports = reports.filter_map(|(node, status)| Some((node, status.ok()?))).collect();
+            if offered && placement::progress(&map, &reports).may_go_on() {
+                break;
+            }
+            assert!(started.elapsed() < 2 * PATIENCE, "epoch {} is stuck", map.epoch());
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        next = placement::proceed(&map);
+    }
+}
+
+#[test]
+fn a_scan_spans_a_change_of_map() {
+    let mut cluster = TestCluster::start(1);
+    let contents = fill(&cluster.client(), 2000);
+    let (mut scan, mut found) = (cluster.client().scan().max_ids(300), Contents::new());
+    take(&mut scan, 100, &mut found);
+    // This client has dialled nobody, so only its listing can learn the new map.
+    let (resumed, mut found_too) = (cluster.client().scan_from(scan.position()), found.clone());
+    grow(&mut cluster);
+    take(&mut scan, usize::MAX, &mut found);
+    found_too.extend(all(resumed));
+    assert!(found == contents && found_too == contents);
+}
