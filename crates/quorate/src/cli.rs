@@ -11,7 +11,7 @@ use tracing_subscriber::EnvFilter;
 use crate::exit::Exit;
 use crate::operator::{commands, overrides};
 use crate::output::note;
-use crate::{certificate, data, dev, keygen, namespace, status};
+use crate::{bulk, certificate, data, dev, keygen, namespace, status};
 
 /// A key-value store that stays correct and private when servers lie.
 #[derive(Debug, Parser)]
@@ -49,6 +49,8 @@ impl Global {
 enum Command {
     #[command(flatten)]
     Data(data::Command),
+    #[command(flatten)]
+    Bulk(bulk::Command),
     /// Check a write's certificate, offline
     Verify(certificate::Args),
     /// Show the health of each group and replica
@@ -103,6 +105,7 @@ fn run(command: Command, global: &Global) -> anyhow::Result<Exit> {
         Command::Vouch(args) => return args.run(),
         Command::Declare(args) => return args.run(),
         Command::Namespace(command) => return command.run(global),
+        Command::Bulk(command) => command.run(global)?,
         Command::Gateway(args) => quorate_gateway::run(global.config()?, args)?,
         Command::Dev(command) => command.run()?,
         Command::Keygen(args) => args.run()?,

@@ -1,0 +1,62 @@
+//! The commands that move a whole namespace: list, export, import, backup and restore.
+
+mod backup;
+mod checkpoint;
+mod export;
+mod import;
+mod lines;
+mod loader;
+mod restore;
+
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressStyle};
+use quorate_client::Client;
+
+use crate::cli::Global;
+
+#[derive(Debug, clap::Subcommand)]
+pub(crate) enum Command {
+    List(export::List),
+    Export(export::Export),
+    Import(import::Import),
+    BackupKey(backup::BackupKey),
+    Backup(backup::Backup),
+    Restore(restore::Restore),
+}
+
+impl Command {
+    pub(crate) fn run(self, global: &Global) -> anyhow::Result<()> {
+        let client = || anyhow::Ok(Client::open(global.config()?)?);
+        match self {
+            Self::List(list) => list.run(&client()?, global.json),
+            Self::Export(export) => export.run(&client()?),
+            Self::Import(import) => import.run(&client()?),
+            Self::BackupKey(key) => key.run(),
+            Self::Backup(backup) => backup.run(&client()?),
+            Self::Restore(restore) => restore.run(&client()?),
+        }
+    }
+}
+
+/// A progress bar on standard error, if that is a terminal.
+struct Progress(ProgressBar);
+
+impl Progress {
+    const STEPS: u64 = 4096;
+
+    fn new() -> Self {
+        let style = ProgressStyle::with_template("{wide_bar} {percent}%, {msg}, {eta} left");
+        let bar = ProgressBar::new(Self::STEPS).with_style(style.expect("the template is valid"));
+        bar.enable_steady_tick(Duration::from_millis(200));
+        Self(bar)
+    }
+
+    /// Shows the count of keys, and the share done, for one count in many.
+    fn update(&self, keys: u64, share: impl FnOnce() -> f64) {
+        if keys.is_multiple_of(256) {
+            self.0.set_position((share() * Self::STEPS as f64) as u64);
+            self.0.set_message(format!("{keys} keys"));
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! list, export, import, backup and restore, against running clusters.
+
+#[allow(dead_code)]
+#[path = "../../quorate-client/tests/support/cluster.rs"]
+mod cluster;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use cluster::TestCluster;
+use quorate_client::{MAX_NAME, MAX_VALUE};
+use quorate_protocol::map::GroupId;
+
+type Contents = BTreeMap<Vec<u8>, Vec<u8>>;
+
+fn quorate(cluster: &TestCluster, directory: &Path, arguments: &str) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_quorate"));
+    command.current_dir(directory).arg("--config").arg(cluster.config());
+    command.args(arguments.split(' ')).output().unwrap()
+}
+
+#[track_caller]
+fn succeeds(output: Output) -> String {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+#[track_caller]
+fn fails(output: Output, complaint: &str) {
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(complaint), "{said}");
+}
+
+/// Ordinary keys, and the awkward ones.
+fn fill(cluster: &TestCluster) -> Contents {
+    let pair = |n| (format!("user/{n}").into_bytes(), format!("balance {n}").into_bytes());
+    let mut contents: Contents = (0..2000).map(pair).collect();
+    contents.extend([
+        (b"".into(), b"".into()),
+        (b"odd\n\x1b\\\xff".into(), b"\0\xfe\r\n".into()),
+        ("odd é".into(), "\"quoted\"".into()),
+        (vec![1; MAX_NAME], vec![1; MAX_VALUE]),
+    ]);
+    let client = cluster.client();
+    let puts: Vec<_> = contents.iter().map(|(name, value)| client.put(name, value)).collect();
+    puts.into_iter().for_each(|put| _ = put.wait().unwrap());
+    contents
+}
+
+fn contents(cluster: &TestCluster) -> Contents {
+    let mut scan = cluster.client().scan();
+    let entries = std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap);
+    entries.map(|entry| (entry.name, entry.value)).collect()
+}
+
+/// Runs `action` while the group that a scan reaches last has no quorum.
+fn during_an_outage(cluster: &mut TestCluster, action: impl FnOnce(&TestCluster)) {
+    let layout = &cluster.map.layout;
+    let last: GroupId = *layout.slots.iter().find(|&&group| group != layout.slots[0]).unwrap();
+    let down: Vec<_> =
+        layout.members(last)[..2].iter().map(|id| cluster.map.nodes[id].key).collect();
+    let config = fs::read_to_string(cluster.config()).unwrap();
+    fs::write(cluster.config(), config.replace("30000", "3000")).unwrap();
+    cluster.servers.iter_mut().filter(|s| down.contains(&s.node.key)).for_each(|s| s.stop());
+    action(cluster);
+    cluster.servers.iter_mut().filter(|s| down.contains(&s.node.key)).for_each(|s| s.start(|r| r));
+    fs::write(cluster.config(), config).unwrap();
+    cluster.wait_until_voting();
+}
+
+#[test]
+fn list_prints_names_as_text() {
+    let cluster = TestCluster::start(1);
+    let (count, here) = (fill(&cluster).len(), cluster.dir.path());
+    assert_eq!(succeeds(quorate(&cluster, here, "list")).lines().count(), count);
+    let sorted = |arguments| {
+        let mut lines =
+            Vec::from_iter(succeeds(quorate(&cluster, here, arguments)).lines().map(String::from));
+        lines.sort();
+        lines
+    };
+    assert_eq!(sorted("list --prefix odd"), ["odd é", r"odd\n\x1b\\\xff"]);
+    assert_eq!(
+        sorted("list --prefix odd --json"),
+        [r#"{"key":"odd é"}"#, r#"{"key_base64":"b2RkChtc/w=="}"#]
+    );
+}
+
+#[test]
+fn an_interrupted_export_resumes_and_imports_elsewhere() {
+    let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
+    let (expected, here) = (fill(&old), new.dir.path());
+    during_an_outage(&mut old, |old| fails(quorate(old, here, "export all.jsonl"), "no quorum"));
+    assert!(!here.join("all.jsonl").exists());
+    // A kill leaves a torn line past the checkpoint.
+    let partial = fs::read(here.join("all.jsonl.partial")).unwrap();
+    assert!(!partial.is_empty());
+    fs::write(here.join("all.jsonl.partial"), [&partial[..], b"{\"key\":\"to"].concat()).unwrap();
+    fails(quorate(&new, here, "export all.jsonl"), "another namespace");
+
+    succeeds(quorate(&old, here, "export all.jsonl"));
+    let exported = fs::read_to_string(here.join("all.jsonl")).unwrap();
+    assert!(exported.as_bytes().starts_with(&partial));
+    assert_eq!(exported.lines().count(), expected.len());
+    assert_eq!(here.join("all.jsonl").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(succeeds(quorate(&old, here, "export -")).len(), exported.len());
+    fails(quorate(&old, here, "export all.jsonl"), "never overwrites");
+
+    succeeds(quorate(&new, here, "import all.jsonl"));
+    assert!(contents(&new) == expected);
+    assert!(!here.join("all.jsonl.checkpoint").exists());
+}
+
+#[test]
+fn import_takes_files_as_people_save_them_and_resumes_after_a_mistake() {
+    let cluster = TestCluster::start(1);
+    let (client, here) = (cluster.client(), cluster.dir.path());
+    let repeats: String =
+        (0..50).map(|n| format!("{{\"key\":\"n\",\"value\":\"{n}\"}}\r\n")).collect();
+    let import = |last: &str| {
+        fs::write(here.join("in.jsonl"), format!("\u{feff}{repeats} \r\n\r\n{last}")).unwrap();
+        quorate(&cluster, here, "import in.jsonl")
+    };
+    let long = format!(r#"{{"key":"k","value":"{}"}}"#, "x".repeat(MAX_VALUE + 1));
+    for (line, cause) in [
+        (r#"{"key":"k","value":5}"#, "invalid type: integer `5`, expected a string, at column 20"),
+        (r#"{"key":"k","vaule":""}"#, "unknown field `vaule`"),
+        (r#"{"key":"k"}"#, "expected exactly one of `value` and `value_base64`"),
+        (r#"{"key_base64":"!","value":""}"#, "`key_base64` is not base64"),
+        ("k,v", "expected a JSON object"),
+        (&long, "the value has 1048577 bytes"),
+        (&"x".repeat(9 << 20), "the line is longer than 8 MiB"),
+    ] {
+        fails(import(line), &format!("in.jsonl:53: {cause}"));
+    }
+    assert_eq!(client.get("n").wait().unwrap(), Some("49".into()), "the last line wins");
+
+    client.put("n", "changed since").wait().unwrap();
+    assert!(succeeds(import(r#"{"key":"k","value":"v"}"#)).contains("Resuming after line 52"));
+    let expected = [("k".into(), "v".into()), ("n".into(), "changed since".into())];
+    assert_eq!(contents(&cluster), Contents::from(expected));
+
+    fails(import("oops"), "in.jsonl:53");
+    fs::write(here.join("in.jsonl"), r#"{"key":"n","value":"anew"}"#).unwrap();
+    assert!(succeeds(quorate(&cluster, here, "import in.jsonl")).contains("starts anew"));
+    assert_eq!(client.get("n").wait().unwrap(), Some("anew".into()));
+}
+
+#[test]
+fn an_interrupted_backup_resumes_and_restores_into_a_new_cluster() {
+    let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
+    let (expected, here) = (fill(&old), new.dir.path());
+    let (backup, restore) = ("backup b --recipient key.pub", "restore b --identity key");
+    succeeds(quorate(&old, here, "backup-key key"));
+    succeeds(quorate(&old, here, "backup-key other"));
+    fails(quorate(&old, here, "backup-key key"), "never overwritten");
+    assert_eq!(here.join("key").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+
+    during_an_outage(&mut old, |old| fails(quorate(old, here, backup), "no quorum"));
+    fails(quorate(&new, here, restore), "not a finished backup");
+    fails(quorate(&old, here, "backup b --recipient other.pub"), "another key");
+    assert!(succeeds(quorate(&old, here, backup)).contains("2004 keys"));
+    fails(quorate(&old, here, backup), "never overwrites");
+    drop(old);
+    for file in here.join("b").read_dir().unwrap() {
+        assert!(
+            !String::from_utf8_lossy(&fs::read(file.unwrap().path()).unwrap()).contains("user/")
+        );
+    }
+
+    fails(quorate(&new, here, "restore b --identity other"), "manifest.age");
+    fails(quorate(&new, here, "restore b --identity key.pub"), "AGE-SECRET-KEY");
+    let second = here.join("b/part-000002.age");
+    let intact = fs::read(&second).unwrap();
+    fs::copy(here.join("b/part-000001.age"), &second).unwrap();
+    fails(quorate(&new, here, restore), "part-000002.age\" is damaged");
+    fs::write(second, intact).unwrap();
+    assert!(succeeds(quorate(&new, here, restore)).contains("2004 keys"));
+    assert!(contents(&new) == expected);
+
+    new.client().put("user/1", "newer").wait().unwrap();
+    fails(quorate(&new, here, restore), "--overwrite");
+    succeeds(quorate(&new, here, &format!("{restore} --overwrite")));
+    assert!(contents(&new) == expected);
+}
