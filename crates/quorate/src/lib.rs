@@ -9,6 +9,7 @@ mod certificate;
 mod data;
 mod exit;
 mod keygen;
+mod lock;
 mod namespace;
 mod output;
 mod status;

@@ -1,12 +1,18 @@
 //! Loopback ports.
 
+use std::fs::File;
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use anyhow::Context;
+use rustix::fs::{Mode, OFlags};
 
 /// Below the ports that Linux hands to outgoing connections, which could take a stopped server's.
 const QUIET: Range<u16> = 10_000..32_768;
+/// Ports left after a cluster's own, for the servers that changes add.
+const HEADROOM: u16 = 32;
 
 pub(super) fn address(port: u16) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, port).into()
@@ -18,12 +24,29 @@ pub(super) fn check_free(port: u16) -> anyhow::Result<()> {
 
 /// The first of `count` free ports in a row.
 pub(super) fn pick_base(count: u16) -> anyhow::Result<u16> {
-    let bases = QUIET.start..QUIET.end.saturating_sub(count);
-    let tries = if bases.is_empty() { 0 } else { 100 };
-    std::iter::repeat_with(|| rand::random_range(bases.clone()))
-        .take(tries)
+    let bases = QUIET.end.saturating_sub(count).saturating_sub(QUIET.start);
+    let candidate = |_| {
+        let turn = take_turn(count.saturating_add(HEADROOM)).unwrap_or_else(|_| rand::random());
+        Some(QUIET.start + turn.checked_rem(bases.into())? as u16)
+    };
+    (0..100)
+        .filter_map(candidate)
         .find(|&base| (base..base + count).all(|port| check_free(port).is_ok()))
         .with_context(|| format!("can't find {count} free ports in a row"))
+}
+
+/// Advances a counter that this user's clusters share. A port looks free while its server is
+/// starting or stopped, so clusters that picked at random would sometimes collide.
+fn take_turn(width: u16) -> io::Result<u64> {
+    let path = format!("/dev/shm/quorate-dev-ports-{}", rustix::process::getuid().as_raw());
+    let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR)?);
+    file.lock()?;
+    let mut bytes = [0; 8];
+    file.read_at(&mut bytes, 0)?;
+    let turn = u64::from_le_bytes(bytes);
+    file.write_all_at(&turn.wrapping_add(width.into()).to_le_bytes(), 0)?;
+    Ok(turn)
 }
 
 /// The first free port above `port`.

@@ -19,9 +19,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Args, Hooks, ports};
+use crate::lock;
 use crate::operator::{Home, Ledger, ServerList};
 
 const VERSION: u32 = 1;
+const LOCK: &str = "dev.lock";
 const DEFAULT_BASE_PORT: u16 = 6380;
 pub(super) const PROVIDERS: [&str; 4] = ["north", "east", "south", "west"];
 /// What a cluster puts in its directory, besides its settings, logs and locks.
@@ -68,7 +70,7 @@ pub fn remove_runtime_dirs(dir: &Path) -> anyhow::Result<()> {
 
 /// Whether a `quorate dev` is running in `dir`.
 pub(super) fn is_running(dir: &Path) -> bool {
-    File::open(dir.join("dev.lock")).is_ok_and(|file| file.try_lock_shared().is_err())
+    lock::is_held(&dir.join(LOCK))
 }
 
 impl Site {
@@ -79,8 +81,8 @@ impl Site {
         fs::create_dir_all(&args.dir).with_context(|| args.dir.display().to_string())?;
         let dir = args.dir.canonicalize()?;
         ensure!(dir.to_str().is_some(), "the directory's path must be UTF-8");
-        let lock = File::create(dir.join("dev.lock"))?;
-        ensure!(lock.try_lock().is_ok(), "a cluster is already running in {}", dir.display());
+        let lock = lock::take(&dir.join(LOCK))?
+            .with_context(|| format!("a cluster is already running in {}", dir.display()))?;
 
         let settings = match load_settings(&dir)? {
             Some(settings) => settings,
@@ -278,7 +280,9 @@ impl Settings {
             given => given,
         };
         let mut all = base_port..base_port.checked_add(count).with_context(too_many)?;
-        all.clone().try_for_each(ports::check_free).context("choose another --base-port")?;
+        if args.base_port != Some(0) {
+            all.clone().try_for_each(ports::check_free).context("choose another --base-port")?;
+        }
         Ok(Self {
             version: VERSION,
             created: false,

@@ -143,7 +143,12 @@ impl Change {
                 reported = now;
             }
             if is_late || advised.elapsed() >= ADVISE_EVERY {
-                advice(self.map(), &progress, &reports).iter().for_each(note);
+                let advice = advice(self.map(), &progress, &reports);
+                advice.iter().for_each(note);
+                let dir = self.ledger.home().dir();
+                if !advice.is_empty() && dir != "." {
+                    note(format_args!("  Give those commands --dir {}", dir.display()));
+                }
                 advised = now;
             }
             if is_late {
@@ -195,9 +200,9 @@ fn advice(map: &Map, progress: &Progress, reports: &Reports) -> Vec<String> {
         let text = match status.and_then(|status| status.wait.as_ref()) {
             _ if status.is_some_and(|status| status.seconds_left.is_some()) => return None,
             _ if *why == Why::Copying => format!(
-                "needs 2f+1 of each group that it copies from; if they can't be had, \
-                 `quorate cluster apply --skip-copy` goes on to where `quorate declare` applies; \
-                 {swap}"
+                "needs 2f+1 of each group that it copies from; if they can't be had, stop this \
+                 command, and run `quorate cluster apply --skip-copy` and then `quorate declare \
+                 {name} --faulty NAME,...`; {swap}"
             ),
             Some(wait) => format!("{}; {}", describe_wait(map, wait), describe_overrides(name)),
             None if gainers.contains(node) => format!("{why}, and gains data; {swap}"),

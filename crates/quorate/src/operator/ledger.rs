@@ -1,6 +1,6 @@
 //! The record of every map signed. It is what keeps the operator from signing two for one epoch.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -110,12 +110,7 @@ fn archived(home: &Home, epoch: Epoch) -> PathBuf {
 }
 
 fn lock(home: &Home) -> anyhow::Result<File> {
-    let path = home.dir.join(".lock");
-    let file = File::create(&path).with_context(|| path.display().to_string())?;
-    match file.try_lock() {
-        Err(TryLockError::WouldBlock) => {
-            bail!("another command is changing the cluster in {}", home.dir.display())
-        }
-        locked => Ok(locked.map(|()| file)?),
-    }
+    crate::lock::take(&home.dir.join(".lock"))?.with_context(|| {
+        format!("another command is changing the cluster in {}", home.dir.display())
+    })
 }

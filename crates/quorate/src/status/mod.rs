@@ -66,6 +66,7 @@ pub(crate) fn describe_wait(map: &Map, wait: &Wait) -> String {
 pub(crate) fn describe_overrides(name: &str) -> String {
     format!(
         "if they can't be brought back, `quorate declare {name} --faulty NAME,...` counts silent \
-         servers among the f faulty, and `quorate vouch {name}` affirms that its own disk is intact"
+         servers among the f faulty; after a mere reboot, `quorate vouch {name}` affirms that its \
+         disk is intact"
     )
 }

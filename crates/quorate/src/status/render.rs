@@ -41,7 +41,8 @@ pub(super) fn text(report: &Report) -> String {
             notes(node),
         ]
     }));
-    let waiting = report.nodes.iter().find(|node| node.waits_for.is_some());
+    let waiting = (report.nodes.iter())
+        .find(|node| node.waits_for.is_some() && node.seconds_left.is_none() && !node.misbehaving);
     let advice = waiting.map(|Replica { name, .. }| {
         format!("{name} waits for peers; {}.", describe_overrides(name))
     });
@@ -53,10 +54,16 @@ pub(super) fn text(report: &Report) -> String {
 }
 
 fn notes(node: &Replica) -> String {
-    let accusers = node.accused_by.join(", ");
+    let accusation = match (node.misbehaving, &node.accused_by[..]) {
+        (true, []) => Some("MISBEHAVING".to_owned()),
+        (true, peers) => {
+            Some(format!("MISBEHAVING, by the word of {}", count(peers.len(), "peer")))
+        }
+        (false, []) => None,
+        (false, peers) => Some(format!("accused by {}", peers.join(", "))),
+    };
     let notes = [
-        node.misbehaving.then(|| "MISBEHAVING".to_owned()),
-        (!accusers.is_empty()).then(|| format!("accused by {accusers}")),
+        accusation,
         node.problem.clone(),
         node.waits_for.clone(),
         node.ticket.as_ref().map(|ticket| format!("ticket {ticket}")),

@@ -193,3 +193,78 @@ fn lag(map: &Map, status: &Status) -> u64 {
     lags.sort_unstable();
     lags.into_iter().rev().nth(map.faults()).unwrap_or(0)
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_protocol::crypto::{Cluster, Digest, PublicKey, SecretKey};
+    use quorate_protocol::incarnation::Standing;
+    use quorate_protocol::map::Node;
+    use quorate_protocol::placement::first_map;
+    use quorate_protocol::status::FeedStatus;
+
+    use super::*;
+
+    /// The report on four sound replicas, after `tamper` has edited their answers.
+    fn report(tamper: impl FnOnce(&mut [Status])) -> Report {
+        let operator = SecretKey::from_seed([1; 32]);
+        let node = |n: u8| Node {
+            name: format!("s{n}"),
+            provider: "p".into(),
+            address: format!("s{n}:1"),
+            key: PublicKey([n; 32]),
+        };
+        let cluster = Cluster { operator: operator.public(), nonce: 0 };
+        let body = first_map(cluster, 1, &[0, 1, 2, 3].map(node)).unwrap();
+        let map = Map::sign(body, &operator).unwrap();
+        let feed = |n| FeedStatus { peer: NodeId(n), connected: true, lag: 0, lies: 0 };
+        let status = Status {
+            standing: Standing {
+                epoch: 1,
+                map: map.digest(),
+                condition: Condition::Voting,
+                adopting: false,
+                behind: false,
+                incarnations: Vec::new(),
+            },
+            wait: None,
+            feeds: (0..4).map(feed).collect(),
+            copied: true,
+            seconds_left: None,
+            disk_full: false,
+            sessions: 0,
+            counters: Default::default(),
+        };
+        let mut statuses = vec![status; 4];
+        tamper(&mut statuses);
+        Report::new(&map, &(0..).map(NodeId).zip(statuses.into_iter().map(Ok)).collect())
+    }
+
+    #[test]
+    fn it_takes_f_plus_1_peers_to_mark_a_liar() {
+        let framed = report(|statuses| {
+            statuses[0].feeds[3].lies = 1;
+            let again = statuses[0].feeds[3].clone();
+            statuses[0].feeds.push(again);
+        });
+        assert_eq!(framed.nodes[3].accused_by, ["s0"]);
+        assert_eq!((framed.health, framed.groups[0].margin), (Health::Healthy, 1));
+
+        let caught = report(|statuses| statuses[..2].iter_mut().for_each(|s| s.feeds[3].lies = 1));
+        assert!(caught.nodes[3].misbehaving);
+        assert_eq!((caught.health, caught.groups[0].margin), (Health::Degraded, 0));
+    }
+
+    #[test]
+    fn an_invented_map_marks_its_claimant() {
+        assert!(report(|statuses| statuses[1].standing.epoch = u64::MAX).nodes[1].misbehaving);
+        assert!(report(|statuses| statuses[1].standing.map = Digest([0; 24])).nodes[1].misbehaving);
+    }
+
+    #[test]
+    fn one_endless_feed_is_not_lag() {
+        let report = report(|statuses| {
+            (statuses[0].feeds[1].lag, statuses[0].feeds[2].lag) = (u64::MAX, 7);
+        });
+        assert_eq!(report.nodes[0].lag, Some(7));
+    }
+}

@@ -1,6 +1,7 @@
 //! Changing the servers of a running cluster.
 
 use std::fs;
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
@@ -139,28 +140,28 @@ fn a_change_resumes_after_every_process_is_stopped() {
     check_data(&dev, rounds);
 }
 
-/// Lists a server that was never started in the place of `node-0`.
-fn list_a_dead_newcomer(dev: &Dev, name: &str) -> std::net::TcpListener {
-    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+/// Lists a server that hangs up on everyone in the place of the first.
+fn list_a_dead_newcomer(dev: &Dev, name: &str) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let key = dev.run(&format!("keygen {name}.key")).ok().parse().unwrap();
-    let address = silent.local_addr().unwrap().to_string();
+    let address = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || listener.incoming().for_each(drop));
     edit(dev, |servers| {
         servers[0] = Node { name: name.into(), key, address, ..servers[0].clone() }
     });
-    silent
 }
 
 #[test]
 fn a_dead_newcomer_is_named_and_can_be_abandoned_or_swapped() {
     let dev = Dev::start("--gateways 0");
     let load = Load::start(&dev);
-    let _ghost = list_a_dead_newcomer(&dev, "ghost");
+    list_a_dead_newcomer(&dev, "ghost");
     dev.run("cluster apply --timeout 1ms").fails(3, "ghost does not answer");
     dev.run("cluster abandon").ok();
     fs::write(dev.path("cluster/operator/servers.toml"), dev.run("cluster show").ok()).unwrap();
     assert!(dev.run("cluster preview").ok().contains("matches the list"));
 
-    let _wraith = list_a_dead_newcomer(&dev, "wraith");
+    list_a_dead_newcomer(&dev, "wraith");
     dev.run("cluster apply --skip-copy --timeout 1ms").fails(3, "list a new server in its place");
     assert!(matches!(phase(&dev), Phase::Switching { .. }));
     dev.run("cluster abandon").fails(2, "still copying");

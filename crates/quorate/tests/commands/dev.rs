@@ -7,7 +7,7 @@ use std::path::Path;
 use quorate::dev::{Args, Cluster, Hooks, Launch, NodeInfo};
 use rustix::process::Signal;
 
-use crate::harness::{Dev, QUORATE, is_alive, kill, run, signal};
+use crate::harness::{Dev, QUORATE, eventually, is_alive, kill, run, signal};
 
 #[test]
 fn a_cluster_outlives_its_processes() {
@@ -77,11 +77,12 @@ fn hooks_choose_commands_and_addresses_in_each_run() {
         let liars: Vec<bool> = manifest.nodes.iter().map(|node| node.liar).collect();
         assert_eq!((liars, manifest.epoch), (vec![true, false, false, false], epoch));
         assert_eq!(run(&manifest.operator_dir, "cluster show").ok().contains("::ffff"), remap);
-        // The cluster does not wait for a liar, but this one must vote before the others stop.
-        crate::harness::eventually("all vote", || {
-            let report = run(&manifest.operator_dir, "cluster status --json").json();
-            remap || report["health"] == "healthy"
-        });
+        if !remap {
+            // The cluster does not wait for a liar, and this one may be unreachable next time.
+            eventually("all vote", || {
+                run(&manifest.operator_dir, "cluster status --strict").code == 0
+            });
+        }
         drop(cluster);
         assert!(!manifest.nodes.iter().any(|node| is_alive(node.pid)));
     }
