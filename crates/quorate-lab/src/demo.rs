@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 const CLUSTER: &str = "cluster --faults 3 --liars 3 --attack mixed --gateways 0 --base-port 0";
-const BENCH: &str = "bench --keys 20000";
+const BENCH: &str = "bench --keys 10000";
 const START_LIMIT: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(50);
 

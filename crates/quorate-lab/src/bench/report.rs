@@ -1,5 +1,6 @@
 //! A run's results, as a table and as JSON.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -295,10 +296,15 @@ impl Report {
             let [one, two, more] = counts.read_rounds;
             writeln!(f, "read rounds    {one} took one, {two} two, {more} more")?;
         }
-        let lies = counts.lies.iter().filter(|&(_, &count)| count > 0);
-        let lies: Vec<_> = lies.map(|(kind, count)| format!("{count} {kind}")).collect();
+        let mut lies: Vec<_> = counts.lies.iter().filter(|&(_, &count)| count > 0).collect();
+        lies.sort_by_key(|&(_, &count)| Reverse(count));
         if !lies.is_empty() {
-            writeln!(f, "lies told      {}", lies.join(", "))?;
+            let total: u64 = counts.lies.values().sum();
+            writeln!(f, "lies told      {total}, of {} kinds", lies.len())?;
+        }
+        for line in lies.chunks(4) {
+            let each: Vec<_> = line.iter().map(|(kind, count)| format!("{count} {kind}")).collect();
+            writeln!(f, "                 {}", each.join(", "))?;
         }
         writeln!(f, "errors         {}", counts.errors)?;
         for (cause, count) in &counts.causes {

@@ -3,6 +3,7 @@
 mod attacks;
 mod chaos;
 mod command;
+mod demo;
 mod fixture;
 mod privacy;
 mod recovery;

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io::ErrorKind::WouldBlock;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -26,9 +27,16 @@ const BATCH: usize = 1024;
 pub struct Gateways {
     /// The generator's slots bound these queues.
     connections: Vec<mpsc::UnboundedSender<Job>>,
-    /// The first so many carry reads and the rest writes, so that no read's reply queues behind a
-    /// write's. Zero if every connection carries both.
-    readers: usize,
+    /// The connections for reads, puts and updates. Replies come in order, so a quick kind that
+    /// shared a connection with a slow one would wait for it.
+    lanes: [Range<usize>; 3],
+}
+
+#[derive(Clone, Copy)]
+enum Lane {
+    Reads,
+    Puts,
+    Updates,
 }
 
 enum Job {
@@ -51,18 +59,20 @@ impl Gateways {
             tokio::spawn(keep_connected(address, stream, jobs, data));
             connections.push(sender);
         }
-        let each = pipelines.filter(|&each| each > 1).map_or(0, |each| each.div_ceil(4));
-        Ok(Self { connections, readers: each as usize * gateways.len() })
+        let lanes = match pipelines.map_or(0, |each| each as usize / 4 * gateways.len()) {
+            0 => [0..count, 0..count, 0..count],
+            quarter => [0..quarter, quarter..count - quarter, count - quarter..count],
+        };
+        Ok(Self { connections, lanes })
     }
 
     fn send<T: 'static>(
         &self,
         slot: usize,
-        is_read: bool,
+        lane: Lane,
         job: impl FnOnce(oneshot::Sender<Result<T, Failure>>) -> Job,
     ) -> Call<T> {
-        let (readers, rest) = self.connections.split_at(self.readers);
-        let pool = if is_read && !readers.is_empty() { readers } else { rest };
+        let pool = &self.connections[self.lanes[lane as usize].clone()];
         let (sender, answer) = oneshot::channel();
         let _ = pool[slot % pool.len()].send(job(sender));
         Box::pin(answer.map(|answer| answer.unwrap_or_else(|gone| Err(Failure::unknown(gone)))))
@@ -71,11 +81,16 @@ impl Gateways {
 
 impl Target for Gateways {
     fn call(&self, slot: usize, key: u64, request: Request) -> Call<Action> {
-        self.send(slot, matches!(request, Request::Get), |reply| Job::One(key, request, reply))
+        let lane = match request {
+            Request::Get => Lane::Reads,
+            Request::Put(_) | Request::Delete => Lane::Puts,
+            Request::Swap { .. } | Request::Increment => Lane::Updates,
+        };
+        self.send(slot, lane, |reply| Job::One(key, request, reply))
     }
 
     fn multi_get(&self, slot: usize, keys: Vec<u64>) -> Call<Vec<Option<Value>>> {
-        self.send(slot, true, |reply| Job::Many(keys, reply))
+        self.send(slot, Lane::Reads, |reply| Job::Many(keys, reply))
     }
 }
 

@@ -27,7 +27,9 @@ impl Library {
         for _ in 0..count {
             let client = Client::from_config(&config)?;
             // A client dials on first use, and a burst should not time that.
-            client.get(data::name(data.key(0))).await.context("the first read failed")?;
+            for key in [data.key(0), data.counter_key()] {
+                client.get(data::name(key)).await.context("the first read failed")?;
+            }
             clients.push(client);
         }
         Ok(Self { clients, data })
