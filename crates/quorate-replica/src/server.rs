@@ -123,12 +123,18 @@ impl Server<'_> {
             let disk = DiskThread::spawn(scope, store.writer, marker, endpoint.waker(), durations)
                 .context("can't start the disk thread")?;
             health.attach(store.reader.clone());
+            let reader = store.reader.clone();
             let (machine, store, log) = (wrap(replica), store.reader, ChangeLog::default());
             let exit = EventLoop { machine, endpoint, disk: &disk, store, health, log };
             let exit = exit.run(pacer, stop);
             endpoint.reset();
             health.detach();
-            disk.finish().with_context(|| {
+            let finished = disk.finish();
+            // A commit reads too, and may be the first to meet damage.
+            if let (Err(_), Some(damage)) = (&finished, reader.damage()) {
+                return Ok(Exit::Damaged(damage));
+            }
+            finished.with_context(|| {
                 format!("the store in {:?} failed; the next start will repair it", config.data_dir)
             })?;
             Ok(exit)
