@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use quorate_client::{Change, Client};
 use quorate_lab::attack::Script;
 use quorate_lab::chaos::disks;
+use quorate_lab::cluster::replica::LIES_FILE;
 use quorate_protocol::incarnation::Condition;
 
 use crate::fixture::{Fixture, PATIENCE, expect_all, name, put_all, value};
@@ -104,14 +105,15 @@ fn lying_feeds_keep_no_replica_from_catching_up() {
 }
 
 /// Reboots an honest replica once the liars attack their peers, and returns its name.
-fn reboot_among_stonewallers(liars: usize) -> (Fixture, String) {
+fn reboot_among_stonewallers(liars: usize, timing: &str) -> (Fixture, String) {
     let script = tempfile::Builder::new().suffix(".toml").tempfile().unwrap();
-    let steps = "[[step]]\nattack = 'stonewall-merges'\n[[step]]\nattack = 'slow-feed'";
+    let steps =
+        format!("[[step]]\nattack = 'slow-feed'\n[[step]]\nattack = 'stonewall-merges'\n{timing}");
     std::fs::write(&script, steps).unwrap();
     let mut cluster = Fixture::with_liars(3, liars, script.path().to_str().unwrap());
     put_all(&cluster.client(), 0..KEYS, 0);
     cluster.eventually("every liar attacks its peers", |cluster| {
-        let counts = cluster.nodes().into_iter().map(|node| node.runtime_dir.join("lies.json"));
+        let counts = cluster.nodes().into_iter().map(|node| node.runtime_dir.join(LIES_FILE));
         let counts = counts.filter_map(|file| std::fs::read_to_string(file).ok());
         counts.filter(|counts| counts.contains("slow-feed")).count() == liars
     });
@@ -125,14 +127,20 @@ fn reboot_among_stonewallers(liars: usize) -> (Fixture, String) {
 
 #[test]
 fn a_rebooted_replica_rejoins_past_two_stonewallers() {
-    let (mut cluster, _) = reboot_among_stonewallers(2);
+    let (mut cluster, _) = reboot_among_stonewallers(2, "");
     cluster.wait_until_voting(PATIENCE).unwrap();
     expect_all(&cluster.client(), 0..KEYS, Some(0));
 }
 
 #[test]
+fn a_rebooted_replica_rejoins_once_three_stonewallers_answer_again() {
+    let (mut cluster, _) = reboot_among_stonewallers(3, "duration_ms = 8000");
+    cluster.wait_until_voting(PATIENCE).unwrap();
+}
+
+#[test]
 fn a_rebooted_replica_waits_for_three_stonewallers_and_names_them() {
-    let (mut cluster, rebooted) = reboot_among_stonewallers(3);
+    let (mut cluster, rebooted) = reboot_among_stonewallers(3, "");
     let statuses = cluster.statuses(PATIENCE);
     let liars = cluster.nodes().into_iter().filter(|node| node.liar);
     let liars: BTreeSet<_> = liars.map(|node| statuses[&node.name].0).collect();

@@ -29,6 +29,9 @@ const GRACE: Micros = 50 * MILLISECOND;
 const BARREN_GAP: Micros = 2 * MILLISECOND;
 /// How long other followers fetch for themselves after one of them was slow.
 const DISTRUST: Micros = 10 * SECOND;
+/// The least and the most that it waits for an answer before it begins the pass again.
+const MIN_TIMEOUT: Micros = SECOND;
+const MAX_TIMEOUT: Micros = 120 * SECOND;
 
 impl<S: Storage> Replica<S> {
     /// Runs `act` with the follower of `peer` taken out of the table.
@@ -59,7 +62,8 @@ impl<S: Storage> Replica<S> {
     ) {
         self.followers.clock += 1;
         follower.asked = Some((self.followers.clock, self.now.steady));
-        (follower.step, follower.wake) = (step, Micros::MAX);
+        let timeout = (2 * follower.round_trip).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
+        (follower.step, follower.wake) = (step, self.now.steady + timeout);
         self.tell(follower, make(self.followers.clock));
     }
 
@@ -167,6 +171,12 @@ impl<S: Storage> Replica<S> {
 
     /// Takes the next step of a follower whose time has come.
     pub(super) fn follow(&mut self, follower: &mut Follower) -> Result<(), Damaged> {
+        if let Some((_, sent)) = follower.asked {
+            // A merge may need this peer, which may answer the next request. The next wait is twice
+            // as long, in case it is only slow.
+            follower.round_trip = self.now.steady - sent;
+            follower.abandon(0);
+        }
         if self.staging.is_disk_full() || self.staging.bytes() > self.tuning.max_staged_bytes / 4 {
             follower.wake = self.now.steady + RETRY;
             return Ok(());
