@@ -76,7 +76,7 @@ pub struct Args {
 pub struct Report {
     /// How often each fault was inflicted.
     pub faults: BTreeMap<Fault, u32>,
-    /// The lies that the liars delivered, since each last started.
+    /// The lies that the liars delivered.
     pub lies: u64,
     /// What was checked.
     pub checked: Summary,
@@ -263,7 +263,7 @@ impl fmt::Display for Report {
         let Summary { operations, unknown, keys, .. } = self.checked;
         let each = |(fault, count): (&Fault, &u32)| format!("{count} {}", fault.name());
         writeln!(f, "faults     {}", self.faults.iter().map(each).collect::<Vec<_>>().join(", "))?;
-        writeln!(f, "lies       {} since each liar last started", self.lies)?;
+        writeln!(f, "lies       {}", self.lies)?;
         writeln!(f, "answered   {} operations under faults", self.answered)?;
         writeln!(f, "recovered  in {:.1} s", self.recovery.as_secs_f64())?;
         write!(

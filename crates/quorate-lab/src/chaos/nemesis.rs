@@ -144,6 +144,7 @@ impl Nemesis {
         let fault = self.deck.pop().context("no fault is allowed")?;
         let manifest = rig.manifest();
         let faults = usize::from(manifest.faults);
+        let liars = manifest.nodes.iter().filter(|node| node.liar).count();
         // The first group, which has the liars, gets most.
         let any_group = manifest.nodes.choose(&mut self.rng).context("no replicas")?.group;
         let group = if self.rng.random() { 0 } else { any_group };
@@ -172,7 +173,8 @@ impl Nemesis {
             }
             Fault::KillClient => crowd.replace_one(&mut self.rng)?,
             Fault::Replace | Fault::Grow if self.change.is_some() => String::new(),
-            Fault::Replace => match victims.first() {
+            // A replacement is honest, so one liar is always kept.
+            Fault::Replace => match victims.iter().find(|node| !node.liar || liars > 1) {
                 Some(victim) => self.begin_change(&["replace", &victim.name])?,
                 None => String::new(),
             },

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
@@ -44,6 +44,11 @@ impl Process {
 
     pub fn has_ended(&self) -> io::Result<bool> {
         self.ends_within(Some(&Timespec::default()))
+    }
+
+    /// How it ended, if it has, and it was started here.
+    pub fn status(&mut self) -> Option<ExitStatus> {
+        self.child.as_mut()?.try_wait().ok()?
     }
 
     pub fn wait(&self) -> io::Result<()> {

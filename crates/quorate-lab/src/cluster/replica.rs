@@ -18,6 +18,8 @@ use quorate_protocol::wire::write_frame;
 
 use crate::attack::{Liar, Lies, Plot};
 
+/// In a liar's runtime directory: a JSON object that counts its lies by kind.
+pub const LIES_FILE: &str = "lies.json";
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 
 /// Run a replica that lies. It keeps the count in lies.json, in its runtime directory.
@@ -93,7 +95,7 @@ impl Tally {
         }
         let draft = dir.join("lies.draft");
         fs::write(&draft, serde_json::to_vec(&totals)?)?;
-        fs::rename(draft, dir.join("lies.json"))
+        fs::rename(draft, dir.join(LIES_FILE))
     }
 }
 

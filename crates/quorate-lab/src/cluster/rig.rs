@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::{Context, bail, ensure};
 use quorate::dev::{self, Cluster, Manifest, NodeEntry};
@@ -15,6 +15,7 @@ use rustix::process::Signal;
 
 use super::process::Process;
 use super::relay::Relay;
+use super::replica::LIES_FILE;
 use super::{Args, Programs, Relays, Rigging};
 
 const START_LIMIT: Duration = Duration::from_secs(60);
@@ -35,6 +36,8 @@ pub struct Rig {
     cluster: Cluster<Rigging>,
     relays: Relays,
     admin: Admin,
+    /// Those of processes that were killed.
+    past_lies: BTreeMap<String, u64>,
     // After the cluster, so that its processes have ended.
     markers: Markers,
 }
@@ -55,7 +58,8 @@ impl Rig {
         let cluster = Cluster::start(&args.dev, &programs.quorate, rigging)?;
         let markers = Markers(args.dev.dir.clone());
         let admin = dev::operator_home(&args.dev.dir).admin()?;
-        let mut rig = Self { members: BTreeMap::new(), cluster, relays, admin, markers };
+        let (members, past_lies) = Default::default();
+        let mut rig = Self { members, cluster, relays, admin, past_lies, markers };
         rig.tend()?;
         let began = Instant::now();
         let ready = rig.cluster.wait_until_ready(|| began.elapsed() > START_LIMIT)?;
@@ -106,10 +110,13 @@ impl Rig {
             self.members.insert(name, member);
         }
         // A retired replica ends by itself, and is no member by now.
-        match ended.iter().find_map(|name| self.members.get_key_value(name)) {
-            Some((name, member)) => bail!("{name} ended by itself; see {}", member.log.display()),
-            None => Ok(()),
+        for name in ended {
+            if let Some(Member { process: Some(process), log, .. }) = self.members.get_mut(&name) {
+                let how = process.status().map(|status| format!(" ({status})")).unwrap_or_default();
+                bail!("{name} ended by itself{how}; see {}", log.display());
+            }
         }
+        Ok(())
     }
 
     /// Kills these processes at once with SIGKILL, and waits until they are gone.
@@ -117,7 +124,14 @@ impl Rig {
         let take = |name: &str| self.members.get_mut(name)?.process.take();
         let doomed: Vec<Process> = names.iter().map(AsRef::as_ref).filter_map(take).collect();
         doomed.iter().try_for_each(|process| process.signal(Signal::KILL))?;
-        Ok(doomed.iter().try_for_each(Process::wait)?)
+        doomed.iter().try_for_each(Process::wait)?;
+        let is_named = |node: &&NodeEntry| names.iter().any(|name| name.as_ref() == node.name);
+        for node in self.nodes().iter().filter(is_named) {
+            add_lies(&mut self.past_lies, node);
+            // An honest replica has none.
+            let _ = fs::remove_file(node.runtime_dir.join(LIES_FILE));
+        }
+        Ok(())
     }
 
     /// Starts a killed process again, unless the map has dropped it since.
@@ -174,14 +188,16 @@ impl Rig {
         }
     }
 
-    /// By kind, the lies that the liars have delivered since each last started.
+    /// By kind, the lies that the liars have delivered, but for those of their last moments.
     pub fn lies(&self) -> BTreeMap<String, u64> {
-        let mut totals = BTreeMap::new();
-        for node in self.nodes() {
-            let text = std::fs::read(node.runtime_dir.join("lies.json")).unwrap_or_default();
-            let counts: BTreeMap<String, u64> = serde_json::from_slice(&text).unwrap_or_default();
-            counts.into_iter().for_each(|(kind, count)| *totals.entry(kind).or_default() += count);
-        }
+        let mut totals = self.past_lies.clone();
+        self.nodes().iter().for_each(|node| add_lies(&mut totals, node));
         totals
     }
+}
+
+fn add_lies(totals: &mut BTreeMap<String, u64>, node: &NodeEntry) {
+    let text = fs::read(node.runtime_dir.join(LIES_FILE)).unwrap_or_default();
+    let counts: BTreeMap<String, u64> = serde_json::from_slice(&text).unwrap_or_default();
+    counts.into_iter().for_each(|(kind, count)| *totals.entry(kind).or_default() += count);
 }

@@ -10,7 +10,7 @@ use crate::fixture::PROGRAMS;
 fn run(flags: &str) -> Report {
     let args = Args::parse_from(["chaos"].into_iter().chain(flags.split(' ')));
     let report = args.execute(&PROGRAMS, &AtomicBool::new(false)).unwrap();
-    assert!(report.answered > 0 && !report.faults.is_empty(), "{report}");
+    assert!(report.answered > 0 && report.lies > 0 && !report.faults.is_empty(), "{report}");
     report
 }
 
