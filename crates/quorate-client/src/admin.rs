@@ -1,5 +1,19 @@
 //! Blocking calls for operators' tools. Each asks replicas one by one, and trusts no quorum: an
 //! answer is only that replica's word.
+//!
+//! ```
+//! # #[allow(dead_code)]
+//! # mod fixture { include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/support/cluster.rs")); }
+//! # let cluster = fixture::TestCluster::start(1);
+//! # let (map, operator_key) = (cluster.map.clone(), cluster.operator.clone());
+//! use quorate_client::admin::Admin;
+//! use std::time::Duration;
+//!
+//! let mut admin = Admin::as_operator(map, &operator_key)?;
+//! let statuses = admin.statuses(Duration::from_secs(30));
+//! assert_eq!(statuses.values().filter(|status| status.is_ok()).count(), 4);
+//! # anyhow::Ok(())
+//! ```
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};

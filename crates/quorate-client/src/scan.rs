@@ -19,9 +19,10 @@ use crate::lister::{Lister, Outcome};
 use crate::pending::{Finish, Pending};
 
 const DEFAULT_MAX_IDS: usize = 1 << 20;
-/// The reads in flight aim at this many bytes, judging by the largest recent value.
+/// The reads in flight aim at this many bytes, judging by the largest recent value. Ids are
+/// hashes, so large values don't come in runs.
 const WINDOW_BYTES: usize = 16 << 20;
-const MAX_WINDOW: usize = 512;
+const MAX_WINDOW: usize = 4096;
 
 /// A key and its value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +63,24 @@ impl ScanPosition {
 /// The stream of [`Client::scan`]. It works only while polled.
 ///
 /// An error does not end it: polled again, it tries again from the same position.
+///
+/// ```
+/// # #[allow(dead_code)]
+/// # mod fixture { include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/support/cluster.rs")); }
+/// # let cluster = fixture::TestCluster::start(1);
+/// # let client = cluster.client();
+/// client.put("a", "1").wait()?;
+/// client.put("b", "2").wait()?;
+///
+/// let mut scan = client.scan();
+/// let first = scan.wait_next().expect("there are two keys")?;
+///
+/// let mut rest = client.scan_from(scan.position());
+/// let second = rest.wait_next().expect("one is left")?;
+/// assert_ne!(first.name, second.name);
+/// assert!(rest.wait_next().is_none());
+/// # anyhow::Ok(())
+/// ```
 #[must_use = "a scan does nothing unless polled"]
 pub struct Scan {
     client: Client,
