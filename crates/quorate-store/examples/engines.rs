@@ -19,6 +19,7 @@ use quorate_protocol::record::{Height, Key};
 use quorate_protocol::storage::{Commit, Storage};
 use quorate_store::{Engine, Opened, Options, Reader, Writer};
 use rustix::fs::{Advice, fadvise};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::author::{Author, key};
@@ -208,12 +209,20 @@ fn main() -> Result<()> {
     read(&arguments, &reader)?;
 
     drop((reader, writer));
-    empty_the_page_cache(dir);
-    let (start, before) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
-    let store = open()?;
-    let (wall, used) = (start.elapsed(), cpu(ClockId::ProcessCPUTime) - before);
-    ensure!(!store.damaged && store.reader.record(&key(keys - 1))?.is_some(), "data was lost");
-    println!("cold restart: {wall:.2?}, cpu {used:.2?}, {}", memory(&store.reader)?);
-    drop(store);
+    let (all, mut two) = (sched_getaffinity(None)?, CpuSet::new());
+    (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).take(2).for_each(|core| two.set(core));
+    for cores in [all, two] {
+        sched_setaffinity(None, &cores)?;
+        empty_the_page_cache(dir);
+        let (start, before) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
+        let store = open()?;
+        let (wall, used) = (start.elapsed(), cpu(ClockId::ProcessCPUTime) - before);
+        ensure!(!store.damaged && store.reader.record(&key(keys - 1))?.is_some(), "data was lost");
+        println!(
+            "cold restart on {} cores: {wall:.2?}, cpu {used:.2?}, {}",
+            cores.count(),
+            memory(&store.reader)?
+        );
+    }
     Ok(fs::remove_dir_all(dir)?)
 }

@@ -9,9 +9,12 @@ use std::array;
 use std::hint::black_box;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use bytemuck::{Pod, Zeroable};
 use parking_lot::Mutex;
 use quorate_protocol::record::{Fingerprint, Key};
 use siphasher::sip128::SipHasher13;
+
+use super::cells::Cells;
 
 /// Enough that regrowing one, which blocks its readers, copies 4 MB at 500 million keys.
 const SHARDS: usize = 1 << 12;
@@ -27,7 +30,8 @@ pub const MAX_OFFSET: u64 = 1 << 30;
 
 /// Where a record is: its segment's place in the table (17 bits), its block's offset (30), and its
 /// weight (17), which is its share of the block's length and never zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(transparent)]
 pub struct Location(u64);
 
 impl Location {
@@ -56,11 +60,12 @@ pub struct Digest {
     low: u32,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 struct Cell {
     high: u64,
     low: u32,
-    fingerprint: Fingerprint,
+    fingerprint: [u8; 12],
     location: Location,
 }
 
@@ -68,12 +73,8 @@ const _: () = assert!(size_of::<Cell>() == 32);
 
 impl Cell {
     /// Sorts after every key, so it ends a search.
-    const EMPTY: Self = Self {
-        high: u64::MAX,
-        low: u32::MAX,
-        fingerprint: Fingerprint([0; 12]),
-        location: Location(0),
-    };
+    const EMPTY: Self =
+        Self { high: u64::MAX, low: u32::MAX, fingerprint: [0; 12], location: Location(0) };
 
     fn is_empty(&self) -> bool {
         self.location == Self::EMPTY.location
@@ -85,7 +86,7 @@ impl Cell {
 #[derive(Default)]
 struct Shard {
     /// The home cells, and then whatever spilled past the last of them.
-    cells: Vec<Cell>,
+    cells: Cells<Cell>,
     homes: usize,
     keys: usize,
 }
@@ -112,8 +113,9 @@ impl Shard {
     fn insert_at(&mut self, at: usize, cell: Cell) {
         let gap = self.cells[at..].iter().position(Cell::is_empty).map(|run| at + run);
         let gap = gap.unwrap_or_else(|| {
+            let end = self.cells.len();
             self.spill();
-            self.cells.len() - 1
+            end
         });
         self.cells.copy_within(at..gap, at + 1);
         self.cells[at] = cell;
@@ -137,10 +139,9 @@ impl Shard {
     }
 
     fn spill(&mut self) {
-        if self.cells.len() == self.cells.capacity() {
-            self.cells.reserve_exact(self.homes / 256 + 1);
-        }
-        self.cells.push(Cell::EMPTY);
+        let mut longer = Cells::filled(Cell::EMPTY, self.cells.len() + self.homes / 256 + 1);
+        longer[..self.cells.len()].copy_from_slice(&self.cells);
+        self.cells = longer;
     }
 
     fn trim(&mut self) {
@@ -152,10 +153,9 @@ impl Shard {
     fn resize(&mut self, keys: usize) {
         self.homes = (keys * 100).div_ceil(84);
         let room = self.homes + (self.homes / 128).min(64);
-        let old = std::mem::replace(&mut self.cells, Vec::with_capacity(room));
-        self.cells.resize(self.homes, Cell::EMPTY);
+        let old = std::mem::replace(&mut self.cells, Cells::filled(Cell::EMPTY, room));
         let mut free = 0;
-        for cell in old.into_iter().filter(|cell| !cell.is_empty()) {
+        for &cell in old.iter().filter(|cell| !cell.is_empty()) {
             let at = self.home(cell.high).max(free);
             if at == self.cells.len() {
                 self.spill();
@@ -228,7 +228,7 @@ impl Index {
     pub fn find(&self, digest: Digest) -> Option<(Fingerprint, Location)> {
         let shard = self.shards[digest.shard as usize].lock();
         let cell = &shard.cells[shard.find(digest).ok()?];
-        Some((cell.fingerprint, cell.location))
+        Some((Fingerprint(cell.fingerprint), cell.location))
     }
 
     /// Sets the key's record, unless `keep` says to keep the one that it has. Returns the location
@@ -240,7 +240,8 @@ impl Index {
         location: Location,
         keep: impl Fn(Location) -> bool,
     ) -> Option<Location> {
-        let cell = Cell { high: digest.high, low: digest.low, fingerprint, location };
+        let cell =
+            Cell { high: digest.high, low: digest.low, fingerprint: fingerprint.0, location };
         let mut shard = self.shards[digest.shard as usize].lock();
         match shard.find(digest) {
             Ok(at) if keep(shard.cells[at].location) => Some(location),
@@ -278,7 +279,7 @@ impl Index {
     }
 
     pub fn bytes(&self) -> u64 {
-        let cells: usize = self.shards.iter().map(|shard| shard.lock().cells.capacity()).sum();
+        let cells: usize = self.shards.iter().map(|shard| shard.lock().cells.len()).sum();
         (cells * size_of::<Cell>() + size_of_val(&*self.shards)) as u64
     }
 }

@@ -2,6 +2,7 @@
 
 mod appender;
 mod block;
+mod cells;
 mod frame;
 mod index;
 mod reclaim;
