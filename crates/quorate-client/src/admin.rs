@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use quorate_net::{Endpoint, Event};
+use quorate_protocol::audit::{Challenge, Testimony};
 use quorate_protocol::credential::Credential;
 use quorate_protocol::crypto::{SecretKey, Signed};
 use quorate_protocol::fact::Fact;
@@ -185,12 +186,37 @@ impl Admin {
         timeout: Duration,
     ) -> Result<(), Problem> {
         let (request, target) = (self.next_request(), order.body.node);
-        let nodes = self.map.nodes.clone().into_iter().filter(|(id, _)| *id == target).collect();
-        let requests = [Request::Override { request, order }];
-        let mut answers = self.ask(nodes, &requests, timeout, |reply| match reply {
+        self.ask_one(target, Request::Override { request, order }, timeout, |reply| match reply {
             Reply::Done { request: answered } if answered == request => Step::Finish(()),
             _ => Step::Ignore,
-        });
+        })
+    }
+
+    /// Challenges one replica with its votes. Its testimonies come unchecked, in the same order.
+    pub fn audit(
+        &mut self,
+        target: NodeId,
+        challenges: Vec<Challenge>,
+        timeout: Duration,
+    ) -> Result<Vec<Option<Signed<Testimony>>>, Problem> {
+        let request = self.next_request();
+        self.ask_one(target, Request::Audit { request, challenges }, timeout, |reply| match reply {
+            Reply::Audited { request: answered, testimonies } if answered == request => {
+                Step::Finish(testimonies)
+            }
+            _ => Step::Ignore,
+        })
+    }
+
+    fn ask_one<T>(
+        &mut self,
+        target: NodeId,
+        request: Request,
+        timeout: Duration,
+        judge: impl FnMut(Reply) -> Step<T>,
+    ) -> Result<T, Problem> {
+        let nodes = self.map.nodes.clone().into_iter().filter(|(id, _)| *id == target).collect();
+        let mut answers = self.ask(nodes, &[request], timeout, judge);
         let unknown = || Problem::Unreachable(format!("the map has no server {target}"));
         answers.remove(&target).unwrap_or_else(|| Err(unknown()))
     }

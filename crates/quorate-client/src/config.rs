@@ -35,6 +35,8 @@ pub struct ClientConfig {
     /// Where to keep the newest map learned. [`ClientConfig::load`] defaults it to the
     /// configuration file's path with `.map-cache` appended.
     pub map_cache_file: Option<PathBuf>,
+    /// Where to keep a bounded log of certificates for `quorate audit`, if anywhere.
+    pub certificate_log: Option<PathBuf>,
 }
 
 impl ClientConfig {
@@ -46,6 +48,7 @@ impl ClientConfig {
             timeout_ms: None,
             tuning: Tuning::default(),
             map_cache_file: None,
+            certificate_log: None,
         }
     }
 
@@ -58,6 +61,7 @@ impl ClientConfig {
             map_file: resolve(&config.map_file),
             credential_file: resolve(&config.credential_file),
             map_cache_file: Some(cache.unwrap_or_else(|| path.with_added_extension("map-cache"))),
+            certificate_log: config.certificate_log.as_deref().map(resolve),
             ..config
         })
     }
@@ -77,6 +81,7 @@ impl ClientConfig {
             timeout: self.timeout_ms.map_or(DEFAULT_TIMEOUT, |ms| Duration::from_millis(ms.get())),
             tuning: self.tuning,
             map_cache_file: self.map_cache_file.clone(),
+            certificate_log: self.certificate_log.clone(),
         }
     }
 }
@@ -90,11 +95,18 @@ pub struct Options {
     pub tuning: Tuning,
     /// Where to write each newer map that it learns.
     pub map_cache_file: Option<PathBuf>,
+    /// Where to log certificates.
+    pub certificate_log: Option<PathBuf>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: DEFAULT_TIMEOUT, tuning: Tuning::default(), map_cache_file: None }
+        Self {
+            timeout: DEFAULT_TIMEOUT,
+            tuning: Tuning::default(),
+            map_cache_file: None,
+            certificate_log: None,
+        }
     }
 }
 

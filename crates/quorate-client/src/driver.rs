@@ -12,6 +12,7 @@ use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use rand::RngExt;
 use slab::Slab;
 
+use crate::certificate_log::CertificateLog;
 use crate::config::Options;
 use crate::keys::Access;
 use crate::link::{self, Inbox, Link, Submission};
@@ -38,6 +39,7 @@ pub(crate) fn spawn(map: Map, access: &Access, options: Options) -> io::Result<L
         inbox,
         pacer: Pacer::new(options.tuning.pace()),
         map_cache_file: options.map_cache_file,
+        certificate_log: options.certificate_log.map(CertificateLog::new),
         in_flight: Slab::new(),
         submitted: 0,
         ended: Vec::new(),
@@ -68,6 +70,7 @@ struct Driver {
     inbox: Inbox,
     pacer: Pacer,
     map_cache_file: Option<PathBuf>,
+    certificate_log: Option<CertificateLog>,
     /// Indexed by a token's low half, with each operation's share of the budget.
     in_flight: Slab<(Completion, usize)>,
     /// A token's high half, so that a reused index makes a new token.
@@ -90,6 +93,7 @@ impl Driver {
             self.machine.poll(now, &mut outputs);
             self.carry_out(&mut outputs);
             self.publish(now);
+            self.log_certificates(now);
             // Last, so that a caller who wakes finds the budget and the report up to date.
             for (completion, result) in self.ended.drain(..) {
                 _ = completion.send(result);
@@ -148,6 +152,16 @@ impl Driver {
         if let Some(map) = new_map {
             self.remember(map);
         }
+    }
+
+    fn log_certificates(&mut self, now: Now) {
+        let Some(log) = &mut self.certificate_log else { return };
+        for certificate in
+            self.ended.iter().filter_map(|(_, r)| r.as_ref().ok()?.certificate.as_ref())
+        {
+            log.add(now.steady, certificate, self.machine.map());
+        }
+        log.flush();
     }
 
     fn remember(&mut self, map: Map) {

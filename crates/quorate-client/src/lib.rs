@@ -43,6 +43,7 @@
 pub mod admin;
 pub mod keys;
 
+mod certificate_log;
 mod client;
 mod config;
 mod driver;
@@ -55,6 +56,7 @@ mod pending;
 mod scan;
 mod seal;
 
+pub use certificate_log::{Logged, read_certificate_log};
 pub use client::{Change, Client};
 pub use config::{ClientConfig, Options, Tuning};
 pub use error::{Error, OpenError, Reason};

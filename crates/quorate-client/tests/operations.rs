@@ -148,7 +148,7 @@ fn operations_outlive_their_futures_and_their_client() -> Result<(), Error> {
 fn bytes_in_flight_are_bounded() -> Result<(), Error> {
     let cluster = TestCluster::start(1);
     let tuning = Tuning { max_bytes_in_flight: NonZeroUsize::new(10_000), ..Tuning::default() };
-    let options = Options { timeout: PATIENCE, tuning, map_cache_file: None };
+    let options = Options { timeout: PATIENCE, tuning, ..Options::default() };
     let access = cluster.owner.issue(Role::Writer, None);
     let client = Client::new(cluster.map.clone(), &access, options).unwrap();
     // Holds the client's thread, so that nothing ends.

@@ -60,6 +60,16 @@ pub fn read_public<T: BorshDeserialize>(path: &Path, kind: &str) -> Result<T, Er
     line::decode(Secrecy::Public, kind, &disk::read_text(path)?).map_err(|cause| cause.at(path))
 }
 
+/// The line that [`write_public`] would write, for a file that has many.
+pub fn public_line(kind: &str, payload: &impl BorshSerialize) -> String {
+    line::encode(Secrecy::Public, kind, payload).to_string()
+}
+
+/// Reads what [`public_line`] made.
+pub fn parse_public_line<T: BorshDeserialize>(kind: &str, text: &str) -> Result<T, Cause> {
+    line::decode(Secrecy::Public, kind, text)
+}
+
 /// Creates or atomically replaces a map file.
 pub fn write_map(path: &Path, map: &Map) -> Result<(), Error> {
     write_public(path, MAP, map.signed())

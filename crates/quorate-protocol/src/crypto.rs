@@ -79,6 +79,8 @@ pub enum HashDomain {
     Secrets = 7,
     /// The facts that a replica knows.
     Facts = 8,
+    /// A vote's signature, in an audit.
+    Vote = 16,
 }
 
 struct Hasher(Sha256);

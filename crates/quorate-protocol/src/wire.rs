@@ -8,6 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::audit::{Challenge, Testimony};
 use crate::batch::Batch;
 use crate::credential::Credential;
 use crate::crypto::{Digest, Signature, Signed};
@@ -74,6 +75,8 @@ pub enum Request {
     /// From a client: lists its namespace's ids in these slots, a page of the feed at a time. The
     /// session keeps its place in the feed, and `restart` moves that to the start.
     List { request: RequestId, slots: SlotSet, restart: bool },
+    /// Has the replica sign what it holds, for keys that it voted on.
+    Audit { request: RequestId, challenges: Vec<Challenge> },
 }
 
 impl Request {
@@ -87,6 +90,7 @@ impl Request {
             | Self::WriteBack { request, .. }
             | Self::Prepare { request, .. }
             | Self::Fence { request, .. }
+            | Self::Audit { request, .. }
             | Self::Facts { request, .. }
             | Self::Pull { request, .. }
             | Self::Fetch { request, .. }
@@ -225,6 +229,11 @@ pub enum Reply {
         ids: Vec<Id>,
         more: bool,
     },
+    /// One for each challenge, or `None` for a key that it does not vote on now.
+    Audited {
+        request: RequestId,
+        testimonies: Vec<Option<Signed<Testimony>>>,
+    },
 }
 
 impl Reply {
@@ -239,6 +248,7 @@ impl Reply {
             | Self::Outbid { request, .. }
             | Self::Facts { request, .. }
             | Self::Page { request, .. }
+            | Self::Audited { request, .. }
             | Self::Fetched { request, .. }
             | Self::Status { request, .. }
             | Self::Listed { request, .. }

@@ -1,10 +1,12 @@
-//! Certificate files, and `verify`.
+//! Certificate and proof files, and `verify`.
 //!
 //! A file holds the map of the certificate's epoch too, so any map of the cluster can check it.
 
 use std::path::{Path, PathBuf};
 
 use quorate_client::{Certificate, ClientConfig};
+use quorate_protocol::audit::{Finding, Testimony, weigh};
+use quorate_protocol::crypto::Signed;
 use quorate_protocol::map::{Map, MapError, SignedMap};
 use serde_json::{Value, json};
 
@@ -14,10 +16,11 @@ use crate::output::say;
 use crate::status::names;
 
 const KIND: &str = "certificate";
+pub(crate) const PROOF: &str = "proof";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
-    /// A file written by --certificate
+    /// A file written by --certificate, or by audit
     certificate: PathBuf,
     /// Any map of the cluster, from a source that you trust. The default is the one in --config
     #[arg(long, value_name = "PATH")]
@@ -27,6 +30,9 @@ pub(crate) struct Args {
 impl Args {
     pub(crate) fn run(self, global: &Global) -> anyhow::Result<Exit> {
         let trusted = trusted_map(self.map.as_deref(), global)?;
+        if let Ok(proof) = quorate_files::read_public(&self.certificate, PROOF) {
+            return verify_proof(proof, &trusted, global);
+        }
         let (certificate, enclosed): (Certificate, SignedMap) =
             quorate_files::read_public(&self.certificate, KIND)?;
         let verdict = verify(&certificate, enclosed, &trusted);
@@ -83,14 +89,44 @@ fn signers(certificate: &Certificate, map: &Map) -> Vec<String> {
     names(map, certificate.votes.iter().map(|vote| vote.node))
 }
 
+/// `enclosed`, if it is `trusted` or one of its ancestors or descendants.
+pub(crate) fn map_in_history(enclosed: SignedMap, trusted: &Map) -> Result<Map, MapError> {
+    let enclosed = Map::verify(enclosed)?;
+    match trusted.advance(enclosed.signed().clone()) {
+        Err(MapError::Old(_)) if enclosed.digest() == trusted.digest() => Ok(enclosed),
+        Err(MapError::Old(epoch)) if epoch == trusted.epoch() => Err(MapError::Forked(epoch)),
+        Err(MapError::Old(_)) => enclosed.advance(trusted.signed().clone()).map(|_| enclosed),
+        newer => newer,
+    }
+}
+
 /// Returns the map under which `certificate` is valid.
 fn verify(certificate: &Certificate, enclosed: SignedMap, trusted: &Map) -> anyhow::Result<Map> {
-    let enclosed = Map::verify(enclosed)?;
-    let map = match trusted.advance(enclosed.signed().clone()) {
-        Ok(_) | Err(MapError::Old(_)) if trusted.epoch() == certificate.epoch => trusted.clone(),
-        Err(MapError::Old(_)) => enclosed.advance(trusted.signed().clone()).map(|_| enclosed)?,
-        newer => newer?,
-    };
+    let is_trusted =
+        trusted.epoch() == certificate.epoch && trusted.cluster == enclosed.body.cluster;
+    let map = if is_trusted { trusted.clone() } else { map_in_history(enclosed, trusted)? };
     certificate.verify(&map)?;
     Ok(map)
+}
+
+fn verify_proof(
+    (certificate, enclosed, testimony): (Certificate, SignedMap, Signed<Testimony>),
+    trusted: &Map,
+    global: &Global,
+) -> anyhow::Result<Exit> {
+    let liar = verify(&certificate, enclosed, trusted).and_then(|map| {
+        let is_proof = weigh(&map, &certificate, &testimony) == Finding::Perjured;
+        anyhow::ensure!(is_proof, "the two statements do not contradict each other");
+        Ok(map.nodes[&testimony.body.node].name.clone())
+    });
+    match &liar {
+        Ok(liar) if global.json => say(json!({"valid": true, "liar": liar})),
+        Ok(liar) => say(format_args!(
+            "valid: {liar} lied. It voted for record {}, and then signed that it held less",
+            certificate.key.id
+        )),
+        Err(why) if global.json => say(json!({"valid": false, "cause": why.to_string()})),
+        Err(why) => say(format_args!("invalid: {why}")),
+    }?;
+    Ok(if liar.is_ok() { Exit::Success } else { Exit::No })
 }

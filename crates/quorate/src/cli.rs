@@ -11,7 +11,7 @@ use tracing_subscriber::EnvFilter;
 use crate::exit::Exit;
 use crate::operator::{commands, overrides};
 use crate::output::note;
-use crate::{bulk, certificate, data, dev, keygen, namespace, status};
+use crate::{audit, bulk, certificate, data, dev, keygen, namespace, status};
 
 /// A key-value store that stays correct and private when servers lie.
 #[derive(Debug, Parser)]
@@ -51,8 +51,10 @@ enum Command {
     Data(data::Command),
     #[command(flatten)]
     Bulk(bulk::Command),
-    /// Check a write's certificate, offline
+    /// Check a write's certificate, or a proof that a server lied, offline
     Verify(certificate::Args),
+    /// Challenge servers with their logged votes. Exits with 1 if it proves that one lied
+    Audit(audit::Args),
     /// Show the health of each group and replica
     Status(status::Args),
     /// Serve the Redis protocol, using the keys in the client configuration
@@ -100,6 +102,7 @@ fn run(command: Command, global: &Global) -> anyhow::Result<Exit> {
     match command {
         Command::Data(command) => return command.run(global),
         Command::Verify(args) => return args.run(global),
+        Command::Audit(args) => return args.run(global),
         Command::Status(args) => return args.run_as_client(global),
         Command::Cluster(args) => return args.run(global),
         Command::Vouch(args) => return args.run(),

@@ -4,6 +4,7 @@ pub mod cli;
 pub mod dev;
 pub mod operator;
 
+mod audit;
 mod bulk;
 mod certificate;
 mod data;

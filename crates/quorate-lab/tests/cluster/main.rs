@@ -1,6 +1,7 @@
 //! Whole clusters: real processes, sockets and disks, used through the client library.
 
 mod attacks;
+mod audit;
 mod chaos;
 mod command;
 mod demo;

@@ -3,7 +3,7 @@
 //! | File | Its job |
 //! |---|---|
 //! | `requests` | What each session may ask |
-//! | `reads`, `writes` | Answers and votes |
+//! | `reads`, `writes`, `testimony` | Answers, votes and audits |
 //! | `acceptor`, `paxos` | Compare-and-swap |
 //! | `staging`, `records`, `state` | The disk |
 //! | `facts` | Maps, incarnations, credentials and ceilings |
@@ -25,6 +25,7 @@ mod requests;
 mod sessions;
 mod staging;
 mod state;
+mod testimony;
 mod writes;
 
 use std::collections::BTreeMap;

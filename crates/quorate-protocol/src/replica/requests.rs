@@ -2,6 +2,7 @@
 
 use super::acceptor::Suitor;
 use super::{Outcome, Replica, SessionId};
+use crate::audit::MAX_CHALLENGES;
 use crate::credential::{Credential, Holder, Role};
 use crate::fact::{Fact, Topic};
 use crate::map::Epoch;
@@ -94,6 +95,9 @@ impl<S: Storage> Replica<S> {
             }
             Request::List { request, slots, restart } => {
                 self.list_ids(session, request, namespace, &slots, restart)
+            }
+            Request::Audit { request, challenges } if challenges.len() <= MAX_CHALLENGES => {
+                self.testify(session, request, namespace, &challenges)
             }
             Request::Status { request } => self.report(session, request),
             _ => Err(Denial::Violation.into()),
