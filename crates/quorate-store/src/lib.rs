@@ -21,11 +21,10 @@ use crate::directory::Directory;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Engine {
     /// An append-only log with an index in memory.
-    #[cfg_attr(not(feature = "rocksdb"), default)]
-    Log,
-    /// RocksDB.
-    #[cfg(feature = "rocksdb")]
     #[default]
+    Log,
+    /// RocksDB, kept for comparison. It needs a C++ compiler and libclang.
+    #[cfg(feature = "rocksdb")]
     RocksDb,
 }
 
