@@ -1,14 +1,14 @@
 //! Too little disk, and too much load.
 
+use std::num::NonZeroUsize;
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{env, thread};
 
 use quorate_client::keys::{Owner, Role};
-use quorate_client::{Client, Options};
+use quorate_client::{Client, Options, Tuning};
 
-use crate::fixture::{Fixture, PATIENCE, expect_all, names, put_all};
+use crate::fixture::{Fixture, PATIENCE, expect_all, name, names, put_all};
 
 #[test]
 fn overload_is_shed_and_a_flood_starves_nobody() {
@@ -18,30 +18,31 @@ fn overload_is_shed_and_a_flood_starves_nobody() {
     let polite = cluster.client();
     let owner = Owner::load(&cluster.dir.path().join("client/dev.owner")).unwrap();
     let access = owner.issue(Role::Writer, None);
-    let flooder = Client::new(polite.map(), &access, Options::default()).unwrap();
-    let (flooding, shed) = (AtomicBool::new(true), AtomicBool::new(false));
+    let tuning = Tuning { max_bytes_in_flight: NonZeroUsize::new(48 << 20), ..Tuning::default() };
+    let options = Options { timeout: PATIENCE, tuning, ..Options::default() };
+    let flooder = Client::new(polite.map(), &access, options).unwrap();
     let large = vec![7; 1 << 20];
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            let put = |key| flooder.put(format!("flood:{}", key % 16), &large);
-            let puts: Vec<_> = (0..400).map(put).collect();
-            for error in puts.into_iter().filter_map(|put| put.wait().err()) {
-                let cause = error.to_string();
-                let is_shed = cause.contains("too many operations") || cause.contains("overloaded");
-                assert!(is_shed || cause.contains("deadline"), "{cause}");
-                shed.fetch_or(is_shed, Ordering::Relaxed);
+    let flood = || {
+        let puts: Vec<_> = (0..96).map(|key| flooder.put(name(100 + key % 16), &large)).collect();
+        puts.into_iter().filter_map(|put| put.wait().err()).collect::<Vec<_>>()
+    };
+    let (mut round, mut errors) = (0, Vec::new());
+    cluster.eventually("the client and the replicas both shed load", |cluster| {
+        thread::scope(|scope| {
+            let flood = scope.spawn(flood);
+            while !flood.is_finished() {
+                put_all(&polite, 0..8, round);
+                expect_all(&polite, 0..8, Some(round));
+                round += 1;
             }
-            flooding.store(false, Ordering::Relaxed);
+            errors.extend(flood.join().unwrap());
         });
-        let mut round = 0;
-        cluster.eventually("the flood ends", |_| {
-            put_all(&polite, 0..8, round);
-            expect_all(&polite, 0..8, Some(round));
-            round += 1;
-            !flooding.load(Ordering::Relaxed)
-        });
+        let statuses = cluster.statuses(PATIENCE);
+        !errors.is_empty() && statuses.values().any(|(_, status)| status.counters.refused > 0)
     });
-    assert!(shed.into_inner());
+    for cause in errors.iter().map(ToString::to_string) {
+        assert!(cause.contains("too many operations") || cause.contains("overloaded"), "{cause}");
+    }
     flooder.put("afterwards", "works").wait().unwrap();
 }
 
