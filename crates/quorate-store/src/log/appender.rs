@@ -155,7 +155,7 @@ impl Appender {
         }
         let sealed = self.state.segments.read().sealed().to_vec();
         for segment in sealed.iter().filter(|segment| !segment.is_summarized()) {
-            segment.summarize().map_err(refusal)?;
+            segment.summarize(|| self.state.feed_end()).map_err(refusal)?;
         }
         self.salvaged = false;
         Ok(())

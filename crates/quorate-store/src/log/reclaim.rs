@@ -106,7 +106,7 @@ impl Reclaimer<'_> {
         let (end, sealed) = (self.state.feed_end(), self.state.segments.read().sealed().to_vec());
         for segment in sealed {
             if !segment.is_summarized() {
-                segment.summarize()?;
+                segment.summarize(|| self.state.feed_end())?;
             }
             if segment.end() + RECENT_ENTRIES <= end {
                 segment.forget_recent();

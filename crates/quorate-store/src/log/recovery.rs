@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
-use quorate_protocol::storage::Damaged;
+use quorate_protocol::storage::{Damaged, Storage};
 
 use super::frame::{self, Meta, Scan};
 use super::index::Index;
@@ -73,7 +73,7 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<State> {
         while let Some(segment) = order.get(next.fetch_add(1, Relaxed)) {
             if segment.place != order[order.len() - 1].place {
                 let length = ledger.sealed.get(&segment.name.number).copied();
-                read_sealed(directory, segment, length, suspect)?;
+                read_sealed(&state, segment, length, suspect)?;
             }
             if let Err(damage) = index(&state, segment) {
                 directory.raise_flag()?;
@@ -157,12 +157,17 @@ fn read_newest(directory: &Directory, order: &mut Vec<Arc<Segment>>) -> io::Resu
 /// Finds a sealed segment's entries, in its summary or else in its frames, which should end at
 /// `length`. If the store is `suspect`, checks every block too.
 fn read_sealed(
-    directory: &Directory,
+    state: &State,
     segment: &Segment,
     length: Option<u64>,
     suspect: bool,
 ) -> io::Result<()> {
-    let stored = segment.trailer().and_then(|trailer| {
+    let (directory, feed_end) = (&*state.directory, state.feed_end());
+    let trailer = segment.trailer();
+    if trailer.as_ref().is_some_and(|trailer| trailer.feed_end > feed_end) {
+        lose(directory, segment, "commits that came after this segment are missing")?;
+    }
+    let stored = trailer.filter(|trailer| trailer.feed_end <= feed_end).and_then(|trailer| {
         let count = trailer.entries as usize;
         Some((segment.read_summary(trailer.length, count, 0..count).ok()?, trailer))
     });
@@ -181,7 +186,7 @@ fn read_sealed(
         segment.extend(&found.summary, found.last.end as u64);
     }
     // If this fails, as on a full disk, the entries stay in memory and it is tried again later.
-    if segment.summarize().is_ok() {
+    if segment.summarize(|| feed_end).is_ok() {
         segment.forget_recent();
     }
     Ok(())

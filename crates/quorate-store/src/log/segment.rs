@@ -205,7 +205,7 @@ impl Segment {
     }
 
     /// Writes its summary after its frames. It must be sealed. A failure spoils nothing.
-    pub fn summarize(&self) -> io::Result<()> {
+    pub fn summarize(&self, feed_end: impl FnOnce() -> Position) -> io::Result<()> {
         let (mut bytes, mut at) = (Vec::new(), self.length());
         self.file.set_len(at)?;
         for page in self.pages() {
@@ -219,7 +219,8 @@ impl Segment {
             bytes.clear();
         }
         let (length, entries, bounds) = (self.length(), self.count() as u64, *self.bounds.lock());
-        Trailer { length, entries, bounds }.encode(&mut bytes, self.name.seed(at));
+        Trailer { length, entries, feed_end: feed_end(), bounds }
+            .encode(&mut bytes, self.name.seed(at));
         self.file.write_all_at(&bytes, at)?;
         self.file.sync_data()?;
         self.summarized.store(true, Release);

@@ -5,13 +5,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Record};
+use quorate_protocol::storage::Position;
 
 use super::{append, checksum};
 
 /// How many entries share a checksum.
 pub const CHUNK: usize = 256;
 const ENTRY: usize = 44;
-pub const TRAILER: usize = 16 + BOUNDS * 12 + 4;
+pub const TRAILER: usize = 24 + BOUNDS * 12 + 4;
 const BOUNDS: usize = 16;
 
 /// One record of a segment, and one position of the feed.
@@ -97,6 +98,8 @@ pub struct Trailer {
     /// Where the frames end and the summary starts.
     pub length: u64,
     pub entries: u64,
+    /// The feed's end at the time. Records superseded before it may be holes.
+    pub feed_end: Position,
     pub bounds: Bounds,
 }
 

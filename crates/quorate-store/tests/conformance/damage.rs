@@ -144,3 +144,20 @@ fn the_log_takes_a_garbled_flag_as_raised() {
     let dir = flipped(&image, &"format-log-1".into(), 0);
     assert_eq!(check_honest(dir.path(), Engine::Log, &model), Some(0));
 }
+
+/// A summary leaves out superseded records, so losing what superseded them is more than a tear.
+#[test]
+fn the_log_notices_a_lost_tail_that_a_summary_relies_on() {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(dir.path(), Engine::Log), Model::default());
+    model.commit(&mut store, &puts(&mut author, 0..60, 600));
+    let before = model.clone();
+    let frames_length = Image::of(dir.path()).data_files().next().unwrap().1.len();
+    model.commit(&mut store, &puts(&mut author, [0], 200));
+    let sealed_length = || Image::of(dir.path()).data_files().next().unwrap().1.len();
+    eventually(|| sealed_length() > frames_length + 60 * 44 + 4);
+    let mut image = Image::of(dir.path());
+    let newest = image.data_files().last().unwrap().0.clone();
+    image.0.get_mut(&newest).unwrap().truncate(200);
+    check_honest(image.restore().path(), Engine::Log, &before);
+}
