@@ -102,18 +102,23 @@ pub(super) struct Group {
 }
 
 impl Group {
-    fn rank(&mut self, now: Micros, quorum: usize) {
+    fn rank(&mut self, now: Micros, map: &Map) {
         let mut scores: Vec<(Micros, usize)> = Vec::with_capacity(self.links.len());
-        for (place, link) in self.links.iter_mut().enumerate().filter(|(_, link)| link.counts()) {
-            let lagging =
-                link.standing().is_some_and(|standing| standing.behind || standing.adopting);
-            scores.push((link.repute.score(now) + if lagging { SECOND } else { 0 }, place));
+        for (place, link) in self.links.iter_mut().enumerate() {
+            let Some(standing) = link.standing() else { continue };
+            let lagging = standing.behind || standing.adopting;
+            // One that is still storing a new map will count in a moment. Without it, a silent
+            // liar's latency would pass for the group's, and rounds would wait seconds for it.
+            if link.counts() || standing.is_voting() && standing.epoch < map.epoch() {
+                scores.push((link.repute.score(now) + if lagging { SECOND } else { 0 }, place));
+            }
         }
         scores.sort_unstable();
-        self.ranking = scores.into_iter().map(|(_, place)| place).collect();
-        let best = self.ranking.iter().take(quorum);
+        let best = scores.iter().take(map.quorum());
         self.latency =
-            best.map(|&place| self.links[place].repute.totals.latency).max().unwrap_or(0);
+            best.map(|&(_, place)| self.links[place].repute.totals.latency).max().unwrap_or(0);
+        let places = scores.into_iter().map(|(_, place)| place);
+        self.ranking = places.filter(|&place| self.links[place].counts()).collect();
         self.ranked = Some(now);
     }
 }
@@ -166,7 +171,7 @@ impl Links {
         }
         let group = self.groups.get_mut(&id).expect("just added");
         if group.ranked.is_none_or(|ranked| ranked + RANK_EVERY <= now) {
-            group.rank(now, self.map.quorum());
+            group.rank(now, &self.map);
         }
         group
     }
