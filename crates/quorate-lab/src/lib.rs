@@ -6,4 +6,5 @@ pub mod chaos;
 pub mod cluster;
 pub mod demo;
 pub mod history;
+pub mod mutants;
 pub mod sim;
