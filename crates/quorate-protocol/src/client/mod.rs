@@ -144,6 +144,10 @@ impl<C: Cipher> Client<C> {
         let links = &mut self.cx.links;
         match event {
             Event::Connected(node) => {
+                // What was meant for the last session must not go before this one's hello.
+                links
+                    .outputs
+                    .retain(|output| !matches!(output, Output::Send(to, _) if *to == node));
                 links.reset(node, Some(Session::default()), None);
                 let credential = Some(Box::new(self.cx.credential.clone()));
                 let hello = Request::Hello { credential, epoch: links.map.epoch() };

@@ -127,6 +127,8 @@ impl<S: Storage> Replica<S> {
             covered += 1;
             // The feed may list a record a moment before `fresh` has it, so this goes to the store.
             if let Some(record) = self.records.storage.record(key)? {
+                // Damage may have taken the writer's credential, which a merge brings back.
+                self.verifier.writer(&record.writer()).ok_or(Refusal::CatchingUp)?;
                 bytes += record.ciphertext.len();
                 self.sessions.introduce(session, record.writer(), &self.verifier);
                 records.push(record);

@@ -68,6 +68,10 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(super) fn peer_connected(&mut self, follower: &mut Follower) {
+        // What was meant for the last session must not go before this one's hello.
+        let is_stale =
+            |output: &Output| matches!(output, Output::Send(to, _) if *to == follower.peer);
+        self.sessions.outputs.retain(|output| !is_stale(output));
         follower.connected = true;
         follower.standing = None;
         follower.abandon(0);

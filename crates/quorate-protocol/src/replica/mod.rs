@@ -187,9 +187,17 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Takes up the facts on its own disk, which it checked when it learned them.
-    fn recall(&mut self, facts: Vec<Fact>) -> Result<(), Damaged> {
+    fn recall(&mut self, mut facts: Vec<Fact>) -> Result<(), Damaged> {
+        facts.sort_by_key(Fact::topic);
         for fact in facts {
             match &fact {
+                // Damage took the signer's credential, so no peer could check it.
+                _ if fact
+                    .signer()
+                    .is_some_and(|signer| self.verifier.writer(&signer).is_none()) =>
+                {
+                    continue;
+                }
                 Fact::Writer(credential) => self.verifier.trust(Verified((**credential).clone())),
                 Fact::Ceiling(ceiling) => {
                     self.acceptor.raise_ceiling(ceiling.body.namespace, ceiling.body.time);
