@@ -79,7 +79,8 @@ fn mutated(root: &Path) -> anyhow::Result<BTreeMap<PathBuf, String>> {
         "static MUTANT: std::sync::LazyLock<String> = \
          std::sync::LazyLock::new(|| std::env::var({VARIABLE:?}).unwrap_or_default());"
     );
-    let read = |file: &str| fs::read_to_string(root.join(SOURCE).join(file)).context(file.to_owned());
+    let read =
+        |file: &str| fs::read_to_string(root.join(SOURCE).join(file)).context(file.to_owned());
     // For each file, what to insert where. Of those at one place, the widest opens first.
     let mut insertions: BTreeMap<String, Vec<(usize, usize, String)>> = BTreeMap::new();
     insertions.insert("lib.rs".into(), vec![(read("lib.rs")?.len(), 0, switch)]);

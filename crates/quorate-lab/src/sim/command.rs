@@ -4,7 +4,9 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::time::Instant;
 
-use super::{Options, run_all};
+use clap::builder::PossibleValuesParser;
+
+use super::{Options, SCHEDULES, run_all, run_directed};
 
 /// The command's options.
 #[derive(Debug, clap::Args)]
@@ -18,7 +20,11 @@ pub struct Args {
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
-    /// Print all that happens. Takes one seed.
+    /// Run the directed schedules, or the one named, in place of seeds.
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["seeds", "faults"],
+ value_parser = PossibleValuesParser::new(SCHEDULES.iter().map(|schedule| schedule.name)))]
+    directed: Option<Option<String>>,
+    /// Print all that happens. Takes one seed or schedule.
     #[arg(long)]
     trace: bool,
     /// Stop once this many seeds have failed.
@@ -38,7 +44,16 @@ fn seeds(text: &str) -> anyhow::Result<Range<u64>> {
 impl Args {
     /// Runs the seeds and prints the report. Fails if any seed does.
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { seeds, faults, threads, trace, max_failures } = self;
+        let Self { seeds, faults, threads, directed, trace, max_failures } = self;
+        if let Some(only) = directed {
+            let failed = run_directed(only.as_deref(), trace);
+            println!("{failed} directed schedules failed");
+            anyhow::ensure!(
+                failed == 0,
+                "to replay a schedule, pass it to --directed and add --trace"
+            );
+            return Ok(());
+        }
         anyhow::ensure!(!trace || seeds.end - seeds.start == 1, "--trace takes one seed");
         let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
         let began = Instant::now();

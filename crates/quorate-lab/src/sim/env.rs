@@ -48,6 +48,7 @@ pub enum Task {
     Submit(usize),
     /// A random fault strikes.
     Strike,
+    Rewire,
 }
 
 pub struct Env {

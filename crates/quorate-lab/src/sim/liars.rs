@@ -14,11 +14,11 @@ pub fn corrupt(world: &mut World, index: usize, replica: Replica<Store>) -> Box<
     let World { env, plan, nemesis, servers, .. } = world;
     let millis = |micros| u32::try_from(micros / MILLISECOND).unwrap_or(u32::MAX).max(1);
     let every: Vec<AttackId> = AttackId::all().collect();
-    let mut script = match env.below(3) {
-        0 => Script::named("amnesiac").expect("the script is built in"),
-        _ => Script::default(),
+    let mut script = match plan.amnesiac_liars {
+        true => Script::named("amnesiac").expect("the script is built in"),
+        false => Script::default(),
     };
-    for _ in 0..env.below(4) {
+    for _ in 0..if plan.amnesiac_liars { env.one_of([0, 0, 1]) } else { env.below(4) } {
         let attacks = (0..env.one_of([1, 1, 4])).filter_map(|_| env.pick(&every)).collect();
         script.steps.push(Step {
             attacks,
@@ -30,6 +30,7 @@ pub fn corrupt(world: &mut World, index: usize, replica: Replica<Store>) -> Box<
             ..Step::default()
         });
     }
+    let mut script = nemesis.script.clone().unwrap_or(script);
     script.steps.retain(|_| nemesis.storming || nemesis.over);
     script.steps.iter_mut().for_each(|step| step.peers = nemesis.storming);
     let names: Vec<_> = script.steps.iter().map(|step| &step.attacks).collect();

@@ -4,6 +4,7 @@
 //! it recover, and judges what happened. The seed decides everything, so a failure replays.
 
 mod command;
+mod directed;
 mod disk;
 mod env;
 mod liars;
@@ -12,8 +13,10 @@ mod network;
 mod operator;
 mod oracle;
 mod plan;
+mod promises;
 mod run;
 mod server;
+mod stage;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -22,15 +25,19 @@ mod values;
 mod world;
 
 use std::ops::Range;
-use std::panic::catch_unwind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
 pub use self::command::Args;
+use self::directed::{SCHEDULES, Schedule};
 pub use self::env::Coverage;
 use self::env::Env;
 pub use self::oracle::{Check, Finding};
 use self::plan::Plan;
 use self::world::World;
+
+/// A directed schedule runs under this many seeds, which choose its delays and keys.
+const VARIATIONS: u64 = 8;
 
 /// What a seed does not decide.
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,16 +61,43 @@ pub struct Run {
 
 /// Runs one seed.
 pub fn run(seed: u64, options: Options) -> Run {
-    let simulate = || {
-        let mut env = Env::new(seed, options.trace);
-        let plan = Plan::draw(&mut env, options.faults);
-        env.count(
-            ["run: f = 1", "run: f = 2", "run: f = 3 or more"]
-                [usize::from(plan.faults.clamp(1, 3)) - 1],
-        );
+    simulate(seed, options.trace, |env| Plan::draw(env, options.faults), World::storm)
+}
+
+/// Runs the directed schedules, or the one named, prints each failure, and returns how many failed.
+pub fn run_directed(only: Option<&str>, trace: bool) -> usize {
+    let picked = SCHEDULES.iter().filter(|schedule| only.is_none_or(|only| only == schedule.name));
+    let fails = |Schedule { name, faults, play }: &&Schedule| {
+        let staged = |world: &mut World| {
+            world.set_stage();
+            play(world);
+            world.strike_stage();
+        };
+        let mut runs = (0..VARIATIONS)
+            .map(|seed| simulate(seed, trace, |env| Plan::quiet(env, *faults), staged));
+        let finding = runs.find_map(|run| run.finding);
+        finding.inspect(|finding| println!("schedule {name}: {finding}")).is_some()
+    };
+    picked.filter(fails).count()
+}
+
+fn simulate(
+    seed: u64,
+    trace: bool,
+    plan: impl Fn(&mut Env) -> Plan,
+    trouble: impl Fn(&mut World),
+) -> Run {
+    let course = || {
+        let mut env = Env::new(seed, trace);
+        let plan = plan(&mut env);
+        env.count(match plan.faults {
+            1 => "run: f = 1",
+            2 => "run: f = 2",
+            _ => "run: f = 3 or more",
+        });
         let mut world = World::new(env, plan);
         world.start();
-        world.storm();
+        trouble(&mut world);
         world.calm();
         world.recover();
         world.judge();
@@ -74,7 +108,7 @@ pub fn run(seed: u64, options: Options) -> Run {
             coverage: world.env.coverage,
         }
     };
-    catch_unwind(simulate).unwrap_or_else(|panic| {
+    catch_unwind(AssertUnwindSafe(course)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let detail = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default().into();
         Run { finding: Some(Finding { check: Check::NoPanic, detail }), ..Run::default() }

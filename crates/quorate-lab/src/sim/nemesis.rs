@@ -12,6 +12,7 @@ use quorate_protocol::wire::{Reply, Request};
 use super::env::{Host, Task};
 use super::server::{Amnesia, Fate, Server, TWIN};
 use super::world::World;
+use crate::attack::Script;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -96,11 +97,15 @@ pub struct Nemesis {
     pub over: bool,
     /// The seed that the liars share.
     pub conspiracy: Option<u64>,
+    /// What liars do, if a schedule says.
+    pub script: Option<Script>,
     /// More than f disks of a group have been lost at once, so it may never answer again.
     pub overwhelmed: bool,
     /// The host whose next answer springs the trap.
     trap: Option<Host>,
     traps_set: usize,
+    /// The servers that clients can't reach.
+    shunned: Vec<Host>,
 }
 
 const MAX_TRAPS: usize = 12;
@@ -185,6 +190,26 @@ impl World {
                 (hosts.swap_remove(self.env.below(hosts.len())), self.duration());
             if self.strike(host, fault, duration) {
                 return;
+            }
+        }
+    }
+
+    /// Until the next time, clients can't reach about f servers of each group, and some of the
+    /// links between servers stall.
+    pub fn rewire(&mut self) {
+        self.env.count("fault: network rewired");
+        let until = self.env.now + self.plan.storm / self.plan.rewirings as u64;
+        let (servers, users): (Vec<Host>, Vec<Host>) =
+            self.hosts().into_iter().partition(|host| matches!(host, Host::Server(_)));
+        if self.nemesis.shunned.is_empty() || self.env.chance(0.3) {
+            let count = servers.len().div_ceil(4).max(self.plan.faults.into());
+            self.nemesis.shunned = (0..count).filter_map(|_| self.env.pick(&servers)).collect();
+        }
+        let share = self.env.one_of([0.0, 0.1, 0.25]);
+        for &to in &servers {
+            let users = users.iter().filter(|_| self.nemesis.shunned.contains(&to));
+            for &from in servers.iter().filter(|_| self.env.chance(share)).chain(users) {
+                self.network.stall(from, to, until + 1);
             }
         }
     }

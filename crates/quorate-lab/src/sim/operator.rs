@@ -159,6 +159,10 @@ impl World {
                 let newcomer = Vec::from_iter(self.env.pick(&gainers));
                 self.revise(&newcomer, newcomer.len(), "change: living newcomer swapped")
             }
+            // Placement must refuse this.
+            (Phase::Switching { .. }, 2..5) => {
+                self.revise(&members, members.len(), "change: two at once")
+            }
             _ => false,
         };
         if !changed {
@@ -227,6 +231,7 @@ impl World {
 
     pub fn order(&mut self, node: NodeId, ticket: u64, remedy: Remedy) {
         let request = if remedy == Remedy::Vouch { VOUCH } else { DECLARE };
+        self.server(node.0 as usize).vouched |= request == VOUCH;
         let Operator { key, maps, orders, .. } = &mut self.operator;
         let body = Override { node, ticket, remedy };
         let known = orders.iter().find(|order| order.body == body).cloned();
@@ -246,7 +251,9 @@ impl World {
         if !is_needed {
             return;
         }
-        self.advance_change();
+        if !self.plan.directed || self.nemesis.over {
+            self.advance_change();
+        }
         let map = self.operator.map().clone();
         let known = self.operator.maps.iter().flat_map(|map| map.nodes.keys().copied());
         for node in BTreeSet::from_iter(known) {

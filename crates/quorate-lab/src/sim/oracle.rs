@@ -5,13 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::map::NodeId;
+use quorate_protocol::map::{Epoch, NodeId};
 use quorate_protocol::record::{Key, Stamp, Version};
 use quorate_protocol::storage::Commit;
 use quorate_protocol::wire::{Refusal, Reply, Request};
 
 use super::env::Host;
 use super::network::Wire;
+use super::promises::Promises;
+use super::server::Server;
 use super::values::{Lineage, exposed, lineage};
 use super::world::World;
 use crate::history::{self, Action, Entry, Outcome, Value};
@@ -23,10 +25,14 @@ pub enum Check {
     Linearizable,
     /// At most f of the honest replicas that answer for a key lack what was saved or read.
     Durable,
+    /// A replica that ends a merge holds all that was saved before it began.
+    Merged,
     /// Only an update's last call takes effect, and nothing does that was "not applied".
     AtMostOnce,
     /// A version has one value, and a value one version.
     OneSuccessor,
+    /// At most f honest replicas take a ballot below one that 2f+1 have promised.
+    PromiseKept,
     /// Honest replicas store only what a writer sent as a record.
     Authentic,
     /// Each write's certificate verifies, and covers it.
@@ -60,6 +66,7 @@ impl fmt::Display for Finding {
 pub struct Oracle {
     pub finding: Option<Finding>,
     pub history: Vec<Entry>,
+    pub promises: Promises,
     ticks: u64,
     /// Every record that a client has sent to be stored.
     stored: BTreeMap<(Key, Version), (Stamp, Lineage)>,
@@ -67,6 +74,8 @@ pub struct Oracle {
     stamps: BTreeMap<Value, Stamp>,
     /// The highest record of each key that an operation has saved or returned.
     saved: BTreeMap<Key, Stamp>,
+    /// What that was when each merging server began.
+    owed: BTreeMap<usize, BTreeMap<Key, Stamp>>,
 }
 
 impl Oracle {
@@ -118,6 +127,7 @@ fn written(action: Action) -> Option<Value> {
 impl World {
     /// Sees what a client sends.
     pub fn observe_request(&mut self, request: &Request) {
+        self.oracle.promises.sent(request);
         match request {
             Request::Write { batch, .. } => {
                 for item in batch.items.iter().filter(|item| item.bid.is_none()) {
@@ -134,7 +144,13 @@ impl World {
     }
 
     /// Sees what an honest replica answers.
-    pub fn observe_reply(&mut self, host: Host, wire: Wire, reply: &Reply) {
+    pub fn observe_reply(&mut self, index: usize, wire: Wire, reply: &Reply) {
+        let (host, server) = (Host::Server(index), &self.servers[&index]);
+        let voter = (server.node, server.standing.as_ref().map_or(0, |standing| standing.epoch));
+        if self.oracle.promises.answered(voter, wire, reply) > usize::from(self.plan.faults) {
+            self.oracle
+                .fail(Check::PromiseKept, format!("{host} makes f+1 under a prepared ballot"));
+        }
         self.env.count(match reply {
             Reply::Probed { header: Some(_), .. } => "reply: probe shown a header",
             Reply::Written { outbid, .. } if !outbid.is_empty() => "reply: accept outbid",
@@ -207,19 +223,38 @@ impl World {
         self.check_quorums();
     }
 
+    /// The keys among `records` that `server` answers for without having that record or a higher.
+    fn lacks(&self, server: &Server, records: &BTreeMap<Key, Stamp>) -> Vec<(Key, Epoch)> {
+        let Some(epoch) = server.serves().filter(|_| !server.liar) else { return Vec::new() };
+        let layout = &self.operator.maps[epoch as usize - 1].layout;
+        let is_lacking = |(key, stamp): &(&Key, &Stamp)| {
+            layout.members(layout.group_of(&key.id)).contains(&server.node)
+                && server.store.image.borrow().stamp(key) < **stamp
+        };
+        records.iter().filter(is_lacking).map(|(key, _)| (*key, epoch)).collect()
+    }
+
+    /// Follows a server into and out of a merge.
+    pub fn check_merge(&mut self, index: usize) {
+        let server = &self.servers[&index];
+        if server.standing.as_ref().is_some_and(|standing| !standing.is_voting()) {
+            self.oracle.owed.entry(index).or_insert_with(|| self.oracle.saved.clone());
+        } else if server.serves().is_some()
+            && let Some(owed) = self.oracle.owed.remove(&index)
+            && !server.vouched
+            && let Some((key, _)) = self.lacks(server, &owed).first()
+        {
+            self.oracle.fail(Check::Merged, format!("s{index} lacks {:?} of {key:?}", owed[key]));
+        }
+    }
+
     /// If f+1 honest replicas of one epoch lack a saved record, f liars can join them in a quorum
     /// that has never heard of it.
     pub fn check_quorums(&mut self) {
         let mut lacking: BTreeMap<(Key, u64), Vec<NodeId>> = BTreeMap::new();
-        for server in self.servers.values().filter(|server| !server.liar) {
-            let Some(epoch) = server.serves() else { continue };
-            let layout = &self.operator.maps[epoch as usize - 1].layout;
-            for (key, saved) in &self.oracle.saved {
-                if layout.members(layout.group_of(&key.id)).contains(&server.node)
-                    && server.store.image.borrow().stamp(key) < *saved
-                {
-                    lacking.entry((*key, epoch)).or_default().push(server.node);
-                }
+        for server in self.servers.values() {
+            for place in self.lacks(server, &self.oracle.saved) {
+                lacking.entry(place).or_default().push(server.node);
             }
         }
         let f = usize::from(self.plan.faults);

@@ -48,12 +48,77 @@ pub struct Plan {
     pub impatient: bool,
     /// Whether stores drop what they may at once.
     pub eager_compaction: bool,
+    /// Wall clocks tick this coarsely, so that counters and ballots tie.
+    pub clock_grain: Micros,
+    /// Whether proposers' turns are cut short in the storm, so that they duel.
+    pub short_turns: bool,
+    /// How many times the network is rewired: see [`super::world::World::rewire`].
+    pub rewirings: usize,
+    /// Whether liars always vote for what they don't keep, and hide what they do.
+    pub amnesiac_liars: bool,
+    /// Whether a schedule, and not the operator, takes the steps of a change.
+    pub directed: bool,
     pub client: client::Tuning,
     pub replica: replica::Tuning,
 }
 
 impl Plan {
+    /// Half of all runs are aimed at one part of the protocol.
     pub fn draw(env: &mut Env, faults: Option<u8>) -> Self {
+        let plan = Self::any(env, faults);
+        match env.below(4) {
+            0 => plan.for_recovery(env),
+            1 => plan.for_duels(env),
+            _ => plan,
+        }
+    }
+
+    /// Writes reach bare quorums, liars are no help, and disks are lost before repair comes round.
+    fn for_recovery(self, env: &mut Env) -> Self {
+        use Fault::*;
+        let (latency, storm) = (2 * MILLISECOND, SECOND);
+        Self {
+            liars: self.faults.into(),
+            amnesiac_liars: true,
+            keys: env.one_of([2, 6]),
+            storm,
+            bursts: 12,
+            mix: env.one_of([[0, 1, 0], [1, 3, 1], [0, 1, 2]]),
+            weather: Weather { latency, stragglers: env.one_of([0.0, 0.02]), worst: storm / 20 },
+            fsync: latency,
+            menu: vec![Wipe, Rollback, Rollback, env.one_of([Reboot, Kill, Blackout, Damage])],
+            strikes: env.one_of([3, 6]) * usize::from(self.faults),
+            rewirings: env.one_of([3, 6, 12]),
+            map_changes: env.one_of([0, 0, 1, 2]),
+            replica: replica::Tuning { pull_interval: 4 * storm, ..self.replica },
+            ..self
+        }
+    }
+
+    /// Proposers overtake each other on one key, while acceptors restart and forget.
+    fn for_duels(self, env: &mut Env) -> Self {
+        use Fault::*;
+        Self {
+            groups: 1,
+            keys: 1,
+            users: 4,
+            bursts: env.one_of([3, 6]),
+            mix: env.one_of([[0, 0, 1], [0, 1, 6]]),
+            weather: Weather { stragglers: env.one_of([0.05, 0.2]), ..self.weather },
+            menu: vec![
+                Kill,
+                Break,
+                ClientCrash,
+                env.one_of([Reboot, Wipe, Stall, Twin, ClockJump]),
+            ],
+            strikes: env.one_of([1, 4, 8]),
+            map_changes: env.one_of([0, 0, 0, 0, 0, 1]),
+            short_turns: true,
+            ..self
+        }
+    }
+
+    fn any(env: &mut Env, faults: Option<u8>) -> Self {
         let drawn = match env.below(50) {
             0 => 3,
             1..4 => 2,
@@ -94,6 +159,11 @@ impl Plan {
             map_changes: env.one_of([0, 0, 0, 0, 0, 0, 1, 1, 2, 3]),
             impatient: env.chance(0.2),
             eager_compaction: env.chance(0.6),
+            clock_grain: env.one_of([1, 1, 1, storm / 4]),
+            short_turns: env.chance(0.5),
+            rewirings: env.one_of([0, 0, 0, 6]),
+            amnesiac_liars: env.chance(0.3),
+            directed: false,
             client: client::Tuning {
                 extra_asks: env.one_of([0, 0, 1, f]),
                 min_hedge: env.one_of([latency, 2 * MILLISECOND, 8 * latency]),
@@ -108,6 +178,35 @@ impl Plan {
                 proposal_memory: env.one_of([20 * latency, storm / 2, 10 * SECOND, 10 * SECOND]),
                 ..Default::default()
             },
+        }
+    }
+
+    /// No trouble but what a directed schedule brings about.
+    pub fn quiet(env: &mut Env, faults: u8) -> Self {
+        let latency = 100;
+        Self {
+            groups: 1,
+            liars: 0,
+            keys: 2,
+            users: 4,
+            storm: SECOND,
+            rough_start: false,
+            operations: 0,
+            hasty: 0.0,
+            weather: Weather { latency, stragglers: 0.0, worst: 4 * latency },
+            fsync: latency,
+            strikes: 0,
+            traps: 0.0,
+            commit_crashes: 0.0,
+            reckless: false,
+            map_changes: 0,
+            impatient: false,
+            directed: true,
+            clock_grain: 1,
+            short_turns: true,
+            client: client::Tuning::default(),
+            replica: replica::Tuning { pull_interval: 60 * SECOND, ..Default::default() },
+            ..Self::any(env, Some(faults))
         }
     }
 }

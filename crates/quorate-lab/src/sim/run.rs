@@ -49,6 +49,9 @@ impl World {
         let near_a_burst = |world: &mut Self, spread: Micros| {
             world.env.pick(&bursts).unwrap_or(0) + world.env.between(1, spread * latency)
         };
+        for turn in 0..self.plan.rewirings as u64 {
+            self.env.after(turn * storm / self.plan.rewirings as u64, Task::Rewire);
+        }
         for _ in 0..self.plan.operations {
             let (delay, user) = (near_a_burst(self, 30), self.env.below(self.users.len()));
             self.env.after(delay, Task::Submit(user));

@@ -61,6 +61,8 @@ pub struct Server {
     pub fate: Fate,
     pub amnesia: Amnesia,
     pub ever_harmed: bool,
+    /// Whether the operator has ever vouched for it, which lets it skip a merge.
+    pub vouched: bool,
     /// The map in its configuration file.
     pub map: Map,
     pub store: Store,
@@ -90,6 +92,7 @@ impl Server {
             fate: Fate::Serving,
             amnesia: Amnesia::None,
             ever_harmed: false,
+            vouched: false,
             map,
             store,
             marker: None,
@@ -228,7 +231,10 @@ impl World {
             (Packet::Open, End::Dialer) => Event::PeerConnected(node),
             (Packet::Close, End::Acceptor) => Event::Closed(wire),
             (Packet::Close, End::Dialer) => Event::PeerDisconnected(node),
-            (Packet::Request(request), _) => Event::Request(wire, request),
+            (Packet::Request(request), _) => {
+                self.oracle.promises.arrived(wire, &request);
+                Event::Request(wire, request)
+            }
             (Packet::Reply(reply), _) => Event::PeerReply(node, reply),
         };
         self.tell_server(index, event);
@@ -274,6 +280,7 @@ impl World {
         let group = server.group;
         self.count_losses(group);
         self.check_quorums();
+        self.check_merge(index);
     }
 
     fn obey_server(&mut self, index: usize, output: Output) {
@@ -281,7 +288,7 @@ impl World {
         match output {
             Output::Reply(wire, reply) => {
                 if !self.servers[&index].liar {
-                    self.observe_reply(host, wire, &reply);
+                    self.observe_reply(index, wire, &reply);
                 }
                 self.network.reply(&mut self.env, wire, reply);
             }

@@ -42,3 +42,8 @@ fn a_seed_replays_identically() {
     assert_eq!(first, std::thread::spawn(runs).join().unwrap());
     assert!(first.windows(2).all(|pair| pair[0].digest != pair[1].digest));
 }
+
+#[test]
+fn directed_schedules_pass() {
+    assert_eq!(run_directed(None, false), 0);
+}

@@ -9,6 +9,7 @@ use quorate_protocol::client::{
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::{SecretKey, encode};
 use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::wire::Request;
 use rand::RngExt;
 
 use super::env::{Host, Task};
@@ -191,7 +192,13 @@ impl World {
             match output {
                 Output::Connect(node, _) => self.network.connect(&mut self.env, host, node),
                 Output::Disconnect(node) => self.network.disconnect(&mut self.env, host, node),
-                Output::Send(node, request) => {
+                Output::Send(node, mut request) => {
+                    if let Request::Prepare { prepare, .. } = &mut request
+                        && self.plan.short_turns
+                        && self.nemesis.storming
+                    {
+                        prepare.turn = self.env.up_to(4 * self.plan.weather.latency) as u32;
+                    }
                     self.observe_request(&request);
                     self.maybe_set_trap(host, &request);
                     self.network.send(&mut self.env, host, node, request);
@@ -212,7 +219,7 @@ impl World {
             Err(failure) => self.fall_short(host, running, failure),
         }
         // An operation that begins just after another ends is the sharpest test of their order.
-        if self.nemesis.storming && self.plan.operations > 0 && self.env.chance(0.3) {
+        if self.nemesis.storming && !self.plan.directed && self.env.chance(0.3) {
             let next = self.env.below(self.users.len());
             self.env.after(0, Task::Submit(next));
         }

@@ -77,9 +77,10 @@ impl World {
 
     /// What `host`'s clocks say.
     pub fn clock(&mut self, host: Host) -> Now {
-        let now = self.env.now;
+        let (now, wall) =
+            (self.env.now, EPOCH + self.env.now - self.env.now % self.plan.clock_grain);
         let process = self.process(host);
-        Now { steady: now - process.born, wall: (EPOCH + now).saturating_add_signed(process.skew) }
+        Now { steady: now - process.born, wall: wall.saturating_add_signed(process.skew) }
     }
 
     /// Has `host` polled no later than `time`.
@@ -150,6 +151,7 @@ impl World {
                 }
             }
             Task::Strike => self.strike_anywhere(),
+            Task::Rewire => self.rewire(),
         }
     }
 

@@ -1,0 +1,269 @@
+//! Schedules written out step by step, for rules that chance is too slow to test.
+//!
+//! Each leads up to the moment at which a broken rule would do harm, and then ends as a seed does,
+//! with the calm and every check. Background repair is all but off.
+
+use quorate_protocol::incarnation::Remedy;
+use quorate_protocol::map::NodeId;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+
+use super::env::Host;
+use super::user::Kind::{Put, Update};
+use super::world::World;
+
+pub struct Schedule {
+    pub name: &'static str,
+    pub faults: u8,
+    pub play: fn(&mut World),
+}
+
+const fn on_four(name: &'static str, play: fn(&mut World)) -> Schedule {
+    Schedule { name, faults: 1, play }
+}
+
+pub const SCHEDULES: &[Schedule] = &[
+    on_four("raised-ballot", raised_ballot),
+    on_four("pursuit-sees-none", |world| pursuit(world, false)),
+    on_four("pursuit-sees-a-rival", |world| pursuit(world, true)),
+    on_four("pursuit-after-forgetting", pursuit_after_forgetting),
+    on_four("ceiling-never-written", ceiling_never_written),
+    on_four("chosen-then-killed", |world| chosen_then(world, |world| world.kill(ALL))),
+    on_four("chosen-then-wiped", |world| chosen_then(world, wipe_in_turn)),
+    on_four("vote-outlives-its-disk", vote_outlives_its_disk),
+    on_four("two-disks-lost", two_disks_lost),
+    on_four("last-copy-moves", last_copy_moves),
+    on_four("old-disk-presses-to-vote", old_disk_presses_to_vote),
+    on_four("feed-begins-again", feed_begins_again),
+    on_four("feed-moves-undone", feed_moves_undone),
+    on_four("old-group-misses-the-switch", old_group_misses_the_switch),
+    on_four("wiped-while-switching", wiped_while_switching),
+    Schedule { name: "fences-forgotten", faults: 2, play: |world| fences_forgotten(world, false) },
+    Schedule { name: "fences-outlived", faults: 2, play: |world| fences_forgotten(world, true) },
+];
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+const D: usize = 3;
+/// The liar, where there is one, takes D's place.
+const L: usize = D;
+const ALL: &[usize] = &[A, B, C, D];
+
+/// A liar shows a beaten proposal under a ballot above the chosen one's.
+fn raised_ballot(world: &mut World) {
+    world.turn_liar(L, "raised-ballots");
+    world.begin(0, Update, 0);
+    world.exchange(0, ALL);
+    world.exchange(0, &[L]);
+    world.begin(1, Update, 0);
+    world.exchange(1, &[A, B, C]);
+    world.exchange(1, &[A, B, C]);
+    world.perform(2, Update, 0, &[A, B, L]);
+}
+
+/// A proposal that only A accepted is chosen after its proposer has looked for it in vain.
+fn pursuit(world: &mut World, rival: bool) {
+    world.begin(0, Update, 0);
+    world.exchange(0, ALL);
+    world.exchange(0, &[A]);
+    world.begin(1, Update, 0);
+    world.exchange(1, &[B, C, D]);
+    if rival {
+        world.exchange(1, &[B]);
+    }
+    world.stop_user(1);
+    world.exchange(0, &[B, C, D]);
+    world.exchange(0, &[B, C, D]);
+    world.perform(2, Update, 0, &[A, C, D]);
+}
+
+/// A proposer that lost comes back after the winner is forgotten, though the key stayed busy.
+fn pursuit_after_forgetting(world: &mut World) {
+    world.plan.replica.proposal_memory = 300 * MILLISECOND;
+    world.kill(ALL);
+    world.pause();
+    world.begin(0, Update, 0);
+    world.exchange(0, ALL);
+    (0..5).for_each(|_| world.perform(1, Update, 0, ALL));
+    world.talk(0, ALL);
+}
+
+/// The ceiling over a high ballot finds every disk full, and then every server is killed.
+fn ceiling_never_written(world: &mut World) {
+    world.process(Host::User(0)).skew = 100 * SECOND as i64;
+    ALL.iter().for_each(|&server| world.server(server).full_until = 100 * SECOND);
+    world.begin(0, Update, 0);
+    world.exchange(0, ALL);
+    ALL.iter().for_each(|&server| world.server(server).full_until = 0);
+    world.kill(ALL);
+    world.perform(1, Update, 0, ALL);
+}
+
+/// A proposal is chosen, and before it is stored its acceptors suffer and a rival comes.
+fn chosen_then(world: &mut World, trouble: fn(&mut World)) {
+    world.begin(0, Update, 0);
+    world.exchange(0, &[A, B, C]);
+    world.exchange(0, &[A, B, C]);
+    trouble(world);
+    world.perform(1, Update, 0, &[A, B, D]);
+}
+
+fn wipe_in_turn(world: &mut World) {
+    for server in [A, B] {
+        world.replace_disk(server, None);
+        world.pause();
+    }
+}
+
+/// A votes, goes back to a disk on which it would take the same incarnation number again, and
+/// merges before the others have the write. They hear of that only by its fences, and are killed.
+fn vote_outlives_its_disk(world: &mut World) {
+    let before = world.snapshot(A);
+    world.reboot(A, 0);
+    world.pause();
+    world.begin(0, Put, 0);
+    world.exchange(0, ALL);
+    world.exchange(0, &[A]);
+    world.deafen(&[B, C, D], A);
+    world.replace_disk(A, Some(before));
+    world.pause();
+    world.part(A, &[B, C, D]);
+    world.kill(&[B, C, D]);
+    world.talk(0, &[B, C]);
+}
+
+/// Saves a write whose only honest copies are on A and B.
+fn save_on_a_and_b(world: &mut World) {
+    world.perform(0, Put, 1, &[A, B, L]);
+}
+
+/// Both honest copies are lost, and then the markers that say so.
+fn two_disks_lost(world: &mut World) {
+    world.turn_liar(L, "amnesiac");
+    save_on_a_and_b(world);
+    [A, B].map(|server| world.replace_disk(server, None));
+    world.pause();
+    [A, B].map(|server| world.reboot(server, 0));
+}
+
+/// While A merges from every member, a write passes from one that it has yet to read to one that it
+/// has read.
+fn last_copy_moves(world: &mut World) {
+    world.turn_liar(L, "amnesiac");
+    let before = world.snapshot(A);
+    save_on_a_and_b(world);
+    world.part(A, &[B]);
+    world.replace_disk(A, Some(before));
+    world.pause();
+    world.part(A, &[C]);
+    world.kill(&[C]);
+    world.pause();
+    world.part(B, &[C]);
+    world.replace_disk(B, None);
+    world.join(A, &[B]);
+}
+
+/// An old disk that can't finish its merge is killed, and is sent an override from an earlier wait.
+fn old_disk_presses_to_vote(world: &mut World) {
+    let node = NodeId(A as u32);
+    world.turn_liar(L, "amnesiac");
+    world.network.connect(&mut world.env, Host::Operator, node);
+    world.part(A, &[B]);
+    world.reboot(A, 0);
+    world.pause();
+    let status = world.servers[&A].machine.as_ref().map(|machine| machine.status());
+    let ticket = status.and_then(|status| status.wait).map_or(0, |wait| wait.ticket);
+    world.order(node, ticket, Remedy::Vouch);
+    world.pause();
+    let before = world.snapshot(A);
+    save_on_a_and_b(world);
+    world.replace_disk(A, Some(before));
+    world.pause();
+    world.kill(&[A]);
+    world.pause();
+    world.order(node, ticket, Remedy::Vouch);
+}
+
+/// Has every server pull every feed, and put its cursors on disk.
+fn settle_cursors(world: &mut World, servers: &[usize]) {
+    world.kill(servers);
+    world.run_for(2 * SECOND);
+}
+
+/// A's feed grows past B's old cursor again. Then B needs a write that lies before that cursor.
+fn reuse_positions(world: &mut World) {
+    world.pause();
+    let before = world.snapshot(B);
+    save_on_a_and_b(world);
+    (0..6).for_each(|_| world.perform(0, Put, 0, &[A, B, L]));
+    world.replace_disk(B, Some(before));
+}
+
+fn feed_begins_again(world: &mut World) {
+    world.turn_liar(L, "amnesiac");
+    (0..3).for_each(|_| world.perform(0, Put, 0, ALL));
+    settle_cursors(world, ALL);
+    world.deafen(&[B], A);
+    world.replace_disk(A, None);
+    reuse_positions(world);
+}
+
+/// The store moves a record with no commit, and that alone is rolled back.
+fn feed_moves_undone(world: &mut World) {
+    world.turn_liar(L, "amnesiac");
+    world.perform(0, Put, 0, ALL);
+    settle_cursors(world, ALL);
+    let before = world.snapshot(A);
+    (0..6).for_each(|_| world.servers[&A].store.image.borrow_mut().shuffle(&mut world.env.rng));
+    settle_cursors(world, &[B]);
+    world.deafen(&[B], A);
+    let marker = world.servers[&A].marker;
+    world.replace_disk(A, Some(before));
+    world.server(A).marker = marker;
+    reuse_positions(world);
+}
+
+/// Only the new group hears of the switch from the operator. Then a client uses the old one.
+fn old_group_misses_the_switch(world: &mut World) {
+    world.begin_change(ALL);
+    ALL.iter().for_each(|&old| world.network.stall(Host::Operator, Host::Server(old), u64::MAX));
+    world.switch();
+    world.pause();
+    world.perform(0, Put, 0, ALL);
+}
+
+/// B is leaving with the only other honest copy, and its replacement has not merged yet.
+fn wiped_while_switching(world: &mut World) {
+    let newcomer = 4;
+    world.turn_liar(L, "amnesiac");
+    world.begin_change(&[B]);
+    world.part(B, &[A, C, newcomer]);
+    save_on_a_and_b(world);
+    world.replace_disk(A, None);
+    world.switch();
+}
+
+/// A votes and is wiped. Three peers in turn take its fence, are wiped, and merge from the others,
+/// so that none of the write's other voters knows that the vote is void.
+fn fences_forgotten(world: &mut World, in_sight: bool) {
+    let peers = [1, 2, 3, 4, 5, 6];
+    world.begin(0, Put, 0);
+    world.exchange(0, &[A, 1, 2, 3, 4, 5, 6]);
+    world.exchange(0, &[A]);
+    world.part(A, &peers);
+    world.replace_disk(A, None);
+    for peer in [1, 2, 3] {
+        world.join(A, &[peer]);
+        world.pause();
+        world.part(A, &[peer]);
+        world.replace_disk(peer, None);
+        world.pause();
+    }
+    world.deafen(&peers, A);
+    if in_sight {
+        world.join(A, &[1, 2, 3]);
+    }
+    world.join(A, &[4, 5]);
+    world.pause();
+    world.talk(0, &[1, 2, 3, 6]);
+}

@@ -1,0 +1,73 @@
+//! Checks that promises are kept, through restarts, merges and changes of map.
+//!
+//! A client sends an accept once 2f+1 have promised its ballot. From then on, at most f honest
+//! members may take a lower ballot of that key. One more, and f liars would make it a quorum.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorate_protocol::map::{Epoch, NodeId};
+use quorate_protocol::proposal::Ballot;
+use quorate_protocol::record::Id;
+use quorate_protocol::wire::{Reply, Request, RequestId};
+
+use super::network::Wire;
+
+#[derive(Default)]
+pub struct Promises {
+    /// The highest ballot of each key that 2f+1 have promised.
+    prepared: BTreeMap<Id, Ballot>,
+    /// For requests that came too late: each late item's index and key, and the ballot it undercuts.
+    late: BTreeMap<(Wire, RequestId), Vec<(u16, Id, Ballot)>>,
+    /// Who has taken a ballot below a prepared one.
+    undercutters: BTreeMap<(Id, Ballot, Epoch), BTreeSet<NodeId>>,
+}
+
+fn ballots(request: &Request) -> Vec<(u16, Id, Ballot)> {
+    match request {
+        Request::Prepare { prepare, .. } => vec![(0, prepare.id, prepare.ballot)],
+        Request::Write { batch, .. } => {
+            let items = (0..).zip(&batch.items);
+            items.filter_map(|(index, item)| Some((index, item.id, item.bid?.ballot))).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+impl Promises {
+    /// A client sends `request`.
+    pub fn sent(&mut self, request: &Request) {
+        if matches!(request, Request::Write { .. }) {
+            for (_, id, ballot) in ballots(request) {
+                let prepared = self.prepared.entry(id).or_default();
+                *prepared = ballot.max(*prepared);
+            }
+        }
+    }
+
+    /// `request` reaches a replica.
+    pub fn arrived(&mut self, wire: Wire, request: &Request) {
+        let undercuts = |(index, id, ballot)| {
+            let prepared = *self.prepared.get(&id)?;
+            (ballot < prepared).then_some((index, id, prepared))
+        };
+        let late: Vec<_> = ballots(request).into_iter().filter_map(undercuts).collect();
+        if let Some(request) = request.id().filter(|_| !late.is_empty()) {
+            self.late.entry((wire, request)).or_insert(late);
+        }
+    }
+
+    /// An honest replica answers. Returns how many have now broken the same promise.
+    pub fn answered(&mut self, (node, epoch): (NodeId, Epoch), wire: Wire, reply: &Reply) -> usize {
+        let late = reply.request().and_then(|request| self.late.remove(&(wire, request)));
+        let is_taken = |(index, ..): &(u16, Id, Ballot)| match reply {
+            Reply::Written { outbid, .. } => outbid.iter().all(|(refused, _)| refused != index),
+            reply => matches!(reply, Reply::Promised { .. }),
+        };
+        let count = |(_, id, prepared)| {
+            let nodes = self.undercutters.entry((id, prepared, epoch)).or_default();
+            nodes.insert(node);
+            nodes.len()
+        };
+        late.into_iter().flatten().filter(is_taken).map(count).max().unwrap_or(0)
+    }
+}
