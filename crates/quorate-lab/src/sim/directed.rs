@@ -57,7 +57,7 @@ fn raised_ballot(world: &mut World) {
     world.exchange(0, &[L]);
     world.begin(1, Update, 0);
     world.exchange(1, &[A, B, C]);
-    world.exchange(1, &[A, B, C]);
+    world.exchange(1, ALL);
     world.perform(2, Update, 0, &[A, B, L]);
 }
 
@@ -141,9 +141,11 @@ fn save_on_a_and_b(world: &mut World) {
 fn two_disks_lost(world: &mut World) {
     world.turn_liar(L, "amnesiac");
     save_on_a_and_b(world);
-    [A, B].map(|server| world.replace_disk(server, None));
+    world.replace_disk(A, None);
+    world.replace_disk(B, None);
     world.pause();
-    [A, B].map(|server| world.reboot(server, 0));
+    world.reboot(A, 0);
+    world.reboot(B, 0);
 }
 
 /// While A merges from every member, a write passes from one that it has yet to read to one that it

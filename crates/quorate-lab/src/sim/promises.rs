@@ -12,17 +12,20 @@ use quorate_protocol::wire::{Reply, Request, RequestId};
 
 use super::network::Wire;
 
+/// An item's index in its request, its key, and a ballot.
+type Item = (u16, Id, Ballot);
+
 #[derive(Default)]
 pub struct Promises {
     /// The highest ballot of each key that 2f+1 have promised.
     prepared: BTreeMap<Id, Ballot>,
-    /// For requests that came too late: each late item's index and key, and the ballot it undercuts.
-    late: BTreeMap<(Wire, RequestId), Vec<(u16, Id, Ballot)>>,
+    /// For requests that came too late: each late item, with the ballot that it undercuts.
+    late: BTreeMap<(Wire, RequestId), Vec<Item>>,
     /// Who has taken a ballot below a prepared one.
     undercutters: BTreeMap<(Id, Ballot, Epoch), BTreeSet<NodeId>>,
 }
 
-fn ballots(request: &Request) -> Vec<(u16, Id, Ballot)> {
+fn ballots(request: &Request) -> Vec<Item> {
     match request {
         Request::Prepare { prepare, .. } => vec![(0, prepare.id, prepare.ballot)],
         Request::Write { batch, .. } => {
@@ -59,7 +62,7 @@ impl Promises {
     /// An honest replica answers. Returns how many have now broken the same promise.
     pub fn answered(&mut self, (node, epoch): (NodeId, Epoch), wire: Wire, reply: &Reply) -> usize {
         let late = reply.request().and_then(|request| self.late.remove(&(wire, request)));
-        let is_taken = |(index, ..): &(u16, Id, Ballot)| match reply {
+        let is_taken = |(index, ..): &Item| match reply {
             Reply::Written { outbid, .. } => outbid.iter().all(|(refused, _)| refused != index),
             reply => matches!(reply, Reply::Promised { .. }),
         };
