@@ -48,3 +48,25 @@ Redis closes the connection on an oversize argument. The gateway answers at once
 instead, because a client that is still writing would see a broken pipe and never the cause.
 
 Replies were compared byte for byte with Valkey 9.1's on random pipelines (`tests/redis-clients/differential.py`).
+
+## CPU
+
+All figures are from a 32-core machine whose load average was between 35 and 55, so they show proportions
+only. They are for the thread that serves connections, which also hashes each key's name.
+
+| Load, from redis-benchmark with 300-byte values, f = 3 | µs an operation |
+|---|---|
+| `GET`, 16 connections, 128 deep | 2.6 to 2.9 |
+| `SET`, the same | 3.3 |
+| `GET`, 2,000 unpipelined connections | 24 to 30 |
+
+Unpipelined, 60% of the thread's time was in the kernel: 35% in the one `sendto` of each command and 15% in its
+`recvfrom`. No function of the gateway's own took more than 4%.
+
+Two changes were tried, in three alternating runs of 100,000 operations at 20,000 a second, with f = 1.
+
+- Pausing the thread for up to 250 µs between turns, as the client's and replicas' threads do. The guess was that
+  wake-ups were a large part of the unpipelined cost. It took 28, 29 and 33 µs an operation with the pause, and
+  28, 27 and 34 without; over four pipelined connections, 10 to 11 either way. It was removed.
+- Going back to the start of an empty input buffer, instead of moving on through its 16 KiB. It saved no CPU.
+  Peak memory with 2,000 connections was 96 to 112 MB, against 111 to 126 MB before, so it stayed.

@@ -192,6 +192,10 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         if self.input_grew && self.parser.is_between_requests() {
             (self.input, self.input_grew) = (BytesMut::new(), false);
         }
+        if self.input.is_empty() {
+            // Going back to the buffer's start keeps a quiet connection within one page of it.
+            _ = self.input.try_reclaim(READ_BYTES);
+        }
         let missing = self.parser.wanted().saturating_sub(self.input.len());
         if self.input.capacity() - self.input.len() < missing.max(READ_BYTES / 8) {
             self.input.reserve(missing.max(READ_BYTES));
