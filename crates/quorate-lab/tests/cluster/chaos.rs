@@ -26,6 +26,12 @@ fn servers_are_replaced_under_faults() {
 }
 
 #[test]
+fn a_live_server_is_replaced_while_f_others_are_silent() {
+    let report = run("--duration 4 --gap 1500 --faults 1 --attack silent --only replace");
+    assert!(report.faults.contains_key(&Fault::Replace), "{report}");
+}
+
+#[test]
 fn a_group_is_added_under_faults() {
     let report = run("--seed 2 --duration 6 --faults 1 --only grow,kill");
     assert!(report.faults.contains_key(&Fault::Grow), "{report}");

@@ -33,10 +33,19 @@ impl<S: Storage> Replica<S> {
         let home =
             |layout: &Layout| Some(layout.members(layout.group_with(self.state.me?)?).to_vec());
         let mut homes: Vec<Vec<NodeId>> = map.layouts().filter_map(home).collect();
-        if matches!(map.phase, Phase::Copying { .. }) {
+        if let Phase::Copying { next } = &map.phase {
             // Nobody has voted in the next layout yet. A newcomer still asks its future group,
             // whose members would show it a later map if it had.
             homes.truncate(1);
+            // A lone newcomer asks the present group instead, which has one more member to answer
+            // while f are silent. Any 2f+1 of those share f+1 with any 2f+1 of its future peers.
+            if let Some((me, group)) = self.state.me.and_then(|me| Some((me, next.group_with(me)?)))
+            {
+                let present = map.layout.members(group);
+                if next.members(group).iter().filter(|node| !present.contains(node)).eq([&me]) {
+                    homes = vec![present.to_vec()];
+                }
+            }
         }
         homes
     }
