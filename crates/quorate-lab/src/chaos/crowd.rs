@@ -67,8 +67,10 @@ impl Crowd {
         self.dir.join(format!("{number}.jsonl"))
     }
 
-    /// All that they recorded.
-    pub fn entries(&self) -> anyhow::Result<Vec<Entry>> {
+    /// All that they recorded. Any that still run are killed first, or one's file could show a
+    /// write that came after another's was read.
+    pub fn entries(&mut self) -> anyhow::Result<Vec<Entry>> {
+        self.running.clear();
         let mut entries = Vec::new();
         for number in 1..=self.started {
             entries.append(&mut history::read(&self.history(number))?);

@@ -25,6 +25,8 @@ use crate::cluster::relay::Cut;
 
 /// How long a fault lasts, in milliseconds.
 const HOLD: RangeInclusive<u64> = 100..=1500;
+/// The longest that a lagging connection is late.
+const LAG: Duration = Duration::from_millis(100);
 /// How long replicas get to say whether they have recovered their disks.
 const PATIENCE: Duration = Duration::from_millis(100);
 
@@ -37,6 +39,8 @@ pub enum Fault {
     Pause,
     /// Hold back one direction, or both, of some or all connections to up to f+1 replicas.
     Cut,
+    /// Delay each connection to a group by a time of its own, so that writes are seen half done.
+    Lag,
     /// Kill up to f replicas, and empty their runtime directories.
     Reboot,
     /// Kill a replica, and empty its disk.
@@ -66,7 +70,7 @@ impl Fault {
             Self::Blackout | Self::Grow => 1,
             Self::Outage | Self::Replace | Self::KillGateway => 2,
             Self::Reboot | Self::Wipe | Self::Damage | Self::Rollback | Self::KillClient => 3,
-            Self::Kill | Self::Pause | Self::Cut => 5,
+            Self::Kill | Self::Pause | Self::Cut | Self::Lag => 5,
         }
     }
 
@@ -163,6 +167,7 @@ impl Nemesis {
             Fault::Reboot | Fault::Blackout => self.kill(rig, victims, true)?,
             Fault::Pause => self.pause(rig, victims)?,
             Fault::Cut => self.cut(rig, victims)?,
+            Fault::Lag => self.lag(rig, victims)?,
             Fault::Wipe | Fault::Damage | Fault::Rollback => self.harm(rig, fault, victims)?,
             Fault::KillGateway => {
                 let names: Vec<_> = (0..manifest.gateways.len()).map(Rig::gateway_name).collect();
@@ -262,12 +267,20 @@ impl Nemesis {
             let share = if self.rng.random() { 1.0 } else { 0.5 };
             let ways = [(share, 0.0), (0.0, share), (share, share)];
             let (inbound, outbound) = ways[self.rng.random_range(0..ways.len())];
-            rig.relay(&node.name, |relay| relay.cut(Cut { inbound, outbound }))?;
+            rig.relay(&node.name, |relay| relay.cut(Cut { inbound, outbound, ..Cut::default() }))?;
             let reset = self.rng.random();
             self.afflict(&node.name, Undo::Mend { reset });
             reports.push(format!("{} (in {inbound}, out {outbound})", node.name));
         }
         Ok(reports.join(" "))
+    }
+
+    fn lag(&mut self, rig: &Rig, nodes: &[NodeEntry]) -> anyhow::Result<String> {
+        for node in nodes {
+            rig.relay(&node.name, |relay| relay.cut(Cut { lag: LAG, ..Cut::default() }))?;
+            self.afflict(&node.name, Undo::Mend { reset: false });
+        }
+        Ok(names(nodes).join(" "))
     }
 
     /// Harms the disk of the first of `nodes` that its group can spare.

@@ -24,6 +24,8 @@ pub struct Cut {
     pub inbound: f64,
     /// On the way back.
     pub outbound: f64,
+    /// Each connection's inbound bytes are also late by a time of its own, up to this.
+    pub lag: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -88,29 +90,29 @@ async fn join(
     far.set_nodelay(true)?;
     let ((from_near, to_near), (from_far, to_far)) = (near.into_split(), far.into_split());
     let (lot, delay) = (rand::random::<f64>(), round_trip / 2);
-    let inbound = pump(from_near, to_far, delay, state.clone(), move |cut| lot < cut.inbound);
-    let outbound = pump(from_far, to_near, delay, state.clone(), move |cut| lot < cut.outbound);
+    let inbound =
+        move |cut: Cut| (lot >= cut.inbound).then(|| delay + cut.lag.mul_f64(lot.powi(3)));
+    let outbound = move |cut: Cut| (lot >= cut.outbound).then_some(delay);
+    let inbound = pump(from_near, to_far, state.clone(), inbound);
+    let outbound = pump(from_far, to_near, state.clone(), outbound);
     tokio::select! {
         ended = async { tokio::try_join!(inbound, outbound) } => ended.map(drop),
         _ = state.wait_for(|state| state.resets != resets) => Ok(()),
     }
 }
 
+/// `delay_under` gives the bytes' delay, or `None` while they are held.
 async fn pump(
     mut from: OwnedReadHalf,
     mut to: OwnedWriteHalf,
-    delay: Duration,
     mut state: watch::Receiver<State>,
-    is_held: impl Fn(Cut) -> bool,
+    delay_under: impl Fn(Cut) -> Option<Duration>,
 ) -> io::Result<()> {
     let (sender, mut receiver) = mpsc::channel(CHUNKS_IN_FLIGHT);
     let read = async move {
         let mut buffer = BytesMut::with_capacity(CHUNK_BYTES);
         while from.read_buf(&mut buffer).await? > 0 {
-            sender
-                .send((Instant::now() + delay, buffer.split()))
-                .await
-                .map_err(io::Error::other)?;
+            sender.send((Instant::now(), buffer.split())).await.map_err(io::Error::other)?;
             if buffer.capacity() < CHUNK_BYTES / 8 {
                 buffer.reserve(CHUNK_BYTES);
             }
@@ -118,11 +120,12 @@ async fn pump(
         Ok(())
     };
     let write = async {
-        while let Some((due, chunk)) = receiver.recv().await {
-            if !delay.is_zero() {
-                sleep_until(due).await;
+        while let Some((arrived, chunk)) = receiver.recv().await {
+            let open = state.wait_for(|state| delay_under(state.cut).is_some());
+            let cut = open.await.map_err(io::Error::other)?.cut;
+            if let Some(delay) = delay_under(cut).filter(|delay| !delay.is_zero()) {
+                sleep_until(arrived + delay).await;
             }
-            state.wait_for(|state| !is_held(state.cut)).await.map_err(io::Error::other)?;
             to.write_all(&chunk).await?;
         }
         to.shutdown().await
@@ -148,7 +151,7 @@ mod tests {
     #[tokio::test]
     async fn a_cut_holds_one_direction_until_it_heals() {
         let (relay, mut near, mut far) = relayed(Duration::ZERO).await;
-        relay.cut(Cut { inbound: 0.0, outbound: 1.0 });
+        relay.cut(Cut { outbound: 1.0, ..Cut::default() });
         near.write_u8(1).await.unwrap();
         far.write_u8(2).await.unwrap();
         assert_eq!(far.read_u8().await.unwrap(), 1);
