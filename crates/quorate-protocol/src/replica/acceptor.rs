@@ -263,9 +263,11 @@ impl Acceptor {
         self.live_of(key).chain(pursued).cloned().collect()
     }
 
-    /// Whether a proposal from `since` or later, on a superseded base, may have been dropped.
-    pub(super) fn may_have_forgotten(&self, namespace: &Namespace, since: &Ballot) -> bool {
-        since.time <= self.bounds(namespace).floor
+    /// Whether a proposal that the pursuit needs may have been dropped, if its base is superseded.
+    /// None below the pursuer's own is needed, nor any below one that is still kept.
+    pub(super) fn may_have_forgotten(&self, key: Key, pursuit: &Pursuit) -> bool {
+        let kept = self.superseded.get(&(key, pursuit.base)).map(|kept| kept.bid.ballot);
+        pursuit.since.max(kept.unwrap_or_default()).time <= self.bounds(&key.namespace).floor
     }
 
     /// Moves the lines whose turns are over.

@@ -73,7 +73,7 @@ impl<S: Storage> Replica<S> {
             self.sessions.introduce(session, proposal.writer(), &self.verifier);
         }
         let forgotten = match prepare.pursuit {
-            Some(pursuit) if self.acceptor.may_have_forgotten(&key.namespace, &pursuit.since) => {
+            Some(pursuit) if self.acceptor.may_have_forgotten(key, &pursuit) => {
                 self.records.version(&key)? > pursuit.base
             }
             _ => false,
