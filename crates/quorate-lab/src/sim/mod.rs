@@ -3,6 +3,7 @@
 //! A run starts a cluster, batters it within the threat model while users work on a few keys, lets
 //! it recover, and judges what happened. The seed decides everything, so a failure replays.
 
+mod audits;
 mod command;
 mod directed;
 mod disk;

@@ -67,6 +67,7 @@ pub struct Oracle {
     pub finding: Option<Finding>,
     pub history: Vec<Entry>,
     pub promises: Promises,
+    pub certificates: Vec<Certificate>,
     ticks: u64,
     /// Every record that a client has sent to be stored.
     stored: BTreeMap<(Key, Version), (Stamp, Lineage)>,
@@ -154,7 +155,12 @@ impl World {
         self.env.count(match reply {
             Reply::Probed { header: Some(_), .. } => "reply: probe shown a header",
             Reply::Written { outbid, .. } if !outbid.is_empty() => "reply: accept outbid",
-            Reply::Promised { forgotten: true, .. } => "reply: forgotten",
+            Reply::Promised { forgotten: true, .. } => {
+                if let Some(Host::User(user)) = self.network.dialer(wire) {
+                    self.users[user].was_told_forgotten = true;
+                }
+                "reply: forgotten"
+            }
             Reply::Promised { proposals, .. } if !proposals.is_empty() => "reply: proposal shown",
             Reply::Outbid { .. } => "reply: prepare outbid",
             Reply::Refused { why: Refusal::CatchingUp, .. } => "reply: catching up",
@@ -209,6 +215,7 @@ impl World {
             self.oracle.fail(Check::Certified, format!("{action:?}: {verdict:?}, {stored:?}"));
         }
         self.note_saved(key, certificate.stamp);
+        self.oracle.certificates.push(certificate.clone());
     }
 
     pub fn judge_read(&mut self, key: Key, found: Option<Value>) {

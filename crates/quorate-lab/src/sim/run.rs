@@ -13,10 +13,12 @@ use super::trace;
 use super::user::{Kind, PATIENCE, User};
 use super::world::World;
 
+const LONGEST_WAIT: Micros = 600 * SECOND;
+
 impl World {
     /// Runs until `done` holds, which it must.
     pub fn demand(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
-        if self.run_until(PATIENCE + SECOND, done) {
+        if self.run_until(LONGEST_WAIT, done) {
             return;
         }
         let mut detail = format!("{what}: not by {} s, step {}", self.env.now / SECOND, self.steps);

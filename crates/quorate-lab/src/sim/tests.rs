@@ -6,6 +6,8 @@ fn seeds_pass_and_reach_the_rare_paths() {
     let report = run_all(0..2000, Options::default(), threads, 3);
     assert_eq!(report.failures, []);
     for path in [
+        "audit: kept",
+        "audit: perjury proved",
         "change: dead newcomer swapped",
         "change: drain",
         "change: grow",

@@ -9,7 +9,7 @@ use quorate_protocol::client::{
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::{SecretKey, encode};
 use quorate_protocol::time::{Micros, SECOND};
-use quorate_protocol::wire::Request;
+use quorate_protocol::wire::{Reply, Request};
 use rand::RngExt;
 
 use super::env::{Host, Task};
@@ -20,7 +20,7 @@ use super::world::World;
 use crate::history::{Action, Entry, Outcome, Value};
 
 /// The deadline of an operation that must succeed.
-pub const PATIENCE: Micros = 600 * SECOND;
+pub const PATIENCE: Micros = 45 * SECOND;
 
 /// Each operation owns this many value numbers: one for each call of its function.
 const CALLS: Value = 1000;
@@ -46,6 +46,8 @@ pub struct User {
     credential: Credential,
     pub client: Option<Client<Transparent>>,
     running: BTreeMap<Token, Running>,
+    /// By an honest replica, since its last operation began.
+    pub was_told_forgotten: bool,
 }
 
 impl User {
@@ -81,7 +83,13 @@ impl World {
                 (key, credential)
             }
         };
-        self.users.push(User { key, credential, client: None, running: BTreeMap::new() });
+        self.users.push(User {
+            key,
+            credential,
+            client: None,
+            running: BTreeMap::new(),
+            was_told_forgotten: false,
+        });
         self.start_user(index);
     }
 
@@ -146,6 +154,7 @@ impl World {
         let (now, start) = (self.clock(host), self.oracle.tick());
         let user = &mut self.users[index];
         let Some(client) = &mut user.client else { return };
+        user.was_told_forgotten = false;
         let (token, last_call) = (start, Arc::default());
         let value = token * CALLS;
         let (operation, action) = match kind {
@@ -169,6 +178,12 @@ impl World {
     pub fn user_receives(&mut self, index: usize, Arrival { node, packet, .. }: Arrival) {
         let event = match packet {
             Packet::Open => Event::Connected(node),
+            Packet::Reply(Reply::Audited { request, testimonies }) => {
+                return testimonies
+                    .iter()
+                    .flatten()
+                    .for_each(|t| self.judge_testimony(node, request, t));
+            }
             Packet::Reply(reply) => Event::Reply(node, reply),
             Packet::Close | Packet::Request(_) => Event::Disconnected(node, "closed".into()),
         };
@@ -207,6 +222,7 @@ impl World {
                 Output::NewMap(_) => self.env.count("client: learned a map"),
             }
         }
+        self.maybe_audit(index);
     }
 
     fn finish(&mut self, index: usize, token: Token, result: Result<Success, Failure>) {
@@ -252,9 +268,9 @@ impl World {
         let token = running.entry.start;
         self.env.trace(host, format_args!("fails {token}: {failure:?}"));
         // Replicas with a short memory may forget at any time. And one that restarted may say so
-        // of a ballot that it refused, which makes f+1 with the liars.
+        // of a ballot that it refused, which leaves no quorum if the liars don't help.
         let may_forget = self.plan.replica.proposal_memory < 10 * SECOND || self.plan.liars > 0;
-        let excused = failure.cause == Cause::Forgotten && may_forget;
+        let excused = may_forget && self.users[running.entry.client as usize].was_told_forgotten;
         if running.must_succeed && !excused {
             self.oracle.fail(Check::Liveness, format!("operation {token}: {}", failure.cause));
         }
