@@ -116,7 +116,8 @@ impl Acceptor {
         let new =
             || Line { promised, turn_ends: 0, proposed: None, waiting: BTreeMap::new(), used: 0 };
         let line = self.lines.entry(key).or_insert_with(new);
-        line.used = now;
+        // A key that stays busy must rise with the floor too, or every pursuit is told "forgotten".
+        (line.promised, line.used) = (line.promised.max(promised), now);
         line
     }
 
