@@ -9,6 +9,7 @@ use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use super::env::Host;
 use super::user::Kind::{Put, Update};
+use super::user::PATIENCE;
 use super::world::World;
 
 pub struct Schedule {
@@ -26,6 +27,7 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("pursuit-sees-none", |world| pursuit(world, false)),
     on_four("pursuit-sees-a-rival", |world| pursuit(world, true)),
     on_four("pursuit-after-forgetting", pursuit_after_forgetting),
+    on_four("busy-key-under-the-floor", busy_key_under_the_floor),
     on_four("ceiling-never-written", ceiling_never_written),
     on_four("chosen-then-killed", |world| chosen_then(world, |world| world.kill(ALL))),
     on_four("chosen-then-wiped", |world| chosen_then(world, wipe_in_turn)),
@@ -86,6 +88,21 @@ fn pursuit_after_forgetting(world: &mut World) {
     world.exchange(0, ALL);
     (0..5).for_each(|_| world.perform(1, Update, 0, ALL));
     world.talk(0, ALL);
+}
+
+/// A fast clock's ballot on one key becomes the floor, while another key is never idle. A proposer
+/// that loses there must still learn so.
+fn busy_key_under_the_floor(world: &mut World) {
+    world.process(Host::User(0)).skew = 100 * SECOND as i64;
+    world.perform(0, Update, 1, ALL);
+    for _ in 0..4 {
+        world.perform(1, Update, 0, ALL);
+        world.run_for(3 * SECOND);
+    }
+    world.submit(1, 0, Update, PATIENCE);
+    world.exchange(1, ALL);
+    (0..2).for_each(|_| world.perform(2, Update, 0, ALL));
+    world.talk(1, ALL);
 }
 
 /// The ceiling over a high ballot finds every disk full, and then every server is killed.

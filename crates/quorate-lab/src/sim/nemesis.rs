@@ -95,6 +95,8 @@ pub struct Nemesis {
     pub storming: bool,
     /// Whether the storm has been and gone.
     pub over: bool,
+    /// Whether every merge has ended since, so that no liar is needed.
+    pub settled: bool,
     /// The seed that the liars share.
     pub conspiracy: Option<u64>,
     /// What liars do, if a schedule says.

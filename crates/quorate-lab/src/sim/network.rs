@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use quorate_protocol::map::NodeId;
-use quorate_protocol::time::Micros;
+use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
 use super::env::{Env, Host, Task};
@@ -251,10 +251,11 @@ impl Network {
             (Packet::Open, _) => side.open = true,
             (Packet::Close, End::Acceptor) => self.leave(wire, end).then_some(())?,
             (Packet::Close, End::Dialer) => {
-                self.leave(wire, end);
+                // After a refusal the pause grows with the run, so that a dead server costs few steps.
+                let backoff =
+                    if self.leave(wire, end) { 0 } else { (env.now / 16).min(SECOND / 4) };
                 self.links.insert((to, node), None);
-                // The pause grows with the run, so that a dead server costs few steps.
-                let pause = env.between(self.weather.latency, self.weather.worst) + env.now / 16;
+                let pause = env.between(self.weather.latency, self.weather.worst) + backoff;
                 env.after(pause, Task::Dial(to, node));
             }
             _ => {}

@@ -126,7 +126,11 @@ impl World {
         let mut servers = placement::servers(&map);
         servers.retain(|server| !leaving.iter().any(|id| map.nodes[id].key == server.key));
         servers.extend((0..joining).map(|_| enlist(&mut self.env, &mut self.operator.server_keys)));
-        let Ok(Some(body)) = placement::revise(&map, &servers) else { return false };
+        self.apply(&servers, name)
+    }
+
+    fn apply(&mut self, servers: &[Node], name: &'static str) -> bool {
+        let Ok(Some(body)) = placement::revise(self.operator.map(), servers) else { return false };
         self.env.count(name);
         self.publish(body);
         true
@@ -146,6 +150,14 @@ impl World {
                 self.revise(&[], members.len(), "change: grow")
             }
             (Phase::Settled, 0..5) if groups.len() > 1 => self.revise(&members, 0, "change: drain"),
+            (Phase::Settled, 7) => {
+                let mut servers = placement::servers(&map);
+                servers
+                    .iter_mut()
+                    .filter(|_| self.env.chance(0.5))
+                    .for_each(|s| s.address.push('0'));
+                self.apply(&servers, "change: new addresses")
+            }
             (Phase::Settled, _) => {
                 let count = self.env.one_of([1, 1, 1, 2, members.len()]);
                 let first = self.env.below(members.len() - count + 1);

@@ -176,7 +176,7 @@ impl Plan {
                 pull_interval: env.one_of([storm / 8, storm, 4 * storm]).max(20 * MILLISECOND),
                 page_records: env.one_of([1, 1, 2, 3, 2048]),
                 proposal_memory: env.one_of([20 * latency, storm / 2, 10 * SECOND, 10 * SECOND]),
-                ..Default::default()
+                max_staged_bytes: env.one_of([2 << 10, 16 << 10, 1 << 27, 1 << 27]),
             },
         }
     }

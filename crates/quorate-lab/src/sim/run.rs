@@ -135,6 +135,8 @@ impl World {
             (0..self.keys.len()).for_each(|key| self.submit(0, key, Kind::Get, self.plan.storm));
             return self.run_for(self.plan.storm);
         }
+        self.nemesis.settled = true;
+        self.restart_liars();
         self.demand("operations end", Self::is_idle);
         self.demand("replicas converge", Self::has_converged);
         // Word of the last recoveries must reach the clients. Sometimes promises age out too.

@@ -141,6 +141,9 @@ impl World {
         self.process(host).born = self.env.now;
         let now = self.clock(host);
         let server = self.servers.get_mut(&index).expect("the server exists");
+        if !self.plan.directed && self.env.chance(0.1) {
+            server.map = self.operator.map().clone();
+        }
         let damaged = server.store.image.borrow_mut().reopen(&mut self.env.rng);
         server.store.shortcuts = self.env.chance(0.5);
         let (key, map, seed) = (server.key.clone(), server.map.clone(), self.env.rng.random());

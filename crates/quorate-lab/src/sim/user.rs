@@ -76,10 +76,12 @@ impl World {
     pub fn add_user(&mut self) {
         let index = self.users.len();
         let (key, credential) = match self.users.last() {
-            Some(other) if self.env.chance(0.6) => (other.key.clone(), other.credential.clone()),
+            Some(other) if self.env.chance(0.5) => (other.key.clone(), other.credential.clone()),
             _ => {
                 let key = SecretKey::generate(&mut self.env.rng);
-                let credential = self.operator.grant(key.public(), Role::Writer);
+                let only_reads = index > 1 && !self.plan.directed && self.env.chance(0.3);
+                let role = if only_reads { Role::Reader } else { Role::Writer };
+                let credential = self.operator.grant(key.public(), role);
                 (key, credential)
             }
         };
@@ -156,6 +158,7 @@ impl World {
         let Some(client) = &mut user.client else { return };
         user.was_told_forgotten = false;
         let (token, last_call) = (start, Arc::default());
+        let kind = if user.credential.grant.body.role == Role::Reader { Kind::Get } else { kind };
         let value = token * CALLS;
         let (operation, action) = match kind {
             Kind::Get => (Operation::Get, Action::Get { found: None }),
