@@ -192,6 +192,10 @@ impl Storage for Reader {
         self.source.is_surely_below(key, height)
     }
 
+    fn prefetch(&self, keys: &[(Key, bool)]) {
+        self.source.prefetch(keys);
+    }
+
     fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {
         self.watch(self.source.feed(from, limit.max(1)))
     }

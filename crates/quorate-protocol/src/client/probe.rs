@@ -75,9 +75,7 @@ impl Probe {
             Some(Ok(height)) => self.store(cx, height),
             Some(Err(cause)) => cx.jobs.report(self.job, News::Failed(cause)),
             None => {
-                if late {
-                    round.blame_stragglers(cx);
-                }
+                let late = round.is_waiting() && round.gives_up(cx, late);
                 let asked = round.seats.iter().filter(|seat| seat.asked).count();
                 round.wide |= late || (asked >= cx.quorum() && !round.is_waiting());
                 for place in round.recruits(cx) {

@@ -138,11 +138,8 @@ impl Read {
             self.finish(cx, round, index);
             return Progress::Finished;
         }
-        if late && self.rounds == 1 {
-            round.blame_stragglers(cx);
-        }
         self.recruit(cx, round);
-        if round.is_waiting() && !late {
+        if !round.gives_up(cx, late) && round.is_waiting() {
             return Progress::Waiting;
         }
         let has_quorum = self.sightings.answered() >= cx.quorum();

@@ -37,6 +37,8 @@ pub(super) struct Round {
     /// Whether it asks every member now.
     pub(super) wide: bool,
     began: Micros,
+    /// When to stop waiting for the last f of its first choice. Set once the others have answered.
+    hedge_at: Option<Micros>,
     timeouts: u32,
     serial: u64,
 }
@@ -54,6 +56,7 @@ impl Round {
             wake,
             wide: false,
             began,
+            hedge_at: None,
             timeouts: 0,
             serial: members.serial,
         }
@@ -115,13 +118,29 @@ impl Round {
         self.seats.iter().any(|seat| seat.outstanding > 0)
     }
 
-    /// Marks down the few that are late for a first answer when the rest have given theirs.
-    pub(super) fn blame_stragglers(&self, cx: &mut Context<impl Cipher>) {
-        let late = || (0..self.seats.len()).filter(|&place| self.seats[place].outstanding > 0);
-        if !self.wide && late().count() <= cx.faults() {
-            let waited = cx.now.steady - self.began;
-            late().for_each(|place| cx.link(self.group, place).repute.was_late(waited));
+    /// Whether to stop waiting for those asked, given whether the round's timer has fired.
+    ///
+    /// While more than f are silent, asking the other f can't make a quorum. And if the first
+    /// answers were slow, the last get as long again. So an overloaded group gets no extra requests.
+    pub(super) fn gives_up(&mut self, cx: &mut Context<impl Cipher>, late: bool) -> bool {
+        if self.wide {
+            return late;
         }
+        let silent = || (0..self.seats.len()).filter(|&place| self.seats[place].outstanding > 0);
+        if silent().count() > cx.faults() {
+            return false;
+        }
+        let (now, waited) = (cx.now.steady, cx.now.steady - self.began);
+        let usual = || (self.began + cx.hedge(self.group)).max(now + waited);
+        let hedge_at = *self.hedge_at.get_or_insert_with(usual);
+        if now < hedge_at {
+            self.wake = hedge_at;
+            return false;
+        }
+        for place in silent().filter(|&place| late && self.seats[place].replies == 0) {
+            cx.link(self.group, place).repute.was_late(waited);
+        }
+        late
     }
 
     /// Backs off, and lets those that refused be asked again. Returns a cause if the round should

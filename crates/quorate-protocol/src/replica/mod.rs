@@ -3,7 +3,7 @@
 //! | File | Its job |
 //! |---|---|
 //! | `requests` | What each session may ask |
-//! | `reads`, `writes`, `testimony` | Answers, votes and audits |
+//! | `lookups`, `reads`, `writes`, `testimony` | Answers, votes and audits |
 //! | `acceptor`, `paxos` | Compare-and-swap |
 //! | `staging`, `records`, `state` | The disk |
 //! | `facts` | Maps, incarnations, credentials and ceilings |
@@ -16,6 +16,7 @@ mod facts;
 mod feed;
 mod follower;
 mod list;
+mod lookups;
 mod merge;
 mod paxos;
 mod peers;
@@ -47,6 +48,7 @@ use crate::time::{Micros, Now, SECOND};
 use crate::verifier::Verifier;
 use crate::wire::{Denial, Refusal, Reply, RequestId};
 use acceptor::Acceptor;
+use lookups::Lookup;
 use peers::Followers;
 use records::Records;
 use sessions::Sessions;
@@ -86,6 +88,9 @@ pub struct Replica<S> {
     lasting_digest: Option<Digest>,
     verifier: Verifier,
     records: Records<S>,
+    lookups: Vec<Lookup>,
+    /// The total length of the ciphertexts that it has shown.
+    value_bytes: u64,
     unchecked: Vec<Unchecked>,
     unchecked_bytes: usize,
     staging: Staging,
@@ -158,6 +163,8 @@ impl<S: Storage> Replica<S> {
             lasting_digest: None,
             verifier: Verifier::new(state.map.cluster, seed),
             records: Records::new(storage, seed),
+            lookups: Vec::new(),
+            value_bytes: 0,
             unchecked: Vec::new(),
             unchecked_bytes: 0,
             staging,
@@ -338,6 +345,7 @@ impl<S: Storage> Machine for Replica<S> {
             if self.next_sweep <= now.steady {
                 self.sweep();
             }
+            self.answer_lookups();
             self.poll_followers();
             self.finish_merges();
             if self.staging.next_wake() <= now.steady {

@@ -13,9 +13,15 @@ impl<S: Storage> Replica<S> {
         self.check_serves(&key.id)?;
         self.counters.lookups += 1;
         let answer = self.records.answer(key, want)?;
-        if let Answer::Record(record) = &answer {
-            self.sessions.introduce(session, record.writer(), &self.verifier);
-        }
+        let ciphertext = match &answer {
+            Answer::Record(record) => {
+                self.sessions.introduce(session, record.writer(), &self.verifier);
+                &record.ciphertext
+            }
+            Answer::Value { ciphertext, .. } => ciphertext,
+            _ => return Ok(answer),
+        };
+        self.value_bytes += ciphertext.len() as u64;
         Ok(answer)
     }
 

@@ -1,6 +1,7 @@
 //! Decides what each session may ask, and hands its requests on.
 
 use super::acceptor::Suitor;
+use super::lookups::{Lookup, Question};
 use super::{Outcome, Replica, SessionId};
 use crate::audit::MAX_CHALLENGES;
 use crate::credential::{Credential, Holder, Role};
@@ -73,12 +74,26 @@ impl<S: Storage> Replica<S> {
         let key = |id| Key { namespace, id };
         let writes = role == Role::Writer;
         match request {
-            Request::Read { request, id, want } => self.read(session, request, key(id), want),
+            Request::Read { request, id, want } => {
+                self.lookups.push(Lookup {
+                    session,
+                    request,
+                    key: key(id),
+                    question: Question::Read(want),
+                });
+                Ok(())
+            }
             Request::WriteBack { request, record } if record.key.namespace == namespace => {
                 self.write_back(session, request, *record)
             }
             Request::Probe { request, id, height } if writes => {
-                self.probe(session, request, key(id), height)
+                self.lookups.push(Lookup {
+                    session,
+                    request,
+                    key: key(id),
+                    question: Question::Probe(height),
+                });
+                Ok(())
             }
             Request::Write { request, batch } if writes => {
                 self.write(session, request, holder, batch)

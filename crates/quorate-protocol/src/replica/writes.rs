@@ -119,6 +119,9 @@ impl<S: Storage> Replica<S> {
         let (epoch, root) = (self.state.map.epoch(), tree.root());
         let (mut outbid, mut successors) = (Vec::new(), Vec::new());
         let Batch { items, signature } = Arc::unwrap_or_clone(batch);
+        let key_of =
+            |item: &Item| (Key { namespace: writer.namespace, id: item.id }, item.version.step > 0);
+        self.records.storage.prefetch(&items.iter().map(key_of).collect::<Vec<_>>());
         for (index, (item, stamp)) in items.into_iter().zip(stamps).enumerate() {
             let Item { id, version, bid, ciphertext } = item;
             let key = Key { namespace: writer.namespace, id };

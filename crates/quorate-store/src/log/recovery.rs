@@ -67,6 +67,7 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<State> {
         index: Index::new(ledger.keys),
         notes: ledger.notes.into(),
         directory: directory.clone(),
+        cold: 0.into(),
     };
     let (next, suspect) = (AtomicUsize::new(0), directory.is_flagged());
     let load = || -> io::Result<()> {

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::fs::File;
 use std::io;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -11,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use parking_lot::Mutex;
 use quorate_protocol::record::{Key, Record};
 use quorate_protocol::storage::{Damaged, Position};
+use rustix::fs::{Advice, fadvise};
 
 use super::block::{self, Block};
 use super::index::{Location, WEIGHT_UNIT};
@@ -233,6 +235,12 @@ impl Segment {
         let span = self.span(&[entry], self.length())?;
         let record = span.block(offset)?.seek(key);
         record.ok_or_else(|| self.bad_checksum(offset.into()))
+    }
+
+    /// Starts reading a record from the disk. It is only a hint, so a failure does not matter.
+    pub fn read_ahead(&self, location: Location) {
+        let length = NonZeroU64::new(block::extent(location.weight()) as u64);
+        _ = fadvise(&self.file, location.offset().into(), length, Advice::WillNeed);
     }
 
     /// Reads the blocks of `entries`, which must be in order, free of holes, and not empty.

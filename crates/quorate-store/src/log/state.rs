@@ -4,6 +4,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use quorate_protocol::record::{Fingerprint, Height, Key, Record};
@@ -14,6 +16,10 @@ use super::segment::Segment;
 use super::summary::{Entry, Summary};
 use crate::directory::Directory;
 use crate::{Source, Stats};
+
+/// A read that takes this long missed the page cache, and the next so many may well do.
+const SLOW_READ: Duration = Duration::from_micros(40);
+const COLD_READS: u32 = 32;
 
 pub type Notes = BTreeMap<Vec<u8>, Vec<u8>>;
 /// A name, and its value unless it is deleted.
@@ -26,6 +32,8 @@ pub struct State {
     pub index: Index,
     pub notes: Mutex<Notes>,
     pub directory: Arc<Directory>,
+    /// Above zero while reads go to the disk, so that starting them together is worth a system call.
+    pub cold: AtomicU32,
 }
 
 #[derive(Default)]
@@ -148,7 +156,36 @@ impl Storage for State {
         let Some((_, location)) = self.index.get(key) else { return Ok(None) };
         let segment = segments.at(location).clone();
         drop(segments);
-        segment.record(key, location).map(Some)
+        let began = Instant::now();
+        let record = segment.record(key, location);
+        if began.elapsed() > SLOW_READ {
+            self.cold.store(COLD_READS, Relaxed);
+        } else if let Some(fewer) = self.cold.load(Relaxed).checked_sub(1) {
+            self.cold.store(fewer, Relaxed);
+        }
+        record.map(Some)
+    }
+
+    fn prefetch(&self, keys: &[(Key, bool)]) {
+        if keys.len() < 2 {
+            return;
+        }
+        let (is_cold, mut records) = (self.cold.load(Relaxed) > 0, Vec::new());
+        let segments = self.segments.read();
+        self.index.visit(
+            keys,
+            |(key, _)| key,
+            |&(_, whole), digest| {
+                if whole
+                    && is_cold
+                    && let Some((_, location)) = self.index.find(digest)
+                {
+                    records.push((segments.at(location).clone(), location));
+                }
+            },
+        );
+        drop(segments);
+        records.into_iter().for_each(|(segment, location)| segment.read_ahead(location));
     }
 
     fn is_surely_below(&self, key: &Key, height: Height) -> bool {
