@@ -23,7 +23,8 @@ static COMMITS: LazyLock<Vec<Commit>> = LazyLock::new(|| {
         let (mut batch, tree) = Batch::sign(&MAP.cluster, &KEYS[WRITER], NAMESPACE, vec![item]);
         let (signer, signature) = (KEYS[WRITER].public(), batch.signature);
         let proof = Proof { signer, signature, path: tree.path(0) };
-        let (key, ciphertext) = (Key { namespace: NAMESPACE, id }, batch.items.remove(0).ciphertext);
+        let (key, ciphertext) =
+            (Key { namespace: NAMESPACE, id }, batch.items.remove(0).ciphertext);
         let mut rng = rand::rngs::ChaCha8Rng::seed_from_u64(0);
         let records = verifier.records(vec![Record { key, version, ciphertext, proof }], &mut rng);
         let records = records.unwrap().into_iter().map(Arc::new).collect();
@@ -34,7 +35,8 @@ static COMMITS: LazyLock<Vec<Commit>> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     let dir = tempfile::tempdir().unwrap();
-    let options = Options { scrub_bytes_per_second: 0, min_segment_bytes: 2048, ..Options::default() };
+    let options =
+        Options { scrub_bytes_per_second: 0, min_segment_bytes: 2048, ..Options::default() };
     let mut store = open(&dir, options.clone()).unwrap();
     COMMITS.iter().for_each(|commit| store.writer.commit(commit, || Ok(())).unwrap());
     drop(store);

@@ -65,7 +65,8 @@ impl Cluster<'_> {
         store.image.borrow_mut().apply(&replica::format(&KEYS[index].public()));
         let (key, map, tuning) = (KEYS[index].clone(), MAP.clone(), Default::default());
         let config = replica::Config { key, map, seed: [seed; 32], tuning };
-        let (replica, _) = Replica::start(self.now, config, store.clone(), Disk::default()).unwrap();
+        let (replica, _) =
+            Replica::start(self.now, config, store.clone(), Disk::default()).unwrap();
         self.replicas.push((replica, store));
     }
 
@@ -144,7 +145,9 @@ impl Cluster<'_> {
         while self.result.is_none() && self.now.steady <= end {
             for delivery in std::mem::take(&mut self.queue) {
                 match delivery {
-                    Delivery::Replica(index, event) => self.replicas[index].0.handle(self.now, event),
+                    Delivery::Replica(index, event) => {
+                        self.replicas[index].0.handle(self.now, event)
+                    }
                     Delivery::Client(event) => self.client.handle(self.now, event),
                 }
             }
@@ -171,12 +174,13 @@ pub fn play(edited: Edited, edits: &[Edit]) {
     let tuning = client::Tuning { extra_asks: 1, ..Default::default() };
     let client = Client::new(client::Config { map, credential, key, seed: [9; 32], tuning }, Plain);
     let (now, replicas, queue) = Default::default();
-    let mut cluster = Cluster { now, replicas, client, queue, edited, edits, messages: 0, result: None };
+    let mut cluster =
+        Cluster { now, replicas, client, queue, edited, edits, messages: 0, result: None };
     (0..4).for_each(|index| cluster.start(index, index as u8));
-    cluster.run(100 * MILLISECOND);
+    cluster.run(300 * MILLISECOND);
     // A new cluster needs an honest answer from every member.
     if !cluster.replicas.iter().skip(1).all(|(replica, _)| replica.status().wait.is_none()) {
-        return;
+        return assert!(!edits.is_empty(), "the cluster did not start");
     }
     let append = || Operation::Update(Box::new(|old| Some([old?, b"+"].concat())));
     cluster.perform(Operation::Put(b"a".to_vec()));
