@@ -116,9 +116,8 @@ impl Cluster<'_> {
                 Output::Send(to, request) => self.send(index, to, request),
                 Output::Reply(to, reply) => self.reply(index, to as usize, reply),
                 Output::Commit(commit, _) => {
-                    let (replica, store) = &mut self.replicas[index];
-                    store.image.borrow_mut().apply(&commit);
-                    replica.handle(self.now, Event::Committed(Ok(())));
+                    self.replicas[index].1.image.borrow_mut().apply(&commit);
+                    self.queue.push_back(Delivery::Replica(index, Event::Committed(Ok(()))));
                 }
                 Output::Close(_) | Output::Disconnect(_) => {}
                 Output::Damaged(_) | Output::Retired => panic!("a message stopped a replica"),
