@@ -182,6 +182,8 @@ impl<S: Storage> Replica<S> {
             follower.abandon(0);
         }
         if self.staging.is_disk_full() || self.staging.bytes() > self.tuning.max_staged_bytes / 4 {
+            // What fills the room may be notes that nothing else would hurry to the disk.
+            self.staging.hurry();
             follower.wake = self.now.steady + RETRY;
             return Ok(());
         }
