@@ -13,7 +13,7 @@ use super::state::Name;
 use super::{Output, Replica};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::Standing;
-use crate::map::{NodeId, slot};
+use crate::map::{Layout, NodeId, slot};
 use crate::record::{Fingerprint, Key, Record};
 use crate::storage::{Damaged, Storage};
 use crate::time::{MILLISECOND, Micros, SECOND};
@@ -339,9 +339,16 @@ impl<S: Storage> Replica<S> {
             self.followers.fetching.remove(key);
         }
         let Some((answered, rest)) = asked.split_at_checked(covered) else { return Ok(false) };
-        // A peer lists only what it holds, so it has a record for each key.
-        let keys = answered.iter().map(|(key, _)| key);
-        if covered == 0 || !records.iter().map(|record| &record.key).eq(keys) {
+        // A peer lists only what it holds, and drops only what it need not keep.
+        let must_keep = |key: &Key| {
+            let holds =
+                |layout: &Layout| layout.members(layout.group_of(&key.id)).contains(&follower.peer);
+            self.state.map.layouts().any(holds)
+        };
+        let mut given = records.iter().map(|record| &record.key).peekable();
+        let is_whole =
+            answered.iter().all(|(key, _)| given.next_if_eq(&key).is_some() || !must_keep(key));
+        if covered == 0 || !is_whole || given.next().is_some() {
             return Ok(false);
         }
         let Some(records) = self.verifier.records(records, &mut self.rng) else { return Ok(false) };
