@@ -14,6 +14,7 @@ use serde::Deserialize;
 
 const CATALOG: &str = include_str!("../mutants.toml");
 const SOURCE: &str = "crates/quorate-protocol/src";
+const SKIPPED: [&str; 5] = [".git", "corpus", "node_modules", "scratch", "target"];
 const VARIABLE: &str = "QUORATE_MUTANT";
 
 #[derive(Deserialize)]
@@ -22,8 +23,6 @@ struct Mutant {
     /// The rule that it breaks.
     rule: String,
     edits: Vec<Edit>,
-    /// Why nothing catches it, if nothing does.
-    survives: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -83,7 +82,8 @@ fn mutated(root: &Path) -> anyhow::Result<BTreeMap<PathBuf, String>> {
         |file: &str| fs::read_to_string(root.join(SOURCE).join(file)).context(file.to_owned());
     // For each file, what to insert where. Of those at one place, the widest opens first.
     let mut insertions: BTreeMap<String, Vec<(usize, usize, String)>> = BTreeMap::new();
-    insertions.insert("lib.rs".into(), vec![(read("lib.rs")?.len(), 0, switch)]);
+    let lenience = (0, 0, "#![allow(unused_parens)]\n".into());
+    insertions.insert("lib.rs".into(), vec![lenience, (read("lib.rs")?.len(), 0, switch)]);
     for (name, mutant) in catalog()? {
         for edit in mutant.edits {
             let (start, end) = edit.locate(&read(&edit.file)?).context(name.clone())?;
@@ -107,7 +107,7 @@ fn mirror(from: &Path, to: &Path, replaced: &BTreeMap<PathBuf, String>) -> anyho
         fs::create_dir_all(to)?;
         for entry in fs::read_dir(from)? {
             let name = entry?.file_name();
-            if name != "node_modules" {
+            if !SKIPPED.iter().any(|skipped| name == *skipped) {
                 mirror(&from.join(&name), &to.join(&name), replaced)?;
             }
         }
@@ -133,7 +133,7 @@ fn complaint(output: &Output, prefixes: &[&str]) -> anyhow::Result<Option<String
 }
 
 impl Args {
-    /// Runs the mutants. Fails if one survives that is not known to.
+    /// Runs the mutants. Fails if any escapes.
     pub fn run(self) -> anyhow::Result<()> {
         let mut mutants = catalog()?;
         for name in &self.names {
@@ -144,12 +144,11 @@ impl Args {
         let control = self.hunt(&lab, "", self.seeds.min(500))?;
         ensure!(control.is_none(), "the unbroken protocol fails: {control:?}");
         let mut escaped = Vec::new();
-        for (name, Mutant { rule, survives, .. }) in mutants {
-            match (self.hunt(&lab, &name, self.seeds)?, survives) {
-                (Some(catch), _) => println!("caught    {name:<32} {catch}"),
-                (None, Some(why)) => println!("survived  {name:<32} {why}"),
-                (None, None) => {
-                    println!("ESCAPED   {name:<32} {rule}");
+        for (name, Mutant { rule, .. }) in mutants {
+            match self.hunt(&lab, &name, self.seeds)? {
+                Some(catch) => println!("caught   {name:<28} {catch}"),
+                None => {
+                    println!("ESCAPED  {name:<28} {rule}");
                     escaped.push(name);
                 }
             }
@@ -161,12 +160,10 @@ impl Args {
     /// Builds this program around the mutants, and returns its path.
     fn build(&self) -> anyhow::Result<PathBuf> {
         let (replaced, copy) = (mutated(&self.source)?, self.source.join("target/mutants"));
-        fs::create_dir_all(&copy)?;
-        for part in ["Cargo.toml", "Cargo.lock", ".cargo", "crates"] {
-            mirror(&self.source.join(part), &copy.join(part), &replaced)?;
-        }
+        mirror(&self.source, &copy, &replaced)?;
         eprintln!("building in {}", copy.display());
-        let build = ["build", "--release", "--package=quorate-lab", "--target-dir=target"];
+        let build =
+            ["build", "--quiet", "--release", "--package=quorate-lab", "--target-dir=target"];
         let built = Command::new("cargo").args(build).current_dir(&copy).output()?;
         ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
         Ok(copy.join("target/release/quorate-lab"))
