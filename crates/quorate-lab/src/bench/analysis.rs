@@ -144,7 +144,9 @@ fn check_key(plan: &Plan, samples: &[Sample], counts: &mut Counts) {
                     _ => None,
                 }
             });
-    } else if plan.shared && plan.data.is_plain(key) {
+    }
+    let others_count = plan.data.counter == 0 && plan.workload.mix.increment == 0;
+    if plan.shared && (plan.data.is_plain(key) || key == plan.data.counter_key() && others_count) {
         allow_other_runs(plan, &mut entries);
     }
     match history::check(&entries) {
@@ -185,7 +187,7 @@ fn allow_other_runs(plan: &Plan, entries: &mut Vec<Entry>) {
         !says_nothing || entry.action.is_write()
     });
     entries.extend(foreign.into_iter().map(|value| put(value, Outcome::Pending)));
-    if plan.preload == Preload::Done {
+    if plan.preload == Preload::Done && plan.data.is_plain(key) {
         entries.push(put(PRELOADED, Outcome::Done));
     }
 }

@@ -75,6 +75,12 @@ pub struct Args {
     /// Start at this Unix time, so that several machines start together.
     #[arg(long, value_name = "SECONDS")]
     pub(super) start_at: Option<u32>,
+    /// Keep warming up until this file exists, then measure until it is gone, or for --duration.
+    #[arg(long = "while", value_name = "FILE", conflicts_with = "burst")]
+    pub(super) while_exists: Option<PathBuf>,
+    /// Have this file exist while measuring, for another run's --while.
+    #[arg(long, value_name = "FILE")]
+    pub(super) announce: Option<PathBuf>,
 
     /// Client processes.
     #[arg(long, default_value_t = 1)]
@@ -89,10 +95,16 @@ pub struct Args {
     /// Give each operation in flight a gateway connection of its own.
     #[arg(long, conflicts_with = "connections")]
     unpipelined: bool,
+    /// Give each process only the keys of one group. Needs the library.
+    #[arg(long)]
+    by_group: bool,
 
     /// Share keys with the other runs that have this id. The default is fresh keys.
     #[arg(long)]
     run_id: Option<u32>,
+    /// Share the counter too. Only one of the runs may increment it.
+    #[arg(long, requires = "run_id")]
+    share_counter: bool,
     /// Whether to write every key first.
     #[arg(long, value_enum, default_value_t = Preload::First)]
     preload: Preload,
@@ -156,6 +168,7 @@ pub struct Plan {
     pub duration: Duration,
     pub rtt: Duration,
     pub processes: u32,
+    pub by_group: bool,
     pub history: Option<PathBuf>,
 }
 
@@ -209,11 +222,17 @@ impl Args {
             self.etcd.is_empty() || (workload.mix.swap, workload.mix.increment) == (0, 0),
             "--etcd takes a workload with no swap or increment"
         );
+        ensure!(
+            !self.by_group || matches!(address, Address::Library { .. }),
+            "--by-group needs the library"
+        );
+        let session = rand::random_range(1..=MAX_SESSION);
         let plan = Plan {
             address,
             data: Data {
                 run: self.run_id.unwrap_or_else(rand::random),
-                session: rand::random_range(1..=MAX_SESSION),
+                session,
+                counter: if self.share_counter { 0 } else { session },
                 value_bytes: workload.value_bytes,
             },
             workload,
@@ -226,6 +245,7 @@ impl Args {
             duration: if pace == Pace::Burst { Duration::ZERO } else { self.duration },
             rtt: Duration::from_millis(self.rtt.into()),
             processes: self.processes,
+            by_group: self.by_group,
             history: self.history.clone(),
         };
         Ok((plan, watched))

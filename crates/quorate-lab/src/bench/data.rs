@@ -24,8 +24,10 @@ pub const GARBAGE: Value = u64::MAX;
 pub struct Data {
     /// Prefixes the keys. Invocations that share it share keys.
     pub run: u32,
-    /// Prefixes the values and the counter. It is random, and never shared.
+    /// Prefixes the values. It is random, and never shared.
     pub session: u32,
+    /// Names the counter: the session, or zero if it is shared.
+    pub counter: u32,
     pub value_bytes: usize,
 }
 
@@ -39,7 +41,7 @@ impl Data {
     }
 
     pub fn counter_key(self) -> u64 {
-        self.key(2 * MAX_KEYS + self.session)
+        self.key(2 * MAX_KEYS + self.counter)
     }
 
     /// Whether this is one of [`Data::key`]'s.
@@ -113,7 +115,7 @@ mod tests {
     #[test]
     fn a_value_names_its_write_and_shows_any_damage() {
         for value_bytes in [1, 7, 8, 16, 300] {
-            let data = Data { run: 1, session: 2, value_bytes };
+            let data = Data { run: 1, session: 2, counter: 2, value_bytes };
             let id = data.id(3, 0x0405);
             let value = data.value(9, id);
             assert_eq!((value.len(), data.identify(9, &value)), (value_bytes, id));

@@ -1,5 +1,6 @@
 //! Decides what one client process sends, and when.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -9,7 +10,7 @@ use super::clock::{self, MILLISECOND, SECOND, Ticker};
 use super::data::MAX_WRITES;
 use super::flights::{Flights, Order};
 use super::log::{Kind, Log};
-use super::target::{Address, Request};
+use super::target::{Address, Request, Target};
 use super::workload::{Step, Steps};
 use crate::history::{self, Action, Outcome, Value};
 
@@ -24,11 +25,20 @@ const PRELOAD_BYTES: usize = 16 << 20;
 /// How many of the most popular keys are read once more at the end.
 const FINAL_READS: u32 = 1000;
 
+/// When the bench measures. It may decide that during the run.
+#[derive(Default)]
+pub struct Window {
+    pub from: Cell<Option<u64>>,
+    pub until: Cell<Option<u64>>,
+}
+
 pub struct Generator {
     plan: Plan,
     process: u32,
     slots: usize,
     steps: Steps,
+    /// With `--by-group`, the indexes of its group's keys, in order.
+    own_keys: Option<Vec<u32>>,
     flights: Flights,
     orders: Vec<Order>,
     writes: u64,
@@ -46,7 +56,9 @@ impl Generator {
             Flights::new(plan.address.connect(plan.data, slots).await?, process, history);
         flights.logging = plan.preload != Preload::Only;
         let steps = plan.workload.steps(rand::random())?;
-        Ok(Self { plan, process, slots, steps, flights, orders: Vec::new(), writes: 0 })
+        let own_keys = plan.by_group.then(|| keys_of_group(&plan, process, &*flights.target));
+        let own_keys = own_keys.transpose()?;
+        Ok(Self { plan, process, slots, steps, own_keys, flights, orders: Vec::new(), writes: 0 })
     }
 
     /// Puts this process's share of the keys.
@@ -67,18 +79,17 @@ impl Generator {
         Ok(())
     }
 
-    /// Sends the workload from `start`, and waits for the answers.
-    pub async fn run(&mut self, start: u64) -> anyhow::Result<()> {
-        let Plan { pace, processes, warmup, duration, .. } = self.plan;
-        let stop = start + clock::nanos(warmup + duration);
-        let rounds_before = self.flights.target.read_rounds();
+    /// Sends the workload from `start` to the window's end, and waits for the answers.
+    pub async fn run(&mut self, start: u64, window: &Window) -> anyhow::Result<()> {
+        let Plan { pace, processes, .. } = self.plan;
+        let mut rounds_before = None;
         let mut schedule = match pace {
             // The processes' ticks are spread over the millisecond.
             Pace::Open(rate) => Some(Schedule {
                 origin: start + OPEN_TICK * u64::from(self.process) / u64::from(processes),
                 rate: self.plan.share(rate, self.process).into(),
                 issued: 0,
-                stop,
+                stop: u64::MAX,
             }),
             _ => None,
         };
@@ -94,6 +105,12 @@ impl Generator {
         let (mut resting, mut last_success) = (0, start);
         loop {
             let now = clock::now();
+            let stop =
+                if pace == Pace::Burst { start } else { window.until.get().unwrap_or(u64::MAX) };
+            if window.from.get().is_some_and(|from| now >= from) {
+                rounds_before.get_or_insert_with(|| self.flights.target.read_rounds());
+            }
+            schedule.iter_mut().for_each(|schedule| schedule.stop = stop);
             ensure!(self.writes < MAX_WRITES / 2, "the run is too long: use more processes");
             while self.flights.len() + self.orders.len() + resting < self.slots {
                 match &mut schedule {
@@ -102,7 +119,9 @@ impl Generator {
                     _ => break,
                 }
             }
-            if let Some(schedule) = schedule.as_mut().filter(|_| now >= stop + OPEN_TICK) {
+            if let Some(schedule) =
+                schedule.as_mut().filter(|_| now >= stop.saturating_add(OPEN_TICK))
+            {
                 self.flights.send(&mut self.orders)?;
                 while schedule.is_due(now) {
                     self.draw_scheduled(schedule);
@@ -137,6 +156,7 @@ impl Generator {
             }
         }
         let rounds = self.flights.target.read_rounds();
+        let rounds_before = rounds_before.unwrap_or(rounds);
         self.flights.log.read_rounds = std::array::from_fn(|n| rounds[n] - rounds_before[n]);
         Ok(self.flights.abandon()?)
     }
@@ -198,7 +218,7 @@ impl Generator {
 
     /// Adds the workload's next operation to the orders.
     fn draw(&mut self, due: u64) {
-        let (data, index) = (self.plan.data, self.steps.index());
+        let (data, index) = (self.plan.data, self.index());
         let get = |key| Order::new(Kind::Get, due, key, Request::Get);
         let key = data.key(index);
         let order = match self.steps.step() {
@@ -209,7 +229,7 @@ impl Generator {
             Step::MultiGet => {
                 let mut keys = vec![key];
                 let width = self.plan.workload.multi_get_width as usize;
-                keys.resize_with(width, || data.key(self.steps.index()));
+                keys.resize_with(width, || data.key(self.index()));
                 Order { kind: Kind::MultiGet, keys, ..get(key) }
             }
             Step::Put => Order::new(Kind::Put, due, key, Request::Put(self.new_value())),
@@ -221,10 +241,34 @@ impl Generator {
         self.orders.push(order);
     }
 
+    fn index(&mut self) -> u32 {
+        let index = self.steps.index();
+        let keys = self.plan.workload.keys as usize;
+        self.own_keys.as_ref().map_or(index, |own| own[index as usize * own.len() / keys])
+    }
+
     fn new_value(&mut self) -> Value {
         self.writes += 1;
         self.plan.data.id(self.process, self.writes)
     }
+}
+
+/// Deals the groups to the processes in turn, and returns the indexes of this one's keys.
+fn keys_of_group(plan: &Plan, process: u32, target: &dyn Target) -> anyhow::Result<Vec<u32>> {
+    let map = target.map().context("the store has no groups")?;
+    let groups: Vec<_> = map.layout.groups.keys().copied().collect();
+    ensure!(
+        (plan.processes as usize).is_multiple_of(groups.len()),
+        "--by-group needs --processes to be a multiple of the {} groups",
+        groups.len()
+    );
+    let group = groups[process as usize % groups.len()];
+    let is_own = |&index: &u32| {
+        target.id(plan.data.key(index)).is_some_and(|id| map.layout.group_of(&id) == group)
+    };
+    let own: Vec<u32> = (0..plan.workload.keys).filter(is_own).collect();
+    ensure!(!own.is_empty(), "a group has none of the keys: use more");
+    Ok(own)
 }
 
 /// When an open loop's operations are due, whatever the store does.

@@ -18,9 +18,11 @@ mod usage;
 mod worker;
 mod workload;
 
+use std::fs;
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::args::Args;
@@ -32,11 +34,13 @@ pub use self::worker::serve as worker;
 
 /// Long enough for every client process to learn the start time.
 const NOTICE: Duration = Duration::from_millis(200);
+/// How long `--while` waits for its file.
+const LONGEST_WARMUP: Duration = Duration::from_secs(300);
 
 impl Args {
     /// Runs the command. It fails if any answer was wrong.
     pub fn run(self) -> anyhow::Result<()> {
-        let (plan, mut watched) = self.plan()?;
+        let (mut plan, mut watched) = self.plan()?;
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         let spawned = (0..plan.processes).map(|process| Worker::spawn(&plan, process));
@@ -52,12 +56,35 @@ impl Args {
 
         let (sent_before, lies_before) = (watched.sent(), watched.lies());
         let start = clock::now() + clock::nanos(self.notice()?);
-        workers.iter_mut().try_for_each(|worker| worker.tell(&start))?;
-        clock::sleep_until(start + clock::nanos(plan.warmup));
+        let mut tell = |time: u64| workers.iter_mut().try_for_each(|worker| worker.tell(&time));
+        tell(start)?;
+        let mut from = start + clock::nanos(plan.warmup);
+        if let Some(path) = &self.while_exists {
+            clock::sleep_until(from);
+            from = watch(path, true, from + clock::nanos(LONGEST_WARMUP));
+            ensure!(path.exists(), "{} did not appear", path.display());
+            tell(from)?;
+        } else {
+            tell(from)?;
+            tell(from + clock::nanos(plan.duration))?;
+            clock::sleep_until(from);
+        }
+        if let Some(path) = &self.announce {
+            fs::File::create_new(path).with_context(|| path.display().to_string())?;
+        }
         let cpu_before = watched.cpu();
-        clock::sleep_until(start + clock::nanos(plan.warmup + plan.duration));
+        let mut until = from + clock::nanos(plan.duration);
+        if let Some(path) = &self.while_exists {
+            until = watch(path, false, until);
+            tell(until)?;
+            plan.warmup = Duration::from_nanos(from - start);
+            plan.duration = Duration::from_nanos(until - from);
+        }
+        clock::sleep_until(until);
         let cpu_at_stop = watched.cpu();
-        workers.iter_mut().try_for_each(Worker::wait)?;
+        let ended = workers.iter_mut().try_for_each(Worker::wait);
+        self.announce.iter().try_for_each(fs::remove_file)?;
+        ended?;
         let cpu = if plan.pace == Pace::Burst { watched.cpu() } else { cpu_at_stop };
         let (sent, lies) = (watched.sent(), watched.lies());
 
@@ -74,6 +101,17 @@ impl Args {
         let Some(seconds) = self.start_at else { return Ok(NOTICE) };
         let start = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into());
         start.duration_since(SystemTime::now()).ok().context("--start-at has already passed")
+    }
+}
+
+/// Returns the time at which the file comes to exist, or not to, or else `deadline`.
+fn watch(path: &Path, exists: bool, deadline: u64) -> u64 {
+    loop {
+        std::thread::sleep(Duration::from_millis(1));
+        let now = clock::now();
+        if now >= deadline || path.exists() == exists {
+            return now.min(deadline);
+        }
     }
 }
 

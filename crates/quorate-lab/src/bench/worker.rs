@@ -3,7 +3,7 @@
 //! | The bench sends | The process | It answers |
 //! |---|---|---|
 //! | its number and the plan | connects and preloads | one byte |
-//! | the start time | runs | one byte |
+//! | the start time, then each end of the window | runs | one byte |
 //! | null | makes the final reads | its log |
 //!
 //! A process exits when its input closes, so none outlives the bench.
@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
 use super::args::Plan;
-use super::generator::Generator;
+use super::generator::{Generator, Window};
 use super::log::Log;
 
 const FAILED: &str = "a client process failed";
@@ -79,7 +79,13 @@ pub fn serve() -> anyhow::Result<()> {
             let mut generator = Generator::connect(plan, process).await?;
             generator.preload().await?;
             signal()?;
-            generator.run(next(&mut lines).await?).await?;
+            let (start, window) = (next(&mut lines).await?, Window::default());
+            let learn_window = async {
+                window.from.set(Some(next(&mut lines).await?));
+                window.until.set(Some(next(&mut lines).await?));
+                Ok(())
+            };
+            tokio::try_join!(learn_window, generator.run(start, &window))?;
             signal()?;
             next::<()>(&mut lines).await?;
             generator.finish().await

@@ -4,6 +4,8 @@ use std::path::Path;
 
 use anyhow::Context;
 use quorate_client::{Certificate, Change, Client, ClientConfig, Error, Pending};
+use quorate_protocol::map::Map;
+use quorate_protocol::record::Id;
 
 use super::{Call, Failure, Request, Target};
 use crate::bench::data::{self, Data};
@@ -84,6 +86,14 @@ impl Target for Library {
             let results = call.await.into_iter().zip(keys);
             results.map(|(found, key)| Ok(found?.map(|bytes| data.identify(key, &bytes)))).collect()
         })
+    }
+
+    fn map(&self) -> Option<Map> {
+        Some(self.client(0).map())
+    }
+
+    fn id(&self, key: u64) -> Option<Id> {
+        Some(self.client(0).id(data::name(key)))
     }
 
     fn read_rounds(&self) -> [u64; 3] {

@@ -8,6 +8,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use futures_util::future::LocalBoxFuture;
+use quorate_protocol::map::Map;
+use quorate_protocol::record::Id;
 use serde::{Deserialize, Serialize};
 
 use super::data::Data;
@@ -83,6 +85,16 @@ pub trait Target {
     /// Quorum reads so far that took one round, two, and more, if the store says.
     fn read_rounds(&self) -> [u64; 3] {
         [0; 3]
+    }
+
+    /// The cluster's map, if the store shows it.
+    fn map(&self) -> Option<Map> {
+        None
+    }
+
+    /// What the map places a key by, if the store shows it.
+    fn id(&self, _key: u64) -> Option<Id> {
+        None
     }
 }
 
