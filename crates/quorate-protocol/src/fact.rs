@@ -8,6 +8,7 @@ use crate::incarnation::Incarnation;
 use crate::map::NodeId;
 use crate::proposal::{Ceiling, Proposal};
 use crate::record::{Key, Namespace, Version};
+use crate::rotation::Decree;
 
 /// Something that proves itself, whoever passes it on.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,6 +23,8 @@ pub enum Fact {
     Ceiling(Signed<Ceiling>),
     /// An accepted proposal whose base is not yet superseded.
     Proposal(Box<Proposal>),
+    /// The latest rotation of a namespace's data key.
+    Rotation(Decree),
 }
 
 /// What a fact is about. A replica keeps one fact on each topic, and lists them in this order.
@@ -33,6 +36,7 @@ pub enum Topic {
     Revoked(Holder),
     Ceiling(Namespace),
     Proposal(Key, Version),
+    Rotation(Namespace),
 }
 
 impl Topic {
@@ -46,7 +50,9 @@ impl Topic {
         match self {
             Self::Incarnation(_) => None,
             Self::Writer(holder) | Self::Revoked(holder) => Some(holder.namespace),
-            Self::Ceiling(namespace) | Self::Proposal(Key { namespace, .. }, _) => Some(*namespace),
+            Self::Ceiling(namespace)
+            | Self::Proposal(Key { namespace, .. }, _)
+            | Self::Rotation(namespace) => Some(*namespace),
         }
     }
 }
@@ -60,6 +66,7 @@ impl Fact {
             Self::Revoked(revoked) => Topic::Revoked(revoked.1.body.0),
             Self::Ceiling(signed) => Topic::Ceiling(signed.body.namespace),
             Self::Proposal(proposal) => Topic::Proposal(proposal.key, proposal.bid.base),
+            Self::Rotation(decree) => Topic::Rotation(decree.namespace),
         }
     }
 
@@ -69,6 +76,7 @@ impl Fact {
             (Self::Incarnation(new), Self::Incarnation(old)) => new.body.number > old.body.number,
             (Self::Ceiling(new), Self::Ceiling(old)) => new.body.time > old.body.time,
             (Self::Proposal(new), Self::Proposal(old)) => new.bid.ballot > old.bid.ballot,
+            (Self::Rotation(new), Self::Rotation(old)) => new.rank() > old.rank(),
             _ => false,
         }
     }

@@ -18,6 +18,7 @@ pub mod placement;
 pub mod proposal;
 pub mod record;
 pub mod replica;
+pub mod rotation;
 pub mod status;
 pub mod storage;
 pub mod time;

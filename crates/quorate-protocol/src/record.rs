@@ -6,6 +6,7 @@ use bytes::Bytes;
 use crate::credential::Holder;
 use crate::crypto::{Digest, HashDomain, PublicKey, Signature, byte_string};
 use crate::merkle::Path;
+use crate::rotation::FIRST_GENERATION;
 
 /// The longest key name, in bytes.
 pub const MAX_NAME: usize = 1 << 10;
@@ -93,9 +94,13 @@ impl Version {
         (generation >= self.generation).then_some(Self { generation, step, ..*self })
     }
 
-    /// Whether this is a successor of `base`.
+    /// Whether this is a successor of `base`. The first record of a rotated key may have any tag:
+    /// see [`crate::rotation::Generations::carried`].
     pub fn follows(&self, base: &Self) -> bool {
-        base.successor(self.generation) == Some(*self)
+        let origin = Self { generation: self.generation, ..Self::ABSENT };
+        let is_origin = *base == origin && base.generation > FIRST_GENERATION;
+        let tag = if is_origin { self.tag } else { base.tag };
+        Self { tag, ..*base }.successor(self.generation) == Some(*self)
     }
 }
 

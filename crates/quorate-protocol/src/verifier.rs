@@ -12,7 +12,8 @@ use crate::crypto::{
 use crate::fact::Fact;
 use crate::map::Map;
 use crate::proposal::Proposal;
-use crate::record::{Fingerprint, Hashed, Namespace, Proof, Record, Stamp};
+use crate::record::{Fingerprint, Hashed, Key, Namespace, Proof, Record, Stamp, Version};
+use crate::rotation::{Decree, FIRST_GENERATION, Generations};
 use crate::table::RecentSet;
 
 const CHECKED_ROOTS: usize = 1 << 14;
@@ -49,13 +50,19 @@ impl SignedStatement {
 pub struct Verifier {
     cluster: Cluster,
     writers: BTreeMap<Holder, Verified<Credential>>,
+    rotations: BTreeMap<Namespace, Decree>,
     checked: RecentSet<Digest>,
 }
 
 impl Verifier {
     /// A verifier that knows no writer yet. `seed` keys its hash tables.
     pub fn new(cluster: Cluster, seed: u64) -> Self {
-        Self { cluster, writers: BTreeMap::new(), checked: RecentSet::new(CHECKED_ROOTS, seed) }
+        Self {
+            cluster,
+            writers: BTreeMap::new(),
+            rotations: BTreeMap::new(),
+            checked: RecentSet::new(CHECKED_ROOTS, seed),
+        }
     }
 
     /// Takes in a writer's credential. Returns whether its holder is now known as a writer.
@@ -77,6 +84,33 @@ impl Verifier {
     /// The credential of a known writer.
     pub fn writer(&self, holder: &Holder) -> Option<&Credential> {
         self.writers.get(holder).map(|verified| &verified.0)
+    }
+
+    /// Takes in a verified rotation that is later than the one it knows.
+    pub(crate) fn adopt(&mut self, decree: Decree) {
+        self.rotations.insert(decree.namespace, decree);
+    }
+
+    pub(crate) fn rotation(&self, namespace: &Namespace) -> Option<&Decree> {
+        self.rotations.get(namespace)
+    }
+
+    pub(crate) fn generations(&self, namespace: &Namespace) -> Generations {
+        self.rotation(namespace).map(|decree| decree.generations()).unwrap_or_default()
+    }
+
+    /// Whether the signature of `writer` counts in the version's generation. Nobody's does in one
+    /// that the owner has not begun, or a thief could outrank it in advance.
+    pub(crate) fn permits(&self, writer: &Holder, version: &Version) -> bool {
+        version.generation <= FIRST_GENERATION
+            || (self.rotation(&writer.namespace).and_then(|decree| decree.member(&writer.key)))
+                .is_some_and(|member| version.generation <= member.generation)
+    }
+
+    /// Whether a writer that may do so signed the record of `key` with this stamp.
+    pub(crate) fn record(&mut self, key: &Key, stamp: &Stamp, proof: &Proof) -> bool {
+        self.permits(&Holder { namespace: key.namespace, key: proof.signer }, &stamp.version)
+            && self.signed(key.namespace, stamp.leaf(key), proof)
     }
 
     pub(crate) fn signed_root(
@@ -140,7 +174,9 @@ impl Verifier {
         let mut roots = Vec::with_capacity(records.len());
         let mut hashed = Vec::with_capacity(records.len());
         for record in records {
-            if !is_well_formed(&record.version, None, &record.ciphertext) {
+            if !is_well_formed(&record.version, None, &record.ciphertext)
+                || !self.permits(&record.writer(), &record.version)
+            {
                 return None;
             }
             let stamp = record.stamp();
@@ -155,6 +191,7 @@ impl Verifier {
     pub fn proposal(&mut self, proposal: &Proposal) -> bool {
         let Proposal { key, bid, version, ciphertext, proof } = proposal;
         is_well_formed(version, Some(bid), ciphertext)
+            && self.permits(&proposal.writer(), version)
             && self.signed(key.namespace, bid.leaf(key, &Stamp::of(*version, ciphertext)), proof)
     }
 
@@ -181,6 +218,7 @@ impl Verifier {
                     && signed.is_by(&cluster, &signed.body.signer)
             }
             Fact::Proposal(proposal) => self.proposal(proposal),
+            Fact::Rotation(decree) => decree.is_valid(&cluster),
         }
     }
 }

@@ -18,6 +18,7 @@ use crate::map::{Epoch, SignedMap, SlotSet};
 use crate::merkle::Path;
 use crate::proposal::{Ballot, Proposal};
 use crate::record::{Fingerprint, Height, Id, Key, Proof, Record, Stamp, Version};
+use crate::rotation::Decree;
 use crate::status::Status;
 use crate::storage::Position;
 
@@ -234,13 +235,23 @@ pub enum Reply {
         request: RequestId,
         testimonies: Vec<Option<Signed<Testimony>>>,
     },
+    /// The namespace's latest rotation, before any reply that is given under it. With `frozen`, the
+    /// replica has taken no record of an older generation since it learned of this one.
+    Rotation {
+        decree: Decree,
+        frozen: bool,
+    },
 }
 
 impl Reply {
     /// The request that it answers, if any.
     pub fn request(&self) -> Option<RequestId> {
         match *self {
-            Self::Standing(_) | Self::Map(_) | Self::Writer(_) | Self::Denied(_) => None,
+            Self::Standing(_)
+            | Self::Map(_)
+            | Self::Writer(_)
+            | Self::Denied(_)
+            | Self::Rotation { .. } => None,
             Self::Holds { request, .. }
             | Self::Probed { request, .. }
             | Self::Written { request, .. }

@@ -22,6 +22,10 @@ pub trait Cipher {
 
     /// Decrypts, or returns `None` if it can't.
     fn open(&mut self, key: &Key, version: &Version, ciphertext: &[u8]) -> Option<Vec<u8>>;
+
+    /// Takes this client's share of a rotation. If the share opens, it has the keys of `generation`
+    /// and the one before, and new records use `generation`.
+    fn rekey(&mut self, _generation: u32, _share: &[u8]) {}
 }
 
 /// Maps the current plaintext, if any, to a new one, or to `None` to write nothing. It may be
@@ -81,6 +85,10 @@ pub enum Cause {
     Undecryptable(u32),
     #[error("the key's version can't be raised any further")]
     VersionExhausted,
+    #[error("the data key was rotated to generation {0}, and this credential was not given it")]
+    LeftBehind(u32),
+    #[error("a rotation of the data key caught the write, and another client moved the key first")]
+    Rotated,
 }
 
 /// Why a named replica is no help.

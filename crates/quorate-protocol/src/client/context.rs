@@ -2,7 +2,7 @@
 
 use rand::rngs::ChaCha12Rng;
 
-use super::jobs::Jobs;
+use super::jobs::{JobId, Jobs};
 use super::links::{Group, Link, Links};
 use super::outbox::Outbox;
 use super::{Cause, Cipher, Counters, Obstacle, Output, Tuning};
@@ -12,6 +12,7 @@ use crate::fact::Fact;
 use crate::map::GroupId;
 use crate::proposal::{Ballot, Ceiling};
 use crate::record::{Id, Key};
+use crate::rotation::Generations;
 use crate::time::{Micros, Now, SECOND};
 use crate::verifier::Verifier;
 use crate::wire::{Refusal, Request};
@@ -39,6 +40,10 @@ pub(super) struct Context<C> {
     pub(super) cipher: C,
     pub(super) rng: ChaCha12Rng,
     pub(super) verifier: Verifier,
+    /// From the rotation that the verifier knows.
+    pub(super) generations: Generations,
+    /// Gets that can't end until their keys are carried over.
+    pub(super) uncarried: Vec<(JobId, Id)>,
     pub(super) links: Links,
     pub(super) jobs: Jobs,
     pub(super) outbox: Outbox,

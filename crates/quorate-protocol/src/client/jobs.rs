@@ -26,6 +26,8 @@ pub(super) enum Job {
 /// How a round ended.
 pub(super) enum News {
     Read(Option<Vec<u8>>),
+    /// A step's read found a record that must be carried over first.
+    Uncarried,
     Saved(Certificate),
     Prepared(Prepared),
     Chosen,
@@ -64,6 +66,10 @@ impl Jobs {
 
     pub(super) fn is_open(&self, job: JobId) -> bool {
         self.open.contains_key(&job)
+    }
+
+    pub(super) fn is_operation(&self, job: JobId) -> bool {
+        matches!(self.open.get(&job), Some(Job::Operation { .. }))
     }
 
     pub(super) fn cancel(&mut self, job: JobId) {

@@ -37,6 +37,8 @@ pub(super) struct Session {
     pub(super) numbers: Arc<[u32]>,
     pub(super) introduced: BTreeSet<Holder>,
     pub(super) ceiling: Micros,
+    /// The generation since whose start the replica has taken no older record.
+    pub(super) frozen_for: Option<u32>,
     offered_epoch: u64,
     offered_incarnation: u32,
 }
@@ -182,6 +184,10 @@ impl Links {
         {
             self.add_group(group, |_| None);
         }
+    }
+
+    pub(super) fn nodes(&self) -> Vec<NodeId> {
+        self.places.keys().copied().collect()
     }
 
     pub(super) fn find(&mut self, node: NodeId) -> Option<(GroupId, usize, &mut Link)> {

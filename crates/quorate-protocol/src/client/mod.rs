@@ -5,11 +5,13 @@
 //! | `read`, `sightings` | get |
 //! | `probe` | The first round of a put |
 //! | `update`, `prepare` | compare-and-swap and update |
+//! | `carry` | Following a rotation of the data key |
 //! | `outbox`, `write` | Signed batches, accepts and certificates |
 //! | `round`, `task`, `jobs` | Asking a group, and who waits for the answer |
 //! | `links`, `repute` | Whose answers count, and whom to ask first |
 
 mod api;
+mod carry;
 mod context;
 mod jobs;
 mod links;
@@ -43,6 +45,7 @@ use prepare::Prepare;
 use probe::Probe;
 use read::Read;
 use round::Round;
+use sightings::Sightings;
 use task::{Question, Task};
 use update::{Next, Updates};
 use write::Write;
@@ -87,6 +90,8 @@ impl<C: Cipher> Client<C> {
             tuning,
             cipher,
             verifier: Verifier::new(map.cluster, seed),
+            generations: Default::default(),
+            uncarried: Vec::new(),
             links: Links::new(map),
             jobs: Jobs::new(seed),
             outbox: outbox::Outbox::default(),
@@ -124,17 +129,8 @@ impl<C: Cipher> Client<C> {
             }
             Operation::Get => self.read(job, id),
             _ if !may_write => self.cx.jobs.report(job, News::Failed(Cause::ReadOnly)),
-            Operation::Put(plaintext) => {
-                let probe = Probe::new(&self.cx, job, self.cx.key_of(id), plaintext);
-                self.start(self.cx.group_of(&id), |_, _| Question::Probe(probe));
-            }
-            Operation::Update(function) => {
-                let updates = self.updates.entry(id).or_insert_with(|| {
-                    self.stirred.push(id);
-                    Updates::new(id)
-                });
-                updates.push(job, function);
-            }
+            Operation::Put(plaintext) => self.start_probe(job, id, plaintext),
+            Operation::Update(function) => self.updates_of(id).push(job, function),
         }
     }
 
@@ -152,6 +148,7 @@ impl<C: Cipher> Client<C> {
                 let credential = Some(Box::new(self.cx.credential.clone()));
                 let hello = Request::Hello { credential, epoch: links.map.epoch() };
                 links.outputs.push(Output::Send(node, hello));
+                self.cx.offer_rotation(node);
             }
             Event::Disconnected(node, why) => {
                 links.reset(node, None, Some(Obstacle::Unreachable(why)))
@@ -165,6 +162,9 @@ impl<C: Cipher> Client<C> {
                 if !self.cx.verifier.learn_writer(&credential) {
                     self.caught_lying(node);
                 }
+            }
+            Event::Reply(node, Reply::Rotation { decree, frozen }) => {
+                self.told_rotation(node, &decree, frozen)
             }
             Event::Reply(node, reply) => self.hear(node, reply),
         }
@@ -242,13 +242,21 @@ impl<C: Cipher> Client<C> {
 
     fn start_read(&mut self, jobs: Vec<JobId>, id: Id) -> RequestId {
         self.start(self.cx.group_of(&id), |cx, round| {
-            Question::Read(Read::new(jobs, cx.key_of(id), round.group, round.seats.len()))
+            Question::Read(Read::new(jobs, Sightings::new(cx, id, round.group), round.seats.len()))
         })
+    }
+
+    fn start_probe(&mut self, job: JobId, id: Id, plaintext: Vec<u8>) {
+        if let Err(cause) = self.cx.check_has_key() {
+            return self.cx.jobs.report(job, News::Failed(cause));
+        }
+        let probe = Probe::new(&self.cx, job, self.cx.key_of(id), plaintext);
+        self.start(self.cx.group_of(&id), |_, _| Question::Probe(probe));
     }
 
     fn start_prepare(&mut self, job: JobId, request: crate::wire::Prepare) {
         self.start(self.cx.group_of(&request.id), |cx, round| {
-            Question::Prepare(Box::new(Prepare::new(job, cx.key_of(request.id), request, round)))
+            Question::Prepare(Box::new(Prepare::new(cx, job, request, round)))
         });
     }
 
@@ -337,6 +345,9 @@ impl<C: Cipher> Client<C> {
 
     fn run_updates(&mut self) {
         loop {
+            while let Some((job, id)) = self.cx.uncarried.pop() {
+                self.updates_of(id).push(job, Box::new(|_| None));
+            }
             // News comes first: a step that has ended must not be taken for one that is under way.
             let (id, news) = match self.cx.jobs.news.pop() {
                 Some((id, news)) => (id, Some(news)),
@@ -350,12 +361,16 @@ impl<C: Cipher> Client<C> {
                 Some(news) => updates.hear(&mut self.cx, news),
                 None => updates.resume(&mut self.cx),
             };
-            match next {
-                Next::Wait => {}
-                Next::Prepare(job, request) => self.start_prepare(job, request),
-                Next::Read(job) => self.read(job, id),
-                Next::Idle => drop(self.updates.remove(&id)),
-            }
+            self.take_step(id, next);
+        }
+    }
+
+    fn take_step(&mut self, id: Id, next: Next) {
+        match next {
+            Next::Wait => {}
+            Next::Prepare(job, request) => self.start_prepare(job, request),
+            Next::Read(job) => self.read(job, id),
+            Next::Idle => drop(self.updates.remove(&id)),
         }
     }
 
@@ -379,20 +394,25 @@ impl<C: Cipher> Client<C> {
             Err(MapError::Old(_)) => return,
             Err(_) => return self.caught_lying(node),
         }
+        self.restart_rounds();
+    }
+
+    /// Asks every question again under a new id, so that no earlier answer counts.
+    fn restart_rounds(&mut self) {
         let mut items = self.cx.outbox.drain();
         for (_, task) in self.tasks.drain().collect::<Vec<_>>() {
             match task.question {
                 Question::Read(read) => {
                     self.start_read(read.jobs, read.sightings.key.id);
                 }
-                Question::Probe(mut probe) => {
-                    (0..task.round.seats.len()).for_each(|place| probe.forget(place));
-                    self.start(self.cx.group_of(&probe.key.id), |_, _| Question::Probe(probe));
+                Question::Probe(probe) => {
+                    self.start_probe(probe.job, probe.key.id, probe.plaintext)
                 }
+                Question::Prepare(prepare) if !self.cx.jobs.is_open(prepare.job) => {}
                 Question::Prepare(prepare) => self.start_prepare(prepare.job, prepare.request),
                 Question::Write(write) => items.extend(write.into_items()),
             }
         }
-        items.into_iter().for_each(|(job, item)| self.cx.post(job, item));
+        items.into_iter().for_each(|(job, item)| self.repost(job, item));
     }
 }

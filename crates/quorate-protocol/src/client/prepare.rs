@@ -9,24 +9,29 @@ use super::sightings::Sightings;
 use super::{Cause, Cipher, Progress};
 use crate::map::GroupId;
 use crate::proposal::{Ballot, Proposal};
-use crate::record::{Key, Stamp, Version};
+use crate::record::{Stamp, Version};
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{self, Answer, Pursuit, Request, Want};
 
 /// A version and ciphertext that could follow a base.
 pub(super) type Successor = (Version, Bytes);
 
+/// The record to build on.
+pub(super) struct Base {
+    pub(super) stamp: Stamp,
+    pub(super) ciphertext: Bytes,
+    pub(super) plaintext: Option<Vec<u8>>,
+    /// The base that proposals name: its version, or the generation's origin if that is later.
+    pub(super) instance: Version,
+    /// Whether 2f+1 hold it or higher, so that it may be returned as read.
+    pub(super) is_saved: bool,
+    /// The proposal that must be finished first.
+    pub(super) unfinished: Option<Successor>,
+}
+
 /// What a prepare found.
 pub(super) enum Prepared {
-    /// The base to build on.
-    Base {
-        version: Version,
-        plaintext: Option<Vec<u8>>,
-        /// Whether 2f+1 hold it or higher, so that it may be returned as read.
-        is_saved: bool,
-        /// The proposal that must be finished first.
-        unfinished: Option<Successor>,
-    },
+    Base(Box<Base>),
     /// The pursued instance chose this.
     Decided(Stamp),
     /// The pursued instance may still be open. This is the highest proposal in it, if one is later
@@ -77,7 +82,7 @@ enum Stance {
 pub(super) struct Prepare {
     pub(super) job: JobId,
     pub(super) request: wire::Prepare,
-    sightings: Sightings,
+    pub(super) sightings: Sightings,
     stances: Vec<Stance>,
     asked_for_value: bool,
     /// When 2f+1 had first replied.
@@ -85,10 +90,15 @@ pub(super) struct Prepare {
 }
 
 impl Prepare {
-    pub(super) fn new(job: JobId, key: Key, request: wire::Prepare, round: &mut Round) -> Self {
+    pub(super) fn new(
+        cx: &Context<impl Cipher>,
+        job: JobId,
+        request: wire::Prepare,
+        round: &mut Round,
+    ) -> Self {
         round.wide = true;
         let stances = round.seats.iter().map(|_| Stance::Unknown).collect();
-        let sightings = Sightings::new(key, round.group);
+        let sightings = Sightings::new(cx, request.id, round.group);
         Self { job, request, sightings, stances, asked_for_value: false, quorate_at: None }
     }
 
@@ -176,20 +186,21 @@ impl Prepare {
                 self.sightings.at_most(stamp).count() >= quorum
                     && self.sightings.is_authentic(cx, *index)
             })?;
-        let unfinished =
-            self.highest_on(cx, group, stamp.version).map(|p| (p.version, p.ciphertext));
+        let instance = stamp.version.max(cx.generations.origin());
+        let unfinished = self.highest_on(cx, group, instance).map(|p| (p.version, p.ciphertext));
         if self.sightings.at_most(&stamp).count() < quorum {
             return None;
         }
         let is_saved = self.sightings.at_least(&stamp).count() >= quorum;
-        Some(self.sightings.open(cx, index).map_or_else(News::Failed, |plaintext| {
-            News::Prepared(Prepared::Base {
-                version: stamp.version,
-                plaintext,
-                is_saved,
-                unfinished,
-            })
-        }))
+        let plaintext = match self.sightings.open(cx, index) {
+            Ok(plaintext) => plaintext,
+            // A thief's rubbish must not stop a rotation. It stays unreadable.
+            Err(_) if self.sightings.is_old(&stamp) => Some(Vec::new()),
+            Err(cause) => return Some(News::Failed(cause)),
+        };
+        let ciphertext = self.sightings.ciphertext(index);
+        let base = Base { stamp, ciphertext, plaintext, instance, is_saved, unfinished };
+        Some(News::Prepared(Prepared::Base(Box::new(base))))
     }
 
     /// Seeing no proposal, or a rival's, does not mean that the pursuer lost. Only the exact

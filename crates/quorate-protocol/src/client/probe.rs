@@ -15,7 +15,7 @@ pub(super) type Header = Box<(Stamp, Proof)>;
 pub(super) struct Probe {
     pub(super) job: JobId,
     pub(super) key: Key,
-    plaintext: Vec<u8>,
+    pub(super) plaintext: Vec<u8>,
     proposed: Height,
     /// A member's place, and its header unless that is lower than proposed.
     answers: Vec<(usize, Option<Header>)>,
@@ -51,7 +51,7 @@ impl Probe {
                 return Some(Ok(self.proposed));
             };
             let (stamp, proof) = &**shown;
-            if cx.verifier.signed(self.key.namespace, stamp.leaf(&self.key), proof) {
+            if cx.verifier.record(&self.key, stamp, proof) {
                 let Height { generation, counter } = stamp.version.height();
                 if generation > self.proposed.generation {
                     return Some(Err(Cause::Undecryptable(generation)));

@@ -5,9 +5,13 @@ use super::jobs::{JobId, News};
 use super::round::Round;
 use super::sightings::Sightings;
 use super::{Cipher, Progress};
-use crate::map::GroupId;
-use crate::record::{Key, Record, Stamp};
+use crate::credential::Role;
+use crate::record::{Record, Stamp};
+use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Answer, Request, Want};
+
+/// How often a parked read asks again.
+const PARKED_FOR: Micros = 50 * MILLISECOND;
 
 pub(super) struct Read {
     /// All began before the first request was sent.
@@ -19,12 +23,14 @@ pub(super) struct Read {
     /// How many members showed a whole record unasked, as they do just after a write.
     volunteered: usize,
     rounds: usize,
+    /// Whether it waits for a writer to carry the key into the current generation.
+    is_parked: bool,
 }
 
 impl Read {
-    pub(super) fn new(jobs: Vec<JobId>, key: Key, group: GroupId, members: usize) -> Self {
+    pub(super) fn new(jobs: Vec<JobId>, sightings: Sightings, members: usize) -> Self {
         let asked = vec![(Want::Fingerprint, Stamp::ABSENT); members];
-        Self { jobs, sightings: Sightings::new(key, group), asked, volunteered: 0, rounds: 1 }
+        Self { jobs, sightings, asked, volunteered: 0, rounds: 1, is_parked: false }
     }
 
     /// Forgets what a member was asked, so that it can be asked again.
@@ -81,6 +87,7 @@ impl Read {
     fn write_back_target(&mut self, cx: &mut Context<impl Cipher>) -> Option<(Record, Stamp)> {
         let (sightings, quorum) = (&mut self.sightings, cx.quorum());
         let (high, low): (Vec<_>, Vec<_>) = (sightings.in_order().into_iter())
+            .filter(|(stamp, _)| !sightings.is_old(stamp))
             .partition(|(stamp, _)| sightings.at_most(stamp).count() >= quorum);
         let is_first = self.asked.iter().all(|(_, written)| *written == Stamp::ABSENT);
         let hopeful = low.into_iter().rev().filter(|_| is_first);
@@ -138,6 +145,12 @@ impl Read {
             self.finish(cx, round, index);
             return Progress::Finished;
         }
+        if self.is_parked {
+            if !late {
+                return Progress::Waiting;
+            }
+            return self.unpark(cx, round);
+        }
         self.recruit(cx, round);
         if !round.gives_up(cx, late) && round.is_waiting() {
             return Progress::Waiting;
@@ -149,7 +162,42 @@ impl Read {
         if asked_more {
             self.rounds += 1;
             round.wake = cx.now.steady + 2 * cx.hedge(round.group);
+        } else if self.is_stuck_on_old(cx) {
+            if cx.credential.grant.body.role == Role::Writer && cx.check_has_key().is_ok() {
+                self.jobs.iter().for_each(|&job| self.hand_over(cx, job));
+                return Progress::Finished;
+            }
+            self.is_parked = true;
+            round.wake = cx.now.steady + PARKED_FOR.max(2 * cx.hedge(round.group));
         }
+        Progress::Waiting
+    }
+
+    /// Whether it has found a record to return, but one that replicas no longer take back.
+    fn is_stuck_on_old(&mut self, cx: &mut Context<impl Cipher>) -> bool {
+        let sightings = &mut self.sightings;
+        sightings.in_order().into_iter().any(|(stamp, index)| {
+            sightings.is_old(&stamp)
+                && sightings.at_most(&stamp).count() >= cx.quorum()
+                && sightings.is_authentic(cx, index)
+        })
+    }
+
+    /// Leaves a job to the key's updates, which carry it over and then read it.
+    fn hand_over(&self, cx: &mut Context<impl Cipher>, job: JobId) {
+        if cx.jobs.is_operation(job) {
+            cx.uncarried.push((job, self.sightings.key.id));
+        } else {
+            cx.jobs.report(job, News::Uncarried);
+        }
+    }
+
+    fn unpark(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Progress {
+        let sightings = Sightings::new(cx, self.sightings.key.id, round.group);
+        let fresh = Self::new(std::mem::take(&mut self.jobs), sightings, self.asked.len());
+        *self = Self { rounds: self.rounds, ..fresh };
+        round.seats.iter_mut().for_each(|seat| seat.asked = false);
+        self.ask_for_records(cx, round);
         Progress::Waiting
     }
 
@@ -161,8 +209,14 @@ impl Read {
             cx.link(round.group, place).repute.dissented();
         }
         let result = self.sightings.open(cx, index);
+        let is_old = self.sightings.stamp(index).is_some_and(|stamp| self.sightings.is_old(stamp));
         for (result, &job) in std::iter::repeat_n(result, self.jobs.len()).zip(&self.jobs) {
-            cx.jobs.report(job, result.map_or_else(News::Failed, News::Read));
+            // An update leaves its key carried over, even if it writes nothing.
+            if is_old && !cx.jobs.is_operation(job) {
+                self.hand_over(cx, job);
+            } else {
+                cx.jobs.report(job, result.map_or_else(News::Failed, News::Read));
+            }
         }
     }
 }

@@ -14,7 +14,8 @@ use bytes::Bytes;
 use super::context::Context;
 use super::{Cause, Cipher};
 use crate::map::GroupId;
-use crate::record::{Fingerprint, Key, Proof, Record, Stamp, Version};
+use crate::record::{Fingerprint, Id, Key, Proof, Record, Stamp, Version};
+use crate::rotation::Generations;
 use crate::wire::Answer;
 
 /// A record that somebody has named, or the key's absence.
@@ -32,11 +33,31 @@ pub(super) struct Sightings {
     candidates: Vec<Candidate>,
     /// A member's place and a candidate's index, sorted by place and then by arrival.
     answers: Vec<(usize, usize)>,
+    generations: Generations,
+    /// The members that may have taken an old record after they had denied holding it.
+    thawed: Vec<usize>,
 }
 
 impl Sightings {
-    pub(super) fn new(key: Key, group: GroupId) -> Self {
-        Self { key, group, candidates: Vec::new(), answers: Vec::with_capacity(10) }
+    pub(super) fn new(cx: &Context<impl Cipher>, id: Id, group: GroupId) -> Self {
+        let (key, generations) = (cx.key_of(id), cx.generations);
+        let (candidates, answers, thawed) = (Vec::new(), Vec::with_capacity(10), Vec::new());
+        Self { key, group, candidates, answers, generations, thawed }
+    }
+
+    /// Call it before taking in a member's answer.
+    pub(super) fn note_thaw(&mut self, cx: &mut Context<impl Cipher>, place: usize) {
+        if self.generations.is_under_way() && !self.thawed.contains(&place) {
+            let session = cx.link(self.group, place).session.as_ref();
+            if session.and_then(|s| s.frozen_for) != Some(self.generations.origin().generation) {
+                self.thawed.push(place);
+            }
+        }
+    }
+
+    /// Whether this is a record that has yet to be carried into the current generation.
+    pub(super) fn is_old(&self, stamp: &Stamp) -> bool {
+        self.generations.is_old(&stamp.version) && *stamp != Stamp::ABSENT
     }
 
     fn candidate(&mut self, fingerprint: Option<Fingerprint>) -> usize {
@@ -60,7 +81,9 @@ impl Sightings {
         known.unwrap_or_else(|| {
             let stamp = Stamp::of(version, &ciphertext);
             let index = self.candidate(Some(Fingerprint::of(&stamp.leaf(&self.key))));
-            self.candidates[index].contents = Some((stamp, ciphertext));
+            let is_void = self.generations.is_void(&version);
+            self.candidates[index].contents =
+                Some(if is_void { (Stamp::ABSENT, Bytes::new()) } else { (stamp, ciphertext) });
             index
         })
     }
@@ -77,7 +100,9 @@ impl Sightings {
                 if record.key == self.key && record.version > Version::ABSENT =>
             {
                 let index = self.shown(record.version, record.ciphertext);
-                self.candidates[index].unchecked.push((place, record.proof));
+                if !self.generations.is_void(&record.version) {
+                    self.candidates[index].unchecked.push((place, record.proof));
+                }
                 index
             }
             _ => return false,
@@ -110,9 +135,13 @@ impl Sightings {
         self.members(move |index| self.stamp(index).is_some_and(|held| held <= stamp))
     }
 
-    /// The members known to hold `stamp` or a higher one.
+    /// The members known to hold `stamp` or a higher one. For an old record it must be an old one,
+    /// held since before the rotation, since only that binds whoever carries the key over.
     pub(super) fn at_least(&self, stamp: &Stamp) -> impl Iterator<Item = usize> {
-        self.members(move |index| self.stamp(index) >= Some(stamp))
+        let is_old = self.is_old(stamp);
+        let binds = move |held: &Stamp| held >= stamp && (!is_old || self.is_old(held));
+        self.members(move |index| self.stamp(index).is_some_and(binds))
+            .filter(move |place| !is_old || !self.thawed.contains(place))
     }
 
     /// The candidates whose contents are known, lowest first.
@@ -148,7 +177,7 @@ impl Sightings {
         let Candidate { contents, unchecked, checked, .. } = &mut self.candidates[index];
         let (stamp, ciphertext) = contents.as_ref()?;
         while let Some((place, proof)) = unchecked.pop_if(|_| checked.is_none()) {
-            if cx.verifier.signed(self.key.namespace, stamp.leaf(&self.key), &proof) {
+            if cx.verifier.record(&self.key, stamp, &proof) {
                 *checked = Some(proof);
             } else {
                 cx.link(self.group, place).repute.lied();
@@ -164,7 +193,7 @@ impl Sightings {
     }
 
     pub(super) fn is_authentic(&mut self, cx: &mut Context<impl Cipher>, index: usize) -> bool {
-        self.candidates[index].fingerprint.is_none()
+        self.stamp(index) == Some(&Stamp::ABSENT)
             || self.members(|other| other == index).count() > cx.faults()
             || self.proven(cx, index).is_some()
     }
@@ -175,12 +204,18 @@ impl Sightings {
         cx: &mut Context<impl Cipher>,
         index: usize,
     ) -> Result<Option<Vec<u8>>, Cause> {
-        let Candidate { fingerprint: Some(_), contents: Some((stamp, ciphertext)), .. } =
-            &self.candidates[index]
+        let contents = self.candidates[index].contents.as_ref();
+        let Some((stamp, ciphertext)) = contents.filter(|(stamp, _)| *stamp != Stamp::ABSENT)
         else {
             return Ok(None);
         };
         let plaintext = cx.cipher.open(&self.key, &stamp.version, ciphertext);
-        plaintext.map(Some).ok_or(Cause::Undecryptable(stamp.version.generation))
+        plaintext.map(Some).ok_or_else(|| {
+            cx.check_has_key().err().unwrap_or(Cause::Undecryptable(stamp.version.generation))
+        })
+    }
+
+    pub(super) fn ciphertext(&self, index: usize) -> Bytes {
+        self.candidates[index].contents.as_ref().map(|shown| shown.1.clone()).unwrap_or_default()
     }
 }

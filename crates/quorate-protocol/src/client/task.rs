@@ -55,6 +55,11 @@ impl Task {
         if !self.round.replied(place) {
             return;
         }
+        match &mut self.question {
+            Question::Read(read) => read.sightings.note_thaw(cx, place),
+            Question::Prepare(prepare) => prepare.sightings.note_thaw(cx, place),
+            _ => {}
+        }
         let is_sound = match (&mut self.question, reply) {
             (_, Reply::Refused { why, .. }) => {
                 self.round.refused(place, why);

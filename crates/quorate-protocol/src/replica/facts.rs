@@ -10,6 +10,7 @@ use crate::crypto::{Digest, HashDomain, Signed};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Incarnation, Standing};
 use crate::map::{SignedMap, slot};
+use crate::record::Key;
 use crate::storage::{Damaged, Storage};
 
 impl<S: Storage> Replica<S> {
@@ -22,7 +23,11 @@ impl<S: Storage> Replica<S> {
             Fact::Incarnation(signed) if !self.next.map.nodes.contains_key(&signed.body.node) => {
                 false
             }
-            Fact::Proposal(proposal) => self.kept.contains(slot(&proposal.key.id)),
+            Fact::Proposal(proposal) => {
+                let Key { namespace, id } = &proposal.key;
+                self.kept.contains(slot(id))
+                    && !self.verifier.generations(namespace).is_old(&proposal.version)
+            }
             _ => self.facts.get(&fact.topic()).is_none_or(|known| fact.outranks(known)),
         };
         if !is_news {
@@ -63,6 +68,9 @@ impl<S: Storage> Replica<S> {
             self.staging.wait(Waiter::Ceiling(body.namespace, body.time));
         } else {
             self.lasting_digest = None;
+        }
+        if let Fact::Rotation(decree) = &fact {
+            self.rotate(decree.clone());
         }
         self.facts.insert(topic, fact);
         match topic {
@@ -152,6 +160,9 @@ impl<S: Storage> Replica<S> {
         }
         self.choose_peers();
         self.announce();
+        if self.is_merging() {
+            self.thaw();
+        }
     }
 
     /// Brings the standing up to date.

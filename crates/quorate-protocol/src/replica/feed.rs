@@ -59,10 +59,17 @@ impl<S: Storage> Replica<S> {
             _ => None,
         };
         let proposals = self.acceptor.live_after(after_proposal);
-        let mut rest = (self.facts.range((after.map_or(Unbounded, Excluded), Unbounded)))
-            .map(|(_, fact)| fact.clone())
+        let proposals =
+            proposals.take_while(|_| !lasting && !matches!(after, Some(Topic::Rotation(_))));
+        let kept = |rotations: bool| {
+            (self.facts.range((after.map_or(Unbounded, Excluded), Unbounded)))
+                .filter(move |(topic, _)| matches!(topic, Topic::Rotation(_)) == rotations)
+                .filter(move |(topic, _)| !lasting || topic.is_lasting())
+                .map(|(_, fact)| fact.clone())
+        };
+        let mut rest = kept(false)
             .chain(proposals.map(|proposal| Fact::Proposal(Box::new(proposal.clone()))))
-            .take_while(|fact| !lasting || fact.topic().is_lasting())
+            .chain(kept(true))
             .peekable();
         let (mut facts, mut bytes) = (Vec::new(), 0);
         let limit = self.tuning.page_records.min(FETCH_KEYS);

@@ -91,6 +91,7 @@ impl<S: Storage> Replica<S> {
                 true
             }
             Reply::Writer(credential) => self.verifier.learn_writer(&credential),
+            Reply::Rotation { decree, .. } => self.learn(Fact::Rotation(decree))?,
             reply => {
                 let is_awaited = |(asked, _): &mut (RequestId, _)| Some(*asked) == reply.request();
                 let Some((_, sent)) = follower.asked.take_if(is_awaited) else { return Ok(()) };
@@ -332,7 +333,7 @@ impl<S: Storage> Replica<S> {
         page: Box<Page>,
         mut missing: VecDeque<(Key, Fingerprint)>,
         asked: Vec<(Key, Fingerprint)>,
-        records: Vec<Record>,
+        mut records: Vec<Record>,
         covered: usize,
     ) -> Result<bool, Damaged> {
         for (key, _) in &asked {
@@ -351,6 +352,7 @@ impl<S: Storage> Replica<S> {
         if covered == 0 || !is_whole || given.next().is_some() {
             return Ok(false);
         }
+        records.retain(|record| self.wants_from_peer(record));
         let Some(records) = self.verifier.records(records, &mut self.rng) else { return Ok(false) };
         let mut news = 0;
         for record in records {

@@ -7,6 +7,7 @@
 //! | `acceptor`, `paxos` | Compare-and-swap |
 //! | `staging`, `records`, `state` | The disk |
 //! | `facts` | Maps, incarnations, credentials and ceilings |
+//! | `rotations` | Closing a generation of a data key |
 //! | `feed`, `follower`, `peers` | Repair |
 //! | `merge` | When it may vote |
 
@@ -23,6 +24,7 @@ mod peers;
 mod reads;
 mod records;
 mod requests;
+mod rotations;
 mod sessions;
 mod staging;
 mod state;
@@ -41,7 +43,7 @@ use crate::crypto::{Digest, SecretKey, Verified};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Standing};
 use crate::map::{Map, MapError, NodeId, SlotSet, slot};
-use crate::record::Id;
+use crate::record::{Id, Namespace};
 use crate::status::{Counters, Status};
 use crate::storage::{Damaged, Position, Storage};
 use crate::time::{Micros, Now, SECOND};
@@ -86,6 +88,7 @@ pub struct Replica<S> {
     /// All but proposals, which the acceptor has, and its own incarnation.
     facts: BTreeMap<Topic, Fact>,
     lasting_digest: Option<Digest>,
+    closures: BTreeMap<Namespace, rotations::Closure>,
     verifier: Verifier,
     records: Records<S>,
     lookups: Vec<Lookup>,
@@ -161,6 +164,7 @@ impl<S: Storage> Replica<S> {
             sources: Vec::new(),
             facts: BTreeMap::new(),
             lasting_digest: None,
+            closures: BTreeMap::new(),
             verifier: Verifier::new(state.map.cluster, seed),
             records: Records::new(storage, seed),
             lookups: Vec::new(),
@@ -214,6 +218,7 @@ impl<S: Storage> Replica<S> {
                     self.supersede(proposal.key, self.records.version(&proposal.key)?);
                     continue;
                 }
+                Fact::Rotation(decree) => self.verifier.adopt(decree.clone()),
                 _ => {}
             }
             self.facts.insert(fact.topic(), fact);
@@ -263,6 +268,7 @@ impl<S: Storage> Replica<S> {
             match waiter {
                 Waiter::Vote(vote) => votes.push(vote),
                 Waiter::Ceiling(namespace, time) => self.acceptor.raise_ceiling(namespace, time),
+                Waiter::Rotation(namespace, rank) => self.rotation_landed(namespace, rank),
                 Waiter::Fence { session, request } => {
                     self.sessions.reply(session, Reply::Done { request })
                 }

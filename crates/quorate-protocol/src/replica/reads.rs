@@ -63,6 +63,7 @@ impl<S: Storage> Replica<S> {
     ) -> Outcome {
         let (key, stamp) = (record.key, record.stamp());
         self.check_serves(&key.id)?;
+        self.check_generation(&record.writer(), &record.version)?;
         if !self.records.is_below(&key, &stamp)? {
             return self.confirm_write_back(session, request, key, stamp);
         }

@@ -58,6 +58,9 @@ impl<S: Storage> Replica<S> {
             open.grant = Some(grant);
         }
         open.epoch = Some(epoch);
+        if let Some(namespace) = open.grant.as_ref().map(|grant| grant.namespace) {
+            self.tell_rotation(session, namespace);
+        }
         self.sessions.bring_up_to_date(session);
         Ok(())
     }
@@ -73,6 +76,9 @@ impl<S: Storage> Replica<S> {
         let namespace = holder.namespace;
         let key = |id| Key { namespace, id };
         let writes = role == Role::Writer;
+        if request.id().is_some() {
+            self.check_closed(&namespace)?;
+        }
         match request {
             Request::Read { request, id, want } => {
                 self.lookups.push(Lookup {

@@ -1,6 +1,6 @@
 //! Who is at the other end of each session, and what it has been told.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::{Output, SessionId};
@@ -8,6 +8,8 @@ use crate::credential::{Grant, Holder};
 use crate::crypto::PublicKey;
 use crate::incarnation::Standing;
 use crate::map::{Epoch, Map};
+use crate::record::Namespace;
+use crate::rotation::{Decree, Rank};
 use crate::storage::Position;
 use crate::table::{Table, table};
 use crate::time::{Micros, Now, SECOND};
@@ -33,6 +35,8 @@ pub(super) struct Session {
     /// The serial number of the last standing that it was sent.
     told: u64,
     introduced: BTreeSet<Holder>,
+    /// The rotations that it has been sent.
+    rotations: BTreeMap<Namespace, Rank>,
 }
 
 /// Every reply passes through here, so none leaves before the standing that it is given under.
@@ -74,6 +78,7 @@ impl Sessions {
             opened: now,
             told: 0,
             introduced: BTreeSet::new(),
+            rotations: BTreeMap::new(),
         };
         self.open.insert(id, session);
     }
@@ -124,8 +129,26 @@ impl Sessions {
         self.reply(id, Reply::Refused { request, why });
     }
 
-    /// Sends a writer's credential, unless the session has had it.
+    pub(super) fn clients_of(&self, namespace: Namespace) -> Vec<SessionId> {
+        let is_client = |s: &Session| s.grant.as_ref().is_some_and(|g| g.namespace == namespace);
+        self.open.iter().filter(|(_, session)| is_client(session)).map(|(&id, _)| id).collect()
+    }
+
+    pub(super) fn tell_rotation(&mut self, id: SessionId, decree: &Decree, frozen: bool) {
+        if let Some(session) = self.open.get_mut(&id) {
+            session.rotations.insert(decree.namespace, decree.rank());
+            self.reply(id, Reply::Rotation { decree: decree.clone(), frozen });
+        }
+    }
+
+    /// Sends a writer's credential and its namespace's rotation, unless the session has had them.
     pub(super) fn introduce(&mut self, id: SessionId, writer: Holder, verifier: &Verifier) {
+        if let Some(decree) = verifier.rotation(&writer.namespace)
+            && let Some(session) = self.open.get(&id)
+            && session.rotations.get(&writer.namespace) != Some(&decree.rank())
+        {
+            self.tell_rotation(id, decree, false);
+        }
         if let Some(session) = self.open.get_mut(&id)
             && !session.introduced.contains(&writer)
             && let Some(credential) = verifier.writer(&writer)

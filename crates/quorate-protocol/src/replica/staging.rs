@@ -9,6 +9,7 @@ use super::{Marker, Output, SessionId};
 use crate::crypto::Verified;
 use crate::map::SlotSet;
 use crate::record::{Hashed, Key, Namespace, Stamp};
+use crate::rotation::Rank;
 use crate::storage::Commit;
 use crate::table::{Table, table};
 use crate::time::{MILLISECOND, Micros, SECOND};
@@ -28,6 +29,7 @@ pub(super) enum Waiter {
     Promise(Suitor),
     Fence { session: SessionId, request: RequestId },
     Ceiling(Namespace, Micros),
+    Rotation(Namespace, Rank),
 }
 
 impl Waiter {
@@ -38,7 +40,7 @@ impl Waiter {
             | Self::WriteBack { session, request, .. }
             | Self::Promise(Suitor { session, request, .. })
             | Self::Fence { session, request } => Some((session, request)),
-            Self::Ceiling(..) => None,
+            Self::Ceiling(..) | Self::Rotation(..) => None,
         }
     }
 }

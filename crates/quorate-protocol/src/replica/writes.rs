@@ -113,6 +113,7 @@ impl<S: Storage> Replica<S> {
         let Unchecked { session, request, writer, batch, stamps, tree, bytes } = unchecked;
         // The map may have changed since the batch arrived.
         batch.items.iter().try_for_each(|item| self.check_serves(&item.id))?;
+        batch.items.iter().try_for_each(|item| self.check_generation(&writer, &item.version))?;
         if self.staging.is_disk_full() {
             return Err(Refusal::DiskFull.into());
         }

@@ -3,11 +3,16 @@
 //! A client runs one instance of a key at a time. All its updates that were waiting when the prepare
 //! was sent ride in it, applied in order.
 
+mod crossing;
+
+use std::sync::Arc;
+
 use bytes::Bytes;
 
+use super::carry::Stranded;
 use super::context::Context;
 use super::jobs::{Job, JobId, News};
-use super::prepare::{Prepared, Rebuff, Successor};
+use super::prepare::{Base, Prepared, Rebuff, Successor};
 use super::{Cause, Cipher, Success, UpdateFn};
 use crate::batch::Item;
 use crate::certificate::Certificate;
@@ -22,12 +27,24 @@ struct Rider {
     /// What the function was last given, and whether it wrote.
     found: Option<Vec<u8>>,
     wrote: bool,
+    /// What it had signed in a generation that is now closed, until the fate of that is known.
+    stranded: Option<Arc<Stranded>>,
+    /// Whether it is a put that a rotation caught.
+    is_put: bool,
+}
+
+impl Rider {
+    fn new(job: JobId, function: UpdateFn) -> Self {
+        Self { job, function, found: None, wrote: false, stranded: None, is_put: false }
+    }
 }
 
 /// The riders' own proposal, while it may have been accepted or is known to be chosen.
 struct Own {
     pursuit: Pursuit,
     successor: Successor,
+    /// Whether it has been sent to be stored.
+    is_chosen: bool,
 }
 
 /// The round that the client should start for a key.
@@ -73,7 +90,7 @@ impl Updates {
     }
 
     pub(super) fn push(&mut self, job: JobId, function: UpdateFn) {
-        self.queue.push(Rider { job, function, found: None, wrote: false });
+        self.queue.push(Rider::new(job, function));
     }
 
     /// Starts an instance if none is under way, or if nobody waits for that one any longer.
@@ -111,7 +128,14 @@ impl Updates {
         if self.riders.is_empty() {
             return Next::Idle;
         }
+        if let Err(cause) = cx.check_has_key() {
+            return self.fail(cx, cause);
+        }
         let Some(ballot) = cx.ballot(above) else { return self.fail(cx, Cause::VersionExhausted) };
+        self.prepare_under(cx, ballot)
+    }
+
+    fn prepare_under(&mut self, cx: &mut Context<impl Cipher>, ballot: Ballot) -> Next {
         self.ballot = Some(ballot);
         cx.counters.prepares += 1;
         let hedge = cx.hedge(cx.group_of(&self.id));
@@ -142,7 +166,8 @@ impl Updates {
     }
 
     fn succeed(&mut self, cx: &mut Context<impl Cipher>, certificate: Option<Certificate>) -> Next {
-        for Rider { job, found, wrote, .. } in self.riders.drain(..) {
+        for Rider { job, found, wrote, is_put, .. } in self.riders.drain(..) {
+            let found = found.filter(|_| !is_put);
             cx.jobs.succeed(
                 job,
                 Success { found, certificate: certificate.clone().filter(|_| wrote) },
@@ -161,7 +186,10 @@ impl Updates {
 
     fn set_own(&mut self, cx: &mut Context<impl Cipher>, own: Option<Own>) {
         for rider in &self.riders {
-            cx.jobs.set_may_apply(rider.job, rider.wrote && own.is_some());
+            cx.jobs.set_may_apply(
+                rider.job,
+                rider.wrote && (own.is_some() || rider.stranded.is_some()),
+            );
         }
         self.own = own;
     }
@@ -177,6 +205,9 @@ impl Updates {
         let bid = base.zip(self.ballot).map(|(base, ballot)| Bid { base, ballot });
         let (version, ciphertext): (Version, Bytes) = successor.clone();
         self.carried = Some(successor);
+        if let Some(own) = &mut self.own {
+            own.is_chosen = bid.is_none();
+        }
         let step = self.begin_step(cx);
         cx.post(step, Item { id: self.id, version, bid, ciphertext });
         Next::Wait
@@ -185,7 +216,11 @@ impl Updates {
     fn prepared(&mut self, cx: &mut Context<impl Cipher>, prepared: Prepared) -> Next {
         self.rebuffs = 0;
         match (prepared, &self.own) {
-            (Prepared::Base { version: base, plaintext, is_saved, unfinished }, _) => {
+            (Prepared::Base(mut base), _) => {
+                if let Some(next) = self.cross(cx, &mut base) {
+                    return next;
+                }
+                let Base { instance: base, plaintext, is_saved, unfinished, .. } = *base;
                 match (self.evaluate(cx, plaintext), unfinished) {
                     (None, _) if is_saved => self.succeed(cx, None),
                     // A comparison that fails is a read, and must leave its value saved like one.
@@ -216,15 +251,18 @@ impl Updates {
     }
 
     fn propose(&mut self, cx: &mut Context<impl Cipher>, base: Version, plaintext: &[u8]) -> Next {
-        let Some((version, since)) = base.successor(cx.cipher.generation()).zip(self.ballot) else {
+        let Some(version) = base.successor(cx.cipher.generation()) else {
             return self.fail(cx, Cause::VersionExhausted);
         };
         let successor = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
-        self.set_own(
-            cx,
-            Some(Own { pursuit: Pursuit { base, since }, successor: successor.clone() }),
-        );
+        self.stake(cx, base, &successor);
         self.send(cx, Some(base), successor)
+    }
+
+    /// Makes `successor` the riders' own proposal.
+    fn stake(&mut self, cx: &mut Context<impl Cipher>, base: Version, successor: &Successor) {
+        let pursuit = Pursuit { base, since: self.ballot.unwrap_or_default() };
+        self.set_own(cx, Some(Own { pursuit, successor: successor.clone(), is_chosen: false }));
     }
 
     /// Takes f+1 members' word for a promise. Fewer may be lying, so it moves toward their claim in
@@ -262,6 +300,7 @@ impl Updates {
                 None => self.succeed(cx, None),
                 Some(_) => self.prepare(cx, 0),
             },
+            News::Uncarried => self.prepare(cx, 0),
             News::Failed(cause) => self.fail(cx, cause),
         }
     }

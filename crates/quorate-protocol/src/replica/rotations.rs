@@ -1,0 +1,92 @@
+//! A replica's part in rotating a data key: closing the old generation, and saying so.
+
+use super::staging::Waiter;
+use super::{Replica, SessionId};
+use crate::credential::Holder;
+use crate::map::slot;
+use crate::record::{Namespace, Record, Version};
+use crate::rotation::{Decree, Rank};
+use crate::storage::Storage;
+use crate::wire::Refusal;
+
+/// How a rotation stands on this replica.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Closure {
+    /// The rotation that is still on its way to the disk.
+    pending: Option<Rank>,
+    /// Whether it is sure to have taken no old record since the generation was closed.
+    frozen: bool,
+}
+
+impl<S: Storage> Replica<S> {
+    /// Acts on a verified rotation that is news, and has just been staged.
+    pub(super) fn rotate(&mut self, decree: Decree) {
+        let namespace = decree.namespace;
+        let known = self.verifier.rotation(&namespace).map(|known| known.generation);
+        let is_merging = self.is_merging();
+        let closure = self.closures.entry(namespace).or_default();
+        closure.pending = Some(decree.rank());
+        if known != Some(decree.generation) {
+            closure.frozen = !is_merging;
+        }
+        self.staging.wait(Waiter::Rotation(namespace, decree.rank()));
+        self.verifier.adopt(decree);
+        self.tell_rotation_to_clients(namespace);
+    }
+
+    pub(super) fn rotation_landed(&mut self, namespace: Namespace, rank: Rank) {
+        if let Some(closure) = self.closures.get_mut(&namespace) {
+            closure.pending.take_if(|pending| *pending == rank);
+        }
+    }
+
+    /// A merge takes old records from anybody, even those that a liar has kept back until now.
+    pub(super) fn thaw(&mut self) {
+        let frozen = self.closures.iter_mut().filter_map(|(namespace, closure)| {
+            std::mem::take(&mut closure.frozen).then_some(*namespace)
+        });
+        for namespace in frozen.collect::<Vec<_>>() {
+            self.tell_rotation_to_clients(namespace);
+        }
+    }
+
+    fn tell_rotation_to_clients(&mut self, namespace: Namespace) {
+        for session in self.sessions.clients_of(namespace) {
+            self.tell_rotation(session, namespace);
+        }
+    }
+
+    pub(super) fn tell_rotation(&mut self, session: SessionId, namespace: Namespace) {
+        if let Some(decree) = self.verifier.rotation(&namespace) {
+            let frozen = self.closures.get(&namespace).is_some_and(|closure| closure.frozen);
+            self.sessions.tell_rotation(session, decree, frozen);
+        }
+    }
+
+    /// A client that has offered a rotation takes each later answer to come from a replica that
+    /// will never forget it.
+    pub(super) fn check_closed(&self, namespace: &Namespace) -> Result<(), Refusal> {
+        let is_pending = self.closures.get(namespace).is_some_and(|c| c.pending.is_some());
+        if is_pending { Err(Refusal::CatchingUp) } else { Ok(()) }
+    }
+
+    /// Whether it takes from a client what `writer` signed at `version`.
+    pub(super) fn check_generation(
+        &self,
+        writer: &Holder,
+        version: &Version,
+    ) -> Result<(), Refusal> {
+        let is_open = !self.verifier.generations(&writer.namespace).is_old(version)
+            && self.verifier.permits(writer, version);
+        if is_open { Ok(()) } else { Err(Refusal::Inapplicable) }
+    }
+
+    /// Whether it takes `record` from a peer. It needs old ones only for slots that it has yet to
+    /// merge.
+    pub(super) fn wants_from_peer(&self, record: &Record) -> bool {
+        let generations = self.verifier.generations(&record.key.namespace);
+        !generations.is_old(&record.version)
+            || (!generations.is_void(&record.version)
+                && (self.is_merging() || !self.owned.contains(slot(&record.key.id))))
+    }
+}

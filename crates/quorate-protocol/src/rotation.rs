@@ -1,0 +1,135 @@
+//! Rotating a namespace's data key. `docs/keys.md` gives the argument.
+//!
+//! Each generation starts every key afresh. A replica that knows of a generation takes no more
+//! records of older ones, and writers choose each key's first record in it by Paxos, from what the
+//! key held. That *carries* the key over. Once all are carried, older records are void.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::credential::Admission;
+use crate::crypto::{Cluster, PublicKey, Signed, Statement};
+use crate::record::{Namespace, Version};
+
+/// The generation of a namespace that has never been rotated. Any of its writers may sign in it.
+pub const FIRST_GENERATION: u32 = 1;
+
+/// The most members that a rotation lists.
+pub const MAX_MEMBERS: usize = 4096;
+
+/// The longest [`Member::share`].
+const MAX_SHARE: usize = 256;
+
+/// A credential's part in a rotation.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Member {
+    /// The credential's key.
+    pub key: PublicKey,
+    /// The last generation in which its signatures count.
+    pub generation: u32,
+    /// The current and the previous data key, encrypted to `key`. Empty if it was left behind.
+    pub share: Bytes,
+}
+
+/// An owner's statement of which data key is in use, and who has it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rotation {
+    /// The namespace.
+    pub namespace: Namespace,
+    /// The generation of new records. Every key was carried into the one before it.
+    pub generation: u32,
+    /// Whether every key has been carried into this one.
+    pub complete: bool,
+    /// Raised whenever the owner signs another.
+    pub serial: u32,
+    /// Sorted by key. Within a generation the list only grows.
+    pub members: Vec<Member>,
+}
+
+impl Statement for Rotation {
+    const DOMAIN: &'static str = "quorate/1/rotation";
+}
+
+/// Orders a namespace's rotations.
+pub type Rank = (u32, bool, u32);
+
+impl Rotation {
+    /// A higher one replaces a lower.
+    pub fn rank(&self) -> Rank {
+        (self.generation, self.complete, self.serial)
+    }
+
+    /// The member with this key.
+    pub fn member(&self, key: &PublicKey) -> Option<&Member> {
+        let index = self.members.binary_search_by_key(key, |member| member.key).ok()?;
+        self.members.get(index)
+    }
+
+    /// What it makes of each generation.
+    pub fn generations(&self) -> Generations {
+        let oldest = self.generation.saturating_sub(u32::from(!self.complete));
+        Generations { current: self.generation, oldest }
+    }
+}
+
+/// A rotation, with the admission that names the owner who signed it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Decree(pub Arc<(Signed<Admission>, Signed<Rotation>)>);
+
+impl Decree {
+    /// Checks its limits, and the chain from the operator.
+    pub fn is_valid(&self, cluster: &Cluster) -> bool {
+        let (admission, rotation) = &*self.0;
+        admission.body.namespace == self.namespace
+            && self.generation > FIRST_GENERATION
+            && self.members.len() <= MAX_MEMBERS
+            && self.members.iter().all(|member| member.share.len() <= MAX_SHARE)
+            && admission.is_by(cluster, &cluster.operator)
+            && rotation.is_by(cluster, &admission.body.owner)
+    }
+}
+
+impl std::ops::Deref for Decree {
+    type Target = Rotation;
+
+    fn deref(&self) -> &Rotation {
+        &self.0.1.body
+    }
+}
+
+/// Which records of a namespace are old, and which void. By default none is either.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Generations {
+    current: u32,
+    oldest: u32,
+}
+
+impl Generations {
+    /// Whether the version's generation is closed to new records.
+    pub fn is_old(&self, version: &Version) -> bool {
+        version.generation < self.current
+    }
+
+    /// Whether a record with this version stands for an absent key.
+    pub fn is_void(&self, version: &Version) -> bool {
+        version.generation < self.oldest
+    }
+
+    /// Whether some keys may still have to be carried over.
+    pub fn is_under_way(&self) -> bool {
+        self.oldest < self.current
+    }
+
+    /// The base of a key's first update in the current generation.
+    pub fn origin(&self) -> Version {
+        Version { generation: self.current, ..Version::ABSENT }
+    }
+
+    /// The version of the record that carries over `old`. Every put of the current generation
+    /// outranks it, and its tag tells the writers of other old records how theirs fared.
+    pub fn carried(&self, old: &Version) -> Version {
+        Version { tag: old.counter, step: 1, ..self.origin() }
+    }
+}
