@@ -21,12 +21,15 @@ pub struct Args {
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     /// Run the directed schedules, or the one named, in place of seeds.
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["seeds", "faults"],
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["seeds", "faults", "rotate"],
  value_parser = PossibleValuesParser::new(SCHEDULES.iter().map(|schedule| schedule.name)))]
     directed: Option<Option<String>>,
     /// Print all that happens. Takes one seed or schedule.
     #[arg(long)]
     trace: bool,
+    /// Rotate the data key during the faults, against a thief whom the liars help.
+    #[arg(long)]
+    rotate: bool,
     /// Stop once this many seeds have failed.
     #[arg(long, default_value = "10")]
     max_failures: NonZeroUsize,
@@ -44,7 +47,7 @@ fn seeds(text: &str) -> anyhow::Result<Range<u64>> {
 impl Args {
     /// Runs the seeds and prints the report. Fails if any seed does.
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { seeds, faults, threads, directed, trace, max_failures } = self;
+        let Self { seeds, faults, threads, directed, trace, rotate, max_failures } = self;
         if let Some(only) = directed {
             let failed = run_directed(only.as_deref(), trace);
             println!("{failed} directed schedules failed");
@@ -57,7 +60,7 @@ impl Args {
         anyhow::ensure!(!trace || seeds.end - seeds.start == 1, "--trace takes one seed");
         let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
         let began = Instant::now();
-        let report = run_all(seeds, Options { faults, trace }, threads, max_failures.get());
+        let report = run_all(seeds, Options { faults, trace, rotate }, threads, max_failures.get());
         for (what, times) in &report.coverage {
             println!("{times:>12}  {what}");
         }

@@ -49,6 +49,8 @@ pub enum Task {
     /// A random fault strikes.
     Strike,
     Rewire,
+    /// The owner goes on with its rotation.
+    Rotate,
 }
 
 pub struct Env {

@@ -15,11 +15,13 @@ mod operator;
 mod oracle;
 mod plan;
 mod promises;
+mod rotation;
 mod run;
 mod server;
 mod stage;
 #[cfg(test)]
 mod tests;
+mod thief;
 mod trace;
 mod user;
 mod values;
@@ -28,6 +30,8 @@ mod world;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
+
+use quorate_protocol::rotation::FIRST_GENERATION;
 
 pub use self::command::Args;
 use self::directed::{SCHEDULES, Schedule};
@@ -47,6 +51,8 @@ pub struct Options {
     pub faults: Option<u8>,
     /// Whether to print all that happens.
     pub trace: bool,
+    /// Whether the owner rotates the data key, to lock out a thief whom the liars help.
+    pub rotate: bool,
 }
 
 /// How one run went.
@@ -62,7 +68,12 @@ pub struct Run {
 
 /// Runs one seed.
 pub fn run(seed: u64, options: Options) -> Run {
-    simulate(seed, options.trace, |env| Plan::draw(env, options.faults), World::storm)
+    let plan = |env: &mut Env| Plan::draw(env, options.faults);
+    if options.rotate {
+        let plan = |env: &mut Env| Plan { generation: FIRST_GENERATION, ..plan(env) };
+        return simulate(seed, options.trace, plan, World::storm_with_rotations);
+    }
+    simulate(seed, options.trace, plan, World::storm)
 }
 
 /// Runs the directed schedules, or the one named, prints each failure, and returns how many failed.

@@ -11,6 +11,7 @@ use quorate_protocol::incarnation::{Override, Remedy};
 use quorate_protocol::map::{Map, MapBody, Node, NodeId, Phase};
 use quorate_protocol::placement::{self, Reports};
 use quorate_protocol::record::Namespace;
+use quorate_protocol::rotation::{Decree, Rotation};
 use quorate_protocol::wire::{Reply, Request};
 use rand::RngExt;
 
@@ -71,6 +72,11 @@ impl Operator {
 
     pub fn map(&self) -> &Map {
         self.maps.last().expect("there is a first map")
+    }
+
+    pub fn decree(&self, rotation: Rotation) -> Decree {
+        let rotation = Signed::new(&self.map().cluster, &self.owner, rotation);
+        Decree((self.admission.clone(), rotation).into())
     }
 
     pub fn grant(&self, holder: PublicKey, role: Role) -> Credential {

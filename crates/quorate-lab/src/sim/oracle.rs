@@ -91,10 +91,13 @@ impl Oracle {
         self.ticks
     }
 
-    fn note_stored(&mut self, key: Key, stamp: Stamp, values: Lineage) {
+    pub fn note_stored(&mut self, key: Key, stamp: Stamp, values: Lineage) {
         let value = values.last().copied().unwrap_or(Value::MAX);
         let first = *self.stamps.entry(value).or_insert(stamp);
         let (rival, _) = *self.stored.entry((key, stamp.version)).or_insert((stamp, values));
+        // A rotation stores each value again.
+        let first =
+            if first.version.generation == stamp.version.generation { first } else { stamp };
         if let Some(other) = [first, rival].into_iter().find(|other| *other != stamp) {
             let detail = format!("value {value} is stored as {stamp:?}, beside {other:?}");
             self.fail(Check::OneSuccessor, detail);
@@ -102,7 +105,7 @@ impl Oracle {
     }
 
     /// Judges the whole history, once every operation is in it.
-    pub fn judge_history(&mut self) {
+    pub fn judge_history(&mut self, rotated: bool) {
         match history::check(&self.history) {
             Ok(summary) if summary.undecided == 0 => {}
             Ok(_) => self.fail(Check::Linearizable, "the checker could not decide".into()),
@@ -110,7 +113,11 @@ impl Oracle {
         }
         let live = self.history.iter().filter(|entry| entry.outcome != Outcome::NotApplied);
         let allowed: BTreeSet<Value> = live.filter_map(|entry| written(entry.action)).collect();
-        let mut applied = self.stored.values().flat_map(|(_, values)| values);
+        // What a rotation left behind was stored, and yet never took effect.
+        let last = self.stored.keys().map(|(_, version)| version.generation).max().max(Some(2));
+        let counts = |stamp: &Stamp| !rotated || Some(stamp.version.generation) == last;
+        let mut applied =
+            self.stored.values().filter(|(stamp, _)| counts(stamp)).flat_map(|(_, values)| values);
         if let Some(value) = applied.find(|value| !allowed.contains(value)) {
             self.fail(Check::AtMostOnce, format!("value {value} was given up, yet stored"));
         }
@@ -209,7 +216,8 @@ impl World {
         // Puts that are sent together share the certificate of the one that wins.
         let covers = |(stamp, values): &(Stamp, Lineage)| {
             let Action::Update { wrote: Some(value), .. } = action else { return true };
-            *stamp == certificate.stamp && values.contains(&value)
+            // A put that a rotation caught may ride with updates, and overwrite them.
+            *stamp == certificate.stamp && (values.contains(&value) || self.rotator.is_some())
         };
         if verdict.is_err() || certificate.key != key || !stored.is_some_and(covers) {
             self.oracle.fail(Check::Certified, format!("{action:?}: {verdict:?}, {stored:?}"));

@@ -8,6 +8,7 @@ use quorate_protocol::time::{Micros, SECOND};
 use super::env::{Host, Task};
 use super::network::Weather;
 use super::oracle::Check;
+use super::rotation::Rotator;
 use super::server::{Fate, Server, TWIN};
 use super::trace;
 use super::user::{Kind, PATIENCE, User};
@@ -61,6 +62,7 @@ impl World {
         for (task, count) in [
             (Task::Strike, self.plan.strikes),
             (Task::Start(Host::Operator), self.plan.map_changes),
+            (Task::Rotate, self.rotator.is_some().into()),
         ] {
             for _ in 0..count {
                 let times = [near_a_burst(self, 60), self.env.up_to(storm)];
@@ -118,7 +120,10 @@ impl World {
         self.keys.iter().all(|key| {
             let group = self.operator.map().layout.group_of(&key.id);
             let holders = self.honest_members().filter(|server| server.group == group);
-            let mut stamps = holders.map(|server| server.store.image.borrow().stamp(key));
+            let mut stamps = holders.map(|server| {
+                let stamp = server.store.image.borrow().stamp(key);
+                self.rotator.as_ref().map_or(stamp, |rotator| rotator.worth(stamp))
+            });
             stamps.next().is_none_or(|first| stamps.all(|stamp| stamp == first))
         })
     }
@@ -137,6 +142,7 @@ impl World {
         }
         self.nemesis.settled = true;
         self.restart_liars();
+        self.demand("rotations end", |w| w.rotator.as_ref().is_none_or(Rotator::is_done));
         self.demand("operations end", Self::is_idle);
         self.demand("replicas converge", Self::has_converged);
         // Word of the last recoveries must reach the clients. Sometimes promises age out too.
@@ -163,7 +169,7 @@ impl World {
         Vec::from_iter(self.servers.keys().copied())
             .into_iter()
             .for_each(|i| self.retire_machine(i));
-        self.oracle.judge_history();
+        self.oracle.judge_history(self.rotator.is_some());
     }
 }
 

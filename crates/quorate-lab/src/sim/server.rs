@@ -161,7 +161,10 @@ impl World {
         });
         server.marker = Some(marker);
         let machine = match server.liar {
-            true => liars::corrupt(self, index, replica),
+            true => {
+                let liar = liars::corrupt(self, index, replica);
+                self.recruit_accomplice(liar)
+            }
             false => Box::new(replica),
         };
         self.server(index).machine = Some(machine);

@@ -23,7 +23,7 @@ use crate::history::{Action, Entry, Outcome, Value};
 pub const PATIENCE: Micros = 45 * SECOND;
 
 /// Each operation owns this many value numbers: one for each call of its function.
-const CALLS: Value = 1000;
+pub const CALLS: Value = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -32,6 +32,8 @@ pub enum Kind {
     Update,
     /// An update that writes after some values only.
     Swap,
+    /// An update that never writes, by which the owner carries a key into a new generation.
+    Carry,
 }
 
 struct Running {
@@ -39,6 +41,7 @@ struct Running {
     /// What an update's function last read and returned.
     last_call: Arc<Mutex<Option<Action>>>,
     must_succeed: bool,
+    kind: Kind,
 }
 
 pub struct User {
@@ -53,6 +56,11 @@ pub struct User {
 impl User {
     pub fn is_idle(&self) -> bool {
         self.running.is_empty()
+    }
+
+    /// When its oldest running operation began, on the history's clock.
+    pub fn oldest_running(&self) -> u64 {
+        self.running.keys().next().copied().unwrap_or(u64::MAX)
     }
 }
 
@@ -93,6 +101,13 @@ impl World {
             was_told_forgotten: false,
         });
         self.start_user(index);
+    }
+
+    pub fn add_reader(&mut self) {
+        let key = SecretKey::generate(&mut self.env.rng);
+        let credential = self.operator.grant(key.public(), Role::Reader);
+        self.users.push(User { key, credential, client: None, running: BTreeMap::new() });
+        self.start_user(self.users.len() - 1);
     }
 
     pub fn start_user(&mut self, index: usize) {
@@ -160,7 +175,9 @@ impl World {
         let (token, last_call) = (start, Arc::default());
         let kind = if user.credential.grant.body.role == Role::Reader { Kind::Get } else { kind };
         let value = token * CALLS;
+        let kind = if user.credential.grant.body.role == Role::Reader { Kind::Get } else { kind };
         let (operation, action) = match kind {
+            Kind::Carry => (Operation::Update(Box::new(|_| None)), Action::Get { found: None }),
             Kind::Get => (Operation::Get, Action::Get { found: None }),
             Kind::Put => (Operation::Put(encode(&[value][..])), Action::Put { value }),
             Kind::Update | Kind::Swap => {
@@ -173,7 +190,7 @@ impl World {
         let outcome = Outcome::Pending;
         let entry = Entry { client: index as u32, key: key as u64, action, start, end: 0, outcome };
         user.running
-            .insert(token, Running { entry, last_call, must_succeed: patience == PATIENCE });
+            .insert(token, Running { entry, last_call, must_succeed: patience == PATIENCE, kind });
         client.submit(now, token, id, operation, now.steady + patience);
         self.poll_soon(host);
     }
@@ -251,6 +268,9 @@ impl World {
         if let Action::Get { found: seen } = &mut running.entry.action {
             *seen = found;
         }
+        if let Some(rotator) = self.rotator.as_mut().filter(|_| running.kind == Kind::Carry) {
+            rotator.carried(running.entry.key as usize);
+        }
         let action = self.record(running, Outcome::Done);
         let (read, name) = match action {
             Action::Get { found } => (found, "operation: read"),
@@ -281,6 +301,7 @@ impl World {
             Cause::Deadline { .. } => "failure: deadline",
             Cause::Unavailable { .. } => "failure: unavailable",
             Cause::Forgotten => "failure: forgotten",
+            Cause::Rotated if self.rotator.is_some() => "failure: caught by a rotation",
             cause => {
                 return self.oracle.fail(Check::Contract, format!("operation {token}: {cause}"));
             }

@@ -40,6 +40,10 @@ impl Cipher for Transparent {
         self.generation
     }
 
+    fn rekey(&mut self, generation: u32, _: &[u8]) {
+        self.generation = generation;
+    }
+
     fn seal(&mut self, _: &Key, _: &Version, plaintext: &[u8]) -> Bytes {
         self.nonce = self.nonce.wrapping_add(1);
         [&encode(&self.nonce), plaintext].concat().into()

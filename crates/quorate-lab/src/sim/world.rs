@@ -13,6 +13,7 @@ use super::network::{Arrival, End, Network, Packet, Wire};
 use super::operator::Operator;
 use super::oracle::Oracle;
 use super::plan::Plan;
+use super::rotation::Rotator;
 use super::server::{Server, TWIN};
 use super::user::User;
 
@@ -43,6 +44,7 @@ pub struct World {
     pub users: Vec<User>,
     pub operator: Operator,
     pub nemesis: Nemesis,
+    pub rotator: Option<Rotator>,
     pub oracle: Oracle,
     pub keys: Vec<Key>,
     pub steps: u64,
@@ -60,6 +62,7 @@ impl World {
             users: Vec::new(),
             operator: Operator::new(&mut env, &plan, namespace),
             nemesis: Nemesis::default(),
+            rotator: None,
             oracle: Oracle::default(),
             keys,
             steps: 0,
@@ -150,6 +153,7 @@ impl World {
                     self.submit_any(index);
                 }
             }
+            Task::Rotate => self.rotate(),
             Task::Strike => self.strike_anywhere(),
             Task::Rewire => self.rewire(),
         }

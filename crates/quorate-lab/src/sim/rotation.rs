@@ -1,0 +1,216 @@
+//! The owner, who rotates the data key during the storm, and the thief that it leaves behind.
+//!
+//! The thief's records count as puts that may take effect, until the owner has finished and the
+//! operations that were running then have ended. Later ones must never be seen, nor may any that it
+//! signs in a later generation.
+
+use quorate_protocol::batch::{Batch, Item};
+use quorate_protocol::credential::{Credential, Role};
+use quorate_protocol::crypto::{SecretKey, encode};
+use quorate_protocol::fact::Fact;
+use quorate_protocol::record::{Proof, Record, Stamp, Version};
+use quorate_protocol::replica::Machine;
+use quorate_protocol::rotation::{Decree, FIRST_GENERATION, Member, Rotation};
+use quorate_protocol::storage::Storage;
+use rand::{RngExt, SeedableRng};
+
+use super::env::{Host, Task};
+use super::server::Server;
+use super::thief::{Accomplice, Forgeries};
+use super::user::{CALLS, Kind};
+use super::world::World;
+use crate::history::{Action, Entry, Outcome};
+
+/// The user whose client the owner works through.
+const OWNER: usize = 0;
+
+pub struct Rotator {
+    /// How many rotations have yet to begin.
+    left: usize,
+    decree: Option<Decree>,
+    stage: Stage,
+    thief: SecretKey,
+    credential: Credential,
+    forgeries: Forgeries,
+    /// When the first rotation was complete, on the history's clock.
+    locked_out: Option<u64>,
+}
+
+enum Stage {
+    Idle,
+    Listing,
+    /// These keys, by index.
+    Carrying(Vec<usize>),
+    Announcing,
+}
+
+impl Rotator {
+    pub fn is_done(&self) -> bool {
+        self.left == 0 && matches!(self.stage, Stage::Idle)
+    }
+
+    /// What a stored record stands for.
+    pub fn worth(&self, stamp: Stamp) -> Stamp {
+        let is_void = |decree: &Decree| decree.generations().is_void(&stamp.version);
+        if self.decree.as_ref().is_some_and(is_void) { Stamp::ABSENT } else { stamp }
+    }
+
+    pub fn carried(&mut self, key: usize) {
+        if let Stage::Carrying(keys) = &mut self.stage {
+            keys.retain(|other| *other != key);
+        }
+    }
+}
+
+impl World {
+    /// Adds a reader, the owner's plans and the thief to a storm.
+    pub fn storm_with_rotations(&mut self) {
+        self.add_reader();
+        let thief = SecretKey::generate(&mut self.env.rng);
+        self.rotator = Some(Rotator {
+            left: self.env.one_of([1, 1, 2]),
+            decree: None,
+            stage: Stage::Idle,
+            credential: self.operator.grant(thief.public(), Role::Writer),
+            thief,
+            forgeries: Forgeries::default(),
+            locked_out: None,
+        });
+        self.storm();
+    }
+
+    pub fn recruit_accomplice(&mut self, liar: Box<dyn Machine>) -> Box<dyn Machine> {
+        let Some(rotator) = &self.rotator else { return liar };
+        let loot = (rotator.credential.clone(), rotator.forgeries.clone());
+        let rng = SeedableRng::from_rng(&mut self.env.rng);
+        Box::new(Accomplice::new(liar, loot, self.nemesis.storming, rng))
+    }
+
+    fn rotator(&mut self) -> &mut Rotator {
+        self.rotator.as_mut().expect("the run rotates")
+    }
+
+    /// Signs the next decree, for every user.
+    fn decree(&mut self, complete: bool) {
+        let last = self.rotator().decree.as_ref().map_or(FIRST_GENERATION, |d| d.generation);
+        let generation = last + u32::from(!complete);
+        let member = |key: &SecretKey| Member { key: key.public(), generation, share: "".into() };
+        let mut members: Vec<Member> = self.users.iter().map(|user| member(&user.key)).collect();
+        members.sort_by_key(|member| member.key);
+        let namespace = self.keys[0].namespace;
+        let rotation = Rotation { namespace, generation, complete, serial: 0, members };
+        self.env.trace(Host::Operator, format_args!("decrees {:?}", rotation.rank()));
+        self.rotator().decree = Some(self.operator.decree(rotation));
+    }
+
+    /// As few honest members of the key's group as make a quorum with its liars, if that many vote
+    /// with the decree on disk.
+    fn closed_quorum(&mut self, key: usize, decree: &Decree) -> Option<Vec<usize>> {
+        let (map, note) = (self.operator.map(), encode(&Fact::Rotation(decree.clone())));
+        let members = map.layout.members(map.layout.group_of(&self.keys[key].id));
+        let is_closed = |server: &Server| {
+            server.serves() == Some(map.epoch())
+                && server.store.notes().is_ok_and(|notes| notes.iter().any(|n| n.1 == note))
+        };
+        let (liars, mut honest): (Vec<usize>, Vec<usize>) =
+            members.iter().map(|id| id.0 as usize).partition(|index| self.servers[index].liar);
+        honest.retain(|index| is_closed(&self.servers[index]));
+        let needed = map.quorum().saturating_sub(liars.len());
+        while honest.len() > needed {
+            honest.swap_remove(self.env.below(honest.len()));
+        }
+        (honest.len() == needed).then_some(honest)
+    }
+
+    /// The keys that closed quorums hold. `Err` names a key whose group has no such quorum yet.
+    fn list(&mut self, decree: &Decree) -> Result<Vec<usize>, usize> {
+        let mut listed = Vec::new();
+        for key in 0..self.keys.len() {
+            let holds = |world: &Self, index: &usize| {
+                world.servers[index].store.image.borrow().stamp(&world.keys[key]) > Stamp::ABSENT
+            };
+            if self.closed_quorum(key, decree).ok_or(key)?.iter().any(|index| holds(self, index)) {
+                listed.push(key);
+            }
+        }
+        Ok(listed)
+    }
+
+    /// Takes the owner's next step, and lets the thief sign something.
+    pub fn rotate(&mut self) {
+        let latency = self.plan.weather.latency;
+        if self.env.chance(0.3) {
+            self.forge();
+        }
+        if !self.rotator().is_done() || self.nemesis.storming {
+            let pause = self.env.between(latency, 30 * latency) + self.env.now / 64;
+            self.env.after(pause, Task::Rotate);
+        }
+        let rotator = self.rotator();
+        if matches!(rotator.stage, Stage::Idle) && rotator.left > 0 {
+            (rotator.left, rotator.stage) = (rotator.left - 1, Stage::Listing);
+            self.decree(false);
+        }
+        let Some(decree) = self.rotator().decree.clone() else { return };
+        let Some(client) = &mut self.users[OWNER].client else { return };
+        assert!(client.learn_rotation(&decree));
+        self.poll_soon(Host::User(OWNER));
+        if !self.users[OWNER].is_idle() {
+            return;
+        }
+        let patience = 4 * self.plan.storm + self.env.now / 8;
+        match &self.rotator().stage {
+            Stage::Idle => {}
+            Stage::Carrying(keys) if keys.is_empty() => {
+                self.decree(true);
+                self.rotator().stage = Stage::Announcing;
+            }
+            Stage::Carrying(keys) => {
+                let key = keys[0];
+                self.submit(OWNER, key, Kind::Carry, patience);
+            }
+            Stage::Listing | Stage::Announcing => match self.list(&decree) {
+                Err(key) => self.submit(OWNER, key, Kind::Get, patience),
+                Ok(keys) if !decree.complete => self.rotator().stage = Stage::Carrying(keys),
+                Ok(_) => {
+                    self.env.count("rotation: complete");
+                    let now = self.oracle.tick();
+                    let rotator = self.rotator();
+                    rotator.stage = Stage::Idle;
+                    rotator.locked_out.get_or_insert(now);
+                }
+            },
+        }
+    }
+
+    fn forge(&mut self) {
+        let index = self.env.below(self.keys.len());
+        let (key, value) = (self.keys[index], self.oracle.tick() * CALLS);
+        let generation = self.env.one_of([1, 1, 1, 2, 3, u32::MAX]);
+        let lead = self.env.one_of([0, 1 << 40]);
+        let counter = self.clock(Host::Operator).wall + lead;
+        let version = Version { generation, counter, tag: self.env.rng.random(), step: 0 };
+        let ciphertext = encode(&(0u64, vec![value])).into();
+        let item = Item { id: key.id, version, bid: None, ciphertext };
+        let cluster = self.operator.map().cluster;
+        let Rotator { thief, forgeries, locked_out, .. } = self.rotator();
+        let (batch, tree) = Batch::sign(&cluster, thief, key.namespace, vec![item.clone()]);
+        let proof =
+            Proof { signer: thief.public(), signature: batch.signature, path: tree.path(0) };
+        let record = Record { key, version, ciphertext: item.ciphertext.clone(), proof };
+        forgeries.borrow_mut().insert(key.id, record);
+
+        let locked_out = *locked_out;
+        let is_too_late = |tick| self.users.iter().all(|user| user.oldest_running() > tick);
+        if generation == FIRST_GENERATION {
+            // A replica that has not heard of the rotation may store it, to no effect.
+            self.oracle.note_stored(key, item.stamp(), vec![value]);
+        }
+        if generation > FIRST_GENERATION || locked_out.is_some_and(is_too_late) {
+            return self.env.count("thief: signed what must not count");
+        }
+        let (action, end, outcome) = (Action::Put { value }, self.oracle.tick(), Outcome::Pending);
+        let entry = Entry { client: u32::MAX, key: index as u64, action, start: 0, end, outcome };
+        self.oracle.history.push(entry);
+    }
+}

@@ -1,0 +1,139 @@
+//! A thief with a writer's key, whose liars show its records to clients and peers.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use quorate_protocol::credential::Credential;
+use quorate_protocol::fact::Fact;
+use quorate_protocol::map::Map;
+use quorate_protocol::record::{Id, Record};
+use quorate_protocol::replica::{Event, Machine, Output, SessionId};
+use quorate_protocol::status::Status;
+use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::wire::{Answer, Reply, Request, RequestId};
+use rand::RngExt;
+use rand::rngs::ChaCha8Rng;
+
+/// The record that the thief last signed for each key.
+pub type Forgeries = Rc<RefCell<BTreeMap<Id, Record>>>;
+
+enum Asked {
+    About(Id),
+    Pull { brief: bool },
+}
+
+/// Wraps a liar. It claims to be frozen, and swaps its answers for the thief's records.
+pub struct Accomplice {
+    inner: Box<dyn Machine>,
+    credential: Credential,
+    forgeries: Forgeries,
+    /// The chance that it tampers with an answer to a client, and to a peer.
+    zeal: (f64, f64),
+    /// Whether it ignores rotations, and so goes on voting in the old generation.
+    deaf: bool,
+    asked: BTreeMap<(SessionId, RequestId), Asked>,
+    rng: ChaCha8Rng,
+}
+
+impl Accomplice {
+    /// After the storm it is honest with its peers.
+    pub fn new(
+        inner: Box<dyn Machine>,
+        (credential, forgeries): (Credential, Forgeries),
+        storming: bool,
+        mut rng: ChaCha8Rng,
+    ) -> Self {
+        let [clients, peers] = [(); 2].map(|()| [0.0, 0.3, 0.9][rng.random_range(0..3)]);
+        let zeal = (clients, if storming { peers } else { 0.0 });
+        let deaf = storming && rng.random_bool(0.3);
+        Self { inner, credential, forgeries, zeal, deaf, asked: BTreeMap::new(), rng }
+    }
+
+    /// Returns whether the reply now names the thief.
+    fn tamper(&mut self, session: SessionId, reply: &mut Reply) -> bool {
+        let asked = reply.request().and_then(|request| self.asked.remove(&(session, request)));
+        let forgeries = self.forgeries.borrow();
+        let forged = match asked {
+            Some(Asked::About(id)) if self.rng.random_bool(self.zeal.0) => forgeries.get(&id),
+            _ => None,
+        };
+        match (reply, forged, asked) {
+            (Reply::Rotation { frozen, .. }, ..) => *frozen = true,
+            (Reply::Holds { answer, .. } | Reply::Promised { answer, .. }, Some(record), _) => {
+                *answer = Answer::Record(Box::new(record.clone()));
+                return true;
+            }
+            (Reply::Probed { header, .. }, Some(record), _) => {
+                *header = Some(Box::new((record.stamp(), record.proof.clone())));
+                return true;
+            }
+            (Reply::Page { page, .. }, _, Some(Asked::Pull { brief })) if self.zeal.1 > 0.0 => {
+                page.fingerprints.extend(forgeries.values().map(Record::fingerprint));
+                page.keys.extend(forgeries.values().filter(|_| !brief).map(|record| record.key));
+            }
+            (Reply::Fetched { records, .. }, ..) if self.rng.random_bool(self.zeal.1) => {
+                for record in records {
+                    *record = forgeries.get(&record.key.id).unwrap_or(record).clone();
+                }
+                return true;
+            }
+            _ => {}
+        }
+        false
+    }
+}
+
+impl Machine for Accomplice {
+    fn handle(&mut self, now: Now, mut event: Event) {
+        match &mut event {
+            Event::Request(_, Request::Learn(Fact::Rotation(_)))
+            | Event::PeerReply(_, Reply::Rotation { .. })
+                if self.deaf =>
+            {
+                return;
+            }
+            Event::PeerReply(_, Reply::Facts { facts, .. }) if self.deaf => {
+                facts.retain(|fact| !matches!(fact, Fact::Rotation(_)));
+            }
+            Event::Request(session, request) => {
+                let asked = match request {
+                    Request::Read { id, .. } | Request::Probe { id, .. } => Some(Asked::About(*id)),
+                    Request::Prepare { prepare, .. } => Some(Asked::About(prepare.id)),
+                    Request::WriteBack { record, .. } => Some(Asked::About(record.key.id)),
+                    Request::Pull { brief, .. } => Some(Asked::Pull { brief: *brief }),
+                    _ => None,
+                };
+                self.asked.extend(request.id().map(|id| (*session, id)).zip(asked));
+            }
+            _ => {}
+        }
+        self.inner.handle(now, event);
+    }
+
+    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        let mut own = Vec::new();
+        self.inner.poll(now, &mut own);
+        for mut output in own {
+            if let Output::Reply(session, reply) = &mut output
+                && self.tamper(*session, reply)
+            {
+                let writer = Reply::Writer(Box::new(self.credential.clone()));
+                outputs.push(Output::Reply(*session, writer));
+            }
+            outputs.push(output);
+        }
+    }
+
+    fn next_wake(&self) -> Micros {
+        self.inner.next_wake()
+    }
+
+    fn status(&self) -> Status {
+        self.inner.status()
+    }
+
+    fn map(&self) -> &Map {
+        self.inner.map()
+    }
+}
