@@ -10,6 +10,7 @@ use quorate_protocol::certificate::Certificate;
 use quorate_protocol::client::{Counters, Operation, Reputation};
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
+use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::Micros;
 
 use crate::config::{ClientConfig, Options};
@@ -69,12 +70,25 @@ impl Client {
 
     /// Like [`Client::open`], with no files.
     pub fn new(map: Map, access: &Access, options: Options) -> Result<Self, OpenError> {
+        Self::knowing(map, access, options, None)
+    }
+
+    pub(crate) fn knowing(
+        map: Map,
+        access: &Access,
+        options: Options,
+        decree: Option<&Decree>,
+    ) -> Result<Self, OpenError> {
         access.check(&map.cluster)?;
+        let namespace = access.credential.holder().namespace;
+        if decree.is_some_and(|d| d.namespace != namespace || !d.is_valid(&map.cluster)) {
+            return Err(OpenError::ForeignDecree);
+        }
         let timeout = options.timeout;
         let shared = Shared {
             access: access.clone(),
             namer: Namer::new(&access.secrets),
-            link: driver::spawn(map, access, options)?,
+            link: driver::spawn(map, access, options, decree)?,
         };
         Ok(Self { shared: Arc::new(shared), timeout })
     }
@@ -197,6 +211,10 @@ impl Client {
     /// The bytes that it has exchanged with replicas.
     pub fn traffic(&self) -> Traffic {
         self.shared.link.report().traffic
+    }
+
+    pub(crate) fn rotation(&self) -> Option<Decree> {
+        self.shared.link.report().rotation.clone()
     }
 
     pub(crate) fn access(&self) -> &Access {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use quorate_net::{Endpoint, Pacer};
 use quorate_protocol::client::{Client as Machine, Config, Event, Failure, Output, Success, Token};
 use quorate_protocol::map::{Map, NodeId};
+use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use rand::RngExt;
 use slab::Slab;
@@ -22,10 +23,15 @@ use crate::seal::Sealer;
 /// How stale the published reputations may get.
 const REVIEW_INTERVAL: Micros = 100 * MILLISECOND;
 
-pub(crate) fn spawn(map: Map, access: &Access, options: Options) -> io::Result<Link> {
+pub(crate) fn spawn(
+    map: Map,
+    access: &Access,
+    options: Options,
+    decree: Option<&Decree>,
+) -> io::Result<Link> {
     let endpoint = Endpoint::new(&access.key)?;
     let (link, inbox) = link::new(map.clone(), endpoint.waker(), options.tuning.bytes_in_flight());
-    let sealer = Sealer::new(map.cluster, &access.secrets);
+    let sealer = Sealer::new(map.cluster, &access.secrets, access.key.clone());
     let config = Config {
         map,
         credential: access.credential.clone(),
@@ -33,8 +39,13 @@ pub(crate) fn spawn(map: Map, access: &Access, options: Options) -> io::Result<L
         seed: rand::rng().random(),
         tuning: options.tuning.machine(),
     };
+    let mut machine = Machine::new(config, sealer);
+    if let Some(decree) = decree {
+        machine.learn_rotation(decree);
+        inbox.report().rotation = machine.rotation().cloned();
+    }
     let driver = Driver {
-        machine: Machine::new(config, sealer),
+        machine,
         endpoint,
         inbox,
         pacer: Pacer::new(options.tuning.pace()),
@@ -181,6 +192,12 @@ impl Driver {
             self.review_at.get_or_insert(now.steady + REVIEW_INTERVAL);
         }
         (report.traffic, report.counters) = (traffic, self.machine.counters());
+        let rotation = self.machine.rotation();
+        if report.rotation.as_ref().map(|known| known.rank()) != rotation.map(|new| new.rank()) {
+            let (generation, complete) = rotation.map(|new| (new.generation, new.complete)).unzip();
+            tracing::info!(generation, complete, "learned of a rotation of the data key");
+            report.rotation = rotation.cloned();
+        }
         if self.review_at.take_if(|due| *due <= now.steady).is_none() {
             return;
         }

@@ -87,6 +87,9 @@ pub enum OpenError {
     /// With these secrets the namespace would look empty.
     #[error("wrong secret: these are not the secrets that the namespace was created with")]
     WrongSecret,
+    /// A rotation's decree is not this namespace's.
+    #[error("the rotation is not signed by the owner of this namespace")]
+    ForeignDecree,
     /// An operator's tool was given another key.
     #[error(transparent)]
     NotTheOperator(#[from] crate::keys::NotTheOperator),

@@ -37,7 +37,7 @@ pub const CREDENTIAL_FILE: &str = "credential";
 #[derive(Clone, ZeroizeOnDrop, BorshSerialize, BorshDeserialize)]
 pub struct NamespaceSecrets {
     pub(crate) id_key: [u8; 32],
-    first_data_key: [u8; 32],
+    pub(crate) first_data_key: [u8; 32],
     later_data_keys: Vec<[u8; 32]>,
 }
 
@@ -78,10 +78,10 @@ pub struct NotTheOperator;
 /// file of a namespace loses its data.
 #[derive(Clone, Debug)]
 pub struct Owner {
-    cluster: Cluster,
-    admission: Signed<Admission>,
-    key: SecretKey,
-    secrets: NamespaceSecrets,
+    pub(crate) cluster: Cluster,
+    pub(crate) admission: Signed<Admission>,
+    pub(crate) key: SecretKey,
+    pub(crate) secrets: NamespaceSecrets,
 }
 
 impl Owner {
@@ -124,8 +124,12 @@ impl Owner {
     }
 
     /// Grants `role` to a new key. Replicas end its sessions at `expires`, by their own clocks.
+    /// After a rotation it also needs [`Owner::share`].
     pub fn issue(&self, role: Role, expires: Option<SystemTime>) -> Access {
-        let key = SecretKey::generate(&mut rand::rng());
+        self.grant(SecretKey::generate(&mut rand::rng()), role, expires)
+    }
+
+    pub(crate) fn grant(&self, key: SecretKey, role: Role, expires: Option<SystemTime>) -> Access {
         let expires = expires.map(|time| {
             let since_epoch = time.duration_since(UNIX_EPOCH).unwrap_or_default();
             since_epoch.as_micros().try_into().unwrap_or(Micros::MAX)

@@ -42,6 +42,7 @@
 
 pub mod admin;
 pub mod keys;
+pub mod rotation;
 
 mod certificate_log;
 mod client;
@@ -55,6 +56,7 @@ mod multi_get;
 mod pending;
 mod scan;
 mod seal;
+mod share;
 
 pub use certificate_log::{Logged, read_certificate_log};
 pub use client::{Change, Client};

@@ -7,6 +7,7 @@ use quorate_net::{Traffic, Waker};
 use quorate_protocol::client::{Cause, Counters, Operation, Reputation};
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::record::Id;
+use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::Micros;
 
 use crate::error::Reason;
@@ -26,6 +27,7 @@ pub(crate) struct Submission {
 
 pub(crate) struct Report {
     pub(crate) map: Map,
+    pub(crate) rotation: Option<Decree>,
     pub(crate) reputations: Vec<(NodeId, Reputation)>,
     pub(crate) counters: Counters,
     pub(crate) traffic: Traffic,
@@ -53,7 +55,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// Makes both ends.
 pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
     let (counters, traffic) = Default::default();
-    let report = Mutex::new(Report { map, reputations: Vec::new(), counters, traffic });
+    let report =
+        Mutex::new(Report { map, rotation: None, reputations: Vec::new(), counters, traffic });
     let shared = Arc::new(Shared { queue: Mutex::default(), bytes_in_flight: 0.into(), report });
     (Link { shared: shared.clone(), waker, budget }, Inbox(shared))
 }

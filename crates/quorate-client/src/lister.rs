@@ -7,8 +7,10 @@ use std::time::Duration;
 use futures_channel::oneshot;
 use quorate_net::Endpoint;
 use quorate_protocol::client::Event;
+use quorate_protocol::fact::Fact;
 use quorate_protocol::listing::{ListError, Listed, Listing, Pass};
 use quorate_protocol::map::{Map, SlotSet};
+use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -23,6 +25,8 @@ pub(crate) type Outcome = Result<Listed, Reason>;
 pub(crate) struct Lister {
     pub(crate) access: Access,
     pub(crate) map: Map,
+    /// Offered first, so that no list ends before its replica has closed the old generation.
+    pub(crate) rotation: Option<Decree>,
     /// The pass covers this slot, and perhaps later ones of `wanted` in the same group.
     pub(crate) first: usize,
     pub(crate) wanted: SlotSet,
@@ -60,6 +64,7 @@ impl Lister {
         map.layout.members(group).iter().for_each(|id| endpoint.connect(*id, &map.nodes[id]));
         let credential = Some(Box::new(self.access.credential.clone()));
         let hello = Request::Hello { credential, epoch: map.epoch() };
+        let offer = self.rotation.clone().map(|decree| Request::Learn(Fact::Rotation(decree)));
 
         let mut requests = Vec::new();
         while self.map.epoch() == map.epoch() && !caller.is_canceled() {
@@ -74,7 +79,10 @@ impl Lister {
             endpoint.poll(Some(TICK), |event| {
                 let Some(event) = client_event(event) else { return };
                 match &event {
-                    Event::Connected(node) => requests.push((*node, hello.clone())),
+                    Event::Connected(node) => {
+                        requests.push((*node, hello.clone()));
+                        requests.extend(offer.clone().map(|offer| (*node, offer)));
+                    }
                     Event::Reply(node, Reply::Standing(s)) if s.epoch < map.epoch() => {
                         requests.push((*node, Request::Map(map.signed().clone())));
                     }

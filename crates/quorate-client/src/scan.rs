@@ -90,6 +90,8 @@ pub struct Scan {
     /// Decays, and sizes the window.
     largest: usize,
     stage: Stage,
+    /// Whether it carries each key into the current generation, instead of only reading it.
+    carries: bool,
 }
 
 enum Stage {
@@ -109,7 +111,18 @@ struct Reading {
 impl Scan {
     pub(crate) fn new(client: Client, position: ScanPosition) -> Self {
         let largest = crate::MAX_VALUE;
-        Self { client, position, max_ids: DEFAULT_MAX_IDS, largest, stage: Stage::Idle }
+        Self {
+            client,
+            position,
+            max_ids: DEFAULT_MAX_IDS,
+            largest,
+            stage: Stage::Idle,
+            carries: false,
+        }
+    }
+
+    pub(crate) fn carrying(self) -> Self {
+        Self { carries: true, ..self }
     }
 
     /// Sets how many ids it may keep from each member of a group, 1,048,576 by default. Each takes
@@ -141,6 +154,7 @@ impl Scan {
         let lister = Lister {
             access: self.client.access().clone(),
             map: self.client.map(),
+            rotation: self.client.rotation(),
             first,
             wanted: self.position.remaining.clone(),
             max_ids: self.max_ids,
@@ -169,7 +183,8 @@ impl Scan {
                 }
                 Stage::Reading(reading) => {
                     let window = (WINDOW_BYTES / self.largest.max(1)).clamp(1, MAX_WINDOW);
-                    let read = ready!(reading.poll_read(&self.client, window, context));
+                    let read =
+                        ready!(reading.poll_read(&self.client, window, self.carries, context));
                     let entry = read.inspect_err(|_| reading.running.clear())?;
                     reading.done += 1;
                     let size = entry.as_ref().map_or(0, |entry| entry.value.len());
@@ -189,15 +204,22 @@ impl Reading {
         &mut self,
         client: &Client,
         window: usize,
+        carries: bool,
         context: &mut Context<'_>,
     ) -> Poll<Result<Option<Entry>, Error>> {
         let ids = &self.listed.ids[self.done..];
         for id in ids.iter().take(window).skip(self.running.len()) {
-            self.running.push_back(client.submit(*id, Operation::Get, 0, Finish::plaintext()));
+            // An update carries its key over, even if it writes nothing.
+            let operation =
+                if carries { Operation::Update(Box::new(|_| None)) } else { Operation::Get };
+            self.running.push_back(client.submit(*id, operation, 0, Finish::plaintext()));
         }
         let read = ready!(Pin::new(&mut self.running[0]).poll(context));
         self.running.pop_front();
         let Some(plaintext) = read? else { return Poll::Ready(Ok(None)) };
+        if carries {
+            return Poll::Ready(Ok(Some(Entry { name: Vec::new(), value: plaintext })));
+        }
         let envelope = Envelope::decode(&plaintext).filter(|e| client.id(e.name) == ids[0]);
         let Envelope { name, value } = envelope.ok_or(Error::NotApplied(Reason::Malformed))?;
         Poll::Ready(Ok(value.map(|value| Entry { name: name.to_vec(), value: value.to_vec() })))

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use hmac::{Hmac, KeyInit, Mac};
 use quorate_protocol::client::Cipher;
-use quorate_protocol::crypto::Cluster;
+use quorate_protocol::crypto::{Cluster, SecretKey};
 use quorate_protocol::record::{Id, Key, Version};
 use rand::RngExt;
 use sha2::Sha256;
@@ -11,6 +11,7 @@ use xaes_256_gcm::Xaes256Gcm;
 use xaes_256_gcm::aead::AeadInOut;
 
 use crate::keys::NamespaceSecrets;
+use crate::share;
 
 const NONCE: usize = 24;
 const TAG: usize = 16;
@@ -35,18 +36,20 @@ impl Namer {
 /// XAES-256-GCM. A ciphertext is a random nonce, the encrypted plaintext and the tag.
 pub(crate) struct Sealer {
     cluster: Cluster,
-    /// From generation 1.
-    keys: Vec<Xaes256Gcm>,
+    /// Opens its shares of later keys.
+    holder: SecretKey,
+    /// Each with its generation, oldest first.
+    keys: Vec<(u32, Xaes256Gcm)>,
 }
 
 impl Sealer {
-    pub(crate) fn new(cluster: Cluster, secrets: &NamespaceSecrets) -> Self {
-        let keys = secrets.data_keys().map(|key| Xaes256Gcm::new(key.into())).collect();
-        Self { cluster, keys }
+    pub(crate) fn new(cluster: Cluster, secrets: &NamespaceSecrets, holder: SecretKey) -> Self {
+        let keys = (1..).zip(secrets.data_keys().map(|key| Xaes256Gcm::new(key.into()))).collect();
+        Self { cluster, holder, keys }
     }
 
     fn key(&self, version: &Version) -> Option<&Xaes256Gcm> {
-        self.keys.get(version.generation.checked_sub(1)? as usize)
+        self.keys.iter().rfind(|key| key.0 == version.generation).map(|key| &key.1)
     }
 
     /// The associated data, which ties a ciphertext to its place.
@@ -60,7 +63,17 @@ impl Sealer {
 
 impl Cipher for Sealer {
     fn generation(&self) -> u32 {
-        self.keys.len() as u32
+        self.keys.last().map_or(0, |key| key.0)
+    }
+
+    fn rekey(&mut self, generation: u32, share: &[u8]) {
+        let Some(keys) = share::open(share, &self.holder) else { return };
+        for (generation, key) in [generation.saturating_sub(1), generation].into_iter().zip(&*keys)
+        {
+            if generation > self.generation() {
+                self.keys.push((generation, Xaes256Gcm::new(key.into())));
+            }
+        }
     }
 
     fn seal(&mut self, key: &Key, version: &Version, plaintext: &[u8]) -> Bytes {
@@ -111,7 +124,7 @@ mod tests {
     #[test]
     fn a_ciphertext_opens_only_in_its_own_place() {
         let secrets = NamespaceSecrets::generate();
-        let mut sealer = Sealer::new(CLUSTER, &secrets);
+        let mut sealer = Sealer::new(CLUSTER, &secrets, SecretKey::from_seed([1; 32]));
         let sealed = sealer.seal(&KEY, &VERSION, b"balance");
         assert_eq!(sealer.open(&KEY, &VERSION, &sealed).unwrap(), b"balance");
         assert_ne!(sealer.seal(&KEY, &VERSION, b"balance")[..NONCE], sealed[..NONCE]);
@@ -128,7 +141,8 @@ mod tests {
         ] {
             assert_eq!(sealer.open(&KEY, &version, &sealed), None);
         }
-        let mut abroad = Sealer::new(Cluster { nonce: 9, ..CLUSTER }, &secrets);
+        let mut abroad =
+            Sealer::new(Cluster { nonce: 9, ..CLUSTER }, &secrets, sealer.holder.clone());
         assert_eq!(abroad.open(&KEY, &VERSION, &sealed), None);
         for length in 0..sealed.len() {
             assert_eq!(sealer.open(&KEY, &VERSION, &sealed[..length]), None);

@@ -22,7 +22,7 @@ impl Exit {
         match error.downcast_ref::<Error>() {
             Some(Error::OutcomeUnknown(_)) => Self::OutcomeUnknown,
             Some(Error::NotApplied(Reason::Protocol(
-                Cause::Denied(_) | Cause::ReadOnly | Cause::Undecryptable(_),
+                Cause::Denied(_) | Cause::ReadOnly | Cause::Undecryptable(_) | Cause::LeftBehind(_),
             ))) => Self::BadInput,
             Some(Error::NotApplied(Reason::Protocol(_))) => Self::Unavailable,
             _ => Self::BadInput,

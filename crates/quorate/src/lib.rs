@@ -13,4 +13,5 @@ mod keygen;
 mod lock;
 mod namespace;
 mod output;
+mod rotate;
 mod status;

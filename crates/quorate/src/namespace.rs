@@ -14,6 +14,7 @@ use crate::cli::Global;
 use crate::exit::Exit;
 use crate::operator::{Home, PATIENCE};
 use crate::output::{note, say};
+use crate::rotate;
 
 /// How long the credential that delivers a revocation lasts. It allows for wrong clocks.
 const COURIER_LIFE: Duration = Duration::from_secs(24 * 3600);
@@ -52,6 +53,22 @@ pub(crate) enum Command {
         #[arg(long, value_name = "PATH")]
         map: Option<PathBuf>,
     },
+    /// Move every key to a new data key, while clients keep running. Run it again to resume
+    Rotate {
+        /// The credentials that get the new key, as public keys or files. All others lose access
+        #[arg(long, value_name = "CREDENTIAL", num_args = 1..)]
+        keep: Vec<String>,
+        #[command(flatten)]
+        target: rotate::Target,
+    },
+    /// Give the current data key to credentials that the last rotation did not keep
+    Share {
+        /// Public keys or credential files
+        #[arg(value_name = "CREDENTIAL", required = true)]
+        with: Vec<String>,
+        #[command(flatten)]
+        target: rotate::Target,
+    },
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -80,7 +97,12 @@ impl Command {
                     Owner::load(&owner)?.issue(role, expires_in.map(from_now).transpose()?);
                 access.save(&credential)?;
                 say(access.key.public())?;
+                if rotate::ledger_path(&owner).exists() {
+                    note("the data key has been rotated, so run `quorate namespace share` next");
+                }
             }
+            Self::Rotate { keep, target } => rotate::rotate(&target, &keep, global)?,
+            Self::Share { with, target } => rotate::share(&target, &with, global)?,
             Self::Revoke { holder, owner, map } => {
                 return revoke(&Owner::load(&owner)?, holder, trusted_map(map.as_deref(), global)?);
             }

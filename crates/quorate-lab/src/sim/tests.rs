@@ -49,3 +49,15 @@ fn a_seed_replays_identically() {
 fn directed_schedules_pass() {
     assert_eq!(run_directed(None, false), 0);
 }
+
+#[test]
+fn rotations_lock_out_the_thief_and_lose_nothing() {
+    let threads = std::thread::available_parallelism().unwrap().get().min(8);
+    let report = run_all(0..600, Options { rotate: true, ..Options::default() }, threads, 3);
+    assert_eq!(report.failures, []);
+    for path in
+        ["failure: caught by a rotation", "rotation: complete", "thief: signed what must not count"]
+    {
+        assert!(report.coverage.contains_key(path), "never ran: {path}");
+    }
+}

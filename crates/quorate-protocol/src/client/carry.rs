@@ -123,7 +123,7 @@ impl<C: Cipher> Client<C> {
         if let Some(member) = decree.member(&holder.key) {
             cx.cipher.rekey(decree.generation, &member.share);
         }
-        cx.links.nodes().into_iter().for_each(|node| cx.offer_rotation(node));
+        cx.links.connected().into_iter().for_each(|node| cx.offer_rotation(node));
 
         let mut resumed = Vec::new();
         for (&id, updates) in self.updates.iter_mut().filter(|_| closes) {
@@ -139,6 +139,11 @@ impl<C: Cipher> Client<C> {
             }
         }
         true
+    }
+
+    /// The latest rotation that it knows.
+    pub fn rotation(&self) -> Option<&Decree> {
+        self.cx.rotation()
     }
 
     pub(super) fn told_rotation(&mut self, node: NodeId, decree: &Decree, frozen: bool) {

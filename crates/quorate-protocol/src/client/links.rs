@@ -186,8 +186,10 @@ impl Links {
         }
     }
 
-    pub(super) fn nodes(&self) -> Vec<NodeId> {
-        self.places.keys().copied().collect()
+    /// The replicas that it has a session with.
+    pub(super) fn connected(&self) -> Vec<NodeId> {
+        let links = self.groups.values().flat_map(|group| &group.links);
+        links.filter(|link| link.session.is_some()).map(|link| link.node).collect()
     }
 
     pub(super) fn find(&mut self, node: NodeId) -> Option<(GroupId, usize, &mut Link)> {

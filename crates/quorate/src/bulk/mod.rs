@@ -40,12 +40,12 @@ impl Command {
 }
 
 /// A progress bar on standard error, if that is a terminal.
-struct Progress(ProgressBar);
+pub(crate) struct Progress(ProgressBar);
 
 impl Progress {
     const STEPS: u64 = 4096;
 
-    fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let style = ProgressStyle::with_template("{wide_bar} {percent}%, {msg}, {eta} left");
         let bar = ProgressBar::new(Self::STEPS).with_style(style.expect("the template is valid"));
         bar.enable_steady_tick(Duration::from_millis(200));
@@ -53,7 +53,7 @@ impl Progress {
     }
 
     /// Shows the count of keys, and the share done, for one count in many.
-    fn update(&self, keys: u64, share: impl FnOnce() -> f64) {
+    pub(crate) fn update(&self, keys: u64, share: impl FnOnce() -> f64) {
         if keys.is_multiple_of(256) {
             self.0.set_position((share() * Self::STEPS as f64) as u64);
             self.0.set_message(format!("{keys} keys"));

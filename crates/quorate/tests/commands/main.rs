@@ -8,3 +8,4 @@ mod gateway;
 mod harness;
 mod offline;
 mod recovery;
+mod rotation;

@@ -1,0 +1,133 @@
+//! Rotating a namespace's data key.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use quorate_client::{Cause, Change, Client, Error, Reason};
+
+use crate::harness::{Background, Dev, eventually};
+
+const OWNER: &str = "--owner cluster/client/dev.owner";
+const KEYS: usize = 6000;
+
+/// Issues a credential in the file `name`, and opens a client with it.
+fn issue(dev: &Dev, name: &str, role: &str) -> (String, Client) {
+    let key = dev.run(&format!("namespace issue {name} {OWNER} --role {role}")).ok();
+    let config = dev.path(&format!("{name}.toml"));
+    let text = format!("map_file = 'cluster/operator/cluster.map'\ncredential_file = '{name}'");
+    fs::write(&config, text).unwrap();
+    (key, Client::open(config).unwrap().with_timeout(Duration::from_secs(60)))
+}
+
+fn number(value: Option<&[u8]>) -> u64 {
+    value.map_or(0, |value| u64::from_le_bytes(value.try_into().unwrap()))
+}
+
+fn left_behind(generation: u32) -> Error {
+    Error::NotApplied(Reason::Protocol(Cause::LeftBehind(generation)))
+}
+
+/// Increments a shared counter and overwrites a key of its own until told to stop. Returns how many
+/// increments succeeded, and how many have an unknown outcome.
+fn work(client: &Client, own: &str, stop: &AtomicBool) -> (u64, u64) {
+    let (mut applied, mut unknown) = (0u64, 0);
+    while !stop.load(Ordering::Relaxed) {
+        let increment = |old: Option<&[u8]>| Change::Set((number(old) + 1).to_le_bytes().into());
+        let (update, put) =
+            (client.update("counter", increment), client.put(own, applied.to_le_bytes()));
+        put.wait().unwrap();
+        assert_eq!(number(client.get(own).wait().unwrap().as_deref()), applied);
+        match update.wait() {
+            Ok(_) => applied += 1,
+            Err(Error::OutcomeUnknown(Reason::Protocol(Cause::Rotated))) => unknown += 1,
+            Err(error) => panic!("{error}"),
+        }
+    }
+    (applied, unknown)
+}
+
+#[test]
+fn a_rotation_survives_writes_and_a_kill_and_locks_out_the_thief() {
+    let dev = Dev::start("--groups 2");
+    let [(_, first), (second_key, second), (thief_key, thief)] =
+        ["first", "second", "thief"].map(|name| issue(&dev, name, "writer"));
+    let (_, reader) = issue(&dev, "reader", "reader");
+    let names: Vec<String> = (0..KEYS).map(|index| format!("key{index}")).collect();
+    let puts: Vec<_> = names.iter().map(|name| thief.put(name, name)).collect();
+    puts.into_iter().for_each(|put| drop(put.wait().unwrap()));
+    thief.put("gone", "value").wait().unwrap();
+    thief.delete("gone").wait().unwrap();
+    let check = |client: &Client| {
+        for (name, value) in names.iter().zip(client.multi_get(&names).wait()) {
+            assert_eq!(value.unwrap().as_deref(), Some(name.as_bytes()));
+        }
+        assert_eq!(client.get("gone").wait(), Ok(None));
+    };
+
+    let stop = AtomicBool::new(false);
+    let counts = thread::scope(|scope| {
+        let workers = [(&first, "a"), (&second, "b")].map(|(client, own)| {
+            let stop = &stop;
+            scope.spawn(move || work(client, own, stop))
+        });
+        let rotate = scope.spawn(|| {
+            let line = format!("namespace rotate {OWNER} --keep first reader {second_key}");
+            let running = Background::start(&mut dev.command(&line), &dev.path("rotate.log"));
+            eventually("the old key is closed", || thief.put("x", "y").wait().is_err());
+            running.kill();
+            assert_eq!(thief.put("x", "z").wait(), Err(left_behind(2)));
+            check(&reader);
+
+            let resumed = dev.run(&format!("namespace rotate {OWNER}"));
+            assert!(resumed.ok().starts_with("rotated to generation 2"));
+            assert!(resumed.stderr.contains("resuming"));
+            assert_eq!(thief.get("key0").wait(), Err(left_behind(2)));
+            dev.run(&format!("namespace revoke {thief_key} {OWNER}")).ok();
+            assert!(dev.run(&line).ok().starts_with("rotated to generation 3"));
+        });
+        let rotated = rotate.join();
+        stop.store(true, Ordering::Relaxed);
+        rotated.unwrap();
+        workers.map(|worker| worker.join().unwrap())
+    });
+
+    let (applied, unknown) = (counts[0].0 + counts[1].0, counts[0].1 + counts[1].1);
+    let counter = number(reader.get("counter").wait().unwrap().as_deref());
+    assert!(
+        applied > 0 && (applied..=applied + unknown).contains(&counter),
+        "{counts:?} {counter}"
+    );
+    check(&reader);
+    check(&first);
+}
+
+#[test]
+fn a_later_credential_needs_a_share_and_a_lost_ledger_does_no_harm() {
+    let mut dev = Dev::start("");
+    issue(&dev, "kept", "writer");
+    dev.run("--config kept.toml put k before").ok();
+    dev.run(&format!("namespace rotate {OWNER}")).fails(2, "--keep");
+    dev.run(&format!("namespace rotate {OWNER} --keep nothing")).fails(2, "not a public key");
+    dev.run("namespace create other").ok();
+    dev.run("namespace rotate --owner other --keep kept").fails(2, "another namespace");
+    dev.run(&format!("namespace rotate {OWNER} --keep kept")).ok();
+
+    let (_, late) = issue(&dev, "late", "writer");
+    assert_eq!(late.get("k").wait(), Err(left_behind(2)));
+    dev.run("--config late.toml put k after").fails(2, "was not given it");
+    fs::remove_file(dev.path("cluster/client/dev.owner.rotation")).unwrap();
+    dev.run(&format!("namespace share late {OWNER}")).ok();
+    assert_eq!(late.get("k").wait(), Ok(Some(b"before".into())));
+    late.put("k", "after").wait().unwrap();
+
+    dev.stop();
+    dev.resume("");
+    assert_eq!(dev.run("--config kept.toml get k").ok(), "after");
+    assert!(
+        dev.run(&format!("namespace rotate {OWNER} --keep kept")).ok().contains("generation 3")
+    );
+    assert_eq!(dev.run("--config kept.toml get k").ok(), "after");
+    dev.run("--config late.toml get k").fails(2, "was not given it");
+}
