@@ -23,6 +23,9 @@ struct Mutant {
     /// The rule that it breaks.
     rule: String,
     edits: Vec<Edit>,
+    /// Whether it shows only in runs that rotate the data key.
+    #[serde(default)]
+    rotate: bool,
 }
 
 #[derive(Deserialize)]
@@ -141,11 +144,11 @@ impl Args {
         }
         mutants.retain(|name, _| self.names.is_empty() || self.names.contains(name));
         let lab = self.build()?;
-        let control = self.hunt(&lab, "", self.seeds.min(500))?;
+        let control = self.hunt(&lab, "", self.seeds.min(500), false)?;
         ensure!(control.is_none(), "the unbroken protocol fails: {control:?}");
         let mut escaped = Vec::new();
-        for (name, Mutant { rule, .. }) in mutants {
-            match self.hunt(&lab, &name, self.seeds)? {
+        for (name, Mutant { rule, rotate, .. }) in mutants {
+            match self.hunt(&lab, &name, self.seeds, rotate)? {
                 Some(catch) => println!("caught   {name:<28} {catch}"),
                 None => {
                     println!("ESCAPED  {name:<28} {rule}");
@@ -170,14 +173,21 @@ impl Args {
     }
 
     /// What catches the mutant first: a directed schedule, or else a seed.
-    fn hunt(&self, lab: &Path, name: &str, seeds: u64) -> anyhow::Result<Option<String>> {
+    fn hunt(
+        &self,
+        lab: &Path,
+        name: &str,
+        seeds: u64,
+        rotate: bool,
+    ) -> anyhow::Result<Option<String>> {
         let simulate = |what: String| {
             let mut command = Command::new(lab);
             command.env(VARIABLE, name).args(["sim", "--max-failures=1", &what]);
             command.args(self.threads.map(|threads| format!("--threads={threads}")));
+            command.args(rotate.then_some("--rotate"));
             complaint(&command.output()?, &["seed ", "schedule "])
         };
-        match simulate("--directed".into())? {
+        match if rotate { None } else { simulate("--directed".into())? } {
             None => simulate(format!("--seeds=0..{seeds}")),
             caught => Ok(caught),
         }

@@ -63,9 +63,8 @@ impl Rotator {
 }
 
 impl World {
-    /// Adds a reader, the owner's plans and the thief to a storm.
+    /// Adds the owner's plans and the thief to a storm.
     pub fn storm_with_rotations(&mut self) {
-        self.add_reader();
         let thief = SecretKey::generate(&mut self.env.rng);
         self.rotator = Some(Rotator {
             left: self.env.one_of([1, 1, 2]),

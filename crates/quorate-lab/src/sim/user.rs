@@ -103,13 +103,6 @@ impl World {
         self.start_user(index);
     }
 
-    pub fn add_reader(&mut self) {
-        let key = SecretKey::generate(&mut self.env.rng);
-        let credential = self.operator.grant(key.public(), Role::Reader);
-        self.users.push(User { key, credential, client: None, running: BTreeMap::new() });
-        self.start_user(self.users.len() - 1);
-    }
-
     pub fn start_user(&mut self, index: usize) {
         if self.users[index].client.is_some() {
             return;
@@ -175,7 +168,6 @@ impl World {
         let (token, last_call) = (start, Arc::default());
         let kind = if user.credential.grant.body.role == Role::Reader { Kind::Get } else { kind };
         let value = token * CALLS;
-        let kind = if user.credential.grant.body.role == Role::Reader { Kind::Get } else { kind };
         let (operation, action) = match kind {
             Kind::Carry => (Operation::Update(Box::new(|_| None)), Action::Get { found: None }),
             Kind::Get => (Operation::Get, Action::Get { found: None }),
