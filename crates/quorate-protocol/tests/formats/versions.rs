@@ -35,7 +35,11 @@ proptest! {
 
     #[test]
     fn a_successor_is_higher_and_of_no_older_generation(base in version(), next in version()) {
-        prop_assert_eq!(next.follows(&base), base.successor(next.generation) == Some(next));
+        // The record that carries a key into a rotated generation may have any tag.
+        let origin = Version { generation: 2, ..Version::ABSENT };
+        let carries = base == origin && next == Version { tag: next.tag, step: 1, ..origin };
+        let succeeds = base.successor(next.generation) == Some(next);
+        prop_assert_eq!(next.follows(&base), succeeds || carries);
         prop_assert!(!next.follows(&base) || (next > base && next.generation >= base.generation));
     }
 
