@@ -1,0 +1,67 @@
+# Rotating a data key while a thief has liars on its side
+
+## Problem
+
+Revoking a credential can't void its signatures, or the saved writes that it made would vanish. So a
+liar can go on planting a thief's records. The cure is to rewrite every record under a new key and
+then void the old ones, while clients keep running, and without breaking linearizability.
+
+## Designs that fail
+
+These were refuted on paper; only the last design was built. Below, f = 1, X, Y and Z are honest, L
+lies, and r' is r in the new generation.
+
+**Rewrite by compare-and-swap.** The successor of b in the new generation outranks a later put p in
+the old one. p is acknowledged, or even read, and then the successor lands and p is gone.
+
+**Let the generation trail the version.** L gives a merging replica an old record with a huge
+counter. It overwrites the valid one and is then voided, so the replica has silently lost a saved write.
+
+**Let the generation lead, and upgrade a record in place**, keeping its counter, tag and step. This is
+idempotent and seems to need no Paxos. It fails for updates:
+
+1. A successor s of b is chosen by X, Z and L. Only L gets it as a record.
+2. X gets an unsaved later put, and so in time drops its proposal on b.
+3. The generation closes. One client reads Y, Z and L, and stores b', which at X replaces that put.
+4. An update prepares with X, Y and L, sees b' and no proposal, and chooses another successor.
+5. Meanwhile L has shown s to a second client, which stores s'. Two values have one version.
+
+The cause is that upgrading moves X *down* its key's history, and an acceptor drops proposals on the
+assumption that it never does. Sending a refused put again as its own upgrade has a like flaw: it can
+outrank a saved old record that came after it. Each patch that was tried brought another case.
+
+## What was built
+
+A generation is a fresh register, and Paxos chooses its first value from the old one. Exactly one old
+record survives, the acceptor is unchanged, and so is the probe, since any put outranks the carried
+record. It also resets a counter that a thief has exhausted.
+
+Three things came out of working it through:
+
+- **No separate closing stage.** Installing "closed" everywhere before "open" would stop writes in
+  between, and for good if the command were killed there. Treating the decree like an epoch, which
+  clients offer and replicas answer under, makes one stage enough.
+- **Merges leak.** X tells a carrier that it has nothing above r, loses its disk, and merges an
+  unsaved higher record from L. With Z and L, which had it, that is a quorum, and a get returns a
+  record that is about to be lost. So only replicas that have not merged since closing vouch for old
+  records. That flag is in memory: a restart clears it too, which costs readers time and nothing else.
+- **Signing ahead.** Replicas used to take any generation, so a thief could have outranked every
+  future rotation. Now a generation counts only under a decree, and only for its members.
+
+The price is in the writes that are in flight at the close. The client that carries the key knows
+their fate. Another client has only the carried record's tag, which holds the old counter. That
+settles a put unless the counters tie, but seldom an update, which then ends as unknown. To make
+that rarer, a client that has a key's turn keeps its ballot across the close.
+
+## Handing out the key
+
+Reissuing credential files would have meant touching every client during an incident. Instead the
+decree carries a sealed box for each member. The owner keeps no list of what it has issued, so the
+command takes the list of those to keep: forgetting one locks out a friend, who can be added, while
+forgetting one in a list of those to drop would leave a thief in.
+
+## Not solved
+
+A ceiling signed by the thief stays valid, because honest ballots may have been promised under it.
+One far in the future stops updates at every replica that restarts or merges. The fix is probably a
+ceiling for each generation.
