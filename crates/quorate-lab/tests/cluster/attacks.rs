@@ -85,6 +85,24 @@ fn three_colluding_liars_of_ten_mislead_no_client() {
 }
 
 #[test]
+fn a_hiccup_does_not_leave_a_client_with_a_slow_liar() {
+    let script = tempfile::Builder::new().suffix(".toml").tempfile().unwrap();
+    std::fs::write(&script, "[[step]]\nattack = 'slow'\ndelay_ms = 300").unwrap();
+    let mut cluster = Fixture::with_liars(1, 1, script.path().to_str().unwrap());
+    let (client, paused) = (cluster.client(), cluster.honest_nodes().remove(0).name);
+    let lookups = |cluster: &mut Fixture| cluster.statuses(PATIENCE)[&paused].1.counters.lookups;
+    let read = |times| (0..times).for_each(|_| expect_all(&client, 0..1, None));
+    read(5);
+    cluster.set_paused(&paused, true).unwrap();
+    read(6);
+    cluster.set_paused(&paused, false).unwrap();
+    read(1);
+    let before = lookups(&mut cluster);
+    read(20);
+    assert!(lookups(&mut cluster) >= before + 10, "the client no longer asks it");
+}
+
+#[test]
 fn lying_feeds_keep_no_replica_from_catching_up() {
     for attack in ON_REPAIR {
         eprintln!("attack {attack}");

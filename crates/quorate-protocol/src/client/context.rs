@@ -15,7 +15,7 @@ use crate::record::{Id, Key};
 use crate::rotation::Generations;
 use crate::time::{Micros, Now, SECOND};
 use crate::verifier::Verifier;
-use crate::wire::{Refusal, Request};
+use crate::wire::{Refusal, Request, RequestId, Want};
 
 /// Issues ballots that follow the wall clock and never repeat.
 #[derive(Default)]
@@ -79,6 +79,23 @@ impl<C: Cipher> Context<C> {
     /// How long to wait for a group before asking more of its members.
     pub(super) fn hedge(&mut self, group: GroupId) -> Micros {
         self.tuning.min_hedge + self.group(group).latency * 3 / 2
+    }
+
+    /// If some of a group's first choice are far slower than the rest, times those passed over, with
+    /// a read whose answer is not used. Or one hiccup would leave a slow liar in an honest one's place.
+    pub(super) fn time_reserves(&mut self, request: RequestId, id: Id) {
+        let (now, group, quorum) = (self.now.steady, self.group_of(&id), self.quorum());
+        let slack = self.tuning.min_hedge / 2;
+        let Group { links, ranking, latency, .. } = &*self.group(group);
+        let fastest = ranking.first().map_or(0, |&place| links[place].repute.totals.latency);
+        if *latency <= fastest + fastest / 2 + slack {
+            return;
+        }
+        let is_due = |place: &usize| links[*place].repute.is_worth_timing(now, *latency);
+        let due: Vec<usize> = ranking.iter().copied().skip(quorum).filter(is_due).collect();
+        for place in due {
+            self.send(group, place, Request::Read { request, id, want: Want::Fingerprint });
+        }
     }
 
     /// Sends `request`, after the credential or ceiling that the replica needs to take it.

@@ -241,6 +241,8 @@ impl<C: Cipher> Client<C> {
     }
 
     fn start_read(&mut self, jobs: Vec<JobId>, id: Id) -> RequestId {
+        self.last_request += 1;
+        self.cx.time_reserves(self.last_request, id);
         self.start(self.cx.group_of(&id), |cx, round| {
             Question::Read(Read::new(jobs, Sightings::new(cx, id, round.group), round.seats.len()))
         })

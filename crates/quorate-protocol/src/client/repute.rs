@@ -9,6 +9,8 @@ const DISSENT: Micros = 5 * MILLISECOND;
 const MAX_PENALTY: Micros = 60 * SECOND;
 /// A timed request that has had no answer for this long is given up, and counts as taking this long.
 const GIVE_UP: Micros = SECOND;
+/// The least time between two requests that serve only to time a replica.
+const RETIME_GAP: Micros = 25 * MILLISECOND;
 
 #[derive(Default)]
 pub(super) struct Repute {
@@ -17,6 +19,8 @@ pub(super) struct Repute {
     penalty: Micros,
     /// One request at a time is timed.
     timed: Option<(RequestId, Micros)>,
+    /// When a timed request was last answered.
+    sampled: Micros,
     aged: Micros,
 }
 
@@ -30,9 +34,17 @@ impl Repute {
 
     pub(super) fn answered(&mut self, now: Micros, request: RequestId) {
         if let Some((_, sent)) = self.timed.take_if(|(timed, _)| *timed == request) {
+            self.sampled = now;
             let (old, sample) = (self.totals.latency, now - sent);
             self.totals.latency = if old == 0 { sample } else { (3 * old + sample) / 4 };
         }
+    }
+
+    /// Whether a new timing could promote it, among replicas that take up to `rivals` to answer.
+    pub(super) fn is_worth_timing(&self, now: Micros, rivals: Micros) -> bool {
+        self.penalty < rivals
+            && self.sampled + RETIME_GAP <= now
+            && self.timed.is_none_or(|(_, sent)| sent + GIVE_UP < now)
     }
 
     pub(super) fn session_ended(&mut self) {
