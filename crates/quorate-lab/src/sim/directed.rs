@@ -39,6 +39,7 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("feed-moves-undone", feed_moves_undone),
     on_four("old-group-misses-the-switch", old_group_misses_the_switch),
     on_four("wiped-while-switching", wiped_while_switching),
+    on_four("swapped-twice", swapped_twice),
     Schedule { name: "fences-forgotten", faults: 2, play: |world| fences_forgotten(world, false) },
     Schedule { name: "fences-outlived", faults: 2, play: |world| fences_forgotten(world, true) },
 ];
@@ -260,6 +261,21 @@ fn wiped_while_switching(world: &mut World) {
     save_on_a_and_b(world);
     world.replace_disk(A, None);
     world.switch();
+}
+
+/// Both honest holders of a write from after the switch are swapped out, one right after the other.
+fn swapped_twice(world: &mut World) {
+    let newcomer = 4;
+    world.turn_liar(L, "amnesiac");
+    world.begin_change(&[B]);
+    world.switch();
+    world.pause();
+    world.part(A, &[B, C, 5, 6]);
+    world.part(newcomer, &[B, C, 5, 6]);
+    world.perform(0, Put, 0, &[A, newcomer, L]);
+    world.revise(&[NodeId(newcomer as u32)], 1, "change: living member swapped");
+    world.revise(&[NodeId(A as u32)], 1, "change: living member swapped");
+    world.pause();
 }
 
 /// A votes and is wiped. Three peers in turn take its fence, are wiped, and merge from the others,

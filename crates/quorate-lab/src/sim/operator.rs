@@ -37,7 +37,6 @@ pub struct Operator {
     reports: Reports,
     /// Overrides that it has signed, which anybody may replay.
     orders: Vec<Signed<Override>>,
-    has_swapped_the_living: bool,
 }
 
 fn enlist(env: &mut Env, keys: &mut Vec<SecretKey>) -> Node {
@@ -66,7 +65,6 @@ impl Operator {
             dialled: BTreeSet::new(),
             reports: Reports::new(),
             orders: Vec::new(),
-            has_swapped_the_living: false,
         }
     }
 
@@ -137,6 +135,12 @@ impl World {
 
     fn apply(&mut self, servers: &[Node], name: &'static str) -> bool {
         let Ok(Some(body)) = placement::revise(self.operator.map(), servers) else { return false };
+        let Operator { maps, reports, .. } = &self.operator;
+        let signed_at = |epoch| maps.iter().find(|map| map.epoch() == epoch).cloned();
+        if !placement::swap_blockers(self.operator.map(), &body, reports, signed_at).is_empty() {
+            self.env.count("change: swap put off");
+            return false;
+        }
         self.env.count(name);
         self.publish(body);
         true
@@ -173,9 +177,12 @@ impl World {
                 self.env.count("change: abandoned");
                 placement::abandon(&map).map(|body| self.publish(body)).is_some()
             }
-            (_, 1) if !std::mem::replace(&mut self.operator.has_swapped_the_living, true) => {
-                let newcomer = Vec::from_iter(self.env.pick(&gainers));
-                self.revise(&newcomer, newcomer.len(), "change: living newcomer swapped")
+            (_, 1) if self.env.chance(0.5) => {
+                let choices = self.env.one_of([&gainers, &members]);
+                let leaving = Vec::from_iter(self.env.pick(choices));
+                // Half of the time it goes on, so that swaps come back to back.
+                self.revise(&leaving, leaving.len(), "change: living member swapped")
+                    && self.env.chance(0.5)
             }
             // Placement must refuse this.
             (Phase::Switching { .. }, 2..5) => {

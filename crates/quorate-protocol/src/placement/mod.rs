@@ -11,7 +11,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use progress::{Holdup, Progress, Reports, Why, gainers, progress};
+pub use progress::{Holdup, Progress, Reports, Why, gainers, progress, swap_blockers};
 
 use crate::crypto::Cluster;
 use crate::map::{GroupId, Layout, Map, MapBody, Node, NodeId, Phase, SLOTS};
@@ -66,7 +66,7 @@ pub fn first_map(
 ///
 /// From a settled map this begins a change, unless only addresses, names or providers differ.
 /// While copying, it swaps newcomers, or redirects or abandons the change. While switching, it
-/// only swaps members of the affected groups.
+/// only swaps members of the affected groups; sign that only if it has no [`swap_blockers`].
 pub fn revise(map: &Map, servers: &[Node]) -> Result<Option<MapBody>, PlacementError> {
     let mut body = map.draft_next();
     let target = arrange::layout(&mut body, servers)?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::is_affected;
 use crate::incarnation::Condition;
-use crate::map::{GroupId, Layout, Map, MapBody, NodeId, Phase};
+use crate::map::{Epoch, GroupId, Layout, Map, MapBody, NodeId, Phase};
 use crate::status::Status;
 
 /// The latest report of each replica that answered.
@@ -107,6 +107,34 @@ pub fn progress(map: &Map, reports: &Reports) -> Progress {
     progress.blockers.sort_by_key(|holdup| holdup.node);
     progress.blockers.dedup();
     progress
+}
+
+/// The servers that an earlier swap brought in, and that must vote before `draft`, a revision of
+/// `map`, may be signed. `signed_at` looks up an earlier map.
+///
+/// A write saved since the switch has f+1 honest copies. Each swap takes some away until its
+/// newcomers have merged, so at most f of a group may be in that state.
+pub fn swap_blockers(
+    map: &Map,
+    draft: &MapBody,
+    reports: &Reports,
+    signed_at: impl FnOnce(Epoch) -> Option<Map>,
+) -> Vec<NodeId> {
+    let Phase::Switching { previous, since } = &map.phase else { return Vec::new() };
+    let first = if *since == map.epoch() { Some(map.clone()) } else { signed_at(*since) };
+    // Without that map, any newcomer may have come by a swap.
+    let original = first.as_ref().map_or(previous, |first| &first.layout);
+    let is_unmerged = |node: &NodeId| {
+        original.group_with(*node).is_none()
+            && !reports.get(node).is_some_and(|status| status.standing.is_voting())
+    };
+    let of_group = |members: &Vec<NodeId>| {
+        let unmerged: Vec<NodeId> = members.iter().copied().filter(is_unmerged).collect();
+        let swaps = unmerged.iter().any(|node| !map.nodes.contains_key(node));
+        (swaps && unmerged.len() > map.faults()).then_some(unmerged)
+    };
+    let unmerged = draft.layout.groups.values().filter_map(of_group).flatten();
+    unmerged.filter(|node| map.nodes.contains_key(node)).collect()
 }
 
 /// The servers that gain slots in the change under way, by group.

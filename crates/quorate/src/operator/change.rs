@@ -89,7 +89,31 @@ impl Change {
 
     /// Takes the cluster to `list`, and reports progress on standard error.
     pub fn apply(&mut self, list: &ServerList, pace: Pace) -> anyhow::Result<Outcome> {
-        self.drive(list.revise(self.map())?, pace)
+        let draft = list.revise(self.map())?;
+        if let Some(draft) = &draft
+            && matches!(self.map().phase, Phase::Switching { .. })
+        {
+            self.check_swap(draft)?;
+        }
+        self.drive(draft, pace)
+    }
+
+    fn check_swap(&mut self, draft: &MapBody) -> anyhow::Result<()> {
+        let (reports, map) = (self.reports(), self.map());
+        let blockers =
+            placement::swap_blockers(map, draft, &reports, |epoch| self.ledger.at(epoch));
+        let names: Vec<&str> = blockers.iter().map(|node| map.nodes[node].name.as_str()).collect();
+        anyhow::ensure!(
+            names.is_empty(),
+            "another swap could lose writes until these newcomers have merged: {}; wait, or swap those",
+            names.join(", ")
+        );
+        Ok(())
+    }
+
+    fn reports(&mut self) -> Reports {
+        let answers = self.admin.statuses(PATIENCE).into_iter();
+        answers.filter_map(|(id, got)| Some((id, got.ok()?))).collect()
     }
 
     /// Releases `first`, if any, and then each further step when the replicas are ready for it.
@@ -123,8 +147,7 @@ impl Change {
         let (mut reported, mut advised, mut grace_ends) = (began, began, None);
         note(format_args!("epoch {epoch}: {}", phase_name(&self.map().phase)));
         loop {
-            let answers = self.admin.statuses(PATIENCE).into_iter();
-            let reports: Reports = answers.filter_map(|(id, got)| Some((id, got.ok()?))).collect();
+            let reports = self.reports();
             self.catch_up()?;
             anyhow::ensure!(
                 self.map().epoch() == epoch,

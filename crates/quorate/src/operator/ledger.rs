@@ -61,7 +61,12 @@ impl Ledger {
 
     /// The map before the newest, if it is on record.
     pub(super) fn previous(&self) -> Option<Map> {
-        quorate_files::read_map(&archived(&self.home, self.newest.epoch() - 1)).ok()
+        self.at(self.newest.epoch() - 1)
+    }
+
+    /// The map of `epoch`, if it is on record.
+    pub(super) fn at(&self, epoch: Epoch) -> Option<Map> {
+        quorate_files::read_map(&archived(&self.home, epoch)).ok()
     }
 
     pub(super) fn home(&self) -> &Home {
