@@ -189,3 +189,23 @@ fn machines_share_a_preload_and_merge_their_open_loops() {
     let merged = counts(dir, "report 0.json 1.json");
     assert_eq!((&merged["all_operations"], &merged["errors"]), (&2000.into(), &0.into()));
 }
+
+#[test]
+fn one_run_watches_the_counter_while_another_increments_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, store) = (dir.path(), serve(Flaw::None));
+    let bench =
+        format!("bench --gateway {store} --run-id 7 --share-counter --preload none --warmup 0");
+    let watch = format!("{bench} --workload @/hot-get-counter.toml --rate 500 --duration 100");
+    let write = format!("{bench} --workload @/hot-increment.toml --rate 100 --duration 1");
+    std::fs::write(dir.join("go"), "").unwrap();
+    let watched = std::thread::scope(|scope| {
+        let watcher = scope.spawn(|| counts(dir, &format!("{watch} --while go --announce seen")));
+        assert!(lab(dir, &format!("{write} --while seen")).status.success());
+        std::fs::remove_file(dir.join("go")).unwrap();
+        watcher.join().unwrap()
+    });
+    assert!(watched["final_count"].as_u64().unwrap() >= 100);
+    assert!(watched["seconds"].as_f64().unwrap() < 100.0, "it stops once the file is gone");
+    assert!(!dir.join("seen").exists());
+}
