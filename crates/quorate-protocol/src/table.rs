@@ -3,24 +3,30 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 
-use foldhash::fast::FixedState;
+use ahash::RandomState;
 
-pub(crate) type Table<K, V> = HashMap<K, V, FixedState>;
+pub(crate) type Table<K, V> = HashMap<K, V, RandomState>;
+
+/// Every one of the hasher's keys depends on the secret seed.
+fn hasher(seed: u64) -> RandomState {
+    let key = |odd: u64| seed.wrapping_mul(odd).rotate_left(32);
+    RandomState::with_seeds(seed, key(0x9e37_79b9), key(0x85eb_ca6b), key(0xc2b2_ae35))
+}
 
 pub(crate) fn table<K, V>(seed: u64) -> Table<K, V> {
-    HashMap::with_hasher(FixedState::with_seed(seed))
+    HashMap::with_hasher(hasher(seed))
 }
 
 /// A set that remembers at least its `capacity` newest members, and at most twice as many.
 pub(crate) struct RecentSet<T> {
-    young: HashSet<T, FixedState>,
-    old: HashSet<T, FixedState>,
+    young: HashSet<T, RandomState>,
+    old: HashSet<T, RandomState>,
     capacity: usize,
 }
 
 impl<T: Hash + Eq> RecentSet<T> {
     pub(crate) fn new(capacity: usize, seed: u64) -> Self {
-        let set = || HashSet::with_hasher(FixedState::with_seed(seed));
+        let set = || HashSet::with_hasher(hasher(seed));
         Self { young: set(), old: set(), capacity }
     }
 
@@ -39,5 +45,21 @@ impl<T: Hash + Eq> RecentSet<T> {
 
     pub(crate) fn contains(&self, member: &T) -> bool {
         self.young.contains(member) || self.old.contains(member)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::Id;
+
+    /// Foldhash's `FixedState` multiplies by an id's second half XOR this constant, whatever its
+    /// seed. Such ids all hashed alike.
+    #[test]
+    fn ids_chosen_without_the_seed_do_not_collide() {
+        let table = table::<Id, ()>(1);
+        let id = |n: u128| Id((0x3f84_d5b5_b547_0917 << 64 | n).to_le_bytes());
+        let hashes: HashSet<u64> = (0..100).map(|n| table.hasher().hash_one(id(n))).collect();
+        assert_eq!(hashes.len(), 100);
     }
 }
