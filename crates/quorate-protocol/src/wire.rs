@@ -3,12 +3,13 @@
 //! A frame is a 32-bit little-endian length and a message in Borsh encoding. A session delivers
 //! frames in order or ends; replies need not come in the order of their requests.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::audit::{Challenge, Testimony};
+use crate::audit::{Challenge, MAX_CHALLENGES, Testimony};
 use crate::batch::Batch;
 use crate::credential::Credential;
 use crate::crypto::{Digest, Signature, Signed};
@@ -233,6 +234,7 @@ pub enum Reply {
     /// One for each challenge, or `None` for a key that it does not vote on now.
     Audited {
         request: RequestId,
+        #[borsh(deserialize_with = "read_testimonies")]
         testimonies: Vec<Option<Signed<Testimony>>>,
     },
     /// The namespace's latest rotation, before any reply that is given under it. With `frozen`, the
@@ -241,6 +243,15 @@ pub enum Reply {
         decree: Decree,
         frozen: bool,
     },
+}
+
+/// A `None` takes one byte here and about 200 in memory, so the frame's limit is not enough.
+fn read_testimonies<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
+    let count = u32::deserialize_reader(reader)?;
+    if count as usize > MAX_CHALLENGES {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "too many testimonies"));
+    }
+    (0..count).map(|_| T::deserialize_reader(reader)).collect()
 }
 
 impl Reply {
@@ -330,7 +341,7 @@ pub enum FrameError {
     #[error("a frame of {length} bytes is over the limit of {limit}")]
     TooLong { length: usize, limit: usize },
     #[error("malformed frame: {0}")]
-    Malformed(#[from] std::io::Error),
+    Malformed(#[from] io::Error),
 }
 
 /// Decodes the frame at the start of `bytes`, and says how many bytes it took. Returns `None` if
