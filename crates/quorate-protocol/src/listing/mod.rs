@@ -141,7 +141,7 @@ impl Listing {
     pub fn handle(&mut self, now: Micros, event: Event) {
         let (Event::Connected(node) | Event::Disconnected(node, _) | Event::Reply(node, _)) = event;
         if let Event::Reply(_, Reply::Standing(standing)) = &event {
-            for claimed in standing.incarnations.iter().take(self.members.len()) {
+            for claimed in standing.incarnations.iter().take(self.map.most_mates()) {
                 self.incarnations.learn(&self.map, claimed);
             }
         }

@@ -105,7 +105,9 @@ fn a_finished_list_stops_counting_once_its_incarnation_is_superseded() {
     let mut stage = Stage::new();
     stage.page(0, [], false);
     let newer = stage.incarnation(0, 2);
-    stage.stand(1, |standing| standing.incarnations.push(newer));
+    // While the group changes, a standing has more entries than the group has members.
+    let others = [2, 3, 3].map(|member| stage.incarnation(member, 1));
+    stage.stand(1, |standing| standing.incarnations.extend(others.into_iter().chain([newer])));
     stage.page(1, [], false);
     stage.page(2, [], false);
     stage.page(3, [id(1, 0)], false);
