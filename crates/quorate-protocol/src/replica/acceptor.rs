@@ -17,7 +17,10 @@ use crate::wire::{Prepare, Pursuit, RequestId};
 const LONGEST_TURN: Micros = 2 * SECOND;
 /// For a proposer whose accept overtook its prepare.
 const DEFAULT_TURN: Micros = 100 * MILLISECOND;
+/// These three are each namespace's own, so that none can use up another's.
 const MAX_SUPERSEDED_BYTES: usize = 64 << 20;
+const MAX_LIVE_BYTES: usize = 64 << 20;
+const MAX_SUITORS: usize = 1 << 17;
 const MAX_IDLE_LINES: usize = 1 << 18;
 
 /// A prepare that has yet to be answered.
@@ -55,13 +58,21 @@ struct Bounds {
     ceiling: Micros,
 }
 
+/// What one namespace keeps in memory.
+#[derive(Default)]
+struct Share {
+    suitors: usize,
+    live_bytes: usize,
+    superseded_bytes: usize,
+    superseded_order: VecDeque<(Micros, (Key, Version))>,
+}
+
 pub(super) struct Acceptor {
     lines: Table<Key, Line>,
     bounds: BTreeMap<Namespace, Bounds>,
     live: BTreeMap<(Key, Version), Proposal>,
     superseded: Table<(Key, Version), Proposal>,
-    superseded_order: VecDeque<(Micros, (Key, Version))>,
-    superseded_bytes: usize,
+    shares: BTreeMap<Namespace, Share>,
     /// When a line with waiters may be able to move.
     timers: BinaryHeap<Reverse<(Micros, Key)>>,
     /// For the replica to deliver.
@@ -79,8 +90,7 @@ impl Acceptor {
             bounds: BTreeMap::new(),
             live: BTreeMap::new(),
             superseded: table(seed),
-            superseded_order: VecDeque::new(),
-            superseded_bytes: 0,
+            shares: BTreeMap::new(),
             timers: BinaryHeap::new(),
             verdicts: Vec::new(),
         }
@@ -88,6 +98,23 @@ impl Acceptor {
 
     fn bounds(&self, namespace: &Namespace) -> Bounds {
         self.bounds.get(namespace).copied().unwrap_or_default()
+    }
+
+    fn share(&mut self, namespace: Namespace) -> &mut Share {
+        self.shares.entry(namespace).or_default()
+    }
+
+    /// Counts a suitor in, unless its namespace has too many.
+    pub(super) fn book(&mut self, namespace: Namespace) -> bool {
+        let suitors = &mut self.share(namespace).suitors;
+        let has_room = *suitors < MAX_SUITORS;
+        *suitors += usize::from(has_room);
+        has_room
+    }
+
+    /// Counts a suitor out, once it has its verdict.
+    pub(super) fn unbook(&mut self, namespace: Namespace) {
+        self.share(namespace).suitors -= 1;
     }
 
     /// Whether a ceiling on disk covers `ballot`.
@@ -180,6 +207,14 @@ impl Acceptor {
     /// Promises the proposal's ballot, or returns the higher one that was promised.
     pub(super) fn admit(&mut self, now: Micros, proposal: &Proposal) -> Result<(), Ballot> {
         let ballot = proposal.bid.ballot;
+        // Refusing is always safe. An open instance can still be finished, which makes room.
+        if self.share(proposal.key.namespace).live_bytes >= MAX_LIVE_BYTES
+            && self
+                .live(proposal.key, proposal.bid.base)
+                .is_none_or(|l| weight(l) < weight(proposal))
+        {
+            return Err(ballot);
+        }
         let line = self.line(now, proposal.key);
         if ballot < line.promised {
             return Err(line.promised);
@@ -212,12 +247,20 @@ impl Acceptor {
     }
 
     pub(super) fn keep_live(&mut self, proposal: Proposal) {
-        self.live.insert((proposal.key, proposal.bid.base), proposal);
+        let (namespace, added) = (proposal.key.namespace, weight(&proposal));
+        let replaced = self.live.insert((proposal.key, proposal.bid.base), proposal);
+        let bytes = &mut self.share(namespace).live_bytes;
+        *bytes = *bytes + added - replaced.as_ref().map_or(0, weight);
     }
 
     /// Drops the live proposals that `is_unwanted` picks, and returns their keys and bases.
     pub(super) fn drop_live(&mut self, is_unwanted: impl Fn(&Key) -> bool) -> Vec<(Key, Version)> {
-        self.live.extract_if(.., |(key, _), _| is_unwanted(key)).map(|(place, _)| place).collect()
+        let mut dropped = Vec::new();
+        for (place, proposal) in self.live.extract_if(.., |(key, _), _| is_unwanted(key)) {
+            self.shares.entry(place.0.namespace).or_default().live_bytes -= weight(&proposal);
+            dropped.push(place);
+        }
+        dropped
     }
 
     /// Remembers, for a while, a proposal on a superseded base.
@@ -227,20 +270,22 @@ impl Acceptor {
         if known.is_some_and(|known| known.bid.ballot >= proposal.bid.ballot) {
             return;
         }
-        self.superseded_bytes += weight(&proposal);
+        let namespace = proposal.key.namespace;
+        let share = self.shares.entry(namespace).or_default();
+        share.superseded_bytes += weight(&proposal);
         match self.superseded.insert(place, proposal) {
-            Some(lower) => self.superseded_bytes -= weight(&lower),
-            None => self.superseded_order.push_back((now, place)),
+            Some(lower) => share.superseded_bytes -= weight(&lower),
+            None => share.superseded_order.push_back((now, place)),
         }
-        while self.superseded_bytes > MAX_SUPERSEDED_BYTES {
-            self.forget_oldest();
+        while self.share(namespace).superseded_bytes > MAX_SUPERSEDED_BYTES {
+            self.forget_oldest(namespace);
         }
     }
 
-    fn forget_oldest(&mut self) {
-        let oldest = self.superseded_order.pop_front();
+    fn forget_oldest(&mut self, namespace: Namespace) {
+        let oldest = self.share(namespace).superseded_order.pop_front();
         if let Some(proposal) = oldest.and_then(|(_, place)| self.superseded.remove(&place)) {
-            self.superseded_bytes -= weight(&proposal);
+            self.share(namespace).superseded_bytes -= weight(&proposal);
             let bounds = self.bounds.entry(proposal.key.namespace).or_default();
             bounds.floor = bounds.floor.max(proposal.bid.ballot.time);
         }
@@ -252,6 +297,7 @@ impl Acceptor {
         let bases: Vec<Version> = bases.take_while(|base| *base < version).collect();
         for base in &bases {
             if let Some(proposal) = self.live.remove(&(key, *base)) {
+                self.share(key.namespace).live_bytes -= weight(&proposal);
                 self.keep_superseded(now, proposal);
             }
         }
@@ -288,8 +334,11 @@ impl Acceptor {
 
     /// Drops the promises and superseded proposals that are older than `memory`.
     pub(super) fn sweep(&mut self, now: Micros, memory: Micros) {
-        while self.superseded_order.front().is_some_and(|(at, _)| at + memory <= now) {
-            self.forget_oldest();
+        for namespace in self.shares.keys().copied().collect::<Vec<_>>() {
+            let is_old = |(at, _): &(Micros, _)| at + memory <= now;
+            while self.share(namespace).superseded_order.front().is_some_and(is_old) {
+                self.forget_oldest(namespace);
+            }
         }
         let memory = if self.lines.len() > MAX_IDLE_LINES { memory.min(SECOND) } else { memory };
         self.lines.retain(|key, line| {

@@ -26,7 +26,11 @@ impl<S: Storage> Replica<S> {
         self.check_serves(&suitor.key.id)?;
         self.check_ceiling(&suitor.key, &suitor.prepare.ballot)?;
         match self.sessions.get(suitor.session) {
-            Some(session) if session.in_line < MAX_IN_LINE => session.in_line += 1,
+            Some(session)
+                if session.in_line < MAX_IN_LINE && self.acceptor.book(suitor.key.namespace) =>
+            {
+                session.in_line += 1
+            }
             _ => return Err(Refusal::Overloaded.into()),
         }
         self.acceptor.prepare(self.now.steady, suitor);
@@ -39,6 +43,7 @@ impl<S: Storage> Replica<S> {
         while !self.acceptor.verdicts.is_empty() {
             for (suitor, verdict) in std::mem::take(&mut self.acceptor.verdicts) {
                 let Suitor { session, request, key, prepare } = suitor;
+                self.acceptor.unbook(key.namespace);
                 let Some(open) = self.sessions.get(session) else {
                     self.acceptor.release(&key, &prepare.ballot);
                     continue;
