@@ -3,6 +3,7 @@
 //! Nothing here touches a socket, a disk or a clock. Events go in and actions come out, so the same
 //! code runs in production and under the simulator's virtual time.
 
+mod allowance;
 pub mod audit;
 pub mod batch;
 pub mod certificate;

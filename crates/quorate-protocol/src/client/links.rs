@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use super::repute::Repute;
 use super::{Obstacle, Output, Reputation};
+use crate::allowance::Allowance;
 use crate::credential::Holder;
 use crate::fact::Fact;
 use crate::incarnation::{Incarnations, Standing};
@@ -39,6 +40,9 @@ pub(super) struct Session {
     pub(super) ceiling: Micros,
     /// The generation since whose start the replica has taken no older record.
     pub(super) frozen_for: Option<u32>,
+    pub(super) allowance: Allowance,
+    /// A standing that came past the allowance. No answer counts until it is taken in.
+    postponed: Option<Arc<Standing>>,
     offered_epoch: u64,
     offered_incarnation: u32,
 }
@@ -131,6 +135,8 @@ pub(super) struct Links {
     groups: BTreeMap<GroupId, Group>,
     places: BTreeMap<NodeId, (GroupId, usize)>,
     incarnations: Incarnations,
+    /// Those that may have a postponed standing.
+    postponed: BTreeSet<NodeId>,
     serial: u64,
     /// Whether some group's serial has changed since rounds were last told.
     pub(super) changed: bool,
@@ -144,6 +150,7 @@ impl Links {
             groups: BTreeMap::new(),
             places: BTreeMap::new(),
             incarnations: Incarnations::default(),
+            postponed: BTreeSet::new(),
             serial: 0,
             changed: false,
             outputs: Vec::new(),
@@ -215,12 +222,37 @@ impl Links {
         }
     }
 
-    pub(super) fn set_standing(&mut self, node: NodeId, standing: Arc<Standing>) {
+    pub(super) fn set_standing(&mut self, now: Micros, node: NodeId, standing: Arc<Standing>) {
+        let map = self.map.clone();
         let Some((group, _, link)) = self.find(node) else { return };
         let Some(session) = &mut link.session else { return };
-        (session.standing, link.trouble) = (Some(standing), None);
-        self.take_in(node);
+        if session.allowance.take(now, &map) {
+            (session.standing, session.postponed, link.trouble) = (Some(standing), None, None);
+            self.take_in(node);
+        } else {
+            session.postponed = Some(standing);
+            if session.standing.take().is_none() && self.postponed.contains(&node) {
+                return;
+            }
+            self.postponed.insert(node);
+        }
         self.review(group);
+    }
+
+    pub(super) fn session(&mut self, node: NodeId) -> Option<&mut Session> {
+        self.find(node)?.2.session.as_mut()
+    }
+
+    /// Takes in the postponed standings that there is now room for.
+    pub(super) fn catch_up(&mut self, now: Micros) {
+        for node in std::mem::take(&mut self.postponed) {
+            let Some(session) = self.session(node) else { continue };
+            if !session.allowance.has_room(now) {
+                self.postponed.insert(node);
+            } else if let Some(standing) = session.postponed.take() {
+                self.set_standing(now, node, standing);
+            }
+        }
     }
 
     /// Learns the incarnations in a standing of this epoch.

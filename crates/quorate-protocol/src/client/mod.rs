@@ -156,10 +156,15 @@ impl<C: Cipher> Client<C> {
             Event::Reply(node, Reply::Denied(why)) => {
                 links.reset(node, None, Some(Obstacle::Denied(why)))
             }
-            Event::Reply(node, Reply::Standing(standing)) => links.set_standing(node, standing),
+            Event::Reply(node, Reply::Standing(standing)) => {
+                links.set_standing(now.steady, node, standing)
+            }
+            Event::Reply(node, Reply::Map(_) | Reply::Writer(_) | Reply::Rotation { .. })
+                if links.session(node).is_none_or(|s| s.allowance.is_forging(now.steady)) => {}
             Event::Reply(node, Reply::Map(map)) => self.offer_map(node, map),
             Event::Reply(node, Reply::Writer(credential)) => {
-                if !self.cx.verifier.learn_writer(&credential) {
+                let is_own = credential.holder().namespace == self.cx.credential.holder().namespace;
+                if !is_own || !self.cx.verifier.learn_writer(&credential) {
                     self.caught_lying(node);
                 }
             }
@@ -174,6 +179,7 @@ impl<C: Cipher> Client<C> {
     /// Call it after each burst of calls to the others, and at [`Client::next_wake`].
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
         self.cx.now = now;
+        self.cx.links.catch_up(now.steady);
         self.run_timers();
         self.check_votes();
         self.run_updates();
@@ -213,6 +219,9 @@ impl<C: Cipher> Client<C> {
     }
 
     fn caught_lying(&mut self, node: NodeId) {
+        if let Some(session) = self.cx.links.session(node) {
+            session.allowance.forged(self.cx.now.steady);
+        }
         if let Some((_, _, link)) = self.cx.links.find(node) {
             link.repute.lied();
         }

@@ -9,7 +9,7 @@ use crate::credential::Holder;
 use crate::crypto::{Digest, HashDomain, Signed};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Incarnation, Standing};
-use crate::map::{SignedMap, slot};
+use crate::map::{MapError, SignedMap, slot};
 use crate::record::Key;
 use crate::storage::{Damaged, Storage};
 
@@ -73,13 +73,9 @@ impl<S: Storage> Replica<S> {
             self.rotate(decree.clone());
         }
         self.facts.insert(topic, fact);
-        match topic {
-            Topic::Incarnation(_) => self.announce(),
-            Topic::Revoked(holder) => {
-                self.staging.hurry();
-                self.sessions.revoke(holder);
-            }
-            _ => {}
+        if let Topic::Revoked(holder) = topic {
+            self.staging.hurry();
+            self.sessions.revoke(holder);
         }
     }
 
@@ -111,11 +107,15 @@ impl<S: Storage> Replica<S> {
         self.staging.state(&self.next);
     }
 
-    /// Stages `signed` if it is a newer map of this cluster.
-    pub(super) fn offer_map(&mut self, signed: SignedMap) {
-        if let Ok(map) = self.next.map.advance(signed) {
-            self.next.install(map);
-            self.stage_map();
+    /// Stages `signed` if it is a newer map of this cluster. Returns false if it is forged.
+    pub(super) fn offer_map(&mut self, signed: SignedMap) -> bool {
+        match self.next.map.advance(signed) {
+            Ok(map) => {
+                self.next.install(map);
+                self.stage_map();
+                true
+            }
+            Err(error) => error != MapError::Unsigned,
         }
     }
 

@@ -42,6 +42,7 @@ impl<S: Storage> Replica<S> {
         if incarnation.body.node != peer || !self.learn(Fact::Incarnation(incarnation))? {
             return Err(Denial::Violation.into());
         }
+        self.announce();
         self.staging.wait(Waiter::Fence { session, request });
         Ok(())
     }

@@ -73,7 +73,7 @@ impl<S: Storage> Replica<S> {
             |output: &Output| matches!(output, Output::Send(to, _) if *to == follower.peer);
         self.sessions.outputs.retain(|output| !is_stale(output));
         follower.connected = true;
-        follower.standing = None;
+        (follower.standing, follower.postponed) = (None, None);
         follower.abandon(0);
         self.tell(follower, Request::Hello { credential: None, epoch: self.state.map.epoch() });
     }
@@ -84,12 +84,17 @@ impl<S: Storage> Replica<S> {
         reply: Reply,
     ) -> Result<(), Damaged> {
         let now = self.now.steady;
+        let may_be_forged =
+            matches!(reply, Reply::Map(_) | Reply::Writer(_) | Reply::Rotation { .. });
         let is_honest = match reply {
-            Reply::Standing(standing) => self.peer_standing(follower, standing)?,
-            Reply::Map(map) => {
-                self.offer_map(map);
+            Reply::Standing(standing) if !follower.allowance.take(now, &self.state.map) => {
+                (follower.standing, follower.postponed) = (None, Some(standing));
+                follower.abandon(now + RETRY);
                 true
             }
+            Reply::Standing(standing) => self.peer_standing(follower, standing)?,
+            _ if may_be_forged && follower.allowance.is_forging(now) => true,
+            Reply::Map(map) => self.offer_map(map),
             Reply::Writer(credential) => self.verifier.learn_writer(&credential),
             Reply::Rotation { decree, .. } => self.learn(Fact::Rotation(decree))?,
             reply => {
@@ -100,6 +105,9 @@ impl<S: Storage> Replica<S> {
             }
         };
         if !is_honest {
+            if may_be_forged {
+                follower.allowance.forged(now);
+            }
             follower.lies += 1;
             follower.not_before = now + PENALTY;
             follower.abandon(0);
@@ -122,7 +130,7 @@ impl<S: Storage> Replica<S> {
         if follower.standing.as_deref().map(essence) != Some(essence(&standing)) {
             follower.abandon(0);
         }
-        follower.standing = Some(standing.clone());
+        (follower.standing, follower.postponed) = (Some(standing.clone()), None);
         if standing.incarnations.len() > self.state.map.most_mates() {
             return Ok(false);
         }
@@ -147,7 +155,12 @@ impl<S: Storage> Replica<S> {
                 follower.abandon(if taken { 0 } else { self.now.steady + RETRY });
             }
             (Step::Listing { mut after }, Reply::Facts { facts, more, .. }) => {
-                if (more && facts.is_empty()) || facts.len() > FETCH_KEYS {
+                let is_merge = follower.pass.is_some_and(|pass| pass.is_merge);
+                let is_asked_for = |fact: &Fact| is_merge || fact.topic().is_lasting();
+                if (more && facts.is_empty())
+                    || facts.len() > FETCH_KEYS
+                    || !facts.iter().all(is_asked_for)
+                {
                     return Ok(false);
                 }
                 for fact in facts {
@@ -176,6 +189,9 @@ impl<S: Storage> Replica<S> {
 
     /// Takes the next step of a follower whose time has come.
     pub(super) fn follow(&mut self, follower: &mut Follower) -> Result<(), Damaged> {
+        if let Some(standing) = follower.postponed.take() {
+            return self.peer_reply(follower, Reply::Standing(standing));
+        }
         if let Some((_, sent)) = follower.asked {
             // A merge may need this peer, which may answer the next request. The next wait is twice
             // as long, in case it is only slow.
@@ -292,6 +308,8 @@ impl<S: Storage> Replica<S> {
     ) -> Result<(), Damaged> {
         let now = self.now.steady;
         let patience = 50 * MILLISECOND + 2 * follower.round_trip;
+        // A liar can have a key asked of it anew for ever, so this follower's own wait counts too.
+        let idle_since = follower.idle_since.take().unwrap_or(now);
         let mut asked = Vec::new();
         for _ in 0..missing.len() {
             let Some(entry) = missing.pop_front_if(|_| asked.len() < FETCH_KEYS) else { break };
@@ -302,7 +320,9 @@ impl<S: Storage> Replica<S> {
             let rival = self.followers.fetching.get(&entry.0).copied();
             let distrusted = &mut self.followers.distrusted;
             match rival.filter(|(peer, _)| distrusted.get(peer).is_none_or(|&until| until < now)) {
-                Some((peer, since)) if peer != follower.peer && now < since + patience => {
+                Some((peer, since))
+                    if peer != follower.peer && now < since.min(idle_since) + patience =>
+                {
                     missing.push_back(entry);
                     continue;
                 }
@@ -322,7 +342,7 @@ impl<S: Storage> Replica<S> {
             self.turn_page(follower, &page);
         } else {
             follower.step = Step::Fetching { page, missing, asked };
-            follower.wake = now + BARREN_GAP;
+            (follower.wake, follower.idle_since) = (now + BARREN_GAP, Some(idle_since));
         }
         Ok(())
     }

@@ -305,6 +305,9 @@ impl<S: Storage> Replica<S> {
         let now = self.now.steady;
         self.next_sweep = now + SECOND.min(self.tuning.proposal_memory);
         self.sessions.sweep(self.now);
+        // Only a fence must be announced at once. Other news of incarnations waits until now, or a
+        // liar could have every session sent a standing with every reply.
+        self.announce();
         self.acceptor.sweep(now, self.tuning.proposal_memory);
         self.followers.fetching.retain(|_, (_, since)| now < *since + 10 * SECOND);
     }
@@ -368,6 +371,7 @@ impl<S: Storage> Machine for Replica<S> {
         if self.stopped {
             self.sessions.outputs.truncate(1);
         }
+        self.sessions.end_turn();
         outputs.append(&mut self.sessions.outputs);
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::state::{Bookmark, Name};
 use super::{Output, Replica};
+use crate::allowance::Allowance;
 use crate::crypto::Digest;
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Standing};
@@ -53,6 +54,11 @@ pub(super) struct Follower {
     node: Node,
     pub(super) connected: bool,
     pub(super) standing: Option<Arc<Standing>>,
+    pub(super) allowance: Allowance,
+    /// A standing that came past the allowance. No pass begins until it is taken in.
+    pub(super) postponed: Option<Arc<Standing>>,
+    /// Since when it has had nothing to do but wait for other followers' fetches.
+    pub(super) idle_since: Option<Micros>,
     /// The peer's incarnation number, in which `fenced` and `finished` hold.
     pub(super) incarnation: u32,
     /// When it recorded this replica's incarnation, on [`Followers::clock`].
@@ -88,6 +94,9 @@ impl Follower {
             node,
             connected: false,
             standing: None,
+            allowance: Allowance::default(),
+            postponed: None,
+            idle_since: None,
             incarnation: 0,
             fenced: None,
             pass: None,
@@ -112,11 +121,13 @@ impl Follower {
     /// Drops the pass in hand, and begins another at `wake`. The cursor keeps its progress.
     pub(super) fn abandon(&mut self, wake: Micros) {
         (self.step, self.pass, self.asked) = (Step::Idle, None, None);
+        self.idle_since = None;
         self.wake = wake.max(self.not_before);
     }
 
     pub(super) fn disconnected(&mut self) {
         (self.connected, self.standing, self.pages_missed) = (false, None, 0);
+        self.postponed = None;
         self.abandon(Micros::MAX);
     }
 

@@ -13,8 +13,16 @@ use crate::wire::{Denial, Refusal, Reply, Request};
 
 use super::Machine;
 
+fn is_costly(request: &Request) -> bool {
+    use Request::{Audit, Facts, Fetch, List, Pull};
+    matches!(request, Audit { .. } | Facts { .. } | Fetch { .. } | List { .. } | Pull { .. })
+}
+
 impl<S: Storage> Replica<S> {
     pub(super) fn request(&mut self, session: SessionId, request: Request) -> Outcome {
+        if is_costly(&request) {
+            self.sessions.allow_costly(session)?;
+        }
         let Some(open) = self.sessions.get(session) else { return Ok(()) };
         let client = open.grant.as_ref().map(|grant| (grant.holder(), grant.role));
         match (open.epoch, request, client) {
@@ -23,7 +31,15 @@ impl<S: Storage> Replica<S> {
             }
             (None, ..) => Err(Denial::Violation.into()),
             (_, Request::Map(map), _) => {
-                self.offer_map(map);
+                if self.offer_map(map) {
+                    Ok(())
+                } else {
+                    Err(Denial::Violation.into())
+                }
+            }
+            (_, Request::Learn(Fact::Incarnation(_)), _)
+                if !open.allowance.take(self.now.steady, &self.state.map) =>
+            {
                 Ok(())
             }
             (_, request, Some((holder, role))) => {

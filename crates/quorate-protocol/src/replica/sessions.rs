@@ -1,13 +1,14 @@
 //! Who is at the other end of each session, and what it has been told.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use super::{Output, SessionId};
+use crate::allowance::Allowance;
 use crate::credential::{Grant, Holder};
 use crate::crypto::PublicKey;
 use crate::incarnation::Standing;
-use crate::map::{Epoch, Map};
+use crate::map::{Epoch, Map, NodeId};
 use crate::record::Namespace;
 use crate::rotation::{Decree, Rank};
 use crate::storage::Position;
@@ -18,6 +19,11 @@ use crate::wire::{Denial, Refusal, Reply, RequestId};
 
 /// How long a session may last without a credential or a key that the map knows.
 const STRANGER_PATIENCE: Micros = 10 * SECOND;
+/// How many costly requests of one session are served between polls. Honest callers have one in
+/// flight, and a few more after timeouts.
+const COSTLY_PER_TURN: usize = 4;
+/// A peer needs one session, but the end of an earlier one may not have been noticed yet.
+const SESSIONS_PER_PEER: usize = 4;
 
 pub(super) struct Session {
     pub(super) key: PublicKey,
@@ -31,6 +37,7 @@ pub(super) struct Session {
     pub(super) in_line: usize,
     /// How far into the feed its listing has got.
     pub(super) listed: Position,
+    pub(super) allowance: Allowance,
     opened: Micros,
     /// The serial number of the last standing that it was sent.
     told: u64,
@@ -42,6 +49,10 @@ pub(super) struct Session {
 /// Every reply passes through here, so none leaves before the standing that it is given under.
 pub(super) struct Sessions {
     open: Table<SessionId, Session>,
+    /// The sessions that have been granted a costly request since the last poll.
+    costly: BTreeMap<SessionId, usize>,
+    /// Each peer's latest sessions, oldest first.
+    of_peers: BTreeMap<NodeId, VecDeque<SessionId>>,
     map: Map,
     standing: Arc<Standing>,
     serial: u64,
@@ -52,7 +63,16 @@ pub(super) struct Sessions {
 impl Sessions {
     pub(super) fn new(map: Map, standing: Standing, seed: u64) -> Self {
         let standing = Arc::new(standing);
-        Self { open: table(seed), map, standing, serial: 1, refused: 0, outputs: Vec::new() }
+        Self {
+            open: table(seed),
+            costly: BTreeMap::new(),
+            of_peers: BTreeMap::new(),
+            map,
+            standing,
+            serial: 1,
+            refused: 0,
+            outputs: Vec::new(),
+        }
     }
 
     pub(super) fn count(&self) -> usize {
@@ -75,12 +95,35 @@ impl Sessions {
             staged_bytes: 0,
             in_line: 0,
             listed: 0,
+            allowance: Allowance::default(),
             opened: now,
             told: 0,
             introduced: BTreeSet::new(),
             rotations: BTreeMap::new(),
         };
         self.open.insert(id, session);
+        if let Some(peer) = self.map.node_with_key(&key) {
+            let latest = self.of_peers.entry(peer).or_default();
+            latest.retain(|id| self.open.contains_key(id));
+            latest.push_back(id);
+            if latest.len() > SESSIONS_PER_PEER
+                && let Some(oldest) = latest.pop_front()
+            {
+                self.open.remove(&oldest);
+                self.outputs.push(Output::Close(oldest));
+            }
+        }
+    }
+
+    /// Grants a request that reads a page of the store or signs many times.
+    pub(super) fn allow_costly(&mut self, id: SessionId) -> Result<(), Refusal> {
+        let granted = self.costly.entry(id).or_default();
+        *granted += 1;
+        if *granted <= COSTLY_PER_TURN { Ok(()) } else { Err(Refusal::Overloaded) }
+    }
+
+    pub(super) fn end_turn(&mut self) {
+        self.costly.clear();
     }
 
     pub(super) fn closed(&mut self, id: SessionId) {

@@ -1,0 +1,202 @@
+//! Messages that are cheap to send and dear to take in.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_protocol::client::{self, Cipher, Client, Operation};
+use quorate_protocol::crypto::{Signature, Signed};
+use quorate_protocol::fact::Fact;
+use quorate_protocol::incarnation::Standing;
+use quorate_protocol::map::SlotSet;
+use quorate_protocol::record::{Key, Version};
+use quorate_protocol::replica::{Event, Machine};
+use quorate_protocol::rotation::{Decree, Rotation};
+use quorate_protocol::time::SECOND;
+use quorate_protocol::wire::{self, Cursor, MAX_FRAME, Reply, Request};
+
+use crate::group::{Group, id, key};
+
+const FLOOD: u32 = 1000;
+const FORGED: Signature = Signature([0; 64]);
+
+fn standing(group: &Group, number: u32) -> Standing {
+    let incarnations = vec![group.incarnation(0, number)];
+    Standing { incarnations, ..group.replicas[0].status().standing }
+}
+
+/// One of each unasked reply that costs a signature check.
+fn forgeries(group: &Group) -> [Reply; 4] {
+    let mut credential = group.writer(1).credential;
+    let namespace = credential.holder().namespace;
+    let body = Rotation { namespace, generation: 2, complete: false, serial: 0, members: vec![] };
+    let decree =
+        Decree(Arc::new((credential.admission.clone(), Signed { body, signature: FORGED })));
+    credential.grant.signature = FORGED;
+    let mut standing = standing(group, 1000);
+    standing.incarnations[0].signature = FORGED;
+    [
+        Reply::Writer(Box::new(credential)),
+        Reply::Rotation { decree, frozen: false },
+        Reply::Map(Arc::new(Signed { body: group.map.draft_next(), signature: FORGED })),
+        Reply::Standing(standing.into()),
+    ]
+}
+
+struct Plain;
+
+impl Cipher for Plain {
+    fn generation(&self) -> u32 {
+        1
+    }
+
+    fn seal(&mut self, _: &Key, _: &Version, plaintext: &[u8]) -> Bytes {
+        Bytes::copy_from_slice(plaintext)
+    }
+
+    fn open(&mut self, _: &Key, _: &Version, ciphertext: &[u8]) -> Option<Vec<u8>> {
+        Some(ciphertext.to_vec())
+    }
+}
+
+/// A client with a get under way, and a session to member 0.
+fn client(group: &Group) -> Client<Plain> {
+    let writer = group.writer(1);
+    let config = client::Config {
+        map: group.map.clone(),
+        credential: writer.credential,
+        key: writer.key,
+        seed: [0; 32],
+        tuning: client::Tuning::default(),
+    };
+    let mut client = Client::new(config, Plain);
+    client.submit(group.clock(), 0, id(0), Operation::Get, 100 * SECOND);
+    client.handle(group.clock(), client::Event::Connected(group.node(0)));
+    client
+}
+
+#[test]
+fn a_client_checks_few_of_a_liars_forgeries() {
+    let group = Group::new();
+    let foreign = Reply::Writer(Box::new(group.writer(2).credential));
+    for forgery in forgeries(&group).into_iter().chain([foreign]) {
+        let mut client = client(&group);
+        for _ in 0..FLOOD {
+            client.handle(group.clock(), client::Event::Reply(group.node(0), forgery.clone()));
+        }
+        let lies: u64 = client.reputations().iter().map(|(_, reputation)| reputation.lies).sum();
+        assert!((1..100).contains(&lies), "{lies} checks");
+    }
+}
+
+#[test]
+fn a_client_takes_in_the_last_of_a_burst_of_standings_later() {
+    let mut group = Group::new();
+    let mut client = client(&group);
+    for number in 1..=FLOOD {
+        let reply = Reply::Standing(standing(&group, number).into());
+        client.handle(group.clock(), client::Event::Reply(group.node(0), reply));
+    }
+    let mut asks = |group: &Group| {
+        let mut outputs = Vec::new();
+        client.poll(group.clock(), &mut outputs);
+        outputs.iter().any(|output| matches!(output, client::Output::Send(_, Request::Read { .. })))
+    };
+    assert!(!asks(&group));
+    group.now += SECOND / 10;
+    assert!(asks(&group));
+}
+
+#[test]
+fn a_replica_checks_few_of_a_liars_forgeries() {
+    for forgery in forgeries(&Group::new()) {
+        let mut group = Group::new();
+        for _ in 0..FLOOD {
+            group.tell(3, Event::PeerReply(group.node(0), forgery.clone()));
+        }
+        let lies = group.replicas[3].status().feeds[0].lies;
+        assert!((1..100).contains(&lies), "{lies} checks");
+    }
+}
+
+#[test]
+fn a_stranger_that_offers_a_forged_map_is_dropped() {
+    let mut group = Group::new();
+    let caller = group.call(0, key(50).public(), None);
+    let map = Arc::new(Signed { body: group.map.draft_next(), signature: FORGED });
+    group.send(caller, Request::Map(map));
+    group.replies(caller);
+    assert_eq!(group.closed, [caller.1]);
+}
+
+/// The number of member 0 that member 3 announces once it has had time to.
+fn announced(group: &mut Group) -> u32 {
+    group.run(2 * SECOND);
+    group.replicas[3].status().standing.number(group.node(0))
+}
+
+#[test]
+fn a_liars_incarnations_cost_few_checks_and_no_standing_each() {
+    let mut group = Group::new();
+    let liar = group.call(3, group.key(0).public(), None);
+    let reader = group.writer(1).call(&mut group, 3);
+    group.replies(reader);
+    for number in 2..FLOOD {
+        group.send(liar, Request::Learn(Fact::Incarnation(group.incarnation(0, number))));
+        group.send(reader, Request::Status { request: 1 });
+    }
+    let replies = group.replies(reader);
+    assert!(replies.iter().filter(|reply| matches!(reply, Reply::Standing(_))).count() <= 1);
+    assert!((2..100).contains(&announced(&mut group)));
+}
+
+#[test]
+fn a_replica_takes_in_the_last_of_a_burst_of_standings_later() {
+    let mut group = Group::new();
+    for number in 2..=FLOOD {
+        let reply = Reply::Standing(standing(&group, number).into());
+        group.tell(3, Event::PeerReply(group.node(0), reply));
+    }
+    assert!(group.replicas[3].status().standing.number(group.node(0)) < 100);
+    assert!(announced(&mut group) >= FLOOD);
+}
+
+#[test]
+fn a_session_gets_few_costly_answers_in_a_turn() {
+    let mut group = Group::new();
+    let (peer, reader) =
+        (group.call(3, group.key(0).public(), None), group.writer(1).call(&mut group, 3));
+    let (request, slots) = (1, SlotSet::from_fn(|_| true));
+    for (caller, costly) in [
+        (peer, Request::Pull { request, cursor: Cursor::default(), brief: true }),
+        (peer, Request::Fetch { request, keys: Vec::new() }),
+        (peer, Request::Facts { request, after: None, lasting: true }),
+        (reader, Request::List { request, slots, restart: true }),
+        (reader, Request::Audit { request, challenges: Vec::new() }),
+    ] {
+        (0..128).for_each(|_| group.send(caller, costly.clone()));
+        let is_served = |r: &&Reply| r.request().is_some() && !matches!(r, Reply::Refused { .. });
+        assert!((1..=4).contains(&group.replies(caller).iter().filter(is_served).count()));
+    }
+}
+
+#[test]
+fn a_peer_keeps_only_its_newest_sessions() {
+    let mut group = Group::new();
+    let callers: Vec<_> = (0..100).map(|_| group.call(3, group.key(0).public(), None)).collect();
+    assert!(!group.replies(callers[99]).is_empty());
+    assert!(group.replicas[3].status().sessions < 10);
+    assert!(!group.closed.contains(&callers[99].1));
+}
+
+/// An absent testimony takes one byte on the wire, and about 200 in memory.
+#[test]
+fn a_frame_cannot_swell_when_it_is_decoded() {
+    let decode = |count| {
+        let mut frame = Vec::new();
+        let reply = Reply::Audited { request: 1, testimonies: vec![None; count] };
+        wire::write_frame(&mut frame, &reply);
+        wire::read_frame::<Reply>(&frame, MAX_FRAME).is_ok()
+    };
+    assert!(decode(64));
+    assert!(!decode(65));
+}

@@ -1,0 +1,292 @@
+//! Four replicas in memory, on a network that takes a millisecond and loses nothing.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use quorate_protocol::batch::{Batch, Item};
+use quorate_protocol::credential::{Admission, Credential, Grant, Role};
+use quorate_protocol::crypto::{Cluster, Digest, PublicKey, SecretKey, Signed};
+use quorate_protocol::fact::Fact;
+use quorate_protocol::incarnation::Incarnation;
+use quorate_protocol::map::{Map, Node, NodeId};
+use quorate_protocol::placement::first_map;
+use quorate_protocol::proposal::Ceiling;
+use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Record};
+use quorate_protocol::replica::{self, Disk, Event, Machine, Output, Replica, SessionId, Tuning};
+use quorate_protocol::storage::{Commit, Damaged, FeedPage, Note, Position, Storage};
+use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
+use quorate_protocol::wire::{Reply, Request};
+
+#[derive(Default)]
+struct Contents {
+    log: Vec<Record>,
+    notes: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+#[derive(Clone, Default)]
+pub struct Memory(Rc<RefCell<Contents>>);
+
+impl Memory {
+    fn commit(&self, commit: Commit) {
+        let mut contents = self.0.borrow_mut();
+        contents.log.extend(commit.records.iter().map(|held| held.record.clone()));
+        for (name, value) in commit.notes {
+            match value {
+                Some(value) => contents.notes.insert(name, value),
+                None => contents.notes.remove(&name),
+            };
+        }
+    }
+
+    pub fn note_bytes(&self) -> usize {
+        self.0.borrow().notes.values().map(Vec::len).sum()
+    }
+}
+
+impl Storage for Memory {
+    fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
+        Ok(self.record(key)?.map(|record| record.fingerprint()))
+    }
+
+    fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
+        Ok(self.0.borrow().log.iter().rfind(|record| record.key == *key).cloned())
+    }
+
+    fn is_surely_below(&self, _: &Key, _: Height) -> bool {
+        false
+    }
+
+    fn feed(&self, from: Position, _: usize) -> Result<FeedPage, Damaged> {
+        let log = &self.0.borrow().log[from as usize..];
+        let entries = log.iter().map(|record| (record.key, record.fingerprint())).collect();
+        Ok(FeedPage { entries, next: self.feed_end(), end: self.feed_end() })
+    }
+
+    fn feed_end(&self) -> Position {
+        self.0.borrow().log.len() as Position
+    }
+
+    fn notes(&self) -> Result<Vec<Note>, Damaged> {
+        Ok(self.0.borrow().notes.clone().into_iter().collect())
+    }
+}
+
+pub fn key(seed: u8) -> SecretKey {
+    SecretKey::from_seed([seed; 32])
+}
+
+pub fn id(serial: usize) -> Id {
+    Id((serial as u128).to_be_bytes())
+}
+
+const OPERATOR: u8 = 9;
+/// Sessions below this are the replicas', each named after the member that dialled it.
+const FIRST_CALLER: SessionId = 100;
+
+/// Rewrites a reply from one member to another, and gives its delay.
+pub type Script = Box<dyn FnMut(usize, usize, &mut Reply) -> Micros>;
+
+/// Members are numbered in the order of their ids.
+pub struct Group {
+    pub map: Map,
+    pub now: Micros,
+    pub replicas: Vec<Replica<Memory>>,
+    pub disks: Vec<Memory>,
+    pub script: Script,
+    in_flight: BTreeMap<(Micros, u64), (usize, Event)>,
+    serial: u64,
+    /// What callers have been sent.
+    heard: BTreeMap<SessionId, Vec<Reply>>,
+    pub closed: Vec<SessionId>,
+}
+
+/// A session to one member.
+#[derive(Clone, Copy)]
+pub struct Caller(pub usize, pub SessionId);
+
+impl Group {
+    /// A group in which all vote.
+    pub fn new() -> Self {
+        let node = |i: u8| {
+            let (name, address) = (format!("s{i}"), format!("s{i}:1"));
+            Node { provider: name.clone(), name, address, key: key(i).public() }
+        };
+        let cluster = Cluster { operator: key(OPERATOR).public(), nonce: 0 };
+        let body = first_map(cluster, 1, &[0, 1, 2, 3].map(node)).unwrap();
+        let mut group = Self {
+            map: Map::sign(body, &key(OPERATOR)).unwrap(),
+            now: 0,
+            replicas: Vec::new(),
+            disks: vec![(); 4].iter().map(|()| Memory::default()).collect(),
+            script: Box::new(|_, _, _| MILLISECOND),
+            in_flight: BTreeMap::new(),
+            serial: FIRST_CALLER,
+            heard: BTreeMap::new(),
+            closed: Vec::new(),
+        };
+        for member in 0..4 {
+            group.disks[member].commit(replica::format(&group.key(member).public()));
+            group.replicas.push(group.start(member));
+        }
+        group.run(SECOND);
+        assert!((0..4).all(|member| group.is_voting(member)));
+        group
+    }
+
+    fn start(&self, member: usize) -> Replica<Memory> {
+        let seed = [self.now.to_le_bytes(), member.to_le_bytes(), [0; 8], [0; 8]];
+        let config = replica::Config {
+            key: self.key(member),
+            map: self.map.clone(),
+            seed: seed.as_flattened().try_into().unwrap(),
+            tuning: Tuning::default(),
+        };
+        Replica::start(self.clock(), config, self.disks[member].clone(), Disk::default()).unwrap().0
+    }
+
+    /// Restarts a member on an empty disk.
+    pub fn wipe(&mut self, member: usize) {
+        self.disks[member] = Memory::default();
+        self.replicas[member] = self.start(member);
+        self.in_flight.retain(|_, (to, _)| *to != member);
+        for peer in (0..4).filter(|&peer| peer != member) {
+            self.dial(peer, member);
+        }
+    }
+
+    pub fn clock(&self) -> Now {
+        Now { steady: self.now, wall: self.now }
+    }
+
+    pub fn node(&self, member: usize) -> NodeId {
+        *self.map.nodes.keys().nth(member).unwrap()
+    }
+
+    fn member(&self, node: NodeId) -> usize {
+        self.map.nodes.keys().position(|other| *other == node).unwrap()
+    }
+
+    pub fn key(&self, member: usize) -> SecretKey {
+        (0..4).map(key).find(|key| key.public() == self.map.nodes[&self.node(member)].key).unwrap()
+    }
+
+    pub fn is_voting(&self, member: usize) -> bool {
+        self.replicas[member].status().standing.is_voting()
+    }
+
+    pub fn incarnation(&self, member: usize, number: u32) -> Signed<Incarnation> {
+        let body = Incarnation { node: self.node(member), number, nonce: 0 };
+        Signed::new(&self.map.cluster, &self.key(member), body)
+    }
+
+    pub fn tell(&mut self, member: usize, event: Event) {
+        let now = self.clock();
+        self.replicas[member].handle(now, event);
+    }
+
+    fn post(&mut self, delay: Micros, to: usize, event: Event) {
+        self.serial += 1;
+        self.in_flight.insert((self.now + delay, self.serial), (to, event));
+    }
+
+    fn dial(&mut self, from: usize, to: usize) {
+        self.post(0, to, Event::Closed(from as SessionId));
+        self.post(0, to, Event::Opened(from as SessionId, self.key(from).public()));
+        self.post(0, from, Event::PeerConnected(self.node(to)));
+    }
+
+    pub fn run(&mut self, time: Micros) {
+        for _ in 0..time / MILLISECOND {
+            while let Some(due) = self.in_flight.first_entry().filter(|e| e.key().0 <= self.now) {
+                let (to, event) = due.remove();
+                self.tell(to, event);
+            }
+            for member in 0..4 {
+                let (now, mut outputs) = (self.clock(), Vec::new());
+                self.replicas[member].poll(now, &mut outputs);
+                outputs.into_iter().for_each(|output| self.act(member, output));
+            }
+            self.now += MILLISECOND;
+        }
+    }
+
+    fn act(&mut self, from: usize, output: Output) {
+        match output {
+            Output::Reply(session @ FIRST_CALLER.., reply) => {
+                self.heard.entry(session).or_default().push(reply);
+            }
+            Output::Reply(to, mut reply) => {
+                let delay = (self.script)(from, to as usize, &mut reply);
+                self.post(delay, to as usize, Event::PeerReply(self.node(from), reply));
+            }
+            Output::Send(to, request) => {
+                self.post(MILLISECOND, self.member(to), Event::Request(from as SessionId, request));
+            }
+            Output::Connect(to, _) => self.dial(from, self.member(to)),
+            Output::Close(session) => self.closed.push(session),
+            Output::Commit(commit, _) => {
+                self.disks[from].commit(commit);
+                self.tell(from, Event::Committed(Ok(())));
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn call(&mut self, member: usize, key: PublicKey, shown: Option<Credential>) -> Caller {
+        self.serial += 1;
+        let caller = Caller(member, self.serial);
+        self.tell(member, Event::Opened(caller.1, key));
+        self.send(caller, Request::Hello { credential: shown.map(Box::new), epoch: 1 });
+        caller
+    }
+
+    pub fn send(&mut self, Caller(member, session): Caller, request: Request) {
+        self.tell(member, Event::Request(session, request));
+    }
+
+    /// What has come since the last call.
+    pub fn replies(&mut self, caller: Caller) -> Vec<Reply> {
+        self.run(3 * MILLISECOND);
+        self.heard.remove(&caller.1).unwrap_or_default()
+    }
+
+    /// Makes the one writer of a namespace.
+    pub fn writer(&self, namespace: u8) -> Writer {
+        let (cluster, owner) = (self.map.cluster, key(100 + namespace));
+        let (key, namespace) = (key(200 + namespace), Namespace([namespace; 8]));
+        let secrets_check = Digest([0; 24]);
+        let admission = Admission { namespace, owner: owner.public(), secrets_check };
+        let grant = Grant { namespace, holder: key.public(), role: Role::Writer, expires: None };
+        let credential = Credential {
+            admission: Signed::new(&cluster, &self::key(OPERATOR), admission),
+            grant: Signed::new(&cluster, &owner, grant),
+        };
+        Writer { cluster, namespace, key, credential }
+    }
+}
+
+pub struct Writer {
+    cluster: Cluster,
+    pub namespace: Namespace,
+    pub key: SecretKey,
+    pub credential: Credential,
+}
+
+impl Writer {
+    /// Opens a session, under a ceiling that allows any ballot.
+    pub fn call(&self, group: &mut Group, member: usize) -> Caller {
+        let caller = group.call(member, self.key.public(), Some(self.credential.clone()));
+        let ceiling =
+            Ceiling { namespace: self.namespace, signer: self.key.public(), time: Micros::MAX };
+        let ceiling = Signed::new(&self.cluster, &self.key, ceiling);
+        group.send(caller, Request::Learn(Fact::Ceiling(ceiling)));
+        caller
+    }
+
+    pub fn write(&self, item: Item) -> Request {
+        let (batch, _) = Batch::sign(&self.cluster, &self.key, self.namespace, vec![item]);
+        Request::Write { request: 1, batch: Arc::new(batch) }
+    }
+}

@@ -1,0 +1,75 @@
+//! Liars in a feed.
+
+use quorate_protocol::batch::Item;
+use quorate_protocol::crypto::{Digest, Signed};
+use quorate_protocol::fact::Fact;
+use quorate_protocol::proposal::Ceiling;
+use quorate_protocol::record::{Fingerprint, Key, Version};
+use quorate_protocol::replica::Machine;
+use quorate_protocol::storage::Storage;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::Reply;
+
+use crate::group::{Group, id};
+
+/// Followers leave a key to the peer that was asked for it last. A liar that answers promptly with
+/// an old record, and lists the key again and again, is always that peer.
+#[test]
+fn a_liar_cannot_keep_a_key_from_being_fetched() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let key = Key { namespace: writer.namespace, id: id(1) };
+    let mut put = |counter, members: std::ops::Range<usize>| {
+        let version = Version { generation: 1, counter, tag: 0, step: 0 };
+        for member in members {
+            let caller = writer.call(&mut group, member);
+            let item = Item { id: key.id, version, bid: None, ciphertext: "value".into() };
+            group.send(caller, writer.write(item));
+        }
+        group.run(10 * MILLISECOND);
+        group.disks[1].record(&key).unwrap().unwrap()
+    };
+    let (old, new) = (put(1, 0..4), put(2, 0..4));
+
+    group.script = Box::new(move |from, to, reply| match reply {
+        Reply::Page { page, .. } if (from, to) == (0, 3) => {
+            (page.keys, page.fingerprints) = (vec![key; 1000], vec![Fingerprint([7; 12]); 1000]);
+            MILLISECOND
+        }
+        Reply::Fetched { records, covered, .. } if from == 0 => {
+            (*records, *covered) = (vec![old.clone()], 1);
+            20 * MILLISECOND
+        }
+        _ if from == 0 => MILLISECOND,
+        _ => 10 * MILLISECOND,
+    });
+    group.wipe(3);
+    group.run(2 * SECOND);
+    assert_eq!(group.disks[3].record(&key).unwrap(), Some(new));
+}
+
+/// Replayed proposals would push out the ones that clients still pursue.
+#[test]
+fn repair_takes_no_fact_that_only_a_merge_needs() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let ceiling = Ceiling { namespace: writer.namespace, signer: writer.key.public(), time: 1 };
+    let offered = vec![
+        Fact::Writer(Box::new(writer.credential.clone())),
+        Fact::Ceiling(Signed::new(&group.map.cluster, &writer.key, ceiling)),
+    ];
+    let mut serial = 0;
+    group.script = Box::new(move |from, _, reply| {
+        match reply {
+            Reply::Page { page, .. } if from == 0 => {
+                serial += 1;
+                page.facts = Digest([serial; 24]);
+            }
+            Reply::Facts { facts, .. } if from == 0 => facts.clone_from(&offered),
+            _ => {}
+        }
+        MILLISECOND
+    });
+    group.run(2 * SECOND);
+    assert!(group.replicas[3].status().feeds[0].lies > 0);
+}
