@@ -5,8 +5,8 @@ use std::time::Duration;
 /// An endpoint's bounds. The defaults suit both replicas and clients.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Connections. At the limit, a new caller displaces the oldest one that has yet to send a
-    /// frame, or is turned away.
+    /// Connections. At the limit, a new caller displaces the oldest one that the driver has not
+    /// [trusted](crate::Endpoint::trust), or is turned away.
     pub connections: usize,
     /// How long a dial may take, and how long a caller has to send its first frame.
     pub handshake: Duration,

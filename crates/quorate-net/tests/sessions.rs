@@ -344,3 +344,17 @@ fn a_waker_or_a_short_timeout_ends_a_poll() {
         thread.join().unwrap();
     }
 }
+
+#[test]
+fn strangers_that_greet_cannot_crowd_out_a_real_caller() {
+    let mut pair = Pair::new(Limits { connections: 2, ..Limits::default() });
+    let trusted = pair.open();
+    pair.server.endpoint.trust(trusted);
+    let _first = std::mem::replace(&mut pair.client, Side::new(2, Limits::default()));
+    let stranger = pair.open();
+    let _second = std::mem::replace(&mut pair.client, Side::new(2, Limits::default()));
+    pair.client.endpoint.connect(NODE, &node(pair.address, &key(1)));
+    pair.until(|pair| !pair.client.events.is_empty());
+    assert_eq!(pair.client.reason(), None);
+    assert!(pair.server.saw(|event| matches!(event, Event::Closed(id) if *id == stranger)));
+}

@@ -73,8 +73,7 @@ impl Endpoint {
         if self.connections.len() < self.limits.connections {
             return true;
         }
-        let mut not_open = self.deadlines.iter().map(|&(_, id)| id);
-        let oldest = not_open.find(|id| self.connections[id].node.is_none());
+        let oldest = self.strangers.first().copied();
         oldest.map(|id| self.fail(id, Failure::Crowded)).is_some()
     }
 }

@@ -75,7 +75,6 @@ struct Connection {
     deadline: Instant,
     /// Its share of [`Endpoint::buffered`].
     counted: usize,
-    trusted: bool,
     in_ready: bool,
     in_dirty: bool,
 }
@@ -91,6 +90,8 @@ pub struct Endpoint {
     connections: HashMap<u64, Box<Connection>>,
     last_id: u64,
     deadlines: BTreeSet<(Instant, u64)>,
+    /// Callers that the driver has not trusted, oldest first.
+    strangers: BTreeSet<u64>,
     /// Connections with input to serve.
     ready: Vec<u64>,
     /// Connections with output to flush.
@@ -121,6 +122,7 @@ impl Endpoint {
             connections: HashMap::default(),
             last_id: LISTENER,
             deadlines: BTreeSet::new(),
+            strangers: BTreeSet::new(),
             ready: Vec::new(),
             dirty: Vec::new(),
             ended: Vec::new(),
@@ -162,9 +164,9 @@ impl Endpoint {
         self.queue(session, reply);
     }
 
-    /// Says that a session is no stranger's, so that strangers can't crowd it out of memory.
+    /// Says that a session is no stranger's, so that strangers can't crowd it out.
     pub fn trust(&mut self, session: SessionId) {
-        self.connections.entry(session).and_modify(|connection| connection.trusted = true);
+        self.strangers.remove(&session);
     }
 
     /// Ends a session after sending what is queued.
@@ -184,6 +186,7 @@ impl Endpoint {
         self.dialler = Dialler::new();
         self.connections.clear();
         self.deadlines.clear();
+        self.strangers.clear();
         self.ended.clear();
         self.buffered = 0;
     }
@@ -272,12 +275,12 @@ impl Endpoint {
             phase: Phase::Handshake,
             deadline: Instant::now() + self.limits.handshake,
             counted: 0,
-            trusted: node.is_some(),
             in_ready: false,
             in_dirty: false,
         };
         self.deadlines.insert((connection.deadline, id));
         self.connections.insert(id, Box::new(connection));
+        self.strangers.extend(node.is_none().then_some(id));
         Ok(id)
     }
 
@@ -305,9 +308,11 @@ impl Endpoint {
         if connection.wants_to_read(&self.limits) {
             enlist(&mut self.ready, &mut connection.in_ready, id);
         }
-        let rank = |c: &Connection| (!c.trusted && c.counted > 0, c.counted);
         while self.buffered > self.limits.max_buffered
-            && let Some((&largest, _)) = self.connections.iter().max_by_key(|(_, c)| rank(c))
+            && let Some((&largest, _)) = self
+                .connections
+                .iter()
+                .max_by_key(|(id, c)| (self.strangers.contains(id) && c.counted > 0, c.counted))
         {
             self.fail(largest, Failure::Backlog);
         }
@@ -317,6 +322,7 @@ impl Endpoint {
         let connection = self.connections.remove(&id)?;
         self.deadlines.remove(&(connection.deadline, id));
         self.buffered -= connection.counted;
+        self.strangers.remove(&id);
         Some(connection)
     }
 
