@@ -143,9 +143,30 @@ fn labelled<'a, M: EncodeMetric + TypedMetric>(
 ) -> fmt::Result {
     let mut family = out.encode_descriptor(name, help, None, M::TYPE)?;
     for (value, metric) in series {
-        // The encoder writes label values as they are.
-        let value = value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
         metric.encode(family.encode_family(&[(label, value)])?)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug)]
+    struct Awkward;
+
+    impl Collector for Awkward {
+        fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
+            let series = [("a\"b\\c\n", ConstCounter::new(1_u64))];
+            labelled(&mut out, "lies", "Lies", "replica", series.into_iter())
+        }
+    }
+
+    #[test]
+    fn a_label_is_escaped_once() {
+        let (mut registry, mut page) = (Registry::default(), String::new());
+        registry.register_collector(Box::new(Awkward));
+        text::encode(&mut page, &registry).unwrap();
+        assert!(page.contains(r#"lies_total{replica="a\"b\\c\n"} 1"#), "{page}");
+    }
 }
