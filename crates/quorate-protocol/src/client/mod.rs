@@ -186,6 +186,7 @@ impl<C: Cipher> Client<C> {
         if self.cx.jobs.next_deadline <= now.steady {
             self.end_overdue();
             self.run_updates();
+            self.cx.outbox.retain(|job| self.cx.jobs.is_open(job));
         }
         while let Some((group, items)) = self.cx.outbox.take(now.steady, &self.cx.tuning) {
             self.start(group, |cx, round| Question::Write(Box::new(Write::new(cx, round, items))));
@@ -290,8 +291,8 @@ impl<C: Cipher> Client<C> {
         let Some(task) = self.tasks.get_mut(&request) else { return };
         let progress = task.advance(&mut self.cx, late);
         if progress == Progress::Finished {
-            if matches!(task.question, Question::Write(_)) {
-                self.cx.outbox.finished(task.round.group);
+            if let Question::Write(write) = &task.question {
+                self.cx.outbox.finished(task.round.group, write.items());
             }
             self.tasks.remove(&request);
             return;

@@ -10,12 +10,19 @@ use crate::map::GroupId;
 use crate::time::Micros;
 use crate::wire::FRAME_BUDGET;
 
+/// Each byte in flight is queued once for every member, so more would only fill memory.
+const BYTES_IN_FLIGHT: usize = 8 << 20;
+
 #[derive(Default)]
 struct Tray {
     items: VecDeque<(JobId, Item)>,
-    /// Batches sent and not yet finished, and when the last was sent.
+    /// The bytes of the batches sent and not yet finished, and when the last was sent.
     in_flight: usize,
     sent: Micros,
+}
+
+fn weight<'a>(items: impl Iterator<Item = &'a Item>) -> usize {
+    items.map(|item| item.ciphertext.len() + size_of::<Item>()).sum()
 }
 
 impl Tray {
@@ -23,6 +30,7 @@ impl Tray {
     fn due(&self, tuning: &Tuning) -> Micros {
         match self.items.len() {
             0 => Micros::MAX,
+            _ if self.in_flight >= BYTES_IN_FLIGHT => Micros::MAX,
             waiting if self.in_flight == 0 || waiting >= tuning.batch_items => 0,
             _ => self.sent + tuning.linger,
         }
@@ -54,14 +62,21 @@ impl Outbox {
         };
         let count =
             tray.items.iter().take(tuning.batch_items.clamp(1, MAX_ITEMS)).take_while(fits).count();
-        (tray.in_flight, tray.sent) = (tray.in_flight + 1, now);
-        Some((group, tray.items.drain(..count).collect()))
+        let items: Vec<_> = tray.items.drain(..count).collect();
+        tray.in_flight += weight(items.iter().map(|(_, item)| item));
+        tray.sent = now;
+        Some((group, items))
     }
 
-    pub(super) fn finished(&mut self, group: GroupId) {
+    pub(super) fn finished(&mut self, group: GroupId, items: &[Item]) {
         if let Some(tray) = self.trays.get_mut(&group) {
-            tray.in_flight -= 1;
+            tray.in_flight -= weight(items.iter());
         }
+    }
+
+    /// Drops what has waited past its deadline.
+    pub(super) fn retain(&mut self, is_open: impl Fn(JobId) -> bool) {
+        self.trays.values_mut().for_each(|tray| tray.items.retain(|(job, _)| is_open(*job)));
     }
 
     /// Empties it, for a new map to sort again.

@@ -206,7 +206,8 @@ impl Read {
         // Honest replicas differ while a write is under way.
         let may_differ = self.volunteered > 0 && self.sightings.was_shown_whole(index);
         for place in self.sightings.dissenters(index).filter(|_| !may_differ) {
-            cx.link(round.group, place).repute.dissented();
+            let now = cx.now.steady;
+            cx.link(round.group, place).repute.dissented(now);
         }
         let result = self.sightings.open(cx, index);
         let is_old = self.sightings.stamp(index).is_some_and(|stamp| self.sightings.is_old(stamp));

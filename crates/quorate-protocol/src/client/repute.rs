@@ -6,6 +6,10 @@ use crate::wire::RequestId;
 
 const LIE: Micros = 10 * SECOND;
 const DISSENT: Micros = 5 * MILLISECOND;
+/// One stall of an honest replica spoils many reads at once, and should cost it one mark.
+const MARK_GAP: Micros = 5 * MILLISECOND;
+/// What each timed answer works off, so that only marks that keep coming add up.
+const AMENDS: Micros = 50;
 const MAX_PENALTY: Micros = 60 * SECOND;
 /// A timed request that has had no answer for this long is given up, and counts as taking this long.
 const GIVE_UP: Micros = SECOND;
@@ -21,6 +25,8 @@ pub(super) struct Repute {
     timed: Option<(RequestId, Micros)>,
     /// When a timed request was last answered.
     sampled: Micros,
+    /// No mark for a dissent or a refusal is given before this.
+    next_mark: Micros,
     aged: Micros,
 }
 
@@ -34,7 +40,7 @@ impl Repute {
 
     pub(super) fn answered(&mut self, now: Micros, request: RequestId) {
         if let Some((_, sent)) = self.timed.take_if(|(timed, _)| *timed == request) {
-            self.sampled = now;
+            (self.sampled, self.penalty) = (now, self.penalty.saturating_sub(AMENDS));
             let (old, sample) = (self.totals.latency, now - sent);
             self.totals.latency = if old == 0 { sample } else { (3 * old + sample) / 4 };
         }
@@ -62,9 +68,17 @@ impl Repute {
         self.penalty = (self.penalty + LIE).min(MAX_PENALTY);
     }
 
-    pub(super) fn dissented(&mut self) {
+    pub(super) fn dissented(&mut self, now: Micros) {
         self.totals.dissents += 1;
-        self.penalty = (self.penalty + DISSENT).min(MAX_PENALTY);
+        self.was_no_help(now);
+    }
+
+    /// It cost a round trip, in a way that an honest replica sometimes does.
+    pub(super) fn was_no_help(&mut self, now: Micros) {
+        if self.next_mark <= now {
+            self.next_mark = now + MARK_GAP;
+            self.penalty = (self.penalty + DISSENT + self.totals.latency).min(MAX_PENALTY);
+        }
     }
 
     /// Whether it has lately been caught lying.

@@ -68,6 +68,10 @@ impl Write {
         self.jobs.iter().flatten().copied()
     }
 
+    pub(super) fn items(&self) -> &[Item] {
+        &self.batch.items
+    }
+
     /// The unfinished items, which keep their versions.
     pub(super) fn into_items(self) -> impl Iterator<Item = (JobId, Item)> {
         let items = Arc::unwrap_or_clone(self.batch).items;
