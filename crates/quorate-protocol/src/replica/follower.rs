@@ -27,6 +27,9 @@ const PENALTY: Micros = SECOND;
 const GRACE: Micros = 50 * MILLISECOND;
 /// Between pages that brought nothing, which bounds the cost of an endless feed.
 const BARREN_GAP: Micros = 2 * MILLISECOND;
+/// For each needless fetch of a record that was not the one listed. An honest peer causes one only
+/// when a key is overwritten in between, and a false feed is slowed to a trickle.
+const MISLISTED: Micros = 2 * MILLISECOND;
 /// How long other followers fetch for themselves after one of them was slow.
 const DISTRUST: Micros = 10 * SECOND;
 /// The least and the most that it waits for an answer before it begins the pass again.
@@ -374,16 +377,19 @@ impl<S: Storage> Replica<S> {
         }
         records.retain(|record| self.wants_from_peer(record));
         let Some(records) = self.verifier.records(records, &mut self.rng) else { return Ok(false) };
-        let mut news = 0;
-        for record in records {
-            news += usize::from(self.stage(record)?);
+        let (mut news, mut mislisted) = (0, 0);
+        for (record, (_, listed)) in records.into_iter().zip(answered) {
+            let is_as_listed = record.fingerprint == *listed;
+            let is_news = self.stage(record)?;
+            news += usize::from(is_news);
+            mislisted += Micros::from(!is_news && !is_as_listed);
         }
         self.counters.repaired += news as u64;
         missing.extend(rest);
         follower.step = Step::Fetching { page, missing, asked: Vec::new() };
         // A peer that lists old records costs little, and a merge is not held up by it.
         let wasteful = news < covered / 2 && !self.is_merging();
-        follower.wake = self.now.steady + if wasteful { GRACE } else { 0 };
+        follower.wake = self.now.steady + mislisted * MISLISTED + if wasteful { GRACE } else { 0 };
         Ok(true)
     }
 
