@@ -1,7 +1,8 @@
-//! Child processes, which end when their owner is dropped.
+//! Child processes, which end when their owner is dropped or killed.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::thread;
@@ -18,11 +19,26 @@ struct Process {
     log: PathBuf,
 }
 
-/// The running processes, by name.
-#[derive(Default)]
-pub(super) struct Children(BTreeMap<String, Process>);
+pub(super) struct Children {
+    /// By name.
+    running: BTreeMap<String, Process>,
+    /// Leads their process group, and kills it when its input closes, as it does if the owner dies.
+    keeper: Child,
+}
 
 impl Children {
+    pub(super) fn new() -> anyhow::Result<Self> {
+        let keeper = Command::new("/bin/sh")
+            .args(["-c", "trap '' HUP; read -r line; kill -s KILL 0"])
+            .process_group(0)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .context("can't run /bin/sh")?;
+        Ok(Self { running: BTreeMap::new(), keeper })
+    }
+
     /// Starts `command` with its output appended to `log`, and returns its id.
     pub(super) fn spawn(
         &mut self,
@@ -34,24 +50,25 @@ impl Children {
         let output = File::options().create(true).append(true).open(log)?;
         let child = Command::new(program)
             .args(arguments)
+            .process_group(self.keeper.id() as i32)
             .stdin(Stdio::null())
             .stdout(output.try_clone()?)
             .stderr(output)
             .spawn()
             .with_context(|| format!("can't run {program}"))?;
         let pid = child.id();
-        self.0.insert(name.to_owned(), Process { child, log: log.to_owned() });
+        self.running.insert(name.to_owned(), Process { child, log: log.to_owned() });
         Ok(pid)
     }
 
     pub(super) fn is_running(&self, name: &str) -> bool {
-        self.0.contains_key(name)
+        self.running.contains_key(name)
     }
 
     /// Forgets the processes that have ended, and says how each did.
     pub(super) fn reap(&mut self) -> Vec<String> {
         let mut obituaries = Vec::new();
-        self.0.retain(|name, Process { child, log }| {
+        self.running.retain(|name, Process { child, log }| {
             let Ok(Some(status)) = child.try_wait() else { return true };
             let failed = status.code().is_some_and(|code| code != 0);
             let text =
@@ -65,7 +82,7 @@ impl Children {
 
     /// Ends the chosen processes, after giving them `notice` to end by themselves.
     pub(super) fn stop(&mut self, chosen: impl Fn(&str) -> bool, notice: Duration) {
-        let taken = self.0.extract_if(.., |name, _| chosen(name));
+        let taken = self.running.extract_if(.., |name, _| chosen(name));
         let mut left: Vec<Child> = taken.map(|(_, process)| process.child).collect();
         wait_for(&mut left, notice);
         for child in &left {
@@ -84,6 +101,8 @@ impl Children {
 impl Drop for Children {
     fn drop(&mut self) {
         self.stop(|_| true, Duration::ZERO);
+        // Waiting closes its input.
+        let _ = self.keeper.wait();
     }
 }
 

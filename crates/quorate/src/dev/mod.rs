@@ -151,6 +151,12 @@ enum ChangeCommand {
         #[arg(long)]
         dir: PathBuf,
     },
+    /// Delete what a stopped cluster keeps outside its directory. It acts as a reboot
+    Clean {
+        /// The stopped cluster's directory
+        #[arg(long)]
+        dir: PathBuf,
+    },
 }
 
 impl Command {
@@ -158,6 +164,7 @@ impl Command {
         match (self.change, self.cluster) {
             (Some(ChangeCommand::Replace { node, dir }), _) => replace(&dir, &node),
             (Some(ChangeCommand::Grow { dir }), _) => grow(&dir),
+            (Some(ChangeCommand::Clean { dir }), _) => remove_runtime_dirs(&dir),
             (None, Some(args)) => run(&args, &std::env::current_exe()?, Honest),
             (None, None) => anyhow::bail!("`quorate dev` needs --dir DIR"),
         }

@@ -64,7 +64,8 @@ pub fn operator_home(dir: &Path) -> Home {
 /// Deletes the markers of the stopped cluster in `dir`, which are outside it. Call it before
 /// deleting `dir`. A reboot does the same.
 pub fn remove_runtime_dirs(dir: &Path) -> anyhow::Result<()> {
-    let dir = dir.canonicalize()?;
+    let dir = dir.canonicalize().with_context(|| dir.display().to_string())?;
+    ensure!(!is_running(&dir), "a cluster is running in {}; stop it first", dir.display());
     Ok(fs::remove_dir_all(runtime_root(&dir, &read_json(&settings_file(&dir))?)?)?)
 }
 

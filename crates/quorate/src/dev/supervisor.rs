@@ -49,7 +49,7 @@ impl<H: Hooks> Cluster<H> {
             fs::remove_file(Manifest::path(&site.dir))?;
         }
         let mut cluster = Self {
-            children: Children::default(),
+            children: Children::new()?,
             map: site.home.newest_map()?,
             map_stamp: None,
             site,

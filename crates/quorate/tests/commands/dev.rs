@@ -35,6 +35,21 @@ fn a_cluster_outlives_its_processes() {
 }
 
 #[test]
+fn a_killed_cluster_leaves_no_process_and_can_be_cleaned() {
+    let mut dev = Dev::start("");
+    let node = dev.node("node-0");
+    dev.run("dev clean --dir cluster").fails(2, "stop it first");
+    signal(node.pid, Signal::STOP);
+    dev.kill();
+    // An orphan's id stays in use until init collects it, but its port does not.
+    let addresses = [node.address, dev.node("node-1").address, dev.manifest().gateways[0].address];
+    eventually("its processes end", || addresses.iter().all(|at| TcpListener::bind(at).is_ok()));
+    assert!(node.runtime_dir.exists());
+    dev.run("dev clean --dir cluster").ok();
+    assert!(!node.runtime_dir.parent().unwrap().exists());
+}
+
+#[test]
 fn bad_flags_and_busy_ports_are_named() {
     let scratch = tempfile::tempdir().unwrap();
     let dev = |flags: &str| run(scratch.path(), &format!("dev --dir c {flags}"));

@@ -153,6 +153,11 @@ impl Dev {
         assert_eq!(self.pids().into_iter().find(|&pid| is_alive(pid)), None);
     }
 
+    /// Sends SIGKILL to `quorate dev` alone.
+    pub fn kill(&mut self) {
+        self.process.take().unwrap().kill();
+    }
+
     pub fn dir(&self) -> &Path {
         self.scratch.path()
     }
