@@ -28,15 +28,36 @@ its disk. After a restart or a merge it sets its floor to the highest ceiling an
 replaces every promise, it is signed so a liar can't inflate it, and it merges like any other fact. Rounding to
 seconds makes most clients sign the same value, so a replica checks and writes about one a second.
 
-The same floor is the "forgotten" mark. A pursuer only needs proposals from its own first accept onward, since its own
-proposal was already safe against everything earlier. So "I may have dropped proposals up to the floor" is enough,
-and it is durable for free. Merges carry only live proposals.
+A second bound, the horizon, is the "forgotten" mark. A pursuer only needs proposals from its own first accept onward, since its own
+proposal was already safe against everything earlier. So "I may have dropped proposals up to the horizon" is enough,
+and after a restart the ceiling stands in for it too.
 
 ## What it costs
 
 - A namespace that has been idle for a second pays one fsync in its next prepare.
 - After a restart, that replica refuses ballots for up to two seconds unless clients jump ahead. They do so at once if
   f+1 refuse, and in growing steps if fewer do.
-- When a slot moves to another group, all its new owners raise their floors together. A compare-and-swap that was
-  between accept and store, *and* whose key was written twice more before it looked again, ends as "outcome unknown".
-  Carrying recent superseded proposals across would fix it, at about 20 MB a peer (estimated) inside the pause.
+- A pursuit that is more than a second old when its slot moves can still end as "outcome unknown". So can one in a
+  namespace whose old owners have just restarted, if too few others answer.
+
+## Moving a slot
+
+At first the floor was also the horizon, and merges carried only live proposals. All of a slot's new owners raise their
+floors together, so contended updates ended as "forgotten" whenever a group was added under load.
+
+| Option | Why not |
+|---|---|
+| The pursuer asks the old owners too | One prepare would span two epochs, and a retired server is gone |
+| Carry all 10 s of superseded proposals | Ten times the bytes, inside the pause |
+| Each source reports its horizon; take the highest of the best 2f+1, and lower it as more finish | Sound, but sources are dropped when the merge ends, and it needs a number for each namespace and slot |
+| **The adopter picks the time, and sources only say where they fall short of it** | Chosen |
+
+A chosen proposal has an honest acceptor among any 2f+1 sources. That one lists it, or a later one on the same base, or
+names a gap. A liar's false gap can only push the horizon back up to the ceiling, where it was before, and a wait of up to
+250 ms lets honest sources outvote it.
+
+Two things were easy to miss. A newcomer *recovers* while it copies, which raised its horizon to a ceiling two seconds
+ahead, past the switch. It has accepted nothing then, so that no longer counts. But "it owns no slot" is the wrong test
+for this: a leaving server owns none either, and it is a source.
+
+The simulator's schedules `pursuit-across-a-move`, `move-past-false-gaps` and `move-after-forgetting` cover this.

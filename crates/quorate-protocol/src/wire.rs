@@ -18,10 +18,11 @@ use crate::incarnation::{Incarnation, Override, Standing};
 use crate::map::{Epoch, SignedMap, SlotSet};
 use crate::merkle::Path;
 use crate::proposal::{Ballot, Proposal};
-use crate::record::{Fingerprint, Height, Id, Key, Proof, Record, Stamp, Version};
+use crate::record::{Fingerprint, Height, Id, Key, Namespace, Proof, Record, Stamp, Version};
 use crate::rotation::Decree;
 use crate::status::Status;
 use crate::storage::Position;
+use crate::time::Micros;
 
 /// The TLS application protocol, which names this format's version.
 pub const ALPN: &[u8] = b"quorate/1";
@@ -79,6 +80,9 @@ pub enum Request {
     List { request: RequestId, slots: SlotSet, restart: bool },
     /// Has the replica sign what it holds, for keys that it voted on.
     Audit { request: RequestId, challenges: Vec<Challenge> },
+    /// From a peer that adopts slots: lists the proposals on their superseded bases with ballots
+    /// later than `since`, after a key and base.
+    Superseded { request: RequestId, since: Micros, after: Option<(Key, Version)> },
 }
 
 impl Request {
@@ -93,6 +97,7 @@ impl Request {
             | Self::Prepare { request, .. }
             | Self::Fence { request, .. }
             | Self::Audit { request, .. }
+            | Self::Superseded { request, .. }
             | Self::Facts { request, .. }
             | Self::Pull { request, .. }
             | Self::Fetch { request, .. }
@@ -243,6 +248,12 @@ pub enum Reply {
         decree: Decree,
         frozen: bool,
     },
+    /// Only the last page has `gaps`: the namespaces in which it may have dropped such a proposal.
+    Superseded {
+        request: RequestId,
+        proposals: Vec<Proposal>,
+        gaps: Option<Vec<Namespace>>,
+    },
 }
 
 /// A `None` takes one byte here and about 200 in memory, so the frame's limit is not enough.
@@ -271,6 +282,7 @@ impl Reply {
             | Self::Facts { request, .. }
             | Self::Page { request, .. }
             | Self::Audited { request, .. }
+            | Self::Superseded { request, .. }
             | Self::Fetched { request, .. }
             | Self::Status { request, .. }
             | Self::Listed { request, .. }

@@ -23,11 +23,17 @@ impl Attack for Endless {
     }
 }
 
-/// Lists real keys under false fingerprints, and keys that do not exist.
+/// Lists real keys under false fingerprints, and keys that do not exist. Says that it has
+/// forgotten recent proposals.
 pub struct FalseEntries;
 
 impl Attack for FalseEntries {
     fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
+        if let Reply::Superseded { request, proposals, .. } = honest {
+            let gaps = Some(vec![proposals.first()?.key.namespace]);
+            let lie = Reply::Superseded { request: *request, proposals: Vec::new(), gaps };
+            return Some(Lie::Instead(lie));
+        }
         let Question::Pull { brief } = scene.question else { return None };
         let rng = &mut scene.props.rng;
         rewrite_page(honest, |page| {
@@ -49,6 +55,10 @@ impl Attack for Omitting {
     fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
         if let Reply::Facts { request, .. } = *honest {
             return Some(Lie::Instead(Reply::Facts { request, facts: Vec::new(), more: false }));
+        }
+        if let Reply::Superseded { request, .. } = *honest {
+            let (proposals, gaps) = (Vec::new(), Some(Vec::new()));
+            return Some(Lie::Instead(Reply::Superseded { request, proposals, gaps }));
         }
         rewrite_page(honest, |page| {
             page.fingerprints.clear();

@@ -40,9 +40,9 @@ impl Question {
                 (*request, Self::Prepare(key(&prepare.id), prepare.want))
             }
             Request::Pull { request, brief, .. } => (*request, Self::Pull { brief: *brief }),
-            Request::Fence { request, .. } | Request::Facts { request, lasting: false, .. } => {
-                (*request, Self::Merge)
-            }
+            Request::Fence { request, .. }
+            | Request::Facts { request, lasting: false, .. }
+            | Request::Superseded { request, .. } => (*request, Self::Merge),
             Request::Write { request, .. }
             | Request::Facts { request, .. }
             | Request::Fetch { request, .. }
@@ -73,6 +73,7 @@ pub(super) fn request_of(reply: &Reply) -> Option<RequestId> {
         | Reply::Promised { request, .. }
         | Reply::Outbid { request, .. }
         | Reply::Facts { request, .. }
+        | Reply::Superseded { request, .. }
         | Reply::Page { request, .. }
         | Reply::Fetched { request, .. }
         | Reply::Status { request, .. }

@@ -8,7 +8,7 @@ use quorate_protocol::map::NodeId;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use super::env::Host;
-use super::user::Kind::{Put, Update};
+use super::user::Kind::{Get, Put, Update};
 use super::user::PATIENCE;
 use super::world::World;
 
@@ -38,6 +38,10 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("feed-begins-again", feed_begins_again),
     on_four("feed-moves-undone", feed_moves_undone),
     on_four("old-group-misses-the-switch", old_group_misses_the_switch),
+    on_four("pursuit-across-a-move", |world| pursuit_across_a_move(world, None)),
+    on_four("move-past-false-gaps", |world| pursuit_across_a_move(world, Some("false-feed"))),
+    on_four("move-after-forgetting", move_after_forgetting),
+    on_four("liar-has-the-map-first", liar_has_the_map_first),
     on_four("wiped-while-switching", wiped_while_switching),
     on_four("swapped-twice", swapped_twice),
     Schedule { name: "fences-forgotten", faults: 2, play: |world| fences_forgotten(world, false) },
@@ -51,6 +55,7 @@ const D: usize = 3;
 /// The liar, where there is one, takes D's place.
 const L: usize = D;
 const ALL: &[usize] = &[A, B, C, D];
+const NEWCOMERS: &[usize] = &[4, 5, 6, 7];
 
 /// A liar shows a beaten proposal under a ballot above the chosen one's.
 fn raised_ballot(world: &mut World) {
@@ -250,6 +255,53 @@ fn old_group_misses_the_switch(world: &mut World) {
     world.switch();
     world.pause();
     world.perform(0, Put, 0, ALL);
+}
+
+/// A proposer loses, its key is written again and again, and then all its owners change.
+fn lose_then_move(world: &mut World) {
+    world.perform(1, Update, 0, ALL);
+    world.begin_change(ALL);
+    world.submit(0, 0, Update, PATIENCE);
+    world.exchange(0, ALL);
+    (0..3).for_each(|_| world.perform(1, Update, 0, ALL));
+    world.switch();
+}
+
+/// The new owners can tell it that it lost, even if a liar answers them before C does.
+fn pursuit_across_a_move(world: &mut World, attack: Option<&str>) {
+    attack.inspect(|attack| world.turn_liar(L, attack));
+    lose_then_move(world);
+    world.part(C, NEWCOMERS);
+    world.run_for(50 * MILLISECOND);
+    world.join(C, NEWCOMERS);
+    world.pause();
+    world.talk(0, &[ALL, NEWCOMERS].concat());
+    world.expect(!world.users[0].was_told_forgotten, "the new owners had forgotten");
+}
+
+/// The old owners have forgotten the winner, and a liar says that it has forgotten nothing.
+fn move_after_forgetting(world: &mut World) {
+    world.plan.replica.proposal_memory = 100 * MILLISECOND;
+    world.kill(ALL);
+    world.turn_liar(L, "amnesiac");
+    lose_then_move(world);
+    world.pause();
+    world.talk(0, &[ALL, NEWCOMERS].concat());
+}
+
+/// A get begins while the only member with the new map is one that has never answered.
+fn liar_has_the_map_first(world: &mut World) {
+    world.turn_liar(L, "silent");
+    (0..15).for_each(|_| world.perform(0, Update, 0, ALL));
+    world.talk(0, &[L]);
+    world.part(L, &[A, B, C]);
+    world.part(4, &[A, B, C]);
+    for honest in [A, B, C] {
+        world.network.stall(Host::Operator, Host::Server(honest), u64::MAX);
+    }
+    world.begin_change(&[A]);
+    world.perform(0, Get, 0, ALL);
+    world.expect(world.users[0].is_idle(), "a get waited for the liar");
 }
 
 /// B is leaving with the only other honest copy, and its replacement has not merged yet.

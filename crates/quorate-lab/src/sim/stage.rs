@@ -5,6 +5,7 @@ use quorate_protocol::placement;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 use super::env::Host::{self, Server, User};
+use super::oracle::Check;
 use super::server::Amnesia;
 use super::user::Kind;
 use super::world::World;
@@ -133,6 +134,13 @@ impl World {
 
     pub fn switch(&mut self) {
         self.publish(placement::proceed(self.operator.map()).expect("a change is under way"));
+    }
+
+    /// Fails the schedule unless something has happened by now.
+    pub fn expect(&mut self, has_happened: bool, complaint: &str) {
+        if !has_happened {
+            self.oracle.fail(Check::Liveness, complaint.to_owned());
+        }
     }
 
     /// Ends the schedule. Every server follows its peers again.

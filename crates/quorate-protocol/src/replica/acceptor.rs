@@ -1,13 +1,15 @@
 //! A Paxos acceptor for each key's successors, and the line in which proposers take turns.
 //!
 //! Only proposals on bases that are not yet superseded go to disk. Promises and other proposals
-//! stay in memory, and a namespace's *floor* stands in for those that were dropped or lost: ballots
-//! up to it are refused, and a pursuit from such a ballot is told "forgotten".
+//! stay in memory, and two bounds for each namespace stand in for those that were dropped or lost.
+//! Ballots up to the *floor* are refused. A pursuit from one up to the *horizon* is told "forgotten".
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use super::SessionId;
+use super::recall::Recalled;
 use crate::proposal::{Ballot, Proposal};
 use crate::record::{Key, Namespace, Version};
 use crate::table::{Table, table};
@@ -54,6 +56,8 @@ struct Line {
 #[derive(Clone, Copy, Default)]
 struct Bounds {
     floor: Micros,
+    /// Never above the floor.
+    horizon: Micros,
     /// The highest ceiling on disk.
     ceiling: Micros,
 }
@@ -71,7 +75,7 @@ pub(super) struct Acceptor {
     lines: Table<Key, Line>,
     bounds: BTreeMap<Namespace, Bounds>,
     live: BTreeMap<(Key, Version), Proposal>,
-    superseded: Table<(Key, Version), Proposal>,
+    superseded: BTreeMap<(Key, Version), Proposal>,
     shares: BTreeMap<Namespace, Share>,
     /// When a line with waiters may be able to move.
     timers: BinaryHeap<Reverse<(Micros, Key)>>,
@@ -89,7 +93,7 @@ impl Acceptor {
             lines: table(seed),
             bounds: BTreeMap::new(),
             live: BTreeMap::new(),
-            superseded: table(seed),
+            superseded: BTreeMap::new(),
             shares: BTreeMap::new(),
             timers: BinaryHeap::new(),
             verdicts: Vec::new(),
@@ -128,7 +132,7 @@ impl Acceptor {
     }
 
     /// After a restart or a merge: any ballot under a ceiling may have been promised.
-    pub(super) fn forget_all(&mut self) {
+    pub(super) fn forget_promises(&mut self) {
         self.bounds.values_mut().for_each(|bounds| bounds.floor = bounds.ceiling);
         for (key, line) in &mut self.lines {
             let floor = self.bounds.get(&key.namespace).map_or(0, |bounds| bounds.floor);
@@ -136,6 +140,22 @@ impl Acceptor {
             line.turn_ends = 0;
             self.timers.push(Reverse((0, *key)));
         }
+    }
+
+    /// Follows [`Self::forget_promises`]: any ballot under a ceiling may have been accepted too,
+    /// except where it has `recalled` the later ones.
+    pub(super) fn forget_proposals(&mut self, recalled: Option<Recalled>) {
+        for (namespace, bounds) in &mut self.bounds {
+            let recalled = recalled.as_ref().filter(|recalled| !recalled.gaps.contains(namespace));
+            let lost = recalled.map_or(Micros::MAX, |recalled| recalled.since);
+            bounds.horizon = bounds.horizon.max(lost.min(bounds.ceiling));
+        }
+    }
+
+    /// The namespaces in which it may have dropped a proposal with a ballot after `since`.
+    pub(super) fn gaps(&self, since: Micros) -> Vec<Namespace> {
+        let open = self.bounds.iter().filter(|(_, bounds)| bounds.horizon > since);
+        open.map(|(namespace, _)| *namespace).collect()
     }
 
     fn line(&mut self, now: Micros, key: Key) -> &mut Line {
@@ -237,8 +257,21 @@ impl Acceptor {
         &self,
         after: Option<(Key, Version)>,
     ) -> impl Iterator<Item = &Proposal> {
-        use std::ops::Bound::{Excluded, Unbounded};
         self.live.range((after.map_or(Unbounded, Excluded), Unbounded)).map(|(_, live)| live)
+    }
+
+    /// The proposals on superseded bases, in order, after `after`.
+    pub(super) fn superseded_after(
+        &self,
+        after: Option<(Key, Version)>,
+    ) -> impl Iterator<Item = &Proposal> {
+        self.superseded.range((after.map_or(Unbounded, Excluded), Unbounded)).map(|(_, kept)| kept)
+    }
+
+    /// Whether it keeps a superseded proposal that makes this one needless.
+    pub(super) fn has_superseded(&self, proposal: &Proposal) -> bool {
+        let known = self.superseded.get(&(proposal.key, proposal.bid.base));
+        known.is_some_and(|known| known.bid.ballot >= proposal.bid.ballot)
     }
 
     fn live_of(&self, key: Key) -> impl Iterator<Item = &Proposal> {
@@ -266,8 +299,7 @@ impl Acceptor {
     /// Remembers, for a while, a proposal on a superseded base.
     pub(super) fn keep_superseded(&mut self, now: Micros, proposal: Proposal) {
         let place = (proposal.key, proposal.bid.base);
-        let known = self.superseded.get(&place);
-        if known.is_some_and(|known| known.bid.ballot >= proposal.bid.ballot) {
+        if self.has_superseded(&proposal) {
             return;
         }
         let namespace = proposal.key.namespace;
@@ -287,7 +319,8 @@ impl Acceptor {
         if let Some(proposal) = oldest.and_then(|(_, place)| self.superseded.remove(&place)) {
             self.share(namespace).superseded_bytes -= weight(&proposal);
             let bounds = self.bounds.entry(proposal.key.namespace).or_default();
-            bounds.floor = bounds.floor.max(proposal.bid.ballot.time);
+            bounds.horizon = bounds.horizon.max(proposal.bid.ballot.time);
+            bounds.floor = bounds.floor.max(bounds.horizon);
         }
     }
 
@@ -314,7 +347,7 @@ impl Acceptor {
     /// None below the pursuer's own is needed, nor any below one that is still kept.
     pub(super) fn may_have_forgotten(&self, key: Key, pursuit: &Pursuit) -> bool {
         let kept = self.superseded.get(&(key, pursuit.base)).map(|kept| kept.bid.ballot);
-        pursuit.since.max(kept.unwrap_or_default()).time <= self.bounds(&key.namespace).floor
+        pursuit.since.max(kept.unwrap_or_default()).time <= self.bounds(&key.namespace).horizon
     }
 
     /// Moves the lines whose turns are over.

@@ -2,6 +2,7 @@
 
 use rand::Rng;
 
+use super::recall::Recalled;
 use super::staging::Waiter;
 use super::state::{Name, State};
 use super::{Output, Replica};
@@ -9,9 +10,15 @@ use crate::credential::Holder;
 use crate::crypto::{Digest, HashDomain, Signed};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Incarnation, Standing};
-use crate::map::{MapError, SignedMap, slot};
+use crate::map::{Map, MapError, Phase, SignedMap, slot};
 use crate::record::Key;
 use crate::storage::{Damaged, Storage};
+
+/// Whether `new` switches to the very layouts that `old` was copying between.
+fn is_switch_of(old: &Map, new: &Map) -> bool {
+    matches!((&old.phase, &new.phase), (Phase::Copying { next }, Phase::Switching { previous, .. })
+        if *next == new.layout && *previous == old.layout && new.epoch() == old.epoch() + 1)
+}
 
 impl<S: Storage> Replica<S> {
     /// Takes in `fact` if it is news. Returns false if it is news that does not prove itself.
@@ -24,9 +31,12 @@ impl<S: Storage> Replica<S> {
                 false
             }
             Fact::Proposal(proposal) => {
+                let live = self.acceptor.live(proposal.key, proposal.bid.base);
                 let Key { namespace, id } = &proposal.key;
                 self.kept.contains(slot(id))
                     && !self.verifier.generations(namespace).is_old(&proposal.version)
+                    && live.is_none_or(|live| live.bid.ballot < proposal.bid.ballot)
+                    && !self.acceptor.has_superseded(proposal)
             }
             _ => self.facts.get(&fact.topic()).is_none_or(|known| fact.outranks(known)),
         };
@@ -137,14 +147,29 @@ impl<S: Storage> Replica<S> {
         let identity = &self.state.identity;
         let has_merged = !old.identity.merged.covers(&identity.merged)
             || (self.state.is_voting() && !old.is_voting());
-        if has_merged {
-            self.acceptor.forget_all();
-        }
         let is_new_life = old.identity.nonce() != identity.nonce();
+        let recalled = self.followers.recall.outcome.take();
+        if has_merged {
+            self.forget(recalled);
+        }
         if is_new_life || old.map.digest() != self.state.map.digest() {
+            let declared = std::mem::take(&mut self.followers.declared);
             self.followers.restart(self.rng.next_u64());
+            // What was declared to a newcomer that copied holds for the merge that follows.
+            if !is_new_life && is_switch_of(&old.map, &self.state.map) {
+                self.followers.declared = declared;
+            }
         }
         self.take_up_duties();
+    }
+
+    /// After a restart or a merge, it stands in for a memory that it does not have.
+    pub(super) fn forget(&mut self, recalled: Option<Recalled>) {
+        self.acceptor.forget_promises();
+        // A newcomer that is still copying has accepted nothing.
+        if self.state.may_have_voted() {
+            self.acceptor.forget_proposals(recalled);
+        }
     }
 
     /// Works out what the state in effect asks of it.

@@ -57,7 +57,7 @@ impl<S: Storage> Replica<S> {
         self.sessions.outputs.push(Output::Send(follower.peer, request));
     }
 
-    fn ask(
+    pub(super) fn ask(
         &mut self,
         follower: &mut Follower,
         step: Step,
@@ -128,6 +128,7 @@ impl<S: Storage> Replica<S> {
         if number != follower.incarnation {
             follower.incarnation = number;
             (follower.fenced, follower.finished) = (None, None);
+            follower.gaps = None;
         }
         let essence = |s: &Standing| (s.map, s.condition, s.number(peer));
         if follower.standing.as_deref().map(essence) != Some(essence(&standing)) {
@@ -173,7 +174,16 @@ impl<S: Storage> Replica<S> {
                     }
                     after = topic;
                 }
-                if more { self.list(follower, after) } else { self.pull(follower) }
+                if more {
+                    self.list(follower, after);
+                } else if self.should_recall(follower) {
+                    self.recall_from(follower, None);
+                } else {
+                    self.pull(follower);
+                }
+            }
+            (Step::Recalling { after }, Reply::Superseded { proposals, gaps, .. }) => {
+                return self.recalled(follower, after, proposals, gaps);
             }
             (Step::Pulling, Reply::Page { page, .. }) => {
                 let keys = if follower.brief { 0 } else { page.fingerprints.len() };
@@ -267,7 +277,7 @@ impl<S: Storage> Replica<S> {
         });
     }
 
-    fn pull(&mut self, follower: &mut Follower) {
+    pub(super) fn pull(&mut self, follower: &mut Follower) {
         follower.facts_listed = follower.facts_listed.or(follower.facts_offered);
         let (cursor, brief) = (follower.bookmark.cursor, follower.brief);
         self.ask(follower, Step::Pulling, |request| Request::Pull { request, cursor, brief });

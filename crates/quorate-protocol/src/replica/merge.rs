@@ -65,7 +65,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// The last whole merge from a peer, unless the peer has since been superseded.
-    fn merged_from(&self, peer: NodeId) -> Option<(&Follower, Pass)> {
+    pub(super) fn merged_from(&self, peer: NodeId) -> Option<(&Follower, Pass)> {
         let follower = self.followers.get(peer).filter(|follower| self.is_current(follower))?;
         Some((follower, follower.finished.filter(|pass| pass.is_merge)?))
     }
@@ -123,7 +123,7 @@ impl<S: Storage> Replica<S> {
             if self.unrecovered().is_empty() {
                 self.resume_voting();
             }
-        } else if self.unadopted().is_empty() {
+        } else if self.unadopted().is_empty() && self.finish_recall() {
             self.next.identity.merged = self.next.identity.merged.union(&self.owned);
             self.staging.state(&self.next);
         }
@@ -193,9 +193,11 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Whether it has once reached the end of 2f+1 feeds of each group that it takes slots from.
+    /// Each server declared faulty lowers that by one, as it does for a merge.
     pub(super) fn has_copied(&self) -> bool {
         let is_copied = |peer: &&NodeId| {
-            self.followers.get(**peer).is_some_and(|follower| follower.finished.is_some())
+            self.followers.declared.contains(peer)
+                || self.followers.get(**peer).is_some_and(|follower| follower.finished.is_some())
         };
         let enough = |members: &Vec<NodeId>| {
             members.iter().filter(is_copied).count() >= self.state.map.quorum()

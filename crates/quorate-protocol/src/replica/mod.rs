@@ -10,6 +10,7 @@
 //! | `rotations` | Closing a generation of a data key |
 //! | `feed`, `follower`, `peers` | Repair |
 //! | `merge` | When it may vote |
+//! | `recall` | Recent proposals, for a slot's new owners |
 
 mod acceptor;
 mod api;
@@ -22,6 +23,7 @@ mod merge;
 mod paxos;
 mod peers;
 mod reads;
+mod recall;
 mod records;
 mod requests;
 mod rotations;
@@ -223,7 +225,7 @@ impl<S: Storage> Replica<S> {
             }
             self.facts.insert(fact.topic(), fact);
         }
-        self.acceptor.forget_all();
+        self.forget(None);
         Ok(())
     }
 

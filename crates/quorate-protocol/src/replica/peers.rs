@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use super::recall::Recall;
 use super::state::{Bookmark, Name};
 use super::{Output, Replica};
 use crate::allowance::Allowance;
@@ -10,7 +11,7 @@ use crate::crypto::Digest;
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Standing};
 use crate::map::{Node, NodeId};
-use crate::record::{Fingerprint, Key};
+use crate::record::{Fingerprint, Key, Namespace, Version};
 use crate::status::FeedStatus;
 use crate::storage::Storage;
 use crate::table::{RecentSet, Table, table};
@@ -28,6 +29,9 @@ pub(super) enum Step {
     Fencing,
     Listing {
         after: Option<Topic>,
+    },
+    Recalling {
+        after: Option<(Key, Version)>,
     },
     Pulling,
     Reviewing(Box<Page>),
@@ -66,6 +70,8 @@ pub(super) struct Follower {
     pub(super) pass: Option<Pass>,
     /// The last pass that reached the end of its feed.
     pub(super) finished: Option<Pass>,
+    /// Once it has listed its superseded proposals: where it may have dropped some.
+    pub(super) gaps: Option<BTreeSet<Namespace>>,
     pub(super) step: Step,
     /// The request in flight, and when it was sent.
     pub(super) asked: Option<(RequestId, Micros)>,
@@ -101,6 +107,7 @@ impl Follower {
             fenced: None,
             pass: None,
             finished: None,
+            gaps: None,
             step: Step::Idle,
             asked: None,
             wake: Micros::MAX,
@@ -169,6 +176,7 @@ pub(super) struct Followers {
     pub(super) ticket: u64,
     /// The peers that the operator has declared faulty for this wait.
     pub(super) declared: BTreeSet<NodeId>,
+    pub(super) recall: Recall,
     pub(super) behind: bool,
 }
 
@@ -184,6 +192,7 @@ impl Followers {
             clock: 0,
             ticket,
             declared: BTreeSet::new(),
+            recall: Recall::default(),
             behind: false,
         }
     }
@@ -207,10 +216,10 @@ impl Followers {
     /// Begins a new wait, in a new epoch or incarnation. Nothing done so far counts toward it.
     pub(super) fn restart(&mut self, ticket: u64) {
         self.ticket = ticket;
-        self.declared.clear();
+        self.recall = Recall::default();
         self.seen.clear();
         for follower in self.each.values_mut().flatten() {
-            (follower.fenced, follower.finished) = (None, None);
+            (follower.fenced, follower.finished, follower.gaps) = (None, None, None);
             follower.abandon(0);
         }
     }

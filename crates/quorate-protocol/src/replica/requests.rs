@@ -166,6 +166,9 @@ impl<S: Storage> Replica<S> {
             (Request::Pull { request, cursor, brief }, Some(peer)) => {
                 self.list_feed(session, request, peer, cursor, brief)
             }
+            (Request::Superseded { request, since, after }, Some(peer)) => {
+                self.list_superseded(session, request, peer, since, after)
+            }
             (Request::Fetch { request, keys }, Some(_)) => self.fetch(session, request, &keys),
             _ => Err(Denial::Violation.into()),
         }

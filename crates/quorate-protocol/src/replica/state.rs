@@ -139,6 +139,12 @@ impl State {
         }
     }
 
+    /// False only for a newcomer that is still copying.
+    pub(super) fn may_have_voted(&self) -> bool {
+        !matches!(self.map.phase, Phase::Copying { .. })
+            || self.me.is_none_or(|me| self.map.layout.group_with(me).is_some())
+    }
+
     /// Whether the map has given it slots that it has still to merge from their old owners.
     pub(super) fn is_adopting(&self) -> bool {
         matches!(self.map.phase, Phase::Switching { .. })

@@ -194,6 +194,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
             "list",
             Request::List { request, slots: SlotSet::from_fn(|slot| slot < 3), restart: true },
         ),
+        ("superseded", Request::Superseded { request, since: 19, after: Some((KEY, BASE)) }),
     ]
 }
 
@@ -250,5 +251,13 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("done", Reply::Done { request }),
         ("refused", Reply::Refused { request, why: Refusal::DiskFull }),
         ("listed", Reply::Listed { request, ids: vec![KEY.id], more: true }),
+        (
+            "superseded",
+            Reply::Superseded {
+                request,
+                proposals: vec![proposal()],
+                gaps: Some(vec![KEY.namespace]),
+            },
+        ),
     ]
 }

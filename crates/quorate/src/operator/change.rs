@@ -222,7 +222,7 @@ fn advice(map: &Map, progress: &Progress, reports: &Reports) -> Vec<String> {
         let swap = "if it is dead or lying, list a new server in its place and apply again";
         let text = match status.and_then(|status| status.wait.as_ref()) {
             _ if status.is_some_and(|status| status.seconds_left.is_some()) => return None,
-            _ if *why == Why::Copying => format!(
+            None if *why == Why::Copying => format!(
                 "needs 2f+1 of each group that it copies from; if they can't be had, stop this \
                  command, and run `quorate cluster apply --skip-copy` and then `quorate declare \
                  {name} --faulty NAME,...`; {swap}"

@@ -180,8 +180,7 @@ fn a_change_that_is_short_of_a_quorum_names_its_override() {
     eventually("it is copying", || phase(&dev) != Phase::Settled);
     replace.kill();
     eventually("the newcomer is up", || dev.status_of("node-4")["state"] == "joining");
-    dev.run("cluster apply --timeout 1ms").fails(3, "--skip-copy");
-    dev.run("cluster apply --skip-copy --timeout 1ms").fails(3, "`quorate declare node-4");
+    dev.run("cluster apply --timeout 1ms").fails(3, "`quorate declare node-4");
     dev.run("declare node-4 --faulty node-1").ok();
     dev.run("cluster apply").ok();
     assert_eq!(dev.run("get k").ok(), "v");
