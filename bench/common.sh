@@ -46,9 +46,7 @@ stop() {
         reap "$pid" || true
     done
     # A cluster keeps its runtime directories outside its own.
-    if [[ -f $cluster/dev.json ]]; then
-        manifest '.nodes[0].runtime_dir | sub("/[^/]+$"; "")' | xargs -rd '\n' rm -rf
-    fi
+    [[ ! -f $cluster/settings.json ]] || "$quorate" dev clean --dir "$cluster" || true
     find "$data" -mindepth 1 -delete
 }
 
