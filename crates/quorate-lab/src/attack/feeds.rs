@@ -23,17 +23,11 @@ impl Attack for Endless {
     }
 }
 
-/// Lists real keys under false fingerprints, and keys that do not exist. Says that it has
-/// forgotten recent proposals.
+/// Lists real keys under false fingerprints, and keys that do not exist.
 pub struct FalseEntries;
 
 impl Attack for FalseEntries {
     fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
-        if let Reply::Superseded { request, proposals, .. } = honest {
-            let gaps = Some(vec![proposals.first()?.key.namespace]);
-            let lie = Reply::Superseded { request: *request, proposals: Vec::new(), gaps };
-            return Some(Lie::Instead(lie));
-        }
         let Question::Pull { brief } = scene.question else { return None };
         let rng = &mut scene.props.rng;
         rewrite_page(honest, |page| {

@@ -55,11 +55,16 @@ fn promise(honest: &Reply, proposals: Vec<Proposal>, forgotten: bool) -> Option<
     Some(Lie::Instead(Reply::Promised { request, answer, proposals, forgotten }))
 }
 
-/// Says that it has forgotten its proposals.
+/// Says that it has forgotten its proposals, to clients and to a slot's new owners.
 pub struct FalseForgotten;
 
 impl Attack for FalseForgotten {
     fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
+        if let Reply::Superseded { request, proposals, .. } = honest {
+            let gaps = Some(vec![proposals.first()?.key.namespace]);
+            let lie = Reply::Superseded { request: *request, proposals: Vec::new(), gaps };
+            return Some(Lie::Instead(lie));
+        }
         promise(honest, Vec::new(), true)
     }
 }

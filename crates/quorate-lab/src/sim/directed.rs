@@ -39,7 +39,7 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("feed-moves-undone", feed_moves_undone),
     on_four("old-group-misses-the-switch", old_group_misses_the_switch),
     on_four("pursuit-across-a-move", |world| pursuit_across_a_move(world, None)),
-    on_four("move-past-false-gaps", |world| pursuit_across_a_move(world, Some("false-feed"))),
+    on_four("move-past-false-gaps", |world| pursuit_across_a_move(world, Some("false-forgotten"))),
     on_four("move-after-forgetting", move_after_forgetting),
     on_four("liar-has-the-map-first", liar_has_the_map_first),
     on_four("wiped-while-switching", wiped_while_switching),
@@ -289,18 +289,18 @@ fn move_after_forgetting(world: &mut World) {
     world.talk(0, &[ALL, NEWCOMERS].concat());
 }
 
-/// A get begins while the only member with the new map is one that has never answered.
+/// A get begins while the client has heard of a new map only from A and a silent liar.
 fn liar_has_the_map_first(world: &mut World) {
     world.turn_liar(L, "silent");
-    (0..15).for_each(|_| world.perform(0, Update, 0, ALL));
-    world.talk(0, &[L]);
-    world.part(L, &[A, B, C]);
-    world.part(4, &[A, B, C]);
-    for honest in [A, B, C] {
-        world.network.stall(Host::Operator, Host::Server(honest), u64::MAX);
-    }
+    // Two gets find no quorum and ask everyone, so the liar is seen to take over a second.
+    world.perform(0, Get, 1, &[A, L]);
+    world.talk(0, ALL);
+    world.run_for(SECOND);
+    world.talk(0, &[A, L]);
     world.begin_change(&[A]);
+    world.perform(0, Get, 1, &[A, L]);
     world.perform(0, Get, 0, ALL);
+    world.pause();
     world.expect(world.users[0].is_idle(), "a get waited for the liar");
 }
 
