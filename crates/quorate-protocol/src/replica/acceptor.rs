@@ -108,6 +108,11 @@ impl Acceptor {
         self.shares.entry(namespace).or_default()
     }
 
+    /// Whether the namespace's live proposals have used up their room.
+    pub(super) fn is_full(&self, namespace: &Namespace) -> bool {
+        self.shares.get(namespace).is_some_and(|share| share.live_bytes >= MAX_LIVE_BYTES)
+    }
+
     /// Counts a suitor in, unless its namespace has too many.
     pub(super) fn book(&mut self, namespace: Namespace) -> bool {
         let suitors = &mut self.share(namespace).suitors;
@@ -228,7 +233,7 @@ impl Acceptor {
     pub(super) fn admit(&mut self, now: Micros, proposal: &Proposal) -> Result<(), Ballot> {
         let ballot = proposal.bid.ballot;
         // Refusing is always safe. An open instance can still be finished, which makes room.
-        if self.share(proposal.key.namespace).live_bytes >= MAX_LIVE_BYTES
+        if self.is_full(&proposal.key.namespace)
             && self
                 .live(proposal.key, proposal.bid.base)
                 .is_none_or(|l| weight(l) < weight(proposal))

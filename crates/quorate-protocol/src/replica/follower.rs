@@ -167,6 +167,11 @@ impl<S: Storage> Replica<S> {
                 {
                     return Ok(false);
                 }
+                if facts.iter().any(|fact| self.must_wait_for_records(fact)) {
+                    follower.pass = follower.pass.map(|pass| Pass { is_merge: false, ..pass });
+                    self.pull(follower);
+                    return Ok(true);
+                }
                 for fact in facts {
                     let topic = Some(fact.topic());
                     if topic <= after || !self.learn(fact)? {
@@ -198,6 +203,14 @@ impl<S: Storage> Replica<S> {
             _ => return Ok(false),
         }
         Ok(true)
+    }
+
+    /// Until it has the records, every old proposal that a liar has kept looks live. So past their
+    /// room, it lists proposals only once it has reached the end of an honest feed.
+    fn must_wait_for_records(&self, fact: &Fact) -> bool {
+        let finished = self.followers.iter().filter(|other| other.finished.is_some());
+        matches!(fact, Fact::Proposal(proposal) if self.acceptor.is_full(&proposal.key.namespace))
+            && finished.count() <= self.state.map.faults()
     }
 
     /// Takes the next step of a follower whose time has come.

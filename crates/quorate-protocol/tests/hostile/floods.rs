@@ -2,19 +2,17 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use quorate_protocol::client::{self, Cipher, Client, Operation};
+use quorate_protocol::client;
 use quorate_protocol::crypto::{Signature, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Standing;
 use quorate_protocol::map::SlotSet;
-use quorate_protocol::record::{Key, Version};
 use quorate_protocol::replica::{Event, Machine};
 use quorate_protocol::rotation::{Decree, Rotation};
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::{self, Cursor, MAX_FRAME, Reply, Request};
 
-use crate::group::{Group, id, key};
+use crate::group::{Group, client, key};
 
 const FLOOD: u32 = 1000;
 const FORGED: Signature = Signature([0; 64]);
@@ -40,38 +38,6 @@ fn forgeries(group: &Group) -> [Reply; 4] {
         Reply::Map(Arc::new(Signed { body: group.map.draft_next(), signature: FORGED })),
         Reply::Standing(standing.into()),
     ]
-}
-
-struct Plain;
-
-impl Cipher for Plain {
-    fn generation(&self) -> u32 {
-        1
-    }
-
-    fn seal(&mut self, _: &Key, _: &Version, plaintext: &[u8]) -> Bytes {
-        Bytes::copy_from_slice(plaintext)
-    }
-
-    fn open(&mut self, _: &Key, _: &Version, ciphertext: &[u8]) -> Option<Vec<u8>> {
-        Some(ciphertext.to_vec())
-    }
-}
-
-/// A client with a get under way, and a session to member 0.
-fn client(group: &Group) -> Client<Plain> {
-    let writer = group.writer(1);
-    let config = client::Config {
-        map: group.map.clone(),
-        credential: writer.credential,
-        key: writer.key,
-        seed: [0; 32],
-        tuning: client::Tuning::default(),
-    };
-    let mut client = Client::new(config, Plain);
-    client.submit(group.clock(), 0, id(0), Operation::Get, 100 * SECOND);
-    client.handle(group.clock(), client::Event::Connected(group.node(0)));
-    client
 }
 
 #[test]

@@ -5,15 +5,17 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quorate_protocol::batch::{Batch, Item};
+use quorate_protocol::client::{self, Cipher, Client, Operation};
 use quorate_protocol::credential::{Admission, Credential, Grant, Role};
 use quorate_protocol::crypto::{Cluster, Digest, PublicKey, SecretKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Incarnation;
 use quorate_protocol::map::{Map, Node, NodeId};
 use quorate_protocol::placement::first_map;
-use quorate_protocol::proposal::Ceiling;
-use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Record};
+use quorate_protocol::proposal::{Ballot, Bid, Ceiling, Proposal};
+use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Proof, Record, Version};
 use quorate_protocol::replica::{self, Disk, Event, Machine, Output, Replica, SessionId, Tuning};
 use quorate_protocol::storage::{Commit, Damaged, FeedPage, Note, Position, Storage};
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
@@ -81,7 +83,7 @@ pub fn id(serial: usize) -> Id {
     Id((serial as u128).to_be_bytes())
 }
 
-const OPERATOR: u8 = 9;
+pub const OPERATOR: u8 = 9;
 /// Sessions below this are the replicas', each named after the member that dialled it.
 const FIRST_CALLER: SessionId = 100;
 
@@ -285,8 +287,51 @@ impl Writer {
         caller
     }
 
+    /// A proposal on an absent key.
+    pub fn proposal(&self, id: Id, ciphertext: Bytes) -> Proposal {
+        let bid = Bid { base: Version::ABSENT, ballot: Ballot { time: 1, proposer: 0 } };
+        let version = Version::ABSENT.successor(1).unwrap();
+        let item = Item { id, version, bid: Some(bid), ciphertext: ciphertext.clone() };
+        let (batch, tree) = Batch::sign(&self.cluster, &self.key, self.namespace, vec![item]);
+        let (signer, signature) = (self.key.public(), batch.signature);
+        let proof = Proof { signer, signature, path: tree.path(0) };
+        Proposal { key: Key { namespace: self.namespace, id }, bid, version, ciphertext, proof }
+    }
+
     pub fn write(&self, item: Item) -> Request {
         let (batch, _) = Batch::sign(&self.cluster, &self.key, self.namespace, vec![item]);
         Request::Write { request: 1, batch: Arc::new(batch) }
     }
+}
+
+pub struct Plain;
+
+impl Cipher for Plain {
+    fn generation(&self) -> u32 {
+        1
+    }
+
+    fn seal(&mut self, _: &Key, _: &Version, plaintext: &[u8]) -> Bytes {
+        Bytes::copy_from_slice(plaintext)
+    }
+
+    fn open(&mut self, _: &Key, _: &Version, ciphertext: &[u8]) -> Option<Vec<u8>> {
+        Some(ciphertext.to_vec())
+    }
+}
+
+/// A client with a get under way, and a session to member 0.
+pub fn client(group: &Group) -> Client<Plain> {
+    let writer = group.writer(1);
+    let config = client::Config {
+        map: group.map.clone(),
+        credential: writer.credential,
+        key: writer.key,
+        seed: [0; 32],
+        tuning: client::Tuning::default(),
+    };
+    let mut client = Client::new(config, Plain);
+    client.submit(group.clock(), 0, id(0), Operation::Get, 100 * SECOND);
+    client.handle(group.clock(), client::Event::Connected(group.node(0)));
+    client
 }

@@ -1,10 +1,11 @@
 //! Liars in a feed.
 
+use bytes::Bytes;
 use quorate_protocol::batch::Item;
 use quorate_protocol::crypto::{Digest, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::proposal::Ceiling;
-use quorate_protocol::record::{Fingerprint, Key, Version};
+use quorate_protocol::record::{Fingerprint, Key, MAX_VALUE, Version};
 use quorate_protocol::replica::Machine;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
@@ -72,4 +73,37 @@ fn repair_takes_no_fact_that_only_a_merge_needs() {
     });
     group.run(2 * SECOND);
     assert!(group.replicas[3].status().feeds[0].lies > 0);
+}
+
+/// To an empty disk, every proposal that was ever made looks as if its base were current.
+#[test]
+fn old_proposals_cannot_fill_a_rebuilding_replica() {
+    let mut group = Group::new();
+    let (writer, keys) = (group.writer(1), 0..100);
+    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+    for member in 0..4 {
+        let caller = writer.call(&mut group, member);
+        for key in keys.clone() {
+            let item = Item { id: id(key), version, bid: None, ciphertext: "value".into() };
+            group.send(caller, writer.write(item));
+        }
+    }
+    group.run(10 * MILLISECOND);
+
+    let (value, credential) = (Bytes::from(vec![0; MAX_VALUE]), writer.credential.clone());
+    let hoard = keys.map(move |key| Fact::Proposal(writer.proposal(id(key), value.clone()).into()));
+    let mut hoard = [Fact::Writer(credential.into())].into_iter().chain(hoard);
+    group.script = Box::new(move |from, to, reply| {
+        if let (0, 3, Reply::Facts { facts, more, .. }) = (from, to, reply) {
+            *facts = hoard.by_ref().take(4).collect();
+            *more = !facts.is_empty();
+        }
+        if from == 0 { MILLISECOND } else { 100 * MILLISECOND }
+    });
+    group.wipe(3);
+    for _ in 0..300 {
+        group.run(10 * MILLISECOND);
+        assert!(group.disks[3].note_bytes() < 80 << 20);
+    }
+    assert!(group.is_voting(3));
 }
