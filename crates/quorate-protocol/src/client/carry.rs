@@ -109,7 +109,9 @@ impl<C: Cipher> Client<C> {
             return true;
         }
         let holder = self.cx.credential.holder();
-        if decree.namespace != holder.namespace || !decree.is_valid(&self.map().cluster) {
+        // The operator could admit a second owner, whose decree would hand out a data key of its own.
+        let is_own = decree.0.0.body == self.cx.credential.admission.body;
+        if !is_own || !decree.is_valid(&self.map().cluster) {
             return false;
         }
         // What was decided under the last one is acted on under the last one.

@@ -1,7 +1,8 @@
-//! What a liar, a stranger or another namespace's writer can make an honest party spend. The
-//! simulator checks answers; these check bounds.
+//! What a liar, a stranger the operator or another namespace's writer can do that the simulator's
+//! checks of answers would miss.
 
 mod floods;
 mod group;
 mod namespaces;
+mod operator;
 mod repair;
