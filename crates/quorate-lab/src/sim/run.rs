@@ -74,7 +74,7 @@ impl World {
     }
 
     /// A liar picks its attack as it starts.
-    fn restart_liars(&mut self) {
+    pub fn restart_liars(&mut self) {
         for index in Vec::from_iter(self.servers.keys().copied()) {
             if self.servers[&index].liar {
                 self.restart_server(index, 0);

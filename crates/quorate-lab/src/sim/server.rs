@@ -284,6 +284,12 @@ impl World {
             server.amnesia = Amnesia::None;
         }
         let group = server.group;
+        // A liar may have kept an incarnation that this replica lost with a disk. Showing it forces
+        // one more merge, which needs the liars again.
+        if !server.liar && server.ever_harmed && server.serves().is_none() && self.nemesis.settled {
+            self.nemesis.settled = false;
+            self.restart_liars();
+        }
         self.count_losses(group);
         self.check_quorums();
         self.check_merge(index);
