@@ -3,7 +3,6 @@
 //! Each leads up to the moment at which a broken rule would do harm, and then ends as a seed does,
 //! with the calm and every check. Background repair is all but off.
 
-use quorate_protocol::incarnation::Remedy;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
@@ -44,6 +43,8 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("liar-has-the-map-first", liar_has_the_map_first),
     on_four("wiped-while-switching", wiped_while_switching),
     on_four("swapped-twice", swapped_twice),
+    on_four("vouched-in-secret", vouched_in_secret),
+    on_four("newcomer-vouched", newcomer_vouched),
     Schedule { name: "fences-forgotten", faults: 2, play: |world| fences_forgotten(world, false) },
     Schedule { name: "fences-outlived", faults: 2, play: |world| fences_forgotten(world, true) },
 ];
@@ -190,23 +191,19 @@ fn last_copy_moves(world: &mut World) {
 
 /// An old disk that can't finish its merge is killed, and is sent an override from an earlier wait.
 fn old_disk_presses_to_vote(world: &mut World) {
-    let node = NodeId(A as u32);
     world.turn_liar(L, "amnesiac");
-    world.network.connect(&mut world.env, Host::Operator, node);
     world.part(A, &[B]);
     world.reboot(A, 0);
     world.pause();
-    let status = world.servers[&A].machine.as_ref().map(|machine| machine.status());
-    let ticket = status.and_then(|status| status.wait).map_or(0, |wait| wait.ticket);
-    world.order(node, ticket, Remedy::Vouch);
-    world.pause();
+    let ticket = world.ticket(A);
+    world.vouch(A, ticket);
     let before = world.snapshot(A);
     save_on_a_and_b(world);
     world.replace_disk(A, Some(before));
     world.pause();
     world.kill(&[A]);
     world.pause();
-    world.order(node, ticket, Remedy::Vouch);
+    world.vouch(A, ticket);
 }
 
 /// Has every server pull every feed, and put its cursors on disk.
@@ -353,4 +350,35 @@ fn fences_forgotten(world: &mut World, in_sight: bool) {
     world.join(A, &[4, 5]);
     world.pause();
     world.talk(0, &[1, 2, 3, 6]);
+}
+
+/// A is vouched for while no peer can hear of its new incarnation. If it votes, and is wiped, its next
+/// incarnation takes the same number.
+fn vouched_in_secret(world: &mut World) {
+    world.part(A, &[B, C, D]);
+    world.reboot(A, 0);
+    world.pause();
+    world.vouch(A, world.ticket(A));
+    world.begin(0, Put, 0);
+    world.exchange(0, ALL);
+    world.exchange(0, &[A]);
+    world.replace_disk(A, None);
+    world.pause();
+    world.join(A, &[B, C, D]);
+    world.pause();
+    world.talk(0, &[B, C]);
+}
+
+/// A server that was swapped in is vouched for, though it has never merged from its group.
+fn newcomer_vouched(world: &mut World) {
+    let (first, second) = (4, 5);
+    world.turn_liar(L, "amnesiac");
+    world.begin_change(&[B]);
+    world.switch();
+    world.pause();
+    world.part(A, &[B, C, second]);
+    world.part(first, &[B, C, second]);
+    world.perform(0, Put, 0, &[A, first, L]);
+    world.begin_change(&[first]);
+    world.vouch(second, world.ticket(second));
 }

@@ -1,5 +1,6 @@
 //! The moves that directed schedules are written in. Servers and users go by their indices.
 
+use quorate_protocol::incarnation::Remedy;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::placement;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
@@ -123,6 +124,20 @@ impl World {
             Some(snapshot) => self.roll_back(index, snapshot),
             None => drop(server.store.image.take()),
         }
+    }
+
+    /// What names the server's wait.
+    pub fn ticket(&self, server: usize) -> u64 {
+        let status = self.servers[&server].machine.as_ref().map(|machine| machine.status());
+        status.and_then(|status| status.wait).map_or(0, |wait| wait.ticket)
+    }
+
+    pub fn vouch(&mut self, server: usize, ticket: u64) {
+        let node = NodeId(server as u32);
+        self.network.connect(&mut self.env, Host::Operator, node);
+        self.pause();
+        self.order(node, ticket, Remedy::Vouch);
+        self.pause();
     }
 
     /// Begins a change that replaces these servers.

@@ -108,6 +108,18 @@ impl<S: Storage> Replica<S> {
         tallies.filter(|t| t.needed > 0 && !(t.has_everyone && t.lost.len() <= faults)).collect()
     }
 
+    /// Whether 2f peers have its incarnation, less those declared faulty. Then any later merge of its
+    /// own hears of it and takes a higher number, which voids the votes that it is about to cast.
+    fn is_fenced(&self) -> bool {
+        let has_it = |peer: &&NodeId| {
+            let follower = self.followers.get(**peer).filter(|follower| self.is_current(follower));
+            follower.is_some_and(|follower| follower.fenced.is_some())
+                || self.followers.declared.contains(peer)
+        };
+        let enough = 2 * self.state.map.faults();
+        self.homes().iter().all(|members| members.iter().filter(has_it).count() >= enough)
+    }
+
     /// The merges that keep it from voting on new slots.
     fn unadopted(&self) -> Vec<Tally> {
         let tallies = self.sources.iter().map(|members| self.tally(members));
@@ -120,7 +132,7 @@ impl<S: Storage> Replica<S> {
             return;
         }
         if !self.state.is_voting() {
-            if self.unrecovered().is_empty() {
+            if self.unrecovered().is_empty() || (self.followers.vouched && self.is_fenced()) {
                 self.resume_voting();
             }
         } else if self.unadopted().is_empty() && self.finish_recall() {
@@ -146,14 +158,19 @@ impl<S: Storage> Replica<S> {
             && order.body.ticket == self.followers.ticket
             && order.is_by(&map.cluster, &map.cluster.operator);
         let identity = &self.state.identity;
+        let established = self.state.established();
+        // One that was swapped in has still to merge what its group has saved since the switch.
+        let is_newcomer = established.count() == 0 && self.state.is_adopting();
         match order.body.remedy {
             // An intact disk is not enough if it never had the slots.
             Remedy::Vouch
                 if applies
                     && identity.condition == Condition::Unproven
-                    && identity.merged.covers(&self.state.established()) =>
+                    && identity.merged.covers(&established)
+                    && !is_newcomer =>
             {
-                self.resume_voting();
+                self.followers.vouched = true;
+                self.finish_merges();
             }
             Remedy::Declare(faulty) if applies => {
                 let mut declared = self.followers.declared.clone();

@@ -177,6 +177,8 @@ pub(super) struct Followers {
     /// The peers that the operator has declared faulty for this wait.
     pub(super) declared: BTreeSet<NodeId>,
     pub(super) recall: Recall,
+    /// Whether the operator has vouched for the disk in this wait.
+    pub(super) vouched: bool,
     pub(super) behind: bool,
 }
 
@@ -193,6 +195,7 @@ impl Followers {
             ticket,
             declared: BTreeSet::new(),
             recall: Recall::default(),
+            vouched: false,
             behind: false,
         }
     }
@@ -217,6 +220,7 @@ impl Followers {
     pub(super) fn restart(&mut self, ticket: u64) {
         self.ticket = ticket;
         self.recall = Recall::default();
+        self.vouched = false;
         self.seen.clear();
         for follower in self.each.values_mut().flatten() {
             (follower.fenced, follower.finished, follower.gaps) = (None, None, None);
