@@ -21,6 +21,8 @@ pub struct Image {
     keep_only: Option<SlotSet>,
     /// A record that fails its checksum.
     pub rotten: Option<Key>,
+    /// Whether damage has been dropped since the last commit.
+    salvaged: bool,
 }
 
 impl Image {
@@ -39,6 +41,7 @@ impl Image {
     }
 
     pub fn apply(&mut self, commit: &Commit) {
+        self.salvaged = false;
         commit.records.iter().for_each(|record| self.append(record.clone()));
         for (name, value) in &commit.notes {
             match value {
@@ -67,11 +70,12 @@ impl Image {
         self.compact();
     }
 
-    /// Opens the store after a stop. Returns whether it had to drop damage, which takes the
-    /// rotten record and whatever lay near it.
+    /// Opens the store after a stop. Returns whether it has dropped damage since its last commit.
+    /// That takes the rotten record and whatever lay near it.
     pub fn reopen(&mut self, rng: &mut impl Rng) -> bool {
         self.keep_only = None;
-        let Some(rotten) = self.rotten.take() else { return false };
+        let Some(rotten) = self.rotten.take() else { return self.salvaged };
+        self.salvaged = true;
         let spread = if rng.random() { 0.3 } else { 0.0 };
         self.records.retain(|key, _| *key != rotten && !rng.random_bool(spread));
         self.notes.retain(|_, _| !rng.random_bool(spread));
