@@ -14,8 +14,11 @@ use crate::wire::{Denial, Refusal, Reply, Request};
 use super::Machine;
 
 fn is_costly(request: &Request) -> bool {
-    use Request::{Audit, Facts, Fetch, List, Pull};
-    matches!(request, Audit { .. } | Facts { .. } | Fetch { .. } | List { .. } | Pull { .. })
+    use Request::{Audit, Facts, Fetch, List, Pull, Superseded};
+    matches!(
+        request,
+        Audit { .. } | Facts { .. } | Fetch { .. } | List { .. } | Pull { .. } | Superseded { .. }
+    )
 }
 
 impl<S: Storage> Replica<S> {

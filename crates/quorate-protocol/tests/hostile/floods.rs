@@ -136,6 +136,7 @@ fn a_session_gets_few_costly_answers_in_a_turn() {
         (peer, Request::Pull { request, cursor: Cursor::default(), brief: true }),
         (peer, Request::Fetch { request, keys: Vec::new() }),
         (peer, Request::Facts { request, after: None, lasting: true }),
+        (peer, Request::Superseded { request, since: 0, after: None }),
         (reader, Request::List { request, slots, restart: true }),
         (reader, Request::Audit { request, challenges: Vec::new() }),
     ] {

@@ -121,7 +121,7 @@ impl Group {
             map: Map::sign(body, &key(OPERATOR)).unwrap(),
             now: 0,
             replicas: Vec::new(),
-            disks: vec![(); 4].iter().map(|()| Memory::default()).collect(),
+            disks: (0..4).map(|_| Memory::default()).collect(),
             script: Box::new(|_, _, _| MILLISECOND),
             in_flight: BTreeMap::new(),
             serial: FIRST_CALLER,
