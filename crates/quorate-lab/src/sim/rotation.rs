@@ -6,12 +6,14 @@
 
 use quorate_protocol::batch::{Batch, Item};
 use quorate_protocol::credential::{Credential, Role};
-use quorate_protocol::crypto::{SecretKey, encode};
+use quorate_protocol::crypto::{SecretKey, Signed, encode};
 use quorate_protocol::fact::Fact;
+use quorate_protocol::proposal::Ceiling;
 use quorate_protocol::record::{Proof, Record, Stamp, Version};
 use quorate_protocol::replica::Machine;
 use quorate_protocol::rotation::{Decree, FIRST_GENERATION, Member, Rotation};
 use quorate_protocol::storage::Storage;
+use quorate_protocol::time::Micros;
 use rand::{RngExt, SeedableRng};
 
 use super::env::{Host, Task};
@@ -174,7 +176,12 @@ impl World {
                 Ok(_) => {
                     self.env.count("rotation: complete");
                     let now = self.oracle.tick();
+                    let cluster = self.operator.map().cluster;
                     let rotator = self.rotator();
+                    let (namespace, signer) = (decree.namespace, rotator.thief.public());
+                    let ceiling = Ceiling { namespace, signer, time: Micros::MAX };
+                    let ceiling = Signed::new(&cluster, &rotator.thief, ceiling);
+                    rotator.forgeries.borrow_mut().ceiling = Some(ceiling);
                     rotator.stage = Stage::Idle;
                     rotator.locked_out.get_or_insert(now);
                 }
@@ -197,7 +204,7 @@ impl World {
         let proof =
             Proof { signer: thief.public(), signature: batch.signature, path: tree.path(0) };
         let record = Record { key, version, ciphertext: item.ciphertext.clone(), proof };
-        forgeries.borrow_mut().insert(key.id, record);
+        forgeries.borrow_mut().records.insert(key.id, record);
 
         let locked_out = *locked_out;
         let is_too_late = |tick| self.users.iter().all(|user| user.oldest_running() > tick);

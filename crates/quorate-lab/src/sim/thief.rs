@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use quorate_protocol::credential::Credential;
+use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::map::Map;
+use quorate_protocol::proposal::Ceiling;
 use quorate_protocol::record::{Id, Record};
 use quorate_protocol::replica::{Event, Machine, Output, SessionId};
 use quorate_protocol::status::Status;
@@ -15,8 +17,16 @@ use quorate_protocol::wire::{Answer, Reply, Request, RequestId};
 use rand::RngExt;
 use rand::rngs::ChaCha8Rng;
 
-/// The record that the thief last signed for each key.
-pub type Forgeries = Rc<RefCell<BTreeMap<Id, Record>>>;
+/// What the thief has signed.
+#[derive(Default)]
+pub struct Signatures {
+    /// The last for each key.
+    pub records: BTreeMap<Id, Record>,
+    /// One that would use up all ballots.
+    pub ceiling: Option<Signed<Ceiling>>,
+}
+
+pub type Forgeries = Rc<RefCell<Signatures>>;
 
 enum Asked {
     About(Id),
@@ -53,7 +63,7 @@ impl Accomplice {
     /// Returns whether the reply now names the thief.
     fn tamper(&mut self, session: SessionId, reply: &mut Reply) -> bool {
         let asked = reply.request().and_then(|request| self.asked.remove(&(session, request)));
-        let forgeries = self.forgeries.borrow();
+        let forgeries = &self.forgeries.borrow().records;
         let forged = match asked {
             Some(Asked::About(id)) if self.rng.random_bool(self.zeal.0) => forgeries.get(&id),
             _ => None,
@@ -120,6 +130,13 @@ impl Machine for Accomplice {
             {
                 let writer = Reply::Writer(Box::new(self.credential.clone()));
                 outputs.push(Output::Reply(*session, writer));
+            }
+            if let Output::Send(peer, Request::Pull { .. }) = output
+                && let Some(ceiling) = self.forgeries.borrow().ceiling.clone()
+            {
+                let facts =
+                    [Fact::Writer(Box::new(self.credential.clone())), Fact::Ceiling(ceiling)];
+                outputs.extend(facts.map(|fact| Output::Send(peer, Request::Learn(fact))));
             }
             outputs.push(output);
         }

@@ -85,6 +85,11 @@ impl<C: Cipher> Context<C> {
     /// Sends the rotation ahead of whatever it asks of `node` from now on.
     pub(super) fn offer_rotation(&mut self, node: NodeId) {
         if let Some(decree) = self.rotation().cloned() {
+            if let Some(session) = self.links.find(node).and_then(|found| found.2.session.as_mut())
+            {
+                // The replica may have passed over this client's ceiling, for one that it now drops.
+                session.ceiling = 0;
+            }
             self.links.outputs.push(Output::Send(node, Request::Learn(Fact::Rotation(decree))));
         }
     }

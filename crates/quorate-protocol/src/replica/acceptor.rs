@@ -163,6 +163,14 @@ impl Acceptor {
         open.map(|(namespace, _)| *namespace).collect()
     }
 
+    /// Drops a namespace's promises and bounds, which all belong to a closed generation.
+    pub(super) fn start_afresh(&mut self, namespace: Namespace) {
+        self.bounds.remove(&namespace);
+        for (_, line) in self.lines.extract_if(|key, _| key.namespace == namespace) {
+            self.verdicts.extend(line.waiting.into_values().map(|suitor| (suitor, Verdict::Left)));
+        }
+    }
+
     fn line(&mut self, now: Micros, key: Key) -> &mut Line {
         let promised = Ballot::highest_at(self.bounds(&key.namespace).floor);
         let new =

@@ -38,6 +38,7 @@ impl<S: Storage> Replica<S> {
                     && live.is_none_or(|live| live.bid.ballot < proposal.bid.ballot)
                     && !self.acceptor.has_superseded(proposal)
             }
+            Fact::Ceiling(_) if fact.signer().is_some_and(|by| !self.is_member(&by)) => false,
             _ => self.facts.get(&fact.topic()).is_none_or(|known| fact.outranks(known)),
         };
         if !is_news {

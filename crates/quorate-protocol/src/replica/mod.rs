@@ -270,6 +270,7 @@ impl<S: Storage> Replica<S> {
             match waiter {
                 Waiter::Vote(vote) => votes.push(vote),
                 Waiter::Ceiling(namespace, time) => self.acceptor.raise_ceiling(namespace, time),
+                Waiter::CeilingDropped(namespace) => self.acceptor.start_afresh(namespace),
                 Waiter::Rotation(namespace, rank) => self.rotation_landed(namespace, rank),
                 Waiter::Fence { session, request } => {
                     self.sessions.reply(session, Reply::Done { request })

@@ -15,10 +15,14 @@ const MAX_IN_LINE: usize = 4096;
 
 impl<S: Storage> Replica<S> {
     /// A ballot may be promised only under a ceiling that is on disk or on its way there.
-    fn check_ceiling(&self, key: &Key, ballot: &Ballot) -> Result<(), Denial> {
+    fn check_ceiling(&self, key: &Key, ballot: &Ballot) -> Outcome {
         match self.facts.get(&Topic::Ceiling(key.namespace)) {
             Some(Fact::Ceiling(ceiling)) if ballot.time <= ceiling.body.time => Ok(()),
-            _ => Err(Denial::Violation),
+            // A rotation may have dropped the ceiling since the client sent it.
+            _ if self.verifier.rotation(&key.namespace).is_some() => {
+                Err(Refusal::Inapplicable.into())
+            }
+            _ => Err(Denial::Violation.into()),
         }
     }
 
@@ -68,6 +72,7 @@ impl<S: Storage> Replica<S> {
     pub(super) fn promise(&mut self, suitor: Suitor) -> Outcome {
         let Suitor { session, request, key, prepare } = suitor;
         if !self.acceptor.covers(&key.namespace, &prepare.ballot) {
+            self.check_ceiling(&key, &prepare.ballot)?;
             self.check_room(0)?;
             self.staging.wait(Waiter::Promise(suitor));
             return Ok(());

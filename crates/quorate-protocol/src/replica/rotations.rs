@@ -1,8 +1,10 @@
 //! A replica's part in rotating a data key: closing the old generation, and saying so.
 
 use super::staging::Waiter;
+use super::state::Name;
 use super::{Replica, SessionId};
 use crate::credential::Holder;
+use crate::fact::{Fact, Topic};
 use crate::map::slot;
 use crate::record::{Namespace, Record, Version};
 use crate::rotation::{Decree, Rank};
@@ -29,9 +31,23 @@ impl<S: Storage> Replica<S> {
         if known != Some(decree.generation) {
             closure.frozen = !is_merging;
         }
-        self.staging.wait(Waiter::Rotation(namespace, decree.rank()));
+        let rank = decree.rank();
         self.verifier.adopt(decree);
+        // No ballot of the new generation has been promised under a non-member's ceiling, and none
+        // may be, since merges refuse it from now on.
+        let topic = Topic::Ceiling(namespace);
+        if self.facts.get(&topic).and_then(Fact::signer).is_some_and(|by| !self.is_member(&by)) {
+            self.facts.remove(&topic);
+            self.staging.note(self.now.steady, Name::Fact(topic).delete());
+            self.staging.wait(Waiter::CeilingDropped(namespace));
+        }
+        self.staging.wait(Waiter::Rotation(namespace, rank));
         self.tell_rotation_to_clients(namespace);
+    }
+
+    /// Whether `writer` may sign in its namespace's current generation.
+    pub(super) fn is_member(&self, writer: &Holder) -> bool {
+        self.verifier.permits(writer, &self.verifier.generations(&writer.namespace).origin())
     }
 
     pub(super) fn rotation_landed(&mut self, namespace: Namespace, rank: Rank) {

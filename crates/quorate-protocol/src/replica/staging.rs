@@ -29,6 +29,7 @@ pub(super) enum Waiter {
     Promise(Suitor),
     Fence { session: SessionId, request: RequestId },
     Ceiling(Namespace, Micros),
+    CeilingDropped(Namespace),
     Rotation(Namespace, Rank),
 }
 
@@ -40,7 +41,7 @@ impl Waiter {
             | Self::WriteBack { session, request, .. }
             | Self::Promise(Suitor { session, request, .. })
             | Self::Fence { session, request } => Some((session, request)),
-            Self::Ceiling(..) | Self::Rotation(..) => None,
+            Self::Ceiling(..) | Self::CeilingDropped(_) | Self::Rotation(..) => None,
         }
     }
 }
