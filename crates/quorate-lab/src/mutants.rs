@@ -110,7 +110,9 @@ fn mirror(from: &Path, to: &Path, replaced: &BTreeMap<PathBuf, String>) -> anyho
         fs::create_dir_all(to)?;
         for entry in fs::read_dir(from)? {
             let name = entry?.file_name();
-            if !SKIPPED.iter().any(|skipped| name == *skipped) {
+            // The bench has a module called `target`.
+            let is_module = from.join(&name).join("mod.rs").exists();
+            if is_module || !SKIPPED.iter().any(|skipped| name == *skipped) {
                 mirror(&from.join(&name), &to.join(&name), replaced)?;
             }
         }

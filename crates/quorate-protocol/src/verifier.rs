@@ -95,6 +95,11 @@ impl Verifier {
         self.rotations.get(namespace)
     }
 
+    /// Whether any namespace's rotation is under way.
+    pub(crate) fn is_rotating(&self) -> bool {
+        self.rotations.values().any(|decree| !decree.complete)
+    }
+
     pub(crate) fn generations(&self, namespace: &Namespace) -> Generations {
         self.rotation(namespace).map(|decree| decree.generations()).unwrap_or_default()
     }

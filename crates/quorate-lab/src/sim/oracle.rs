@@ -242,9 +242,11 @@ impl World {
     fn lacks(&self, server: &Server, records: &BTreeMap<Key, Stamp>) -> Vec<(Key, Epoch)> {
         let Some(epoch) = server.serves().filter(|_| !server.liar) else { return Vec::new() };
         let layout = &self.operator.maps[epoch as usize - 1].layout;
+        // A void record has been carried over, and the carried one was saved in its turn.
+        let worth = |stamp| self.rotator.as_ref().map_or(stamp, |rotator| rotator.worth(stamp));
         let is_lacking = |(key, stamp): &(&Key, &Stamp)| {
             layout.members(layout.group_of(&key.id)).contains(&server.node)
-                && server.store.image.borrow().stamp(key) < **stamp
+                && server.store.image.borrow().stamp(key) < worth(**stamp)
         };
         records.iter().filter(is_lacking).map(|(key, _)| (*key, epoch)).collect()
     }

@@ -292,7 +292,7 @@ impl<S: Storage> Replica<S> {
 
     pub(super) fn pull(&mut self, follower: &mut Follower) {
         follower.facts_listed = follower.facts_listed.or(follower.facts_offered);
-        let (cursor, brief) = (follower.bookmark.cursor, follower.brief);
+        let (cursor, brief) = (follower.ahead.unwrap_or(follower.bookmark.cursor), follower.brief);
         self.ask(follower, Step::Pulling, |request| Request::Pull { request, cursor, brief });
     }
 
@@ -399,6 +399,9 @@ impl<S: Storage> Replica<S> {
             return Ok(false);
         }
         records.retain(|record| self.wants_from_peer(record));
+        if records.len() < covered {
+            follower.ahead.get_or_insert(follower.bookmark.cursor);
+        }
         let Some(records) = self.verifier.records(records, &mut self.rng) else { return Ok(false) };
         let (mut news, mut mislisted) = (0, 0);
         for (record, (_, listed)) in records.into_iter().zip(answered) {
@@ -419,8 +422,10 @@ impl<S: Storage> Replica<S> {
     /// Moves the cursor past a page, all of which is now held or staged.
     fn turn_page(&mut self, follower: &mut Follower, page: &Page) {
         let now = self.now.steady;
-        let has_moved = follower.bookmark.cursor != page.next;
-        if has_moved {
+        let has_moved = follower.ahead.unwrap_or(follower.bookmark.cursor) != page.next;
+        follower.ahead =
+            follower.ahead.filter(|_| self.verifier.is_rotating()).and(Some(page.next));
+        if follower.ahead.is_none() && follower.bookmark.cursor != page.next {
             follower.bookmark.cursor = page.next;
             self.staging.note(now, Name::Cursor(follower.peer).set(&follower.bookmark));
         }

@@ -79,6 +79,9 @@ pub(super) struct Follower {
     pub(super) not_before: Micros,
     pub(super) round_trip: Micros,
     pub(super) bookmark: Bookmark,
+    /// Where it has got to, while the bookmark stays before an old record that it passed over. A
+    /// merge would need that record, until the rotation is complete.
+    pub(super) ahead: Option<Cursor>,
     /// Whether fingerprints alone are likely to do for the next page.
     pub(super) brief: bool,
     /// The hash of its lasting facts, as last seen and as last listed.
@@ -114,6 +117,7 @@ impl Follower {
             not_before: 0,
             round_trip: 0,
             bookmark,
+            ahead: None,
             brief: false,
             facts_offered: None,
             facts_listed: None,
@@ -224,6 +228,7 @@ impl Followers {
         self.seen.clear();
         for follower in self.each.values_mut().flatten() {
             (follower.fenced, follower.finished, follower.gaps) = (None, None, None);
+            follower.ahead = None;
             follower.abandon(0);
         }
     }
