@@ -60,8 +60,12 @@ decree carries a sealed box for each member. The owner keeps no list of what it 
 command takes the list of those to keep: forgetting one locks out a friend, who can be added, while
 forgetting one in a list of those to drop would leave a thief in.
 
-## Not solved
+## What the first version missed
 
-A ceiling signed by the thief stays valid, because honest ballots may have been promised under it.
-One far in the future stops updates at every replica that restarts or merges. The fix is probably a
-ceiling for each generation.
+- **Ceilings.** A thief's ceiling at the end of time would stop updates at every replica that restarts
+  or merges. Ignoring it is not enough, since honest ballots may have been promised under it. But those
+  all belong to the closed generation, so a replica drops such a ceiling and its promises as it closes.
+  A huge ceiling that an honest client has signed, in following the thief's ballots, still stands.
+- **Bookmarks.** Repair passes over old records after the close, and its cursor moved on. A later
+  merge resumed from there, and ended without a saved record. The simulator found it in 2 of 8,000
+  seeds. Now the cursor on disk stays before the first such record until the rotation is complete.
