@@ -379,7 +379,7 @@ impl<S: Storage> Replica<S> {
         page: Box<Page>,
         mut missing: VecDeque<(Key, Fingerprint)>,
         asked: Vec<(Key, Fingerprint)>,
-        mut records: Vec<Record>,
+        records: Vec<Record>,
         covered: usize,
     ) -> Result<bool, Damaged> {
         for (key, _) in &asked {
@@ -398,13 +398,18 @@ impl<S: Storage> Replica<S> {
         if covered == 0 || !is_whole || given.next().is_some() {
             return Ok(false);
         }
-        records.retain(|record| self.wants_from_peer(record));
+        let listed = answered.iter().map(|(_, fingerprint)| fingerprint);
+        let (records, listed): (Vec<_>, Vec<&Fingerprint>) = records
+            .into_iter()
+            .zip(listed)
+            .filter(|(record, _)| self.wants_from_peer(record))
+            .unzip();
         if records.len() < covered {
             follower.ahead.get_or_insert(follower.bookmark.cursor);
         }
         let Some(records) = self.verifier.records(records, &mut self.rng) else { return Ok(false) };
         let (mut news, mut mislisted) = (0, 0);
-        for (record, (_, listed)) in records.into_iter().zip(answered) {
+        for (record, listed) in records.into_iter().zip(listed) {
             let is_as_listed = record.fingerprint == *listed;
             let is_news = self.stage(record)?;
             news += usize::from(is_news);
