@@ -61,3 +61,11 @@ ahead, past the switch. It has accepted nothing then, so that no longer counts. 
 for this: a leaving server owns none either, and it is a source.
 
 The simulator's schedules `pursuit-across-a-move`, `move-past-false-gaps` and `move-after-forgetting` cover this.
+
+On a busy machine, in a debug build, `bench/live-change` ran 8,000 operations a second on 20 keys from four processes, with
+three liars. Runs were split evenly among grow, drain and replace.
+
+| | Runs | Failed operations |
+|---|---|---|
+| Horizon at the ceiling | 6 | 43: 42 "forgotten" in the two drains, and one deadline in a replace with silent liars |
+| With recall | 15 | 0 |
