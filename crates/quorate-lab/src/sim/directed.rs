@@ -43,6 +43,7 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("liar-has-the-map-first", liar_has_the_map_first),
     on_four("wiped-while-switching", wiped_while_switching),
     on_four("swapped-twice", swapped_twice),
+    on_four("swapped-and-wiped", swapped_and_wiped),
     on_four("vouched-in-secret", vouched_in_secret),
     on_four("newcomer-vouched", newcomer_vouched),
     Schedule { name: "fences-forgotten", faults: 2, play: |world| fences_forgotten(world, false) },
@@ -325,6 +326,19 @@ fn swapped_twice(world: &mut World) {
     world.revise(&[NodeId(newcomer as u32)], 1, "change: living member swapped");
     world.revise(&[NodeId(A as u32)], 1, "change: living member swapped");
     world.pause();
+}
+
+/// Of the two honest holders of a write from after the switch, one is swapped out and one is wiped.
+fn swapped_and_wiped(world: &mut World) {
+    let newcomer = 4;
+    world.turn_liar(L, "amnesiac");
+    world.begin_change(&[B]);
+    world.switch();
+    world.pause();
+    world.part(newcomer, &[A, B, C, 5]);
+    world.perform(0, Put, 0, &[A, newcomer, L]);
+    world.replace_disk(A, None);
+    world.begin_change(&[newcomer]);
 }
 
 /// A votes and is wiped. Three peers in turn take its fence, are wiped, and merge from the others,

@@ -5,7 +5,7 @@
 //! more often than chance would.
 
 use quorate_protocol::incarnation::Condition;
-use quorate_protocol::map::GroupId;
+use quorate_protocol::map::{GroupId, Phase};
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -147,7 +147,7 @@ impl World {
 
     /// Notes that a disk is about to lose something, unless that could leave a write with no honest
     /// copy and the replicas unable to tell.
-    fn may_forget(&mut self, index: usize, harm: Amnesia) -> bool {
+    pub fn may_forget(&mut self, index: usize, harm: Amnesia) -> bool {
         let group = self.servers[&index].group;
         let others = self.listed(group).filter(|other| other.node != self.servers[&index].node);
         let mut harms: Vec<Amnesia> = others.map(|other| other.amnesia).collect();
@@ -165,13 +165,26 @@ impl World {
         allowed
     }
 
-    /// Notes whether more than f members of `group` know that their disks are lost.
+    /// Notes whether more than f members of `group` know that their disks are lost, or may have been
+    /// swapped in.
     pub fn count_losses(&mut self, group: GroupId) {
         let is_lost = |server: &&Server| {
             !server.liar && server.standing.as_ref().is_some_and(|s| s.condition == Condition::Lost)
         };
         let lost = self.listed(group).filter(is_lost).count();
-        self.nemesis.overwhelmed |= lost > usize::from(self.plan.faults);
+        let map = self.operator.map();
+        let swapped = match &map.phase {
+            Phase::Switching { previous, since } if *since < map.epoch() => {
+                let is_fresh = |server: &&Server| {
+                    previous.group_with(server.node).is_none()
+                        && !is_lost(server)
+                        && server.standing.as_ref().is_some_and(|standing| !standing.is_voting())
+                };
+                self.listed(group).filter(is_fresh).count()
+            }
+            _ => 0,
+        };
+        self.nemesis.overwhelmed |= lost > 0 && lost + swapped > usize::from(self.plan.faults);
     }
 
     fn hosts(&self) -> Vec<Host> {

@@ -101,6 +101,10 @@ impl World {
             let mut server = Server::new(id, group, key.clone(), map.clone());
             let liars = self.members(group).filter(|member| member.liar).count();
             server.liar = liars < self.plan.liars && self.can_spare(group);
+            if matches!(map.phase, Phase::Switching { .. }) {
+                // It stands for the disk of the member that it replaces.
+                server.amnesia = Amnesia::Evident;
+            }
             self.servers.insert(id.0 as usize, server);
             let delay = self.env.up_to(self.network.weather.worst);
             self.env.after(delay, Task::Start(Host::Server(id.0 as usize)));
@@ -179,7 +183,11 @@ impl World {
             }
             (_, 1) if self.env.chance(0.5) => {
                 let choices = self.env.one_of([&gainers, &members]);
-                let leaving = Vec::from_iter(self.env.pick(choices));
+                let leaving = self
+                    .env
+                    .pick(choices)
+                    .filter(|id| self.may_forget(id.0 as usize, Amnesia::Evident));
+                let leaving = Vec::from_iter(leaving);
                 // Half of the time it goes on, so that swaps come back to back.
                 self.revise(&leaving, leaving.len(), "change: living member swapped")
                     && self.env.chance(0.5)
@@ -229,13 +237,13 @@ impl World {
         let Some(wait) = &self.operator.reports[&node].wait else { return };
         let (ticket, server) = (wait.ticket, &self.servers[&(node.0 as usize)]);
         // The report may be from before the disk was harmed, but then so is its ticket.
-        let intact = server.amnesia == Amnesia::None;
+        let intact = server.amnesia == Amnesia::None || !server.ever_harmed;
         let those = |picked: fn(&Server) -> bool| -> Vec<NodeId> {
             let listed = self.operator.map().nodes.keys().copied();
             listed.filter(|id| *id != node && picked(&self.servers[&(id.0 as usize)])).collect()
         };
         let (faulty, dead) = (those(Server::is_faulty), those(|s| s.fate == Fate::Dead));
-        let is_outnumbered = wait.lost.len() > usize::from(self.plan.faults);
+        let is_outnumbered = wait.lost.iter().any(|id| self.servers[&(id.0 as usize)].liar);
         let impatient = self.nemesis.storming && self.plan.impatient;
         let remedy = match self.env.below(4) {
             0 if impatient && intact => Remedy::Vouch,

@@ -101,11 +101,26 @@ impl<S: Storage> Replica<S> {
         tally
     }
 
+    /// How many members may have been swapped in and not merged yet. Each stands for a disk that has
+    /// left with what was saved since the switch, as a lost one has.
+    fn swapped(&self, tally: &Tally) -> usize {
+        let map = &self.state.map;
+        let Phase::Switching { previous, since } = &map.phase else { return 0 };
+        let waiting = tally.missing.iter().chain(&self.state.me);
+        let fresh = waiting
+            .filter(|node| previous.group_with(**node).is_none() && !tally.lost.contains(node));
+        if *since == map.epoch() { 0 } else { fresh.count().min(map.faults()) }
+    }
+
     /// The merges that keep it from voting at all.
     fn unrecovered(&self) -> Vec<Tally> {
         let faults = self.state.map.faults();
         let tallies = self.homes().into_iter().map(|members| self.tally(&members));
-        tallies.filter(|t| t.needed > 0 && !(t.has_everyone && t.lost.len() <= faults)).collect()
+        tallies
+            .filter(|t| {
+                t.needed > 0 && !(t.has_everyone && t.lost.len() + self.swapped(t) <= faults)
+            })
+            .collect()
     }
 
     /// Whether 2f peers have its incarnation, less those declared faulty. Then any later merge of its
