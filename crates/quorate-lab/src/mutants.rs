@@ -189,7 +189,7 @@ impl Args {
             command.args(rotate.then_some("--rotate"));
             complaint(&command.output()?, &["seed ", "schedule "])
         };
-        match if rotate { None } else { simulate("--directed".into())? } {
+        match simulate("--directed".into())? {
             None => simulate(format!("--seeds=0..{seeds}")),
             caught => Ok(caught),
         }

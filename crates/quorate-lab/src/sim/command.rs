@@ -21,7 +21,7 @@ pub struct Args {
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     /// Run the directed schedules, or the one named, in place of seeds.
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["seeds", "faults", "rotate"],
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["seeds", "faults"],
  value_parser = PossibleValuesParser::new(SCHEDULES.iter().map(|schedule| schedule.name)))]
     directed: Option<Option<String>>,
     /// Print all that happens. Takes one seed or schedule.

@@ -7,6 +7,7 @@ use quorate_protocol::map::NodeId;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use super::env::Host;
+use super::rotation::old_record_resurfaces;
 use super::user::Kind::{Get, Put, Update};
 use super::user::PATIENCE;
 use super::world::World;
@@ -46,6 +47,8 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("swapped-and-wiped", swapped_and_wiped),
     on_four("vouched-in-secret", vouched_in_secret),
     on_four("newcomer-vouched", newcomer_vouched),
+    on_four("old-record-repaired", |world| old_record_resurfaces(world, false)),
+    on_four("old-record-merged", |world| old_record_resurfaces(world, true)),
     Schedule { name: "fences-forgotten", faults: 2, play: |world| fences_forgotten(world, false) },
     Schedule { name: "fences-outlived", faults: 2, play: |world| fences_forgotten(world, true) },
 ];

@@ -91,6 +91,10 @@ impl Oracle {
         self.ticks
     }
 
+    pub fn has_stored(&self, generation: u32) -> bool {
+        self.stored.keys().any(|(_, version)| version.generation == generation)
+    }
+
     pub fn note_stored(&mut self, key: Key, stamp: Stamp, values: Lineage) {
         let value = values.last().copied().unwrap_or(Value::MAX);
         let first = *self.stamps.entry(value).or_insert(stamp);

@@ -8,12 +8,13 @@ use quorate_protocol::batch::{Batch, Item};
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::{SecretKey, Signed, encode};
 use quorate_protocol::fact::Fact;
+use quorate_protocol::map::NodeId;
 use quorate_protocol::proposal::Ceiling;
 use quorate_protocol::record::{Proof, Record, Stamp, Version};
 use quorate_protocol::replica::Machine;
 use quorate_protocol::rotation::{Decree, FIRST_GENERATION, Member, Rotation};
 use quorate_protocol::storage::Storage;
-use quorate_protocol::time::Micros;
+use quorate_protocol::time::{Micros, SECOND};
 use rand::{RngExt, SeedableRng};
 
 use super::env::{Host, Task};
@@ -67,9 +68,15 @@ impl Rotator {
 impl World {
     /// Adds the owner's plans and the thief to a storm.
     pub fn storm_with_rotations(&mut self) {
+        let rotations = self.env.one_of([1, 1, 2]);
+        self.enter_thief(rotations);
+        self.storm();
+    }
+
+    fn enter_thief(&mut self, rotations: usize) {
         let thief = SecretKey::generate(&mut self.env.rng);
         self.rotator = Some(Rotator {
-            left: self.env.one_of([1, 1, 2]),
+            left: rotations,
             decree: None,
             stage: Stage::Idle,
             credential: self.operator.grant(thief.public(), Role::Writer),
@@ -77,7 +84,6 @@ impl World {
             forgeries: Forgeries::default(),
             locked_out: None,
         });
-        self.storm();
     }
 
     pub fn recruit_accomplice(&mut self, liar: Box<dyn Machine>) -> Box<dyn Machine> {
@@ -92,7 +98,7 @@ impl World {
     }
 
     /// Signs the next decree, for every user.
-    fn decree(&mut self, complete: bool) {
+    fn decree(&mut self, complete: bool) -> Decree {
         let last = self.rotator().decree.as_ref().map_or(FIRST_GENERATION, |d| d.generation);
         let generation = last + u32::from(!complete);
         let member = |key: &SecretKey| Member { key: key.public(), generation, share: "".into() };
@@ -101,7 +107,8 @@ impl World {
         let namespace = self.keys[0].namespace;
         let rotation = Rotation { namespace, generation, complete, serial: 0, members };
         self.env.trace(Host::Operator, format_args!("decrees {:?}", rotation.rank()));
-        self.rotator().decree = Some(self.operator.decree(rotation));
+        let decree = self.operator.decree(rotation);
+        self.rotator().decree.insert(decree).clone()
     }
 
     /// As few honest members of the key's group as make a quorum with its liars, if that many vote
@@ -219,4 +226,47 @@ impl World {
         let entry = Entry { client: u32::MAX, key: index as u64, action, start: 0, end, outcome };
         self.oracle.history.push(entry);
     }
+}
+
+/// A directed schedule. Only D has a put when three others choose to carry the record before it.
+/// Then they meet that put, in background repair or in a merge, and a get asks them.
+pub fn old_record_resurfaces(world: &mut World, in_a_merge: bool) {
+    let [a, b, c, d] = [0, 1, 2, 3];
+    world.plan.generation = FIRST_GENERATION;
+    for user in 0..world.users.len() {
+        world.stop_user(user);
+        world.start_user(user);
+    }
+    world.set_stage();
+    world.perform(1, Kind::Put, 0, &[a, b, c, d]);
+    world.begin(1, Kind::Put, 0);
+    world.exchange(1, &[a, b, c, d]);
+    world.exchange(1, &[d]);
+    world.stop_user(1);
+
+    world.enter_thief(0);
+    world.rotator().stage = Stage::Listing;
+    let decree = world.decree(false);
+    world.users[OWNER].client.as_mut().map(|client| client.learn_rotation(&decree));
+    world.perform(OWNER, Kind::Get, 1, &[a, b, c, d]);
+    world.begin(OWNER, Kind::Carry, 0);
+    for _ in 0..20 {
+        if !world.oracle.has_stored(decree.generation) {
+            world.exchange(OWNER, &[a, b, c]);
+        }
+    }
+    world.expect(world.oracle.has_stored(decree.generation), "no record was chosen");
+
+    for server in [a, b] {
+        if in_a_merge {
+            world.reboot(server, 0);
+        } else {
+            // A new session begins a pass at once.
+            world.network.connect(&mut world.env, Host::Server(server), NodeId(d as u32));
+        }
+        world.pause();
+    }
+    world.perform(2, Kind::Get, 0, &[a, b, d]);
+    world.start_user(1);
+    world.env.after(SECOND, Task::Rotate);
 }
