@@ -1,0 +1,75 @@
+# The simulator
+
+## The problem
+
+Feed cursors, overrides, map changes and liveness had been argued on paper only, and the state machines were new. Tests
+on real processes are slow and don't replay. The simulator drives the same state machines under a seed.
+
+## Uniform faults had no teeth
+
+The first version struck at random, and judged the clients' history and one invariant (`Durable`). It ran 3,000 seeds
+with no safety failure. The mutants showed how little that meant: a merge from 2f peers in place of 2f+1 passed 2,000
+seeds, and so did dropping the floor after a restart or a merge.
+
+The wrong guess was that enough faults would find the rare schedules. But a write nearly always reached all four
+replicas, so a broken merge lost nothing. And a proposer's turn lasts 100 ms or more, which was longer than most delays,
+so proposers seldom duelled.
+
+| Change | Mutant | Before | After |
+|---|---|---|---|
+| Clients can't reach about f servers at a time, liars keep nothing, and repair is rare | `merge-from-too-few` | passed 2,000 seeds | seed 28 |
+| Turns are cut to a few round trips | `none-means-lost` | passed 2,000 | seed 101 |
+| The `PromiseKept` check | `no-floor-at-merge` | passed 2,000 | seed 44 |
+| Coarse clocks | `probe-allows-equal` | passed 2,000 | seed 223 |
+
+The changes went in together, so each row names the one that was aimed at that mutant. Nineteen mutants still passed
+1,500 seeds. Most need three or four faults in one order, and one needs f = 2 with four wipes. All but one got
+directed schedules; that one needed the operator to try a forbidden change.
+
+## One build for all mutants
+
+A release build of the lab took about a minute, and there are dozens of mutants. So every edit goes into one copy of the
+source, behind an environment variable. The price is that an edit must be an expression.
+
+## Speed
+
+A seed first took 175 ms of a thread on a busy machine. Three fifths of the profile was a merging replica walking all
+4,096 slots on every poll, which a real server would have done too. With that cached, the same 300 seeds took 31 ms
+each, of which signatures are the largest part. The aim had been 20 ms.
+
+## Bugs that it found
+
+A seed names a schedule only for the build that ran it, so these no longer replay. Each bug that could lose a write has a
+directed schedule and a mutant.
+
+| Found by | Harm | Cause | Fix |
+|---|---|---|---|
+| Seeds 206382, 235948, 241341 | A saved write lost | A server that was swapped in had no earlier slots to lack, so it accepted a vouch, and skipped what its group had saved since the switch | It refuses |
+| Seed 309613 | A saved write lost | One honest copy was swapped out and the other wiped. The newcomer did not count as lost, so the group merged from every member | It counts until it has merged |
+| Reading, then `swapped-twice` | A saved write lost | Each swap was limited to f members, but nothing limited two in a row | A swap waits for earlier newcomers |
+| Reading, then `vouched-in-secret` | A saved write lost | A replica that was vouched for voted under an incarnation that no peer knew. After a wipe it took the same number, so the old vote still counted | A vouch waits for 2f fences |
+| Seeds 18777, 22759 | A good client denied | Requests queued for a session that had ended went out before the next one's hello | They are dropped |
+| Seed 6868 | A good client told that its credential is bad | It had not said hello within 10 s | The session just closes |
+| Seed 19334 | An honest replica called a liar | Damage took a writer's credential, but not what the writer had signed | It withholds those until it has the credential again |
+| Seed 46798 | The same | A member that was swapped out listed a record, dropped it, and had nothing to fetch | A peer may lack what it need not keep |
+| Seed 3976 | Two proposers duelled for ever | With a short memory, a promise was dropped in mid-turn | It stays until the turn ends |
+| Seed 15197 | An update waited out its deadline | A restarted replica said "forgotten" while showing a later proposal on that base | It says so only if a dropped one could matter |
+| Reading, then `busy-key-under-the-floor` | Needless "outcome unknown" | A fast clock on one key raised the floor over a busy key's ballots, which were still taken | The key's promise rises with the floor |
+| Seed 41477 | A merge took a second a page | With a tiny staging budget, followers waited for room that their own lazy cursors filled | Waiting hurries the commit |
+
+## Found and left
+
+- **Seeds 4740, 46980.** One honest "forgotten" and f silent liars leave a pursuit with no quorum and no f+1, so it
+  waits for its deadline. Giving up sooner would let one liar turn a slow replica into an unknown outcome.
+- **Seed 131433.** A liar kept an incarnation that an honest replica had lost with its disk, and showed it after that
+  replica had merged, which forced another merge. Taking a higher number without a merge would be the vouch bug again.
+  Numbers drawn from the clock would make it rare, and are untried.
+- **On paper.** If damage takes a writer's credential from the only replica that has any of its records, peers can't
+  follow that replica's feed until the writer connects to it again or the keys are overwritten.
+
+## Failures that were the simulator's own
+
+- It counted a rolled-back disk as undetected, but a replica that hears of a later incarnation of itself knows that it is
+  lost. With another wiped, the group rightly stopped.
+- A liar that says its disk is lost blocks a merge from every member. The operator now declares it.
+- Its store forgot about dropped damage at the next start. The real one remembers until a commit.
