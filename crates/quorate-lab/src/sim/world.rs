@@ -18,7 +18,7 @@ use super::server::{Server, TWIN};
 use super::user::User;
 
 /// A run that takes more steps than this is going round in circles.
-const MAX_STEPS: u64 = 3_000_000;
+const MAX_STEPS: u64 = 10_000_000;
 
 /// The wall clock at time 0.
 const EPOCH: Micros = 1_800_000_000 * SECOND;
