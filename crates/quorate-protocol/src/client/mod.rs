@@ -282,8 +282,11 @@ impl<C: Cipher> Client<C> {
             && let Some(task) =
                 self.tasks.get_mut(&request).filter(|task| task.round.group == group)
         {
+            let is_refusal = matches!(reply, Reply::Refused { .. });
             task.hear(&mut self.cx, place, reply);
-            self.advance(request, false);
+            if is_refusal || !task.round.is_early(self.cx.faults()) {
+                self.advance(request, false);
+            }
         }
     }
 

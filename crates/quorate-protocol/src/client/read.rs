@@ -17,9 +17,10 @@ pub(super) struct Read {
     /// All began before the first request was sent.
     pub(super) jobs: Vec<JobId>,
     pub(super) sightings: Sightings,
-    /// The most that each member has been asked for or has shown, and the highest record written
-    /// back to it.
-    asked: Vec<(Want, Stamp)>,
+    /// The most that each member has been asked for or has shown.
+    asked: Vec<Want>,
+    /// The places that records have been written back to, and their stamps.
+    written: Vec<(usize, Stamp)>,
     /// How many members showed a whole record unasked, as they do just after a write.
     volunteered: usize,
     rounds: usize,
@@ -29,25 +30,26 @@ pub(super) struct Read {
 
 impl Read {
     pub(super) fn new(jobs: Vec<JobId>, sightings: Sightings, members: usize) -> Self {
-        let asked = vec![(Want::Fingerprint, Stamp::ABSENT); members];
-        Self { jobs, sightings, asked, volunteered: 0, rounds: 1, is_parked: false }
+        let (asked, written) = (vec![Want::Fingerprint; members], Vec::new());
+        Self { jobs, sightings, asked, written, volunteered: 0, rounds: 1, is_parked: false }
     }
 
     /// Forgets what a member was asked, so that it can be asked again.
     pub(super) fn unask(&mut self, place: usize) {
-        self.asked[place] = (Want::Fingerprint, Stamp::ABSENT);
+        self.asked[place] = Want::Fingerprint;
+        self.written.retain(|(other, _)| *other != place);
     }
 
     pub(super) fn answer(&mut self, place: usize, answer: Answer) -> bool {
-        if matches!(answer, Answer::Record(_)) && self.asked[place].0 < Want::Record {
-            self.asked[place].0 = Want::Record;
+        if matches!(answer, Answer::Record(_)) && self.asked[place] < Want::Record {
+            self.asked[place] = Want::Record;
             self.volunteered += 1;
         }
         self.sightings.add(place, answer)
     }
 
     fn ask(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round, place: usize, want: Want) {
-        self.asked[place].0 = want;
+        self.asked[place] = want;
         round.ask(
             cx,
             place,
@@ -59,14 +61,16 @@ impl Read {
     /// fingerprint. The id picks that member, which spreads the load and suits their caches.
     fn recruit(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> bool {
         let recruits = round.recruits(cx);
-        let needs_value = self.asked.iter().all(|(want, _)| *want == Want::Fingerprint);
-        let chosen =
-            usize::from(self.sightings.key.id.0[15]) % recruits.len().clamp(1, cx.quorum());
+        if recruits.is_empty() {
+            return false;
+        }
+        let needs_value = self.asked.iter().all(|want| *want == Want::Fingerprint);
+        let chosen = usize::from(self.sightings.key.id.0[15]) % recruits.len().min(cx.quorum());
         for (index, &place) in recruits.iter().enumerate() {
             let want = if needs_value && index == chosen { Want::Value } else { Want::Fingerprint };
             self.ask(cx, round, place, want);
         }
-        !recruits.is_empty()
+        true
     }
 
     fn decide(&mut self, cx: &mut Context<impl Cipher>) -> Option<usize> {
@@ -89,7 +93,7 @@ impl Read {
         let (high, low): (Vec<_>, Vec<_>) = (sightings.in_order().into_iter())
             .filter(|(stamp, _)| !sightings.is_old(stamp))
             .partition(|(stamp, _)| sightings.at_most(stamp).count() >= quorum);
-        let is_first = self.asked.iter().all(|(_, written)| *written == Stamp::ABSENT);
+        let is_first = self.written.is_empty();
         let hopeful = low.into_iter().rev().filter(|_| is_first);
         high.into_iter()
             .chain(hopeful)
@@ -101,10 +105,12 @@ impl Read {
         let holders: Vec<usize> = self.sightings.at_least(&stamp).collect();
         let mut places = cx.group(round.group).ranking.clone();
         places.retain(|place| {
-            !holders.contains(place) && self.asked[*place].1 < stamp && !round.has_refused(*place)
+            let was_sent =
+                self.written.iter().any(|(other, sent)| other == place && *sent >= stamp);
+            !holders.contains(place) && !was_sent && !round.has_refused(*place)
         });
         for &place in &places {
-            self.asked[place].1 = stamp;
+            self.written.push((place, stamp));
             round.ask(
                 cx,
                 place,
@@ -130,7 +136,7 @@ impl Read {
 
     fn ask_for_records(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> bool {
         let mut places = cx.group(round.group).ranking.clone();
-        places.retain(|&place| self.asked[place].0 < Want::Record && !round.has_refused(place));
+        places.retain(|&place| self.asked[place] < Want::Record && !round.has_refused(place));
         places.iter().for_each(|&place| self.ask(cx, round, place, Want::Record));
         !places.is_empty()
     }

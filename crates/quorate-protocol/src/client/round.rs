@@ -118,6 +118,12 @@ impl Round {
         self.seats.iter().any(|seat| seat.outstanding > 0)
     }
 
+    /// Whether so many of its first choice have yet to reply that there is nothing to decide.
+    pub(super) fn is_early(&self, faults: usize) -> bool {
+        let silent = self.seats.iter().filter(|seat| seat.outstanding > 0).count();
+        !self.wide && self.hedge_at.is_none() && silent > faults
+    }
+
     /// Whether to stop waiting for those asked, given whether the round's timer has fired.
     ///
     /// While more than f are silent, asking the other f can't make a quorum. And if the first

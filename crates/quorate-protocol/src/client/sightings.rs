@@ -9,6 +9,8 @@
 //!
 //! The first two hold whatever f of those members made up, so only the record returned is checked.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 
 use super::context::Context;
@@ -24,7 +26,7 @@ struct Candidate {
     /// Known once somebody has shown more than its fingerprint.
     contents: Option<(Stamp, Bytes)>,
     unchecked: Vec<(usize, Proof)>,
-    checked: Option<Proof>,
+    checked: Option<Box<Proof>>,
 }
 
 pub(super) struct Sightings {
@@ -41,7 +43,8 @@ pub(super) struct Sightings {
 impl Sightings {
     pub(super) fn new(cx: &Context<impl Cipher>, id: Id, group: GroupId) -> Self {
         let (key, generations) = (cx.key_of(id), cx.generations);
-        let (candidates, answers, thawed) = (Vec::new(), Vec::with_capacity(10), Vec::new());
+        let (candidates, answers, thawed) =
+            (Vec::with_capacity(1), Vec::with_capacity(cx.quorum()), Vec::new());
         Self { key, group, candidates, answers, generations, thawed }
     }
 
@@ -177,13 +180,17 @@ impl Sightings {
         let Candidate { contents, unchecked, checked, .. } = &mut self.candidates[index];
         let (stamp, ciphertext) = contents.as_ref()?;
         while let Some((place, proof)) = unchecked.pop_if(|_| checked.is_none()) {
-            if cx.verifier.record(&self.key, stamp, &proof) {
-                *checked = Some(proof);
+            // An honest replica has verified whatever proof it shows.
+            let others = unchecked.iter().filter(|(other, same)| *other != place && *same == proof);
+            let is_vouched =
+                others.map(|(other, _)| other).collect::<BTreeSet<_>>().len() >= cx.faults();
+            if is_vouched || cx.verifier.record(&self.key, stamp, &proof) {
+                *checked = Some(Box::new(proof));
             } else {
                 cx.link(self.group, place).repute.lied();
             }
         }
-        let proof = checked.clone()?;
+        let proof = checked.as_deref()?.clone();
         Some(Record {
             key: self.key,
             version: stamp.version,

@@ -444,6 +444,8 @@ impl<S: Storage> Replica<S> {
         }
         follower.finished = follower.pass.take();
         let interval = self.tuning.pull_interval;
-        follower.abandon(now + if self.is_merging() { RETRY.min(interval) } else { interval });
+        // Peers list much the same records, so pulling them together finds `seen` in the cache.
+        let together = (now + 1).next_multiple_of(interval.max(1));
+        follower.abandon(if self.is_merging() { now + RETRY.min(interval) } else { together });
     }
 }

@@ -12,8 +12,8 @@ use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
 use super::checksum;
 use super::index::WEIGHT_UNIT;
 
-/// Only a block of one record is longer.
-const MAX_SHARED: usize = 4096;
+/// Only a block of one record is longer. Reading a record copies this much.
+const MAX_SHARED: usize = 2048;
 /// The checksum and the length.
 const PREFIX: usize = 8;
 /// The encoded size of a [`Header`].
