@@ -66,8 +66,8 @@ pub enum Request {
     /// From a peer: lists facts after a topic. With `lasting`, it leaves out ceilings and
     /// proposals, which only a merge needs.
     Facts { request: RequestId, after: Option<Topic>, lasting: bool },
-    /// From a peer: lists the change feed, for the slots that both keep. With `brief`, it leaves
-    /// out the keys.
+    /// From a peer: lists the change feed, for the slots that both keep. With `brief`, it may
+    /// list receipts instead: a fingerprint for each batch or lone record committed since.
     Pull { request: RequestId, cursor: Cursor, brief: bool },
     /// From a peer: fetches records.
     Fetch { request: RequestId, keys: Vec<Key> },
@@ -297,7 +297,7 @@ impl Reply {
 pub struct Page {
     /// Of the records listed.
     pub fingerprints: Vec<Fingerprint>,
-    /// Their keys, in the same order. Empty if the pull was brief.
+    /// Their keys, in the same order. Empty if it lists receipts.
     pub keys: Vec<Key>,
     /// Where the next page starts.
     pub next: Cursor,

@@ -9,7 +9,7 @@ use crate::fact::{Fact, Topic};
 use crate::incarnation::Incarnation;
 use crate::map::{NodeId, slot};
 use crate::record::Key;
-use crate::storage::Storage;
+use crate::storage::{FeedPage, Storage};
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Cursor, Denial, FRAME_BUDGET, Page, Refusal, Reply, RequestId};
 
@@ -98,22 +98,35 @@ impl<S: Storage> Replica<S> {
         let storage = &self.records.storage;
         let from = Some(self.state.identity.resume(cursor)).filter(|&at| at <= storage.feed_end());
         let from = from.unwrap_or(0);
-        let mut listed = storage.feed(from, self.tuning.page_records)?;
-        if !self.followers.is_mate(peer) {
-            let wanted = self.state.map.slots_kept_by(peer);
-            listed.entries.retain(|(key, _)| wanted.contains(slot(&key.id)));
-        }
+        let (limit, is_mate) = (self.tuning.page_records, self.followers.is_mate(peer));
+        let is_brief = brief && is_mate && cursor.issuer == self.state.identity.nonce();
+        let (fingerprints, keys, next, end) =
+            match self.receipts.since(from, limit).filter(|_| is_brief) {
+                Some((receipts, reach)) => {
+                    let end = self.receipts.end().max(self.marked_feed_end);
+                    (receipts, Vec::new(), reach.unwrap_or(end), end)
+                }
+                None => {
+                    let FeedPage { mut entries, next, end } = storage.feed(from, limit)?;
+                    if !is_mate {
+                        let wanted = self.state.map.slots_kept_by(peer);
+                        entries.retain(|(key, _)| wanted.contains(slot(&key.id)));
+                    }
+                    let (keys, fingerprints) = entries.into_iter().unzip();
+                    (fingerprints, keys, next, end)
+                }
+            };
         // The store moves records on its own, and the marker does not cover that. A cursor past the
         // last commit could outlive a rollback that nobody notices.
-        let position = listed.next.min(self.marked_feed_end).max(from);
-        if position < listed.next {
+        let position = next.min(self.marked_feed_end).max(from);
+        if position < next {
             self.staging.hurry();
         }
         let page = Page {
-            fingerprints: listed.entries.iter().map(|(_, fingerprint)| *fingerprint).collect(),
-            keys: listed.entries.iter().filter(|_| !brief).map(|(key, _)| *key).collect(),
+            fingerprints,
+            keys,
             next: Cursor { issuer: self.state.identity.nonce(), position },
-            remaining: listed.end.saturating_sub(listed.next),
+            remaining: end.saturating_sub(next),
             facts: self.lasting_digest(),
         };
         self.sessions.reply(session, Reply::Page { request, page: Box::new(page) });

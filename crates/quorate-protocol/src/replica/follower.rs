@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::feed::FETCH_KEYS;
-use super::peers::{Follower, Pass, Step};
+use super::peers::{Follower, Followers, Pass, Step};
 use super::state::Name;
 use super::{Output, Replica};
 use crate::fact::{Fact, Topic};
@@ -191,11 +191,11 @@ impl<S: Storage> Replica<S> {
                 return self.recalled(follower, after, proposals, gaps);
             }
             (Step::Pulling, Reply::Page { page, .. }) => {
-                let keys = if follower.brief { 0 } else { page.fingerprints.len() };
-                if page.keys.len() != keys {
+                let is_whole = page.keys.len() == page.fingerprints.len();
+                if !is_whole && !(follower.brief && page.keys.is_empty()) {
                     return Ok(false);
                 }
-                self.review(follower, page, !self.is_merging())?;
+                self.review(follower, page, true)?;
             }
             (Step::Fetching { page, missing, asked }, Reply::Fetched { records, covered, .. }) => {
                 return self.fetched(follower, page, missing, asked, records, covered as usize);
@@ -292,6 +292,8 @@ impl<S: Storage> Replica<S> {
 
     pub(super) fn pull(&mut self, follower: &mut Follower) {
         follower.facts_listed = follower.facts_listed.or(follower.facts_offered);
+        // Receipts follow the store by a moment, so a merge reads the feed itself.
+        follower.brief &= !self.is_merging();
         let (cursor, brief) = (follower.ahead.unwrap_or(follower.bookmark.cursor), follower.brief);
         self.ask(follower, Step::Pulling, |request| Request::Pull { request, cursor, brief });
     }
@@ -309,18 +311,27 @@ impl<S: Storage> Replica<S> {
         page: Box<Page>,
         patient: bool,
     ) -> Result<(), Damaged> {
-        let seen = &self.followers.seen;
-        if page.fingerprints.iter().all(|fingerprint| seen.contains(fingerprint)) {
-            follower.brief = true;
+        let Followers { seen, seen_batches, .. } = &self.followers;
+        let is_seen = |receipt| seen_batches.contains(receipt) || seen.contains(receipt);
+        if page.keys.len() == page.fingerprints.len() {
+            follower.brief = false;
+            let listed = page.keys.iter().copied().zip(page.fingerprints.iter().copied());
+            let unseen: VecDeque<_> = listed.filter(|(_, listed)| !seen.contains(listed)).collect();
+            let keys: Vec<_> = unseen.iter().map(|(key, _)| (*key, false)).collect();
+            self.records.storage.prefetch(&keys);
+            // The newest writes may still be on their way here from their clients.
+            if patient && page.remaining == 0 && !unseen.is_empty() && !self.is_merging() {
+                (follower.step, follower.wake) = (Step::Reviewing(page), self.now.steady + GRACE);
+            } else {
+                self.fetch_missing(follower, page, unseen)?;
+            }
+        } else if page.fingerprints.iter().all(is_seen) {
             self.turn_page(follower, &page);
-        } else if patient && follower.brief {
+        } else if patient {
             (follower.step, follower.wake) = (Step::Reviewing(page), self.now.steady + GRACE);
-        } else if std::mem::take(&mut follower.brief) {
-            self.pull(follower);
         } else {
-            let missing =
-                page.keys.iter().copied().zip(page.fingerprints.iter().copied()).collect();
-            self.fetch_missing(follower, page, missing)?;
+            follower.brief = false;
+            self.pull(follower);
         }
         Ok(())
     }
@@ -442,7 +453,7 @@ impl<S: Storage> Replica<S> {
                 (Step::Pulling, now + if hurried { 0 } else { BARREN_GAP });
             return;
         }
-        follower.finished = follower.pass.take();
+        (follower.finished, follower.brief) = (follower.pass.take(), true);
         let interval = self.tuning.pull_interval;
         // Peers list much the same records, so pulling them together finds `seen` in the cache.
         let together = (now + 1).next_multiple_of(interval.max(1));

@@ -8,7 +8,7 @@
 //! | `staging`, `records`, `state` | The disk |
 //! | `facts` | Maps, incarnations, credentials and ceilings |
 //! | `rotations` | Closing a generation of a data key |
-//! | `feed`, `follower`, `peers` | Repair |
+//! | `feed`, `receipts`, `follower`, `peers` | Repair |
 //! | `merge` | When it may vote |
 //! | `recall` | Recent proposals, for a slot's new owners |
 
@@ -24,6 +24,7 @@ mod paxos;
 mod peers;
 mod reads;
 mod recall;
+mod receipts;
 mod records;
 mod requests;
 mod rotations;
@@ -54,6 +55,7 @@ use crate::wire::{Denial, Refusal, Reply, RequestId};
 use acceptor::Acceptor;
 use lookups::Lookup;
 use peers::Followers;
+use receipts::Receipts;
 use records::Records;
 use sessions::Sessions;
 use staging::{Stage, Staging, Waiter};
@@ -93,6 +95,7 @@ pub struct Replica<S> {
     closures: BTreeMap<Namespace, rotations::Closure>,
     verifier: Verifier,
     records: Records<S>,
+    receipts: Receipts,
     lookups: Vec<Lookup>,
     /// The total length of the ciphertexts that it has shown.
     value_bytes: u64,
@@ -168,6 +171,7 @@ impl<S: Storage> Replica<S> {
             lasting_digest: None,
             closures: BTreeMap::new(),
             verifier: Verifier::new(state.map.cluster, seed),
+            receipts: Receipts::new(storage.feed_end()),
             records: Records::new(storage, seed),
             lookups: Vec::new(),
             value_bytes: 0,
@@ -261,6 +265,7 @@ impl<S: Storage> Replica<S> {
     fn landed(&mut self, stage: Stage) {
         self.counters.commits += 1;
         self.marked_feed_end = self.flying_feed_end;
+        self.receipts.add(self.records.storage.feed_end(), stage.receipts);
         for held in stage.commit.records {
             self.supersede(held.record.key, held.record.version);
             self.records.landed(self.now.steady, held);

@@ -82,7 +82,8 @@ pub(super) struct Follower {
     /// Where it has got to, while the bookmark stays before an old record that it passed over. A
     /// merge would need that record, until the rotation is complete.
     pub(super) ahead: Option<Cursor>,
-    /// Whether fingerprints alone are likely to do for the next page.
+    /// Whether it has everything committed before its cursor, so that receipts will do. Until a
+    /// page has reached the feed's end, a record may have been moved ahead of the cursor unseen.
     pub(super) brief: bool,
     /// The hash of its lasting facts, as last seen and as last listed.
     pub(super) facts_offered: Option<Digest>,
@@ -170,6 +171,8 @@ pub(super) struct Followers {
     bookmarks: BTreeMap<NodeId, Bookmark>,
     /// Records that it has lately staged, or found superseded.
     pub(super) seen: RecentSet<Fingerprint>,
+    /// The receipts of whole batches of those.
+    pub(super) seen_batches: RecentSet<Fingerprint>,
     /// Which peer was last asked for a key, and when.
     pub(super) fetching: Table<Key, (NodeId, Micros)>,
     /// Until when nobody waits for a peer's fetches.
@@ -193,6 +196,7 @@ impl Followers {
             mates: BTreeSet::new(),
             bookmarks,
             seen: RecentSet::new(SEEN, seed),
+            seen_batches: RecentSet::new(SEEN / 4, seed),
             fetching: table(seed),
             distrusted: BTreeMap::new(),
             clock: 0,
@@ -226,9 +230,10 @@ impl Followers {
         self.recall = Recall::default();
         self.vouched = false;
         self.seen.clear();
+        self.seen_batches.clear();
         for follower in self.each.values_mut().flatten() {
             (follower.fenced, follower.finished, follower.gaps) = (None, None, None);
-            follower.ahead = None;
+            (follower.ahead, follower.brief) = (None, false);
             follower.abandon(0);
         }
     }

@@ -8,7 +8,7 @@ use super::writes::OwedVote;
 use super::{Marker, Output, SessionId};
 use crate::crypto::Verified;
 use crate::map::SlotSet;
-use crate::record::{Hashed, Key, Namespace, Stamp};
+use crate::record::{Fingerprint, Hashed, Key, Namespace, Stamp};
 use crate::rotation::Rank;
 use crate::storage::Commit;
 use crate::table::{Table, table};
@@ -52,6 +52,8 @@ pub(super) struct Stage {
     pub(super) waiters: Vec<Waiter>,
     /// The state that takes effect with it.
     pub(super) state: Option<State>,
+    /// Cover its records.
+    pub(super) receipts: Vec<Fingerprint>,
     places: Table<Key, usize>,
     bytes: usize,
     /// When it should go to the disk.
@@ -61,7 +63,15 @@ pub(super) struct Stage {
 impl Stage {
     fn new(seed: u64) -> Self {
         let (commit, places) = (Commit::default(), table(seed));
-        Self { commit, waiters: Vec::new(), state: None, places, bytes: 0, due: Micros::MAX }
+        Self {
+            commit,
+            waiters: Vec::new(),
+            state: None,
+            receipts: Vec::new(),
+            places,
+            bytes: 0,
+            due: Micros::MAX,
+        }
     }
 
     fn stamp(&self, key: &Key) -> Option<&Stamp> {
@@ -124,6 +134,10 @@ impl Staging {
             None => commit.records.push(record),
         }
         self.hurry();
+    }
+
+    pub(super) fn receipt(&mut self, receipt: Fingerprint) {
+        self.open.receipts.push(receipt);
     }
 
     pub(super) fn note(&mut self, now: Micros, note: Note) {

@@ -123,6 +123,11 @@ impl<S: Storage> Replica<S> {
         let key_of =
             |item: &Item| (Key { namespace: writer.namespace, id: item.id }, item.version.step > 0);
         self.records.storage.prefetch(&items.iter().map(key_of).collect::<Vec<_>>());
+        let receipt = Fingerprint::of(&batch_leaf(&root));
+        let has_records = items.iter().any(|item| item.bid.is_none());
+        if has_records {
+            self.staging.receipt(receipt);
+        }
         for (index, (item, stamp)) in items.into_iter().zip(stamps).enumerate() {
             let Item { id, version, bid, ciphertext } = item;
             let key = Key { namespace: writer.namespace, id };
@@ -137,7 +142,10 @@ impl<S: Storage> Replica<S> {
             }
             let fingerprint = Fingerprint::of(&tree.leaf(index));
             let record = Record { key, version, ciphertext, proof };
-            self.stage(Verified(Hashed { record, stamp, fingerprint }))?;
+            self.stage_covered(Verified(Hashed { record, stamp, fingerprint }))?;
+        }
+        if has_records {
+            self.followers.seen_batches.insert(receipt);
         }
         let owed = OwedVote { session, request, epoch, root, outbid, successors, bytes };
         self.staging.wait(Waiter::Vote(owed));
@@ -146,6 +154,16 @@ impl<S: Storage> Replica<S> {
 
     /// Stages `record` if it is the highest of its key, and returns whether it is.
     pub(super) fn stage(&mut self, record: Verified<Hashed>) -> Result<bool, Damaged> {
+        let receipt = record.fingerprint;
+        let is_highest = self.stage_covered(record)?;
+        if is_highest {
+            self.staging.receipt(receipt);
+        }
+        Ok(is_highest)
+    }
+
+    /// The same, for a record that its batch's receipt covers.
+    fn stage_covered(&mut self, record: Verified<Hashed>) -> Result<bool, Damaged> {
         let key = &record.record.key;
         let is_highest = match self.staging.stamp(key) {
             Some(staged) => *staged < record.stamp,
