@@ -112,6 +112,7 @@ impl Driver {
             if abandoned && self.in_flight.is_empty() {
                 return Ok(());
             }
+            self.pacer.stretch(self.machine.groups_dialled());
             self.pacer.pause(operations);
         }
     }

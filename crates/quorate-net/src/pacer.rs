@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+/// Longer turns would take up too much of a read's latency budget.
+const MAX_STRETCH: usize = 4;
 /// Load is judged over this many intervals.
 const WINDOW: u32 = 16;
 /// Pacing pays once an interval gathers this many operations.
@@ -29,6 +31,7 @@ enum Mode {
 /// loaded one, and one that serves a single operation at a time never wait.
 #[derive(Debug)]
 pub struct Pacer {
+    base: Duration,
     interval: Duration,
     mode: Mode,
     turn_start: Instant,
@@ -45,7 +48,21 @@ impl Pacer {
     /// A pacer with this interval. Zero turns pacing off.
     pub fn new(interval: Duration) -> Self {
         let (now, mode) = (Instant::now(), Mode::Free);
-        Self { interval, mode, turn_start: now, window_start: now, operations: 0, thin_turns: 0 }
+        Self {
+            base: interval,
+            interval,
+            mode,
+            turn_start: now,
+            window_start: now,
+            operations: 0,
+            thin_turns: 0,
+        }
+    }
+
+    /// Multiplies the interval. A turn costs a packet for each peer, so a loop with many peers needs
+    /// longer turns to fill them.
+    pub fn stretch(&mut self, factor: usize) {
+        self.interval = self.base * factor.clamp(1, MAX_STRETCH) as u32;
     }
 
     /// Ends a turn, after its flush. `operations` is how many the turn took in: requests that want
@@ -120,6 +137,14 @@ mod tests {
     fn a_few_callers_that_wait_for_their_answers_are_seldom_slowed() {
         let (mut pacer, mut now) = (Pacer::new(Pacer::DEFAULT_INTERVAL), Instant::now());
         assert!(waits(&mut pacer, &mut now, 80, 4) < 40);
+    }
+
+    #[test]
+    fn a_stretched_interval_gathers_a_load_that_was_too_light() {
+        let (mut pacer, mut now) = (Pacer::new(Pacer::DEFAULT_INTERVAL), Instant::now());
+        assert_eq!(waits(&mut pacer, &mut now, 500, 6), 0);
+        pacer.stretch(4);
+        assert!(waits(&mut pacer, &mut now, 500, 6) > 0);
     }
 
     #[test]

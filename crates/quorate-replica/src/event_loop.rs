@@ -19,6 +19,9 @@ use crate::log::ChangeLog;
 /// How often the loop reports its state, and looks for damage that the scrub has found.
 const TICK: Micros = 100 * MILLISECOND;
 
+/// A busy loop's turns get one pacing interval longer for each so many clients.
+const CLIENTS_PER_INTERVAL: usize = 4;
+
 /// Why the loop ended.
 pub(crate) enum Exit {
     Stopped,
@@ -60,7 +63,7 @@ impl<M: Machine> EventLoop<'_, '_, M> {
             self.endpoint.flush();
             if now.steady >= next_tick {
                 next_tick = now.steady + TICK;
-                self.tick(now)?;
+                self.tick(now, pacer)?;
             }
             pacer.pause(operations);
             operations = self.take_in(self.machine.next_wake().min(next_tick))?;
@@ -124,11 +127,13 @@ impl<M: Machine> EventLoop<'_, '_, M> {
         Ok(())
     }
 
-    fn tick(&mut self, now: Now) -> Result<(), Exit> {
+    fn tick(&mut self, now: Now, pacer: &mut Pacer) -> Result<(), Exit> {
         if let Some(damage) = self.store.damage() {
             return Err(Exit::Damaged(damage));
         }
         let (status, map) = (self.machine.status(), self.machine.map());
+        let clients = (status.sessions as usize).saturating_sub(status.feeds.len());
+        pacer.stretch(clients / CLIENTS_PER_INTERVAL);
         self.log.status(now, &status, map);
         self.health.publish(status, map, self.endpoint);
         Ok(())

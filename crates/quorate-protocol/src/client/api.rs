@@ -130,7 +130,8 @@ pub struct Tuning {
     pub extra_asks: usize,
     /// The least wait before it asks the rest.
     pub min_hedge: Micros,
-    /// While a group has a batch in flight, how long after it the next may be held to grow.
+    /// While a group has a batch in flight, how long after it the next may be held to grow. It is
+    /// multiplied by the number of groups written to, up to three.
     pub linger: Micros,
     /// The most items under one signature. Each doubling adds 24 bytes to a record's proof.
     pub batch_items: usize,
@@ -142,7 +143,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             extra_asks: 0,
-            min_hedge: 2 * MILLISECOND,
+            min_hedge: 3 * MILLISECOND,
             linger: MILLISECOND,
             batch_items: 64,
             max_in_flight: 1 << 17,

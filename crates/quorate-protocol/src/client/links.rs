@@ -308,6 +308,10 @@ impl Links {
         self.outputs.push(Output::NewMap(map));
     }
 
+    pub(super) fn groups_dialled(&self) -> usize {
+        self.groups.len()
+    }
+
     pub(super) fn reputations(&self) -> Vec<(NodeId, Reputation)> {
         let links = self.groups.values().flat_map(|group| &group.links);
         links.map(|link| (link.node, link.repute.totals)).collect()

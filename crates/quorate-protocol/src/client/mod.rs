@@ -209,6 +209,11 @@ impl<C: Cipher> Client<C> {
         &self.cx.links.map
     }
 
+    /// How many groups it has sessions with.
+    pub fn groups_dialled(&self) -> usize {
+        self.cx.links.groups_dialled()
+    }
+
     /// What it thinks of each replica that it has dialled.
     pub fn reputations(&self) -> Vec<(NodeId, Reputation)> {
         self.cx.links.reputations()

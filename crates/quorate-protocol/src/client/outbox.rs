@@ -27,12 +27,12 @@ fn weight<'a>(items: impl Iterator<Item = &'a Item>) -> usize {
 
 impl Tray {
     /// With nothing in flight nobody waits. Otherwise items linger, so that batches grow with load.
-    fn due(&self, tuning: &Tuning) -> Micros {
+    fn due(&self, tuning: &Tuning, groups: usize) -> Micros {
         match self.items.len() {
             0 => Micros::MAX,
             _ if self.in_flight >= BYTES_IN_FLIGHT => Micros::MAX,
             waiting if self.in_flight == 0 || waiting >= tuning.batch_items => 0,
-            _ => self.sent + tuning.linger,
+            _ => self.sent + tuning.linger * groups.min(3) as Micros,
         }
     }
 }
@@ -44,7 +44,11 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub(super) fn next_wake(&self, tuning: &Tuning) -> Micros {
-        self.trays.values().map(|tray| tray.due(tuning)).min().unwrap_or(Micros::MAX)
+        self.trays
+            .values()
+            .map(|tray| tray.due(tuning, self.trays.len()))
+            .min()
+            .unwrap_or(Micros::MAX)
     }
 
     /// The next batch that is due.
@@ -53,7 +57,9 @@ impl Outbox {
         now: Micros,
         tuning: &Tuning,
     ) -> Option<(GroupId, Vec<(JobId, Item)>)> {
-        let (&group, tray) = self.trays.iter_mut().find(|(_, tray)| tray.due(tuning) <= now)?;
+        let groups = self.trays.len();
+        let (&group, tray) =
+            self.trays.iter_mut().find(|(_, tray)| tray.due(tuning, groups) <= now)?;
         let mut bytes = 0;
         let fits = |(_, item): &&(JobId, Item)| {
             let before = bytes;

@@ -75,7 +75,7 @@ pub(super) struct Acceptor {
     lines: Table<Key, Line>,
     bounds: BTreeMap<Namespace, Bounds>,
     live: BTreeMap<(Key, Version), Proposal>,
-    superseded: BTreeMap<(Key, Version), Proposal>,
+    superseded: BTreeMap<(Key, Version), Box<Proposal>>,
     shares: BTreeMap<Namespace, Share>,
     /// When a line with waiters may be able to move.
     timers: BinaryHeap<Reverse<(Micros, Key)>>,
@@ -278,7 +278,9 @@ impl Acceptor {
         &self,
         after: Option<(Key, Version)>,
     ) -> impl Iterator<Item = &Proposal> {
-        self.superseded.range((after.map_or(Unbounded, Excluded), Unbounded)).map(|(_, kept)| kept)
+        self.superseded
+            .range((after.map_or(Unbounded, Excluded), Unbounded))
+            .map(|(_, kept)| &**kept)
     }
 
     /// Whether it keeps a superseded proposal that makes this one needless.
@@ -318,7 +320,7 @@ impl Acceptor {
         let namespace = proposal.key.namespace;
         let share = self.shares.entry(namespace).or_default();
         share.superseded_bytes += weight(&proposal);
-        match self.superseded.insert(place, proposal) {
+        match self.superseded.insert(place, Box::new(proposal)) {
             Some(lower) => share.superseded_bytes -= weight(&lower),
             None => share.superseded_order.push_back((now, place)),
         }
@@ -353,6 +355,7 @@ impl Acceptor {
     /// The proposals that a promise on `key` shows.
     pub(super) fn proposals(&self, key: Key, pursuit: Option<Pursuit>) -> Vec<Proposal> {
         let pursued = pursuit.and_then(|pursuit| self.superseded.get(&(key, pursuit.base)));
+        let pursued = pursued.map(Box::as_ref);
         self.live_of(key).chain(pursued).cloned().collect()
     }
 
@@ -378,14 +381,20 @@ impl Acceptor {
         self.timers.peek().map_or(Micros::MAX, |timer| timer.0.0)
     }
 
-    /// Drops the promises and superseded proposals that are older than `memory`.
-    pub(super) fn sweep(&mut self, now: Micros, memory: Micros) {
+    /// Drops the superseded proposals that are older than `memory`. Call it often: a second's worth
+    /// at once would stall every replica together, which no hedge can hide.
+    pub(super) fn expire(&mut self, now: Micros, memory: Micros) {
         for namespace in self.shares.keys().copied().collect::<Vec<_>>() {
             let is_old = |(at, _): &(Micros, _)| at + memory <= now;
             while self.share(namespace).superseded_order.front().is_some_and(is_old) {
                 self.forget_oldest(namespace);
             }
         }
+    }
+
+    /// Drops the promises that are older than `memory`.
+    pub(super) fn sweep(&mut self, now: Micros, memory: Micros) {
+        self.expire(now, memory);
         let memory = if self.lines.len() > MAX_IDLE_LINES { memory.min(SECOND) } else { memory };
         self.lines.retain(|key, line| {
             let idle = line.waiting.is_empty() && line.turn_ends.max(line.used + memory) <= now;

@@ -51,7 +51,8 @@ pub struct Config {
 /// Choices that affect speed only.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// Under load, the least time from the start of one commit to the start of the next.
+    /// Under load, the least time from the start of one commit to the start of the next. It is
+    /// doubled or tripled while many batches share each commit.
     pub commit_interval: Micros,
     /// How often it pulls a feed whose end it has reached.
     pub pull_interval: Micros,

@@ -448,9 +448,12 @@ impl<S: Storage> Replica<S> {
         follower.facts_offered = Some(page.facts);
         let has_missed = follower.note_progress(now, page.remaining);
         if page.remaining > 0 {
-            let hurried = has_moved && (has_missed || self.is_merging());
-            (follower.step, follower.wake) =
-                (Step::Pulling, now + if hurried { 0 } else { BARREN_GAP });
+            let gap = match (has_moved, has_missed || self.is_merging()) {
+                (true, true) => 0,
+                (true, false) => 4 * BARREN_GAP,
+                (false, _) => GRACE,
+            };
+            (follower.step, follower.wake) = (Step::Pulling, now + gap);
             return;
         }
         (follower.finished, follower.brief) = (follower.pass.take(), true);

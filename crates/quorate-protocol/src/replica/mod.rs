@@ -264,6 +264,7 @@ impl<S: Storage> Replica<S> {
     /// Acts on a commit that is durable and marked.
     fn landed(&mut self, stage: Stage) {
         self.counters.commits += 1;
+        self.acceptor.expire(self.now.steady, self.tuning.proposal_memory);
         self.marked_feed_end = self.flying_feed_end;
         self.receipts.add(self.records.storage.feed_end(), stage.receipts);
         for held in stage.commit.records {

@@ -194,11 +194,15 @@ impl Staging {
     }
 
     /// Takes the commit that is now durable. If several requests shared it, the next one is held
-    /// until `interval` after its start; a lone writer never waits.
+    /// for one to three times `interval` from its start; a lone writer never waits.
     pub(super) fn land(&mut self, interval: Micros) -> Option<Stage> {
         let (stage, _) = self.flying.take()?;
         self.retry = None;
-        self.hold_until = if stage.waiters.len() > 1 { self.started + interval } else { 0 };
+        let batches =
+            stage.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Vote(_))).count();
+        let intervals =
+            if stage.waiters.len() > 1 { (batches as Micros / 3).clamp(1, 3) } else { 0 };
+        self.hold_until = self.started + intervals * interval;
         Some(stage)
     }
 
