@@ -27,4 +27,5 @@ outruns about 15,000 writes a second, against 10,000 in the target deployment. T
 - A newcomer can't skip its first merge on the ground that it has no duties yet. Its map may be old. It asks its future
   group, which would show it the later one.
 - Nine feeds at 36 bytes an entry are 324 bytes for every write, far over the 15% allowed for repair. In the steady
-  state a page holds only fingerprints, checked against a set of those seen lately.
+  state a page held only fingerprints, checked against a set of those seen lately. That was still too dear: see
+  repair-receipts.md.

@@ -1,0 +1,41 @@
+# Repair with nobody behind: receipts for batches
+
+## The problem
+
+Every replica follows nine feeds. To keep that cheap, a page listed only 12-byte fingerprints, which the follower
+looked up in a set of those that it had seen lately. The guess was 30 ns an entry, or under 3 µs a write over the group.
+
+The guess was wrong by ten times. In a profile of puts alone (one group, 8 cores, a million keys, three liars), the set's
+lookups and the index lookups behind them were the top two entries, a fifth of the event loop. Turning repair off
+showed the whole cost. All figures are single runs on a busy machine:
+
+| Repair | Replicas' CPU for a put |
+|---|---|
+| A fingerprint for each record | 113 and 119 µs |
+| Off (and commits every 5 ms) | 71 µs |
+| **A receipt for each batch** | 68 µs |
+
+There were two causes. The set does not fit in the cache, and 90 lookups a write each missed it. And compaction puts
+old records at the feed's end, where no follower has seen them lately, so each fell back to a full page and an index
+lookup at nine peers.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Pull all nine feeds at the same moment, so that the set stays cached | Built and kept. With other small changes it gave about 8%, which is within the noise |
+| Follow one peer at a time | Every cursor must still advance, or a reboot costs a rescan |
+| Compare one hash for each window of time | Replicas commit in different orders, so no window matches |
+| **List the writers' batches, from memory** | Chosen |
+
+Replicas that are up to date got the same batches. So each keeps a list of the last 65,536 batch roots, with the feed's
+end after each commit, and a follower that has seen them all moves its cursor. Moved records don't appear at all.
+
+## The trap
+
+Leaving out moved records is safe only for a follower that has *reached the feed's end* once. One that is part of the
+way may have skipped a record because it had been moved ahead, and relies on meeting it there. So a follower asks for
+receipts only after a page has reached the end, and stops as soon as it takes a page that does not. Merges never use them.
+
+A replica that misses one batch still pulls that stretch from all nine peers in full. Once f+1 peers have shown the same
+receipt and been pulled, the rest could be skipped. That is not built.
