@@ -192,7 +192,8 @@ impl<S: Storage> Replica<S> {
             }
             (Step::Pulling, Reply::Page { page, .. }) => {
                 let is_whole = page.keys.len() == page.fingerprints.len();
-                if !is_whole && !(follower.brief && page.keys.is_empty()) {
+                let is_receipts = follower.brief && page.keys.is_empty();
+                if !is_whole && !is_receipts {
                     return Ok(false);
                 }
                 self.review(follower, page, true)?;
