@@ -18,12 +18,13 @@ pub fn files_under(dir: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-/// Leaves `dir` there, and empty.
+/// Leaves `dir` there, and empty. It may be a mount point.
 pub fn empty(dir: &Path) -> io::Result<()> {
-    if dir.exists() {
-        fs::remove_dir_all(dir)?;
-    }
-    fs::create_dir_all(dir)
+    fs::create_dir_all(dir)?;
+    fs::read_dir(dir)?.try_for_each(|entry| {
+        let path = entry?.path();
+        if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }
+    })
 }
 
 /// Makes `to` hold what `from` holds, and nothing else.

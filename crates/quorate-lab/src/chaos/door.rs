@@ -11,6 +11,9 @@ use crate::history::{Action, Value};
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(10);
 /// What is recorded for bytes that no client writes. The checker will find that nobody wrote it.
 const GARBAGE: Value = Value::MAX;
+pub(super) const NAME_PREFIX: &str = "chaos:key:";
+/// Most values hold this.
+pub(super) const VALUE_PIECE: &str = "ABCDEFGHIJKLMNOP";
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Operation {
@@ -57,8 +60,8 @@ impl From<RedisError> for Failed {
     }
 }
 
-fn name(key: u64) -> String {
-    format!("chaos:{key}")
+pub(super) fn name(key: u64) -> String {
+    format!("{NAME_PREFIX}{key}")
 }
 
 /// Most values are small, and one in 64 is up to 64 KiB.
@@ -188,5 +191,11 @@ mod tests {
             assert_eq!(decode(&bytes), GARBAGE);
         }
         assert_eq!(decode(b"17"), 17);
+    }
+
+    #[test]
+    fn most_values_hold_the_piece_that_is_searched_for() {
+        let holds = |&value: &Value| String::from_utf8_lossy(&encode(value)).contains(VALUE_PIECE);
+        assert!((0..1000).filter(holds).count() > 500);
     }
 }

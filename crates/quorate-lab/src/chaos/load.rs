@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use quorate_client::Client;
+use quorate_client::{Client, ClientConfig};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -57,7 +57,9 @@ pub(super) fn is_counter(key: u64) -> bool {
 /// Runs the client.
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let history = Mutex::new(Writer::create(&args.history)?);
-    let library = Client::open(&args.config)?.with_timeout(Duration::from_secs(2));
+    let certificate_log = Some(args.history.with_extension("certificates"));
+    let config = ClientConfig { certificate_log, ..ClientConfig::load(&args.config)? };
+    let library = Client::from_config(&config)?.with_timeout(Duration::from_secs(2));
     let stop = AtomicBool::new(false);
     thread::scope(|scope| {
         let mut threads = Vec::new();

@@ -3,8 +3,12 @@
 mod crowd;
 pub mod disks;
 mod door;
+mod inquest;
 pub mod load;
 mod nemesis;
+mod power;
+mod rotation;
+mod surge;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +20,7 @@ use std::{fmt, fs, thread};
 
 use anyhow::{Context, anyhow, ensure};
 use clap::ValueEnum;
-use quorate::dev;
+use quorate::dev::{self, Manifest};
 use quorate_client::Client;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -25,6 +29,8 @@ use self::door::{Door, Operation};
 use self::load::Recorder;
 pub use self::nemesis::Fault;
 use self::nemesis::Nemesis;
+use self::power::Images;
+use self::surge::Surge;
 use crate::cluster::{self, Programs, Rig};
 use crate::history::{self, Entry, Outcome, Summary};
 
@@ -45,7 +51,7 @@ pub struct Args {
     /// The mean time between faults.
     #[arg(long, value_name = "MS", default_value_t = 700)]
     gap: u32,
-    /// Inflict only these. The default is all.
+    /// Inflict only these. The default is all but power-cut.
     #[arg(long, value_delimiter = ',', value_name = "FAULT")]
     only: Vec<Fault>,
     /// How many liars each group of 3f+1 tolerates.
@@ -60,7 +66,12 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 2)]
     #[arg(value_parser = clap::value_parser!(u16).range(..=64))]
     gateways: u16,
-    /// How many replicas of the first group lie [default: f]
+    /// Also run the wallet mix at full speed, from this many processes on the library and as many
+    /// on the gateways, each with 1,024 operations in flight.
+    #[arg(long, value_name = "PROCESSES", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=64))]
+    surge: u32,
+    /// How many replicas of the first group lie. More than f should fail the run [default: f]
     #[arg(long, value_name = "N")]
     liars: Option<u8>,
     /// A built-in attack, or a script's path [default: mixed]
@@ -84,6 +95,14 @@ pub struct Report {
     pub answered: usize,
     /// From the end of the last fault until every honest replica voted.
     pub recovery: Duration,
+    /// By kind, the faults that were planted in copies of the history, and found by the checker.
+    pub planted: BTreeMap<&'static str, usize>,
+    /// How many logged certificates were verified, with the cluster stopped.
+    pub certificates: usize,
+    /// The bytes of the replicas' files, in which there was no name and no value.
+    pub searched: usize,
+    /// The reports of the benches that `--surge` ran.
+    pub surge: String,
 }
 
 impl Args {
@@ -99,7 +118,6 @@ impl Args {
 
     /// Does one run, which fails if `interrupted` is set.
     pub fn execute(&self, programs: &Programs, interrupted: &AtomicBool) -> anyhow::Result<Report> {
-        ensure!(self.liars <= Some(self.faults), "more than f liars is outside the threat model");
         let dir = match &self.dir {
             None => tempfile::Builder::new().prefix("quorate-chaos-").tempdir()?.keep(),
             Some(dir) => {
@@ -135,12 +153,23 @@ impl Args {
         interrupted: &AtomicBool,
     ) -> anyhow::Result<Report> {
         let Programs { quorate, lab } = programs.clone();
-        let rig = Rig::start(&self.cluster(dir), programs)?;
+        let mut menu = self.only.clone();
+        if menu.is_empty() {
+            menu.extend(Fault::value_variants().iter().filter(|&&fault| fault != Fault::PowerCut));
+        }
+        // Declared first, so that it outlives the replicas.
+        let mut images = Images::default();
+        let mut rig = Rig::start(&self.cluster(dir), programs)?;
+        if menu.contains(&Fault::PowerCut) {
+            images.install(&mut rig)?;
+            rig.wait_until_voting(RECOVERY_LIMIT)?;
+        }
         let origin = load::clock();
-        let menu = if self.only.is_empty() { Fault::value_variants() } else { &self.only };
-        let nemesis = Nemesis::new(self.seed, menu.to_vec(), dir.to_owned(), quorate)?;
+        let nemesis = Nemesis::new(self.seed, menu, dir.to_owned(), quorate)?;
+        let surge = Surge::start(&lab, dir.join("surge"), &rig.manifest(), self.surge)?;
         let crowd = Crowd::start(lab, dir.join("clients"), rig.manifest(), self.seed, origin)?;
-        let mut run = Run { nemesis, crowd, rig, origin, interrupted };
+        let mut run = Run { nemesis, crowd, surge, rig, images: &images, origin, interrupted };
+        run.wait("start the surge", |run| Ok(run.surge.has_begun()))?;
 
         let (duration, gap) = (self.duration.into(), self.gap.into());
         let afflicted = run.afflict(Duration::from_secs(duration), Duration::from_millis(gap));
@@ -156,14 +185,27 @@ impl Args {
         let in_time = |entry: &&Entry| entry.outcome == Outcome::Done && entry.end < healed_at;
         let answered = entries.iter().filter(in_time).count();
         let lies = run.rig.lies().values().sum();
-        Ok(Report { faults: run.nemesis.inflicted, lies, checked, answered, recovery })
+        let searched = run.search_replicas(dir, &entries)?;
+        Ok(Report {
+            planted: history::plant_faults(&entries)?,
+            certificates: inquest::verify_certificates(&dir.join("clients"), &dir.join("cluster"))?,
+            surge: run.surge.reports()?,
+            faults: run.nemesis.inflicted,
+            lies,
+            checked,
+            answered,
+            recovery,
+            searched,
+        })
     }
 }
 
 struct Run<'a> {
     nemesis: Nemesis,
     crowd: Crowd,
+    surge: Surge,
     rig: Rig,
+    images: &'a Images,
     origin: u64,
     interrupted: &'a AtomicBool,
 }
@@ -174,6 +216,7 @@ impl Run<'_> {
         ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
         self.rig.tend()?;
         self.crowd.has_left()?;
+        self.surge.has_left()?;
         self.nemesis.relent(&mut self.rig, false)
     }
 
@@ -183,7 +226,7 @@ impl Run<'_> {
         while began.elapsed() < duration {
             self.tick()?;
             if Instant::now() >= next {
-                self.nemesis.strike(&mut self.rig, &mut self.crowd)?;
+                self.nemesis.strike(&mut self.rig, &mut self.crowd, self.images)?;
                 next = Instant::now() + self.nemesis.draw_gap(gap);
             }
         }
@@ -196,13 +239,15 @@ impl Run<'_> {
         self.nemesis.note("all faults are undone")?;
         let began = Instant::now();
         let changed =
-            self.wait("finish the map's change", |run| Ok(!run.nemesis.is_changing_the_map()));
+            self.wait("finish the map's change and the rotation", |run| Ok(!run.nemesis.is_busy()));
         let limit = if changed.is_ok() { RECOVERY_LIMIT } else { Duration::ZERO };
         self.rig.wait_until_voting(limit).and(changed)?;
         let recovery = began.elapsed();
         self.nemesis.note("all honest replicas vote")?;
         self.crowd.dismiss();
+        self.surge.dismiss()?;
         self.wait("finish the clients' operations", |run| run.crowd.has_left())?;
+        self.wait("check the surge", |run| run.surge.has_left())?;
         Ok(recovery)
     }
 
@@ -256,16 +301,38 @@ impl Run<'_> {
         }
         history::read(&path)
     }
+
+    /// Kills the replicas, and searches their files, those of retired ones too, for plaintext.
+    fn search_replicas(&mut self, dir: &Path, entries: &[Entry]) -> anyhow::Result<usize> {
+        let Manifest { nodes, client_config, .. } = self.rig.manifest();
+        self.rig.kill(&Vec::from_iter(nodes.iter().map(|node| &node.name)))?;
+        let mut dirs = vec![dir.join("cluster/nodes"), dir.join("old-disks")];
+        dirs.extend(nodes.into_iter().map(|node| node.runtime_dir));
+        let written = entries.last().context("nothing was recorded")?.key;
+        inquest::search_for_plaintext(
+            &dirs,
+            &Client::open(client_config)?.id(door::name(written)).0,
+        )
+    }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Summary { operations, unknown, keys, .. } = self.checked;
         let each = |(fault, count): (&Fault, &u32)| format!("{count} {}", fault.name());
+        let planted = self.planted.iter().map(|(kind, count)| format!("{count} {kind}"));
+        write!(f, "{}", self.surge)?;
         writeln!(f, "faults     {}", self.faults.iter().map(each).collect::<Vec<_>>().join(", "))?;
         writeln!(f, "lies       {}", self.lies)?;
         writeln!(f, "answered   {} operations under faults", self.answered)?;
         writeln!(f, "recovered  in {:.1} s", self.recovery.as_secs_f64())?;
+        writeln!(f, "verified   {} certificates offline", self.certificates)?;
+        writeln!(
+            f,
+            "searched   {} MB of replicas' files: no name, no value",
+            self.searched / 1_000_000
+        )?;
+        writeln!(f, "planted    and found {}", Vec::from_iter(planted).join(", "))?;
         write!(
             f,
             "checked    {operations} operations on {keys} keys, {unknown} of unknown outcome: "

@@ -19,6 +19,8 @@ use rand::{RngExt, SeedableRng};
 
 use super::crowd::Crowd;
 use super::disks;
+use super::power::Images;
+use super::rotation::Rotation;
 use super::task::Task;
 use crate::cluster::Rig;
 use crate::cluster::relay::Cut;
@@ -61,6 +63,10 @@ pub enum Fault {
     Replace,
     /// Run `quorate dev grow`, once at most.
     Grow,
+    /// Run `quorate namespace rotate`, or kill the one that is running and run it again.
+    Rotate,
+    /// Cut the power of up to f replicas, or of a whole group. It needs root, so it must be named.
+    PowerCut,
 }
 
 impl Fault {
@@ -68,9 +74,9 @@ impl Fault {
     fn weight(self) -> usize {
         match self {
             Self::Blackout | Self::Grow => 1,
-            Self::Outage | Self::Replace | Self::KillGateway => 2,
+            Self::Outage | Self::Replace | Self::KillGateway | Self::Rotate => 2,
             Self::Reboot | Self::Wipe | Self::Damage | Self::Rollback | Self::KillClient => 3,
-            Self::Kill | Self::Pause | Self::Cut | Self::Lag => 5,
+            Self::Kill | Self::Pause | Self::Cut | Self::Lag | Self::PowerCut => 5,
         }
     }
 
@@ -105,6 +111,8 @@ pub(super) struct Nemesis {
     /// Replicas of whose disks there is an older copy.
     copied: BTreeSet<String>,
     change: Option<Task>,
+    rotation: Rotation,
+    healed: bool,
     pub inflicted: BTreeMap<Fault, u32>,
 }
 
@@ -123,6 +131,8 @@ impl Nemesis {
             rng: Xoshiro256PlusPlus::seed_from_u64(!seed),
             menu,
             journal: File::create(dir.join("faults.log"))?,
+            rotation: Rotation::new(&quorate, &dir),
+            healed: false,
             dir,
             quorate,
             began: Instant::now(),
@@ -140,7 +150,12 @@ impl Nemesis {
     }
 
     /// Inflicts one fault, unless the one that it draws has no victim to spare.
-    pub fn strike(&mut self, rig: &mut Rig, crowd: &mut Crowd) -> anyhow::Result<()> {
+    pub fn strike(
+        &mut self,
+        rig: &mut Rig,
+        crowd: &mut Crowd,
+        images: &Images,
+    ) -> anyhow::Result<()> {
         if self.deck.is_empty() {
             self.deck.extend(self.menu.iter().flat_map(|&fault| vec![fault; fault.weight()]));
             self.deck.shuffle(&mut self.kinds);
@@ -159,6 +174,7 @@ impl Nemesis {
             Fault::Kill | Fault::Reboot => self.rng.random_range(1..=faults),
             Fault::Pause | Fault::Cut => self.rng.random_range(1..=faults + 1),
             Fault::Outage => self.rng.random_range(faults + 1..=3 * faults + 1),
+            Fault::PowerCut if self.rng.random() => self.rng.random_range(1..=faults),
             _ => free.len(),
         };
         let victims = &free[..count.min(free.len())];
@@ -185,6 +201,8 @@ impl Nemesis {
             },
             Fault::Grow if self.inflicted.contains_key(&fault) => String::new(),
             Fault::Grow => self.begin_change(&["grow"])?,
+            Fault::Rotate => self.rotation.start(false)?.into(),
+            Fault::PowerCut => self.cut_power(rig, images, victims)?,
         };
         if !report.is_empty() {
             *self.inflicted.entry(fault).or_default() += 1;
@@ -214,11 +232,16 @@ impl Nemesis {
             self.change = None;
             self.note("the change is done")?;
         }
+        self.healed |= all;
+        if let Some(news) = self.rotation.tend(self.healed)? {
+            self.note(news)?;
+        }
         Ok(())
     }
 
-    pub fn is_changing_the_map(&self) -> bool {
-        self.change.is_some()
+    /// Whether a change of the map or a rotation is under way.
+    pub fn is_busy(&self) -> bool {
+        self.change.is_some() || self.rotation.is_running()
     }
 
     pub fn note(&mut self, what: &str) -> anyhow::Result<()> {
@@ -251,6 +274,19 @@ impl Nemesis {
             self.afflict(&node.name, Undo::Revive);
         }
         Ok(names(nodes).join(" "))
+    }
+
+    /// A server that joined during the run has no image, and only reboots.
+    fn cut_power(
+        &mut self,
+        rig: &mut Rig,
+        images: &Images,
+        nodes: &[NodeEntry],
+    ) -> anyhow::Result<String> {
+        let mut with_images = names(nodes);
+        with_images.retain(|name| images.has(name));
+        images.cut_power(rig, &with_images, self.rng.random())?;
+        self.kill(rig, nodes, true)
     }
 
     fn pause(&mut self, rig: &Rig, nodes: &[NodeEntry]) -> anyhow::Result<String> {

@@ -9,6 +9,7 @@
 mod counter;
 mod file;
 mod search;
+mod tamper;
 #[cfg(test)]
 mod tests;
 mod zones;
@@ -17,6 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use self::file::{Writer, read};
+pub use self::tamper::plant_faults;
 
 /// Stands for a value. Different values must have different numbers.
 pub type Value = u64;

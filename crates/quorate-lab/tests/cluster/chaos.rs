@@ -16,7 +16,14 @@ fn run(flags: &str) -> Report {
 
 #[test]
 fn ten_replicas_keep_their_promises_through_any_faults() {
-    run("--seed 1 --duration 10");
+    let report = run("--seed 1 --duration 10");
+    assert!(report.certificates > 0 && report.planted["stale reads"] > 0, "{report}");
+}
+
+#[test]
+fn the_data_key_is_rotated_under_faults_and_gateways_follow() {
+    let report = run("--seed 3 --duration 6 --faults 1 --only rotate,kill,kill-gateway");
+    assert!(report.faults.contains_key(&Fault::Rotate), "{report}");
 }
 
 #[test]

@@ -1,12 +1,11 @@
 //! Too little disk, and too much load.
 
-use std::num::NonZeroUsize;
 use std::process::Command;
 use std::time::Duration;
 use std::{env, thread};
 
 use quorate_client::keys::{Owner, Role};
-use quorate_client::{Client, Options, Tuning};
+use quorate_client::{Cause, Client, Error, Options, Reason};
 
 use crate::fixture::{Fixture, PATIENCE, expect_all, name, names, put_all};
 
@@ -18,12 +17,10 @@ fn overload_is_shed_and_a_flood_starves_nobody() {
     let polite = cluster.client();
     let owner = Owner::load(&cluster.dir.path().join("client/dev.owner")).unwrap();
     let access = owner.issue(Role::Writer, None);
-    let tuning = Tuning { max_bytes_in_flight: NonZeroUsize::new(48 << 20), ..Tuning::default() };
-    let options = Options { timeout: PATIENCE, tuning, ..Options::default() };
-    let flooder = Client::new(polite.map(), &access, options).unwrap();
+    let flooder = Client::new(polite.map(), &access, Options::default()).unwrap();
     let large = vec![7; 1 << 20];
     let flood = || {
-        let puts: Vec<_> = (0..96).map(|key| flooder.put(name(100 + key % 16), &large)).collect();
+        let puts: Vec<_> = (0..400).map(|key| flooder.put(name(100 + key % 16), &large)).collect();
         puts.into_iter().filter_map(|put| put.wait().err()).collect::<Vec<_>>()
     };
     let (mut round, mut errors) = (0, Vec::new());
@@ -38,10 +35,13 @@ fn overload_is_shed_and_a_flood_starves_nobody() {
             errors.extend(flood.join().unwrap());
         });
         let statuses = cluster.statuses(PATIENCE);
-        !errors.is_empty() && statuses.values().any(|(_, status)| status.counters.refused > 0)
+        let is_refusal = |error: &Error| error.reason() == &Reason::Protocol(Cause::Overloaded);
+        errors.iter().any(is_refusal)
+            && statuses.values().any(|(_, status)| status.counters.refused > 0)
     });
     for cause in errors.iter().map(ToString::to_string) {
-        assert!(cause.contains("too many operations") || cause.contains("overloaded"), "{cause}");
+        let is_shed = cause.contains("too many operations") || cause.contains("overloaded");
+        assert!(is_shed || cause.contains("deadline"), "{cause}");
     }
     flooder.put("afterwards", "works").wait().unwrap();
 }

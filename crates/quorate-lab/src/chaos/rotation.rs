@@ -1,0 +1,49 @@
+//! Runs `quorate namespace rotate` as an owner would: again, until it succeeds.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::ensure;
+
+use super::task::Task;
+
+pub(super) struct Rotation {
+    quorate: PathBuf,
+    dir: PathBuf,
+    /// The command, and whether it began after the last fault. Then it may not fail.
+    running: Option<(Task, bool)>,
+}
+
+impl Rotation {
+    pub fn new(quorate: &Path, dir: &Path) -> Self {
+        Self { quorate: quorate.into(), dir: dir.into(), running: None }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    /// Begins a rotation. If one is under way, its command is killed and run again.
+    pub fn start(&mut self, healed: bool) -> anyhow::Result<&'static str> {
+        let report = if self.running.take().is_some() { "killed, and resumed" } else { "begun" };
+        let mut command = Command::new(&self.quorate);
+        command.current_dir(self.dir.join("cluster/client"));
+        command.args(["--config", "client.toml", "namespace", "rotate"]);
+        command.args(["--owner", "dev.owner", "--keep", "dev.credential"]);
+        self.running = Some((Task::spawn(command, &self.dir.join("rotations.log"))?, healed));
+        Ok(report)
+    }
+
+    /// Resumes a command that has stopped, and says what happened, if anything.
+    pub fn tend(&mut self, healed: bool) -> anyhow::Result<Option<&'static str>> {
+        let Some((task, must_succeed)) = &mut self.running else { return Ok(None) };
+        let Some(status) = task.status()? else { return Ok(None) };
+        if status.success() {
+            self.running = None;
+            return Ok(Some("the rotation is done"));
+        }
+        ensure!(!*must_succeed, "healed, but the rotation failed; see rotations.log");
+        self.start(healed)?;
+        Ok(Some("the rotation stopped, and is resumed"))
+    }
+}
