@@ -35,6 +35,13 @@ pub(crate) struct MarkerFile {
     disk: Disk,
 }
 
+impl Drop for MarkerFile {
+    /// Closing is not enough: a child that another thread is starting has a copy of the file.
+    fn drop(&mut self) {
+        _ = self.file.unlock();
+    }
+}
+
 impl MarkerFile {
     /// Opens and locks the marker in `dir`, and creates both if need be.
     pub(crate) fn open(dir: &Path) -> anyhow::Result<Self> {

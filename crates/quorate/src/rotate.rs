@@ -1,6 +1,5 @@
 //! `namespace rotate` and `namespace share`.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -52,7 +51,7 @@ struct Session {
     path: PathBuf,
     ledger: Option<Ledger>,
     rotator: Rotator,
-    _lock: File,
+    _lock: lock::Lock,
 }
 
 fn connect(owner: &Owner, map: Map, decree: Option<&Decree>) -> anyhow::Result<Rotator> {

@@ -2,12 +2,13 @@
 
 use std::fs::File;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use anyhow::Context;
 use rustix::fs::{Mode, OFlags};
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 
 /// Below the ports that Linux hands to outgoing connections, which could take a stopped server's.
 const QUIET: Range<u16> = 10_000..32_768;
@@ -18,8 +19,14 @@ pub(super) fn address(port: u16) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, port).into()
 }
 
+/// It binds without listening. A child that another thread is starting may get a copy of the
+/// socket, and a listening one would keep the port from its server.
 pub(super) fn check_free(port: u16) -> anyhow::Result<()> {
-    TcpListener::bind(address(port)).map(drop).with_context(|| format!("can't use port {port}"))
+    let (family, kind) = (AddressFamily::INET, SocketType::STREAM);
+    let socket = net::socket_with(family, kind, SocketFlags::CLOEXEC, None)?;
+    net::sockopt::set_socket_reuseaddr(&socket, true)?;
+    let bound = net::bind(&socket, &address(port)).map_err(io::Error::from);
+    bound.with_context(|| format!("can't use port {port}"))
 }
 
 /// The first of `count` free ports in a row.

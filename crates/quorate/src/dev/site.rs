@@ -1,7 +1,7 @@
 //! The files of a cluster on one machine.
 
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::num::NonZeroUsize;
 use std::os::unix::fs::DirBuilderExt;
@@ -53,7 +53,7 @@ pub(super) struct Site {
     pub is_new: bool,
     runtime_root: PathBuf,
     replica_tuning: quorate_replica::Tuning,
-    _lock: File,
+    _lock: lock::Lock,
 }
 
 /// The operator's directory of the cluster in `dir`.

@@ -1,6 +1,6 @@
 //! The record of every map signed. It is what keeps the operator from signing two for one epoch.
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -9,13 +9,14 @@ use quorate_protocol::map::{Epoch, Map, MapBody};
 use quorate_protocol::placement;
 
 use super::{Home, ServerList};
+use crate::lock;
 
 /// The sole right to add maps to a directory. A map is durable here before anyone else sees it.
 #[derive(Debug)]
 pub struct Ledger {
     home: Home,
     newest: Map,
-    _lock: File,
+    _lock: lock::Lock,
 }
 
 impl Ledger {
@@ -114,8 +115,8 @@ fn archived(home: &Home, epoch: Epoch) -> PathBuf {
     archive(home).join(format!("{epoch:06}.map"))
 }
 
-fn lock(home: &Home) -> anyhow::Result<File> {
-    crate::lock::take(&home.dir.join(".lock"))?.with_context(|| {
+fn lock(home: &Home) -> anyhow::Result<lock::Lock> {
+    lock::take(&home.dir.join(".lock"))?.with_context(|| {
         format!("another command is changing the cluster in {}", home.dir.display())
     })
 }
