@@ -140,14 +140,14 @@ fn a_change_resumes_after_every_process_is_stopped() {
     check_data(&dev, rounds);
 }
 
-/// Lists a server that hangs up on everyone in the place of the first.
-fn list_a_dead_newcomer(dev: &Dev, name: &str) {
+/// Lists a server that hangs up on everyone in the given place.
+fn list_a_dead_newcomer(dev: &Dev, name: &str, place: usize) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let key = dev.run(&format!("keygen {name}.key")).ok().parse().unwrap();
     let address = listener.local_addr().unwrap().to_string();
     thread::spawn(move || listener.incoming().for_each(drop));
     edit(dev, |servers| {
-        servers[0] = Node { name: name.into(), key, address, ..servers[0].clone() }
+        servers[place] = Node { name: name.into(), key, address, ..servers[place].clone() }
     });
 }
 
@@ -155,19 +155,40 @@ fn list_a_dead_newcomer(dev: &Dev, name: &str) {
 fn a_dead_newcomer_is_named_and_can_be_abandoned_or_swapped() {
     let dev = Dev::start("--gateways 0");
     let load = Load::start(&dev);
-    list_a_dead_newcomer(&dev, "ghost");
+    list_a_dead_newcomer(&dev, "ghost", 0);
     dev.run("cluster apply --timeout 1ms").fails(3, "ghost does not answer");
     dev.run("cluster abandon").ok();
     fs::write(dev.path("cluster/operator/servers.toml"), dev.run("cluster show").ok()).unwrap();
     assert!(dev.run("cluster preview").ok().contains("matches the list"));
 
-    list_a_dead_newcomer(&dev, "wraith");
+    list_a_dead_newcomer(&dev, "wraith", 0);
     dev.run("cluster apply --skip-copy --timeout 1ms").fails(3, "list a new server in its place");
     assert!(matches!(phase(&dev), Phase::Switching { .. }));
     dev.run("cluster abandon").fails(2, "still copying");
     dev.run("dev replace wraith --dir cluster").ok();
     assert_eq!(names(&dev), "1 2 3 4");
     check_data(&dev, load.stop());
+}
+
+#[test]
+fn a_second_swap_is_refused_until_the_first_has_merged() {
+    let dev = Dev::start("--gateways 0");
+    dev.run("put k v").ok();
+    list_a_dead_newcomer(&dev, "ghost", 0);
+    dev.run("cluster apply --skip-copy --timeout 1ms").fails(3, "ghost does not answer");
+    list_a_dead_newcomer(&dev, "wraith", 0);
+    dev.run("cluster apply --timeout 1ms").fails(3, "wraith does not answer");
+    assert!(matches!(phase(&dev), Phase::Switching { .. }));
+
+    let signed = dev.run("cluster show").ok();
+    list_a_dead_newcomer(&dev, "spectre", 1);
+    dev.run("cluster apply --timeout 1ms").fails(2, "until these newcomers have merged: wraith;");
+    assert_eq!(dev.run("cluster show").ok(), signed);
+
+    fs::write(dev.path("cluster/operator/servers.toml"), signed).unwrap();
+    dev.run("dev replace wraith --dir cluster").ok();
+    assert_eq!(names(&dev), "1 2 3 4");
+    assert_eq!(dev.run("get k").ok(), "v");
 }
 
 #[test]
