@@ -29,9 +29,9 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 use crate::error::OpenError;
 
 /// The kind of an owner's file.
-pub const OWNER_FILE: &str = "namespace-owner";
+const OWNER_FILE: &str = "namespace-owner";
 /// The kind of a credential file.
-pub const CREDENTIAL_FILE: &str = "credential";
+const CREDENTIAL_FILE: &str = "credential";
 
 /// What hides a namespace's names and values. Servers never see it.
 #[derive(Clone, ZeroizeOnDrop, BorshSerialize, BorshDeserialize)]

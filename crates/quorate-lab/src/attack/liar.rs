@@ -143,8 +143,7 @@ impl<M: Machine> Liar<M> {
         liar
     }
 
-    /// Changes what it does from now on. It keeps its memory and its clock.
-    pub fn set_script(&mut self, mut script: Script) {
+    fn set_script(&mut self, mut script: Script) {
         script.steps.truncate(MAX_STEPS);
         let all: AttackSet = script.steps.iter().flat_map(|step| step.attacks.clone()).collect();
         self.keeps_oldest = all.needing(Need::OldestRecords).is_some();

@@ -61,7 +61,7 @@ impl Data {
     }
 
     /// Appends a value's bytes.
-    pub fn write_value(self, key: u64, id: Value, out: &mut Vec<u8>) {
+    fn write_value(self, key: u64, id: Value, out: &mut Vec<u8>) {
         let start = out.len();
         out.resize(start + self.value_bytes.next_multiple_of(8), 0);
         for (chunk, word) in out[start..].as_chunks_mut().0.iter_mut().zip(words(key, id)) {

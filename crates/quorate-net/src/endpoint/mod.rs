@@ -1,6 +1,7 @@
 //! The sessions of one thread.
 
 mod accept;
+mod connection;
 mod dial;
 
 use std::collections::BTreeSet;
@@ -14,13 +15,14 @@ use mio::net::TcpStream;
 use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::map::NodeId;
 use quorate_protocol::replica::SessionId;
-use quorate_protocol::wire::{MAX_FRAME, Reply, Request};
+use quorate_protocol::wire::{Reply, Request};
 
 use crate::poller::{Poller, Waker};
 use crate::stream::{Failure, Shared, Stream};
 use crate::tls::Tls;
 use crate::{Limits, socket};
 use accept::Listener;
+use connection::{Connection, Phase};
 use dial::Dialler;
 
 /// The poller's name for the listener. Connections are numbered from 1.
@@ -55,28 +57,6 @@ pub struct Traffic {
     pub bytes_received: u64,
     /// Connections ended for a bad handshake, a bad frame, or passing one of the [`Limits`].
     pub dropped: u64,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    Handshake,
-    /// A caller that has yet to send a frame.
-    Greeting,
-    Open,
-    Closing,
-}
-
-struct Connection {
-    stream: Stream,
-    /// The replica, if this side dialled.
-    node: Option<NodeId>,
-    phase: Phase,
-    /// When it is dropped, unless it is open by then.
-    deadline: Instant,
-    /// Its share of [`Endpoint::buffered`].
-    counted: usize,
-    in_ready: bool,
-    in_dirty: bool,
 }
 
 /// Sessions, dialled and accepted. No method blocks except [`Endpoint::poll`].
@@ -143,13 +123,6 @@ impl Endpoint {
     /// The bytes that all its connections hold, in both directions.
     pub fn buffered_bytes(&self) -> usize {
         self.buffered
-    }
-
-    /// The bytes that wait to be sent to `id`. A driver should hold back new work well before
-    /// [`Limits::max_output`].
-    pub fn queued_bytes(&self, id: NodeId) -> usize {
-        let connection = self.dialler.connection(id).and_then(|id| self.connections.get(&id));
-        connection.map_or(0, |connection| connection.stream.queued())
     }
 
     /// Queues a request, or drops it if there is no open session.
@@ -337,65 +310,6 @@ impl Endpoint {
             (None, Phase::Greeting | Phase::Open) => self.ended.push(Event::Closed(id)),
             (None, Phase::Handshake | Phase::Closing) => {}
         }
-    }
-}
-
-impl Connection {
-    /// Only the accepting side ever pauses, or both could wait for the other to read.
-    fn wants_to_read(&self, limits: &Limits) -> bool {
-        let paused = self.node.is_none() && self.stream.queued() > limits.pause_output;
-        self.stream.has_input() && !paused
-    }
-
-    fn flush(&mut self, shared: &mut Shared) -> Result<(), Failure> {
-        self.stream.flush(shared)?;
-        if self.phase == Phase::Closing { self.stream.finish() } else { Ok(()) }
-    }
-
-    /// Gives the connection its share of one turn.
-    fn serve(
-        &mut self,
-        id: u64,
-        shared: &mut Shared,
-        limits: &Limits,
-        handler: &mut impl FnMut(Event),
-    ) -> Result<(), Failure> {
-        if self.wants_to_read(limits) {
-            self.read(id, shared, limits, handler)?;
-        }
-        if self.stream.can_flush() { self.flush(shared) } else { Ok(()) }
-    }
-
-    fn read(
-        &mut self,
-        id: u64,
-        shared: &mut Shared,
-        limits: &Limits,
-        handler: &mut impl FnMut(Event),
-    ) -> Result<(), Failure> {
-        let stream = &mut self.stream;
-        let request = |request| handler(Event::Request(id, request));
-        match (self.phase, self.node) {
-            (Phase::Handshake, node) => {
-                let Some(key) = stream.handshake(shared)? else { return Ok(()) };
-                self.phase = if node.is_some() { Phase::Open } else { Phase::Greeting };
-                handler(node.map_or(Event::Opened(id, key), Event::Connected));
-            }
-            (Phase::Closing, _) => stream.discard(shared)?,
-            (_, Some(node)) => {
-                let reply = |reply| handler(Event::Reply(node, reply));
-                stream.receive(shared, usize::MAX, MAX_FRAME, reply)?;
-            }
-            (Phase::Greeting, None) => {
-                if stream.receive(shared, 1, limits.first_frame, request)? > 0 {
-                    self.phase = Phase::Open;
-                }
-            }
-            (Phase::Open, None) => {
-                stream.receive(shared, limits.requests_per_turn, MAX_FRAME, request)?;
-            }
-        }
-        Ok(())
     }
 }
 

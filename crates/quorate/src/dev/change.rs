@@ -11,7 +11,8 @@ use quorate_protocol::map::{Map, Phase};
 use quorate_protocol::placement;
 use serde::{Deserialize, Serialize};
 
-use super::site::{self, PROVIDERS, operator_home, write_json};
+use super::json::write_json;
+use super::site::{self, PROVIDERS, operator_home};
 use super::{Manifest, TICK};
 use crate::operator::{Change, Ledger, Pace, ServerList, Signer};
 use crate::output::note;

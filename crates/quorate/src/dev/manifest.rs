@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use quorate_protocol::map::{Epoch, GroupId};
 use serde::{Deserialize, Serialize};
 
-use super::site::read_json;
+use super::json::read_json;
 
 /// The contents of `dev.json`. Its paths are absolute.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

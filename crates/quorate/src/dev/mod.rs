@@ -5,8 +5,10 @@
 
 mod change;
 mod children;
+mod json;
 mod manifest;
 mod ports;
+mod settings;
 mod site;
 mod supervisor;
 

@@ -16,34 +16,17 @@ use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::Node;
 use quorate_protocol::placement;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
+use super::json::{read_json, write_json};
+use super::settings::{Settings, node_name};
 use super::{Args, Hooks, ports};
 use crate::lock;
 use crate::operator::{Home, Ledger, ServerList};
 
-const VERSION: u32 = 1;
 const LOCK: &str = "dev.lock";
-const DEFAULT_BASE_PORT: u16 = 6380;
 pub(super) const PROVIDERS: [&str; 4] = ["north", "east", "south", "west"];
 /// What a cluster puts in its directory, besides its settings, logs and locks.
 const SUBDIRECTORIES: [&str; 3] = ["operator", "client", "nodes"];
-
-/// What a cluster keeps from one run to the next, in `settings.json`.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Settings {
-    version: u32,
-    /// False until creation has finished. An unfinished cluster is created afresh.
-    created: bool,
-    faults: u8,
-    first_groups: u16,
-    base_port: u16,
-    /// Keeps this cluster's markers apart from those of an earlier one in the same directory.
-    runtime_tag: u64,
-    pub gateway_ports: Vec<u16>,
-    /// Of every server there has ever been.
-    pub node_ports: BTreeMap<String, u16>,
-}
 
 /// A cluster's directory, locked against a second `quorate dev`.
 pub(super) struct Site {
@@ -66,7 +49,7 @@ pub fn operator_home(dir: &Path) -> Home {
 pub fn remove_runtime_dirs(dir: &Path) -> anyhow::Result<()> {
     let dir = dir.canonicalize().with_context(|| dir.display().to_string())?;
     ensure!(!is_running(&dir), "a cluster is running in {}; stop it first", dir.display());
-    Ok(fs::remove_dir_all(runtime_root(&dir, &read_json(&settings_file(&dir))?)?)?)
+    Ok(fs::remove_dir_all(runtime_root(&dir, &read_json(&Settings::path(&dir))?)?)?)
 }
 
 /// Whether a `quorate dev` is running in `dir`.
@@ -265,40 +248,7 @@ impl Site {
     }
 
     fn save(&self) -> anyhow::Result<()> {
-        write_json(&settings_file(&self.dir), &self.settings)
-    }
-}
-
-impl Settings {
-    fn new(args: &Args) -> anyhow::Result<Self> {
-        let (faults, groups) = (args.faults.unwrap_or(3), args.groups.unwrap_or(1));
-        let gateways = args.gateways.unwrap_or(1);
-        let count = (3 * u32::from(faults) + 1) * u32::from(groups) + u32::from(gateways);
-        let too_many = || format!("there are not enough ports for {count} processes");
-        let count = u16::try_from(count).ok().with_context(too_many)?;
-        let base_port = match args.base_port.unwrap_or(DEFAULT_BASE_PORT) {
-            0 => ports::pick_base(count)?,
-            given => given,
-        };
-        let mut all = base_port..base_port.checked_add(count).with_context(too_many)?;
-        if args.base_port != Some(0) {
-            all.clone().try_for_each(ports::check_free).context("choose another --base-port")?;
-        }
-        Ok(Self {
-            version: VERSION,
-            created: false,
-            faults,
-            first_groups: groups,
-            base_port,
-            runtime_tag: rand::random(),
-            gateway_ports: all.by_ref().take(gateways.into()).collect(),
-            node_ports: (0..).map(node_name).zip(all).collect(),
-        })
-    }
-
-    fn next_port(&self) -> anyhow::Result<u16> {
-        let used = self.gateway_ports.iter().chain(self.node_ports.values());
-        ports::next_free(used.copied().max().unwrap_or(self.base_port))
+        write_json(&Settings::path(&self.dir), &self.settings)
     }
 }
 
@@ -306,14 +256,13 @@ impl Settings {
 fn load_settings(dir: &Path) -> anyhow::Result<Option<Settings>> {
     let mut existing =
         SUBDIRECTORIES.iter().map(|name| dir.join(name)).filter(|path| path.exists());
-    if !settings_file(dir).exists() {
+    if !Settings::path(dir).exists() {
         return match existing.next() {
             Some(path) => bail!("{} is in the way; use a new directory", path.display()),
             None => Ok(None),
         };
     }
-    let settings: Settings = read_json(&settings_file(dir))?;
-    ensure!(settings.version == VERSION, "{} is from another release", dir.display());
+    let settings = Settings::load(dir)?;
     if !settings.created {
         existing.try_for_each(fs::remove_dir_all)?;
     }
@@ -332,14 +281,6 @@ fn runtime_root(dir: &Path, settings: &Settings) -> anyhow::Result<PathBuf> {
     Ok(create(Path::new("/dev/shm").join(&name)).or_else(|_| create(dir.join(&name)))?)
 }
 
-fn settings_file(dir: &Path) -> PathBuf {
-    dir.join("settings.json")
-}
-
-fn node_name(number: usize) -> String {
-    format!("node-{number}")
-}
-
 fn tuning<T: DeserializeOwned>(lines: &[String]) -> anyhow::Result<T> {
     toml::from_str(&lines.join("\n")).map_err(|error| anyhow::anyhow!("{}", error.message()))
 }
@@ -356,13 +297,4 @@ fn in_parallel<T: Sync>(
             chunks.map(|chunk| scope.spawn(|| chunk.iter().try_for_each(&work))).collect();
         workers.into_iter().try_for_each(|worker| worker.join().expect("the worker panicked"))
     })
-}
-
-pub(super) fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
-    read().with_context(|| path.display().to_string())
-}
-
-pub(super) fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
-    Ok(quorate_files::replace(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())?)
 }

@@ -15,7 +15,8 @@ use quorate_protocol::map::{Map, NodeId, Phase};
 
 use super::change::Request;
 use super::children::Children;
-use super::site::{Site, read_json, write_json};
+use super::json::{read_json, write_json};
+use super::site::Site;
 use super::{Args, GatewayEntry, Hooks, Launch, Manifest, NodeEntry, NodeInfo, TICK, ports};
 use crate::operator::ServerList;
 use crate::output::{count, note};

@@ -1,0 +1,91 @@
+//! One connection, from its handshake to its close.
+
+use std::time::Instant;
+
+use quorate_protocol::map::NodeId;
+use quorate_protocol::wire::MAX_FRAME;
+
+use super::Event;
+use crate::Limits;
+use crate::stream::{Failure, Shared, Stream};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Phase {
+    Handshake,
+    /// A caller that has yet to send a frame.
+    Greeting,
+    Open,
+    Closing,
+}
+
+pub(super) struct Connection {
+    pub(super) stream: Stream,
+    /// The replica, if this side dialled.
+    pub(super) node: Option<NodeId>,
+    pub(super) phase: Phase,
+    /// When it is dropped, unless it is open by then.
+    pub(super) deadline: Instant,
+    /// Its share of the endpoint's `buffered`.
+    pub(super) counted: usize,
+    pub(super) in_ready: bool,
+    pub(super) in_dirty: bool,
+}
+
+impl Connection {
+    /// Only the accepting side ever pauses, or both could wait for the other to read.
+    pub(super) fn wants_to_read(&self, limits: &Limits) -> bool {
+        let paused = self.node.is_none() && self.stream.queued() > limits.pause_output;
+        self.stream.has_input() && !paused
+    }
+
+    pub(super) fn flush(&mut self, shared: &mut Shared) -> Result<(), Failure> {
+        self.stream.flush(shared)?;
+        if self.phase == Phase::Closing { self.stream.finish() } else { Ok(()) }
+    }
+
+    /// Gives the connection its share of one turn.
+    pub(super) fn serve(
+        &mut self,
+        id: u64,
+        shared: &mut Shared,
+        limits: &Limits,
+        handler: &mut impl FnMut(Event),
+    ) -> Result<(), Failure> {
+        if self.wants_to_read(limits) {
+            self.read(id, shared, limits, handler)?;
+        }
+        if self.stream.can_flush() { self.flush(shared) } else { Ok(()) }
+    }
+
+    fn read(
+        &mut self,
+        id: u64,
+        shared: &mut Shared,
+        limits: &Limits,
+        handler: &mut impl FnMut(Event),
+    ) -> Result<(), Failure> {
+        let stream = &mut self.stream;
+        let request = |request| handler(Event::Request(id, request));
+        match (self.phase, self.node) {
+            (Phase::Handshake, node) => {
+                let Some(key) = stream.handshake(shared)? else { return Ok(()) };
+                self.phase = if node.is_some() { Phase::Open } else { Phase::Greeting };
+                handler(node.map_or(Event::Opened(id, key), Event::Connected));
+            }
+            (Phase::Closing, _) => stream.discard(shared)?,
+            (_, Some(node)) => {
+                let reply = |reply| handler(Event::Reply(node, reply));
+                stream.receive(shared, usize::MAX, MAX_FRAME, reply)?;
+            }
+            (Phase::Greeting, None) => {
+                if stream.receive(shared, 1, limits.first_frame, request)? > 0 {
+                    self.phase = Phase::Open;
+                }
+            }
+            (Phase::Open, None) => {
+                stream.receive(shared, limits.requests_per_turn, MAX_FRAME, request)?;
+            }
+        }
+        Ok(())
+    }
+}
