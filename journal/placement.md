@@ -1,6 +1,6 @@
 # Placement and changes
 
-The figures come from a debug build on one 32-core machine whose load average was 50 to 95 from other work. They
+The figures come from a debug build on one 32-core machine whose load average was 50 to 95. They
 show what fails and what does not, and are no guide to latency. Each run had f = 3, one group, 100,000 keys and the
 wallet mix at 3,000 operations a second (`quorate-lab bench --rate 3000`), with a change begun two seconds in.
 

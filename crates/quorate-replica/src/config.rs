@@ -33,9 +33,11 @@ pub struct Config {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// Under load, the least time between turns of the event loop. Zero turns pacing off.
+    /// Under load, the least time between turns of the event loop. Many client sessions stretch it
+    /// up to four times. Zero turns pacing off.
     pub pacing_interval_us: u64,
-    /// Under load, the least time from the start of one commit to the start of the next.
+    /// Under load, the least time from the start of one commit to the start of the next. It is
+    /// doubled or tripled while many batches share each commit.
     pub commit_interval_us: u64,
     /// How often it pulls a feed whose end it has reached.
     pub pull_interval_us: u64,

@@ -2,8 +2,8 @@
 //!
 //! | File | Its job |
 //! |---|---|
-//! | `requests` | What each session may ask |
-//! | `lookups`, `reads`, `writes`, `testimony` | Answers, votes and audits |
+//! | `sessions`, `requests` | Who is connected, and what each may ask |
+//! | `lookups`, `reads`, `writes`, `list`, `testimony` | Answers, votes, listings and audits |
 //! | `acceptor`, `paxos` | Compare-and-swap |
 //! | `staging`, `records`, `state` | The disk |
 //! | `facts` | Maps, incarnations, credentials and ceilings |
