@@ -40,8 +40,9 @@ cheap enough to grow by a tenth at a time.
 
 ## Blocks
 
-Records of one batch share a signature and the top of their Merkle paths, within a 4 KiB block: 203 B of overhead a
-record. Blocks of 2 KiB cost 23 B more, and reads were no faster (3.7 against 3.1 µs, busy machine).
+Records of one batch share a signature and the top of their Merkle paths, within a block. With 4 KiB blocks that left
+203 B of overhead a record. Blocks of 2 KiB cost 23 B more, and in the store's own benchmark reads were no faster (3.7
+against 3.1 µs, busy machine). They are 2 KiB now all the same, because a read copies a block's worth of the log.
 
 ## A fault found by reading
 
