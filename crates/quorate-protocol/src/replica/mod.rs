@@ -248,7 +248,13 @@ impl<S: Storage> Replica<S> {
     fn conclude(&mut self, session: SessionId, request: RequestId, outcome: Outcome) {
         match outcome {
             Ok(()) => {}
-            Err(Setback::Refused(why)) => self.sessions.refuse(session, request, why),
+            Err(Setback::Refused(why)) => {
+                // What fills the room may be notes that nothing else would hurry to the disk.
+                if why == Refusal::Overloaded && self.staging.bytes() > 0 {
+                    self.staging.hurry();
+                }
+                self.sessions.refuse(session, request, why);
+            }
             Err(Setback::Denied(why)) => self.sessions.deny(session, why),
             Err(Setback::Damaged(damage)) => self.stop(Output::Damaged(damage)),
         }
