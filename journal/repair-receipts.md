@@ -23,7 +23,7 @@ lookup at nine peers.
 
 | Option | Verdict |
 |---|---|
-| Pull all nine feeds at the same moment, so that the set stays cached | Built and kept. With other small changes it gave about 8%, which is within the noise |
+| Pull all nine feeds at the same moment, so that the set stays cached | Built. With other small changes it gave about 8%, which is within the noise. Removed once receipts made it pointless |
 | Follow one peer at a time | Every cursor must still advance, or a reboot costs a rescan |
 | Compare one hash for each window of time | Replicas commit in different orders, so no window matches |
 | **List the writers' batches, from memory** | Chosen |

@@ -459,8 +459,6 @@ impl<S: Storage> Replica<S> {
         }
         (follower.finished, follower.brief) = (follower.pass.take(), true);
         let interval = self.tuning.pull_interval;
-        // Peers list much the same records, so pulling them together finds `seen` in the cache.
-        let together = (now + 1).next_multiple_of(interval.max(1));
-        follower.abandon(if self.is_merging() { now + RETRY.min(interval) } else { together });
+        follower.abandon(now + if self.is_merging() { RETRY.min(interval) } else { interval });
     }
 }
