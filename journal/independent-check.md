@@ -1,0 +1,54 @@
+# Checking the promises from outside
+
+## Problem
+
+The system, its tests and its checker had the same origin. This pass began from the promises, and trusted none of the
+three. `chaos` had gaps: no rotation, no lost unsynced write, a light load, and a checker that had never been shown a real
+history with a fault in it. [Promises](../docs/promises.md) has the command and the results.
+
+## What was added
+
+| Gap | Choice | Why |
+|---|---|---|
+| Load | Two runs of `bench` beside the chaos clients | Those clients have one operation in flight for each thread. They stay, since only they delete, and read every key at the end |
+| Trust in the checker | Every run plants five kinds of fault in its own history | A change to the checker or the recorder can't go blind unnoticed |
+| Power loss | An ext4 image for each replica, shut down with no flush | In a first trial a synced file survived and an unsynced one did not. Half of the cuts freeze the replica first, and half let it see the I/O errors |
+| Trust in the power cut | The same cluster under `eatmydata` must give a wrong answer | It did, in both runs |
+
+## What it found
+
+No wrong answer, lost write, bad certificate or plaintext, in either of two runs of the whole check. The first had
+5.1 million operations, and the second 11.5 million. Three more runs of 60 s, at f = 1 with a fault every 300 ms and 11
+`rotate` faults each, were clean too.
+
+**A stated limit was too generous.** The docs said that merging from every member is safe while liars and undetected old
+disks are at most 2f. At f = 1, put a write on a liar, A and B, roll A back and reboot it, and wipe B. That is inside the
+stated bound, only one disk is known to be lost, and no honest copy is left. The simulator already counted lost disks
+too, so it never ran this. No protocol can recover that write, and the docs now give the simulator's bound. This was
+found by reading, and not run.
+
+**Four stale liars of ten were not caught** in 30 s with 87 faults. A stale answer then also needs three honest replicas that
+lack the write, while the other three are not heard. Seven liars are caught within 5 s. So a clean run says little about
+the exact threshold, which rests on the simulator's mutants.
+
+**Rotation is slow under load.** Beside 8,192 operations in flight and no fault, 201,327 keys took 64 s. Other work had most
+of the 32 cores. The check allows 90 s after the last fault, so a slow machine may fail it for that alone.
+
+**A false alarm.** One `no-fsync` run showed six witnesses from before the first power cut. Those six pass by themselves.
+With a later read of "absent" added, the checker prints the same six and leaves that read out, because its search refuses
+a write that strands a reader. The verdict is right, and the list can mislead.
+
+In that run four honest replicas also noticed their loss, and the group rightly stopped. If that ever comes before any
+wrong answer, the stage fails though nothing is wrong with the system.
+
+**The paused replica that once died** did not recur in 249 pauses among 245 kills. The event loop retries an interrupted
+wait. It remains unexplained.
+
+## Tests that had been changed after they failed
+
+| Change | Verdict |
+|---|---|
+| The overload test got a flood of 96 MiB in place of 400, a 48 MiB cap and a 60 s deadline | Weakened: it hid the client's lack of back-pressure. The 400 MiB, the default cap and the 5 s deadline are back, and it passes. As at first, a flooding put may miss its deadline, and the next small one may not. It keeps the later demand that replicas shed load too |
+| The simulator checks only safety once more than f disks are lost | Justified: the protocol must refuse then. Safety checks and last reads remain. The flag never clears, though, so a group that recovers after all is not checked for liveness |
+| Liars help with a merge that one of them forces in the calm | Justified, since a merging replica may wait while f are silent. But a liar chooses when, so it is now among the threat model's limits. The exemption is wider than its reason: it covers any replica that was ever harmed and stops serving |
+| A swapped-in member counts as a lost disk | It fixes a real loss of a write, with a schedule and a mutant. The simulator's operator also swaps less freely, under the bound above. The docs now say that such a group waits |
