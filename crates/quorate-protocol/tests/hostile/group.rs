@@ -97,6 +97,7 @@ pub struct Group {
     pub replicas: Vec<Replica<Memory>>,
     pub disks: Vec<Memory>,
     pub script: Script,
+    tuning: Tuning,
     in_flight: BTreeMap<(Micros, u64), (usize, Event)>,
     serial: u64,
     /// What callers have been sent.
@@ -111,6 +112,10 @@ pub struct Caller(pub usize, pub SessionId);
 impl Group {
     /// A group in which all vote.
     pub fn new() -> Self {
+        Self::tuned(Tuning::default())
+    }
+
+    pub fn tuned(tuning: Tuning) -> Self {
         let node = |i: u8| {
             let (name, address) = (format!("s{i}"), format!("s{i}:1"));
             Node { provider: name.clone(), name, address, key: key(i).public() }
@@ -123,6 +128,7 @@ impl Group {
             replicas: Vec::new(),
             disks: (0..4).map(|_| Memory::default()).collect(),
             script: Box::new(|_, _, _| MILLISECOND),
+            tuning,
             in_flight: BTreeMap::new(),
             serial: FIRST_CALLER,
             heard: BTreeMap::new(),
@@ -143,7 +149,7 @@ impl Group {
             key: self.key(member),
             map: self.map.clone(),
             seed: seed.as_flattened().try_into().unwrap(),
-            tuning: Tuning::default(),
+            tuning: self.tuning,
         };
         Replica::start(self.clock(), config, self.disks[member].clone(), Disk::default()).unwrap().0
     }

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use quorate_protocol::batch::Item;
 use quorate_protocol::proposal::{Ballot, Bid};
 use quorate_protocol::record::{MAX_VALUE, Version};
-use quorate_protocol::replica::Event;
+use quorate_protocol::replica::{Event, Tuning};
+use quorate_protocol::time::MILLISECOND;
 use quorate_protocol::wire::{Prepare, Pursuit, Reply, Request, Want};
 
 use crate::group::{Caller, Group, Writer, id};
@@ -87,4 +88,23 @@ fn places_in_line_are_bounded_over_all_of_a_namespaces_sessions() {
     let caller = other.call(&mut group, 0);
     group.send(caller, prepare(0, 1, None));
     assert!(group.replies(caller).iter().any(|reply| matches!(reply, Reply::Promised { .. })));
+}
+
+#[test]
+fn notes_that_nobody_waits_for_keep_no_writer_out() {
+    let mut group = Group::tuned(Tuning { max_staged_bytes: 128, ..Tuning::default() });
+    let writer = group.writer(1);
+    let callers = [0, 1, 2, 3].map(|member| writer.call(&mut group, member));
+    let mut refusals = 0;
+    for key in 0..10 {
+        for caller in callers {
+            if !offer(&mut group, &writer, caller, item(key, None, 10)) {
+                refusals += 1;
+                assert!(offer(&mut group, &writer, caller, item(key, None, 10)), "key {key}");
+            }
+        }
+        // Long enough for each to move a cursor, whose note is larger than the room.
+        group.run(500 * MILLISECOND);
+    }
+    assert!(refusals > 0);
 }
