@@ -34,6 +34,12 @@ the exact threshold, which rests on the simulator's mutants.
 **Rotation is slow under load.** Beside 8,192 operations in flight and no fault, 201,327 keys took 64 s. Other work had most
 of the 32 cores. The check allows 90 s after the last fault, so a slow machine may fail it for that alone.
 
+One heavier run did fail that way: `chaos --seed 2 --groups 2 --gateways 4 --surge 16 --gap 2500 --duration 45`, with
+32,768 operations in flight. At the limit the rotation was still advancing, with about three quarters of the slots done.
+The chaos clients' history was linearizable; the wallet traffic's was not checked, since the run stopped it. The likely
+cause is that a rotation carries at most 4,096 keys at a time, in order, and queues behind all other work. That is
+neither proved nor fixed.
+
 **A false alarm.** One `no-fsync` run showed six witnesses from before the first power cut. Those six pass by themselves.
 With a later read of "absent" added, the checker prints the same six and leaves that read out, because its search refuses
 a write that strands a reader. The verdict is right, and the list can mislead.
