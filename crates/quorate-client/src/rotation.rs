@@ -141,7 +141,7 @@ impl Rotator {
     }
 
     /// A scan that carries each key into the current generation, deleted ones too. It gives one
-    /// entry, with no name, for each. A position holds only within one generation.
+    /// empty entry for each. A position holds only within one generation.
     pub fn carry(&self, position: ScanPosition) -> Scan {
         self.0.scan_from(position).carrying()
     }

@@ -1,11 +1,13 @@
 //! Streams every key of a namespace: lists ids a range of slots at a time, then reads each.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_channel::oneshot;
+use futures_util::future::{self, Join, Ready, join};
+use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
 use quorate_protocol::client::Operation;
 use quorate_protocol::listing::Listed;
@@ -23,6 +25,8 @@ const DEFAULT_MAX_IDS: usize = 1 << 20;
 /// hashes, so large values don't come in runs.
 const WINDOW_BYTES: usize = 16 << 20;
 const MAX_WINDOW: usize = 4096;
+/// How far a rotation runs ahead of a key that is still waiting its turn among other updates.
+const CARRY_AHEAD: usize = 1 << 18;
 
 /// A key and its value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,12 +104,15 @@ enum Stage {
     Reading(Reading),
 }
 
+type Plaintext = Option<Vec<u8>>;
+
 struct Reading {
     listed: Listed,
     /// How many of the ids have been read.
     done: usize,
-    /// The reads of the next ids.
-    running: VecDeque<Pending<Option<Vec<u8>>>>,
+    /// The reads of the next ids, each with its index.
+    running: FuturesUnordered<Join<Ready<usize>, Pending<Plaintext>>>,
+    finished: BTreeMap<usize, Result<Plaintext, Error>>,
 }
 
 impl Scan {
@@ -176,19 +183,20 @@ impl Scan {
                     let outcome = outcome.unwrap_or(Err(Reason::Stopped));
                     let mut listed = outcome.map_err(Error::NotApplied)?;
                     listed.ids.retain(|id| Some(*id) > self.position.after);
-                    self.stage = Stage::Reading(Reading { listed, done: 0, running: [].into() });
+                    let (running, finished) = Default::default();
+                    self.stage = Stage::Reading(Reading { listed, done: 0, running, finished });
                 }
                 Stage::Reading(reading) if reading.done == reading.listed.ids.len() => {
                     (self.position, self.stage) = (self.position(), Stage::Idle);
                 }
                 Stage::Reading(reading) => {
-                    let window = (WINDOW_BYTES / self.largest.max(1)).clamp(1, MAX_WINDOW);
-                    let read =
-                        ready!(reading.poll_read(&self.client, window, self.carries, context));
-                    let entry = read.inspect_err(|_| reading.running.clear())?;
+                    let (client, largest) = (&self.client, &mut self.largest);
+                    let read = ready!(reading.poll_read(client, largest, self.carries, context));
+                    let entry = read.inspect_err(|_| {
+                        reading.running.clear();
+                        reading.finished.clear();
+                    })?;
                     reading.done += 1;
-                    let size = entry.as_ref().map_or(0, |entry| entry.value.len());
-                    self.largest = size.max(self.largest - self.largest / 16);
                     if entry.is_some() {
                         return Poll::Ready(Ok(entry));
                     }
@@ -203,19 +211,36 @@ impl Reading {
     fn poll_read(
         &mut self,
         client: &Client,
-        window: usize,
+        largest: &mut usize,
         carries: bool,
         context: &mut Context<'_>,
     ) -> Poll<Result<Option<Entry>, Error>> {
         let ids = &self.listed.ids[self.done..];
-        for id in ids.iter().take(window).skip(self.running.len()) {
-            // An update carries its key over, even if it writes nothing.
-            let operation =
-                if carries { Operation::Update(Box::new(|_| None)) } else { Operation::Get };
-            self.running.push_back(client.submit(*id, operation, 0, Finish::plaintext()));
-        }
-        let read = ready!(Pin::new(&mut self.running[0]).poll(context));
-        self.running.pop_front();
+        let read = loop {
+            if let Some(read) = self.finished.remove(&self.done) {
+                break read;
+            }
+            let window = (WINDOW_BYTES / (*largest).max(1)).clamp(1, MAX_WINDOW);
+            // A rotation keeps no values, so only its unfinished reads count against the window.
+            let ahead =
+                if carries { CARRY_AHEAD.min(self.finished.len() + window) } else { window };
+            let started = self.running.len() + self.finished.len();
+            for (index, id) in ids.iter().enumerate().take(ahead).skip(started) {
+                // An update carries its key over, even if it writes nothing.
+                let operation =
+                    if carries { Operation::Update(Box::new(|_| None)) } else { Operation::Get };
+                let pending = client.submit(*id, operation, 0, Finish::plaintext());
+                self.running.push(join(future::ready(self.done + index), pending));
+            }
+            let next = ready!(self.running.poll_next_unpin(context));
+            let (index, mut read) = next.expect("the next id's read is running");
+            let plaintext = read.as_mut().ok().and_then(Option::as_mut);
+            *largest = plaintext.as_ref().map_or(0, |p| p.len()).max(*largest - *largest / 16);
+            if let Some(plaintext) = plaintext.filter(|_| carries) {
+                *plaintext = Vec::new();
+            }
+            self.finished.insert(index, read);
+        };
         let Some(plaintext) = read? else { return Poll::Ready(Ok(None)) };
         if carries {
             return Poll::Ready(Ok(Some(Entry { name: Vec::new(), value: plaintext })));
