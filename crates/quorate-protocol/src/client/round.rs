@@ -39,6 +39,8 @@ pub(super) struct Round {
     began: Micros,
     /// When to stop waiting for the last f of its first choice. Set once the others have answered.
     hedge_at: Option<Micros>,
+    /// When it first found the group without a quorum.
+    blocked_since: Option<Micros>,
     timeouts: u32,
     serial: u64,
 }
@@ -57,6 +59,7 @@ impl Round {
             wide: false,
             began,
             hedge_at: None,
+            blocked_since: None,
             timeouts: 0,
             serial: members.serial,
         }
@@ -163,7 +166,9 @@ impl Round {
         let refusals: Vec<_> = self.seats.iter_mut().map(|seat| seat.refusal.take()).collect();
         let cause = cx.blockage(self.group, |place| refusals[place])?;
         let Cause::Unavailable { obstacles, .. } = &cause else { return Some(cause) };
-        if now < self.began + PATIENCE / 2 {
+        // A slow round's first timeout may come late, and one refusal must not end it.
+        let since = *self.blocked_since.get_or_insert(now);
+        if now < since + PATIENCE / 2 {
             return None;
         }
         cx.links.explore();
@@ -172,6 +177,6 @@ impl Round {
             _ => !stubborn,
         };
         let hopeless = obstacles.iter().filter(is_lasting).count() > cx.faults();
-        (hopeless && now >= self.began + PATIENCE).then_some(cause)
+        (hopeless && now >= since + PATIENCE).then_some(cause)
     }
 }

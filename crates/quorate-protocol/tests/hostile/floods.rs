@@ -167,3 +167,30 @@ fn a_frame_cannot_swell_when_it_is_decoded() {
     assert!(decode(64));
     assert!(!decode(65));
 }
+
+#[test]
+fn one_refusal_does_not_end_a_round_whose_first_timeout_comes_late() {
+    let mut group = Group::new();
+    let mut client = client(&group);
+    for member in 0..4 {
+        let (node, standing) = (group.node(member), group.replicas[member].status().standing);
+        client.handle(group.clock(), client::Event::Connected(node));
+        client.handle(group.clock(), client::Event::Reply(node, Reply::Standing(standing.into())));
+    }
+    let mut refuse_all = |group: &Group| {
+        let mut outputs = Vec::new();
+        client.poll(group.clock(), &mut outputs);
+        for output in &outputs {
+            if let client::Output::Send(node, Request::Read { request, .. }) = *output {
+                let refusal = Reply::Refused { request, why: wire::Refusal::Overloaded };
+                client.handle(group.clock(), client::Event::Reply(node, refusal));
+            }
+        }
+        outputs.iter().any(|output| matches!(output, client::Output::Done(..)))
+    };
+    assert!(!refuse_all(&group));
+    group.now += 2 * SECOND;
+    assert!(!refuse_all(&group), "it gave up without asking again");
+    group.now += 2 * SECOND;
+    assert!(refuse_all(&group), "a lasting overload is still reported");
+}
