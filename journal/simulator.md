@@ -56,6 +56,11 @@ directed schedule and a mutant.
 | Seed 15197 | An update waited out its deadline | A restarted replica said "forgotten" while showing a later proposal on that base | It says so only if a dropped one could matter |
 | Reading, then `busy-key-under-the-floor` | Needless "outcome unknown" | A fast clock on one key raised the floor over a busy key's ballots, which were still taken | The key's promise rises with the floor |
 | Seed 41477 | A merge took a second a page | With a tiny staging budget, followers waited for room that their own lazy cursors filled | Waiting hurries the commit |
+| Seed 1213098 | A write refused as overloaded for a second | With a tiny staging budget, lazy cursors filled the room, and a refusal did not hurry them | It does |
+| Seed 1422881 | A needless "outcome unknown" | A round's first timeout came after its second of patience, so one refusal from each of f+1 ended it | Patience counts from the first timeout that finds no quorum |
+
+The last two came from a run of a million seeds, which found nothing else. Each passed once its own fix was put on the build
+that had failed. The second was first taken for a repeat of the first, until a replay with that fix still failed.
 
 ## Found and left
 
