@@ -13,13 +13,13 @@ history with a fault in it. [Promises](../docs/promises.md) has the command and 
 | Load | Two runs of `bench` beside the chaos clients | Those clients have one operation in flight for each thread. They stay, since only they delete, and read every key at the end |
 | Trust in the checker | Every run plants five kinds of fault in its own history | A change to the checker or the recorder can't go blind unnoticed |
 | Power loss | An ext4 image for each replica, shut down with no flush | In a first trial a synced file survived and an unsynced one did not. Half of the cuts freeze the replica first, and half let it see the I/O errors |
-| Trust in the power cut | The same cluster under `eatmydata` must give a wrong answer | It did, in both runs |
+| Trust in the power cut | The same cluster under `eatmydata` must give a wrong answer | It did, in all three runs |
 
 ## What it found
 
-No wrong answer, lost write, bad certificate or plaintext, in either of two runs of the whole check. The first had
-5.1 million operations, and the second 11.5 million. Three more runs of 60 s, at f = 1 with a fault every 300 ms and 11
-`rotate` faults each, were clean too.
+No wrong answer, lost write, bad certificate or plaintext, in any of three runs of the whole check. The first had
+5.1 million operations, the second 11.5 million, and [the third](#the-repeat) 21.3 million. Three more runs of 60 s, at
+f = 1 with a fault every 300 ms and 11 `rotate` faults each, were clean too.
 
 **A stated limit was too generous.** The docs said that merging from every member is safe while liars and undetected old
 disks are at most 2f. At f = 1, put a write on a liar, A and B, roll A back and reboot it, and wipe B. That is inside the
@@ -36,9 +36,12 @@ of the 32 cores. The check allows 90 s after the last fault, so a slow machine m
 
 One heavier run did fail that way: `chaos --seed 2 --groups 2 --gateways 4 --surge 16 --gap 2500 --duration 45`, with
 32,768 operations in flight. At the limit the rotation was still advancing, with about three quarters of the slots done.
-The chaos clients' history was linearizable; the wallet traffic's was not checked, since the run stopped it. The likely
-cause is that a rotation carries at most 4,096 keys at a time, in order, and queues behind all other work. That is
-neither proved nor fixed.
+The chaos clients' history was linearizable; the wallet traffic's was not checked, since the run stopped it.
+
+That led to a fix, in `cbb6153`. The rotation carried keys strictly in order, so each contended key stalled the 4,096
+behind it. It now runs ahead of them (`quorate-client/src/scan.rs`). The same command then passed in its one run, with
+the simulator also loading the machine: 2,063,465 operations, no wrong answer, and recovery in 47.9 s. One run each way
+does not prove that cause, and the fix has no test of its own besides that command. The 64 s above is from before it.
 
 **A false alarm.** One `no-fsync` run showed six witnesses from before the first power cut. Those six pass by themselves.
 With a later read of "absent" added, the checker prints the same six and leaves that read out, because its search refuses
@@ -49,6 +52,23 @@ wrong answer, the stage fails though nothing is wrong with the system.
 
 **The paused replica that once died** did not recur in 249 pauses among 245 kills. The event loop retries an interrupted
 wait. It remains unexplained.
+
+## The repeat
+
+`tests/promises/run` ran once more, on `cbb6153`, with its limits, timing, workload and seed unchanged. No stage was rerun.
+
+| Stage | Result | Operations checked | Errors | Recovered in | Cores that other work took, of 32 |
+|---|---|---|---|---|---|
+| `too-many-liars` | Caught | | | | |
+| `no-fsync` | Caught | | | | |
+| `storm` | Passed | 13,422,059 | 65,820 | 7.9 s | 5 on average, 15 at most |
+| `power-cuts` | Passed | 7,868,790 | 16,272 | 0.1 s | 2 on average, 3 at most |
+
+The errors are the wallet traffic's, and most in `storm` came from killed gateways. Other work was sampled every 10 s. It
+had taken about two thirds of the cores in the second run, so the higher rates here say nothing about the code.
+
+`2c6b1f8`, which counts a round's patience from when it first finds no quorum, came after this run began. The whole check
+has not run on it.
 
 ## Tests that had been changed after they failed
 
