@@ -1,9 +1,11 @@
 //! `vouch` and `declare`, which end one wait of one replica.
 
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use quorate_client::admin::{Admin, Answers, Problem};
+use quorate_client::admin::{Admin, Problem};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::incarnation::{Override, Remedy};
 use quorate_protocol::map::{Map, NodeId};
@@ -58,8 +60,7 @@ impl Vouch {
             return Ok(Exit::Success);
         }
         let mut admin = Admin::as_operator(map.clone(), &key)?;
-        let mut answers: Answers<Status> = admin.statuses(PATIENCE);
-        match answers.remove(&node).unwrap_or(Err(Problem::Silent)) {
+        match status_with_ticket(&mut admin, node) {
             Ok(Status { wait: Some(wait), .. }) => deliver(admin, sign(wait.ticket)),
             Ok(_) => bail!("{} is not waiting for peers", self.server),
             Err(problem) => Ok(undelivered(&problem)),
@@ -82,6 +83,18 @@ impl Declare {
             }
             Ok(Remedy::Declare(ids))
         })
+    }
+}
+
+/// A replica that has just started has no ticket until its new incarnation is on disk.
+fn status_with_ticket(admin: &mut Admin, node: NodeId) -> Result<Status, Problem> {
+    let began = Instant::now();
+    loop {
+        let status = admin.statuses(PATIENCE).remove(&node).unwrap_or(Err(Problem::Silent))?;
+        if status.wait.is_some() || status.standing.is_voting() || began.elapsed() > PATIENCE {
+            return Ok(status);
+        }
+        thread::sleep(Duration::from_millis(20));
     }
 }
 
