@@ -13,13 +13,14 @@ history with a fault in it. [Promises](../docs/promises.md) has the command and 
 | Load | Two runs of `bench` beside the chaos clients | Those clients have one operation in flight for each thread. They stay, since only they delete, and read every key at the end |
 | Trust in the checker | Every run plants five kinds of fault in its own history | A change to the checker or the recorder can't go blind unnoticed |
 | Power loss | An ext4 image for each replica, shut down with no flush | In a first trial a synced file survived and an unsynced one did not. Half of the cuts freeze the replica first, and half let it see the I/O errors |
-| Trust in the power cut | The same cluster under `eatmydata` must give a wrong answer | It did, in all four runs |
+| Trust in the power cut | The same cluster under `eatmydata` must give a wrong answer | It did, in all five runs |
 
 ## What it found
 
-No wrong answer, lost write, bad certificate or plaintext, in any of four runs of the whole check. The first had
-5.1 million operations, the second 11.5 million, [the third](#the-repeat) 21.3 million, and [the fourth](#the-fourth-run)
-20.5 million. Three more runs of 60 s, at f = 1 with a fault every 300 ms and 11 `rotate` faults each, were clean too.
+No wrong answer, lost write, bad certificate or plaintext, in any of five runs of the whole check. The first had
+5.1 million operations, the second 11.5 million, [the third](#the-repeat) 21.3 million, [the fourth](#the-fourth-run)
+20.5 million, and [the fifth](#the-fifth-run) 24.7 million.
+Three more runs of 60 s, at f = 1 with a fault every 300 ms and 11 `rotate` faults each, were clean too.
 
 **A stated limit was too generous.** The docs said that merging from every member is safe while liars and undetected old
 disks are at most 2f. At f = 1, put a write on a liar, A and B, roll A back and reboot it, and wipe B. That is inside the
@@ -86,6 +87,21 @@ CPU time less that of the check's processes.
 
 Against the third run, the rate rose from 130,000 to 140,000 a second in `storm`, and fell from 160,000 to 120,000 in
 `power-cuts`. One run each on a shared machine can't tell whether the change had a part in either.
+
+## The fifth run
+
+After `7803962`, a fix to `vouch` and `declare`, `tests/promises/run` ran once on `6f45bc3`, which includes it. Limits,
+timing, workload and seed were unchanged, and no stage was rerun.
+
+| Stage | Result | Operations checked | Errors | Recovered in | Cores that other work took, of 32 |
+|---|---|---|---|---|---|
+| `too-many-liars` | Caught | | | | |
+| `no-fsync` | Caught | | | | |
+| `storm` | Passed | 15,769,972 | 74,291 | 3.7 s | 1 on average, 7 at most |
+| `power-cuts` | Passed | 8,930,342 | 19,723 | 6.0 s | 3 on average, 4 at most |
+
+The errors are the wallet traffic's. The figures for other work are rough: one 10 s sample came out negative. Recovery in
+`power-cuts` took 6.0 s, against 0.1 s in the last two runs and 90 s allowed. The cause was not looked into.
 
 ## Tests that had been changed after they failed
 
