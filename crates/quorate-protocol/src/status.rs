@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::incarnation::Standing;
-use crate::map::NodeId;
+use crate::incarnation::{Condition, Standing};
+use crate::map::{Map, NodeId};
 
 /// A replica's report.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,6 +25,22 @@ pub struct Status {
     pub sessions: u64,
     /// Totals since it started.
     pub counters: Counters,
+}
+
+impl Status {
+    /// The report of a replica that votes under `map`, and has had nothing to do.
+    pub fn idle(map: &Map) -> Self {
+        Self {
+            standing: Standing::of(map, Condition::Voting),
+            wait: None,
+            feeds: Vec::new(),
+            copied: true,
+            seconds_left: None,
+            disk_full: false,
+            sessions: 0,
+            counters: Counters::default(),
+        }
+    }
 }
 
 /// What a merging replica waits for.

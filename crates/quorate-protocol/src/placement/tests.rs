@@ -2,7 +2,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::crypto::{PublicKey, SecretKey};
-use crate::incarnation::{Condition, Standing};
+use crate::incarnation::Condition;
 use crate::status::Status;
 
 fn server(number: u32, provider: u32) -> Node {
@@ -57,24 +57,7 @@ fn without_group(map: &Map, group: GroupId) -> Vec<Node> {
 }
 
 fn all_ready(map: &Map) -> Reports {
-    let status = Status {
-        standing: Standing {
-            epoch: map.epoch(),
-            map: map.digest(),
-            condition: Condition::Voting,
-            adopting: false,
-            behind: false,
-            incarnations: Vec::new(),
-        },
-        wait: None,
-        feeds: Vec::new(),
-        copied: true,
-        seconds_left: None,
-        disk_full: false,
-        sessions: 0,
-        counters: Default::default(),
-    };
-    map.nodes.keys().map(|&id| (id, status.clone())).collect()
+    map.nodes.keys().map(|&id| (id, Status::idle(map))).collect()
 }
 
 fn blockers(map: &Map, reports: &Reports) -> Vec<(u32, Why)> {

@@ -197,7 +197,6 @@ fn lag(map: &Map, status: &Status) -> u64 {
 #[cfg(test)]
 mod tests {
     use quorate_protocol::crypto::{Cluster, Digest, PublicKey, SecretKey};
-    use quorate_protocol::incarnation::Standing;
     use quorate_protocol::map::Node;
     use quorate_protocol::placement::first_map;
     use quorate_protocol::status::FeedStatus;
@@ -217,23 +216,7 @@ mod tests {
         let body = first_map(cluster, 1, &[0, 1, 2, 3].map(node)).unwrap();
         let map = Map::sign(body, &operator).unwrap();
         let feed = |n| FeedStatus { peer: NodeId(n), connected: true, lag: 0, lies: 0 };
-        let status = Status {
-            standing: Standing {
-                epoch: 1,
-                map: map.digest(),
-                condition: Condition::Voting,
-                adopting: false,
-                behind: false,
-                incarnations: Vec::new(),
-            },
-            wait: None,
-            feeds: (0..4).map(feed).collect(),
-            copied: true,
-            seconds_left: None,
-            disk_full: false,
-            sessions: 0,
-            counters: Default::default(),
-        };
+        let status = Status { feeds: (0..4).map(feed).collect(), ..Status::idle(&map) };
         let mut statuses = vec![status; 4];
         tamper(&mut statuses);
         Report::new(&map, &(0..).map(NodeId).zip(statuses.into_iter().map(Ok)).collect())
