@@ -1,11 +1,13 @@
 //! Bounded reads, and writes that a crash leaves either whole or absent.
+//!
+//! Syncing a file does not make its name durable, so every change to a directory syncs that too.
 
-use std::fs::{File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 use zeroize::Zeroizing;
 
 use crate::{Cause, Error};
@@ -31,20 +33,47 @@ pub fn read_text(path: &Path) -> Result<Zeroizing<String>, Error> {
 pub fn replace(path: &Path, contents: &[u8]) -> Result<(), Error> {
     let write = || {
         staged(path, contents, 0o644)?.persist(path)?;
-        File::open(directory(path))?.sync_all()
+        sync_name(path)
     };
     write().map_err(|error| Cause::Io(error).at(path))
 }
 
-pub(crate) fn create_private(path: &Path, contents: &[u8]) -> Result<(), Error> {
+/// Creates `path` atomically and durably, for its owner alone. Fails if it exists.
+pub fn create_private(path: &Path, contents: &[u8]) -> Result<(), Error> {
     let write = || {
         staged(path, contents, 0o600)?.persist_noclobber(path)?;
-        File::open(directory(path))?.sync_all()
+        sync_name(path)
     };
     write().map_err(|error| match error.kind() {
         io::ErrorKind::AlreadyExists => Cause::Exists.at(path),
         _ => Cause::Io(error).at(path),
     })
+}
+
+/// Creates a directory and its missing parents durably, with `mode` less the umask.
+pub fn create_dir(path: &Path, mode: u32) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing: Vec<&Path> = path.ancestors().take_while(|dir| !dir.is_dir()).collect();
+    DirBuilder::new().recursive(true).mode(mode).create(&path)?;
+    missing.into_iter().try_for_each(sync_name)
+}
+
+/// Durably gives a file another name in its directory. Fails if `to` exists.
+pub fn rename_new(from: &Path, to: &Path) -> io::Result<()> {
+    let mut from = TempPath::try_from_path(from)?;
+    from.disable_cleanup(true);
+    from.persist_noclobber(to)?;
+    sync_name(to)
+}
+
+/// Removes a file durably.
+pub fn remove(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)?;
+    sync_name(path)
+}
+
+fn sync_name(path: &Path) -> io::Result<()> {
+    File::open(directory(path))?.sync_all()
 }
 
 fn staged(path: &Path, contents: &[u8], mode: u32) -> io::Result<NamedTempFile> {

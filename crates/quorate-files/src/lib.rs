@@ -1,4 +1,4 @@
-//! Key, map and configuration files.
+//! Key, map and configuration files, and the durable writes and locks that they rest on.
 //!
 //! Configuration is TOML. Everything else is one versioned, checksummed line that names its kind,
 //! so that it survives being pasted and a mix-up is reported as one.
@@ -7,6 +7,7 @@ mod config;
 mod disk;
 mod error;
 mod line;
+mod lock;
 
 use std::path::Path;
 
@@ -16,9 +17,10 @@ use quorate_protocol::map::Map;
 use zeroize::Zeroizing;
 
 pub use config::{load_toml, relative_to};
-pub use disk::{read_text, replace};
+pub use disk::{create_dir, create_private, read_text, remove, rename_new, replace};
 pub use error::{Cause, Error};
 use line::Secrecy;
+pub use lock::Lock;
 
 /// The kind of a server's key file.
 pub const NODE_KEY: &str = "node-key";

@@ -57,3 +57,27 @@ fn a_line_survives_pasting_and_damage_is_named() {
     assert!(matches!(read(line.replace(":1:", ":2:"), NODE_KEY), Err(Cause::Version(_))));
     assert!(matches!(read(String::new(), NODE_KEY), Err(Cause::Unrecognised(_))));
 }
+
+#[test]
+fn a_dropped_lock_is_free_though_a_copy_of_its_file_is_open() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let open = || file.reopen().unwrap();
+    let lock = Lock::take(open()).unwrap();
+    let _copy = lock.try_clone().unwrap();
+    assert!(Lock::is_held(open()) && Lock::take(open()).is_err());
+    drop(lock);
+    assert!(!Lock::is_held(open()));
+}
+
+#[test]
+fn a_rename_onto_a_file_that_exists_harms_neither() {
+    let dir = tempfile::tempdir().unwrap();
+    let [from, to] = ["from", "to"].map(|name| dir.path().join(name));
+    fs::write(&from, "new").unwrap();
+    fs::write(&to, "old").unwrap();
+    assert!(rename_new(&from, &to).is_err());
+    assert_eq!([&from, &to].map(|path| fs::read_to_string(path).unwrap()), ["new", "old"]);
+    remove(&to).unwrap();
+    rename_new(&from, &to).unwrap();
+    assert!(!from.exists() && fs::read_to_string(&to).unwrap() == "new");
+}

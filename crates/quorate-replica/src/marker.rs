@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_files::Lock;
 use quorate_protocol::crypto::encode;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::replica::{Disk, Marker};
@@ -30,16 +31,9 @@ struct Body {
 }
 
 pub(crate) struct MarkerFile {
-    file: File,
+    file: Lock,
     boot: [u8; 32],
     disk: Disk,
-}
-
-impl Drop for MarkerFile {
-    /// Closing is not enough: a child that another thread is starting has a copy of the file.
-    fn drop(&mut self) {
-        _ = self.file.unlock();
-    }
 }
 
 impl MarkerFile {
@@ -56,10 +50,10 @@ impl MarkerFile {
         let file = fs::create_dir_all(dir)
             .and_then(|()| options.open(&path))
             .with_context(|| format!("can't open the marker {path:?}"))?;
-        match file.try_lock() {
+        let file = match Lock::take(file) {
             Err(TryLockError::WouldBlock) => bail!("another replica is using runtime_dir {dir:?}"),
             locked => locked.with_context(|| format!("can't lock the marker {path:?}"))?,
-        }
+        };
         let disk = read(&file).map_or_else(Disk::default, |body| Disk {
             marker: body.marker.filter(|_| body.boot == boot),
             damaged: body.damaged,

@@ -5,11 +5,12 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
+use quorate_files::Lock;
 use quorate_protocol::storage::Damaged;
 
 use crate::OpenError;
@@ -23,8 +24,7 @@ const FLAGGED: &[u8] = b"!";
 
 pub struct Directory {
     pub path: PathBuf,
-    /// Holds the lock.
-    handle: File,
+    handle: Lock,
     flag_file: File,
     flagged: Mutex<bool>,
     damage: OnceLock<Damaged>,
@@ -33,9 +33,8 @@ pub struct Directory {
 impl Directory {
     pub fn open(path: &Path, format: &'static str) -> Result<Self, OpenError> {
         let io = |cause| OpenError::Io { dir: path.into(), cause };
-        create_durably(&std::path::absolute(path).map_err(io)?).map_err(io)?;
-        let handle = File::open(path).map_err(io)?;
-        handle.try_lock().map_err(|error| match error {
+        quorate_files::create_dir(path, 0o700).map_err(io)?;
+        let handle = Lock::take(File::open(path).map_err(io)?).map_err(|error| match error {
             TryLockError::WouldBlock => OpenError::Locked(path.into()),
             TryLockError::Error(cause) => io(cause),
         })?;
@@ -111,20 +110,6 @@ impl Directory {
     }
 }
 
-impl Drop for Directory {
-    fn drop(&mut self) {
-        // Closing is not enough while a child process, between fork and exec, shares the handle.
-        let _ = self.handle.unlock();
-    }
-}
-
 pub fn names_in(path: &Path) -> io::Result<Vec<String>> {
     fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
-}
-
-fn create_durably(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_durably(parent)?;
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    File::open(parent)?.sync_all()
 }

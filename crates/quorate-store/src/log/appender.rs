@@ -9,6 +9,7 @@ use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::{Fingerprint, Record};
 use quorate_protocol::storage::{Commit, Storage};
 use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::retry_on_intr;
 
 use super::frame::{self, Checkpoint, Meta};
 use super::index::{MAX_OFFSET, MAX_SEGMENTS};
@@ -208,7 +209,8 @@ impl Appender {
                 wanted = (end + zeros).next_multiple_of(PAGE);
                 self.buffer.resize((wanted - start) as usize, 0);
             }
-            fallocate(file, FallocateFlags::empty(), self.allocated, wanted - self.allocated)
+            let (mode, length) = (FallocateFlags::empty(), wanted - self.allocated);
+            retry_on_intr(|| fallocate(file, mode, self.allocated, length))
                 .map_err(|errno| refusal(errno.into()))?;
             self.allocated = wanted;
         }

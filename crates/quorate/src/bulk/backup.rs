@@ -3,9 +3,8 @@
 //! A backup is a directory of age files: numbered parts of JSON Lines, and a manifest of their
 //! hashes, written last. An age stream can't be appended to, so parts are what make it resumable.
 
-use std::fs::{File, OpenOptions};
+use std::fs::File;
 use std::io::{Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -15,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::{Client, Entry, ScanPosition};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use zeroize::Zeroizing;
 
 use super::checkpoint::Checkpoint;
 use super::{Progress, lines};
@@ -74,13 +74,8 @@ impl BackupKey {
         let (identity, public) =
             (age::pq::Identity::generate(), self.file.with_added_extension("pub"));
         ensure!(!public.exists(), "{public:?} exists, and a key is never overwritten");
-        let create = || {
-            let mut file =
-                OpenOptions::new().write(true).create_new(true).mode(0o600).open(&self.file)?;
-            writeln!(file, "{}", identity.to_string().expose_secret())?;
-            file.sync_all()
-        };
-        create().with_context(|| format!("can't create {:?}", self.file))?;
+        let line = Zeroizing::new([identity.to_string().expose_secret(), "\n"].concat());
+        quorate_files::create_private(&self.file, line.as_bytes())?;
         quorate_files::replace(&public, format!("{}\n", identity.to_public()).as_bytes())?;
         note(format_args!("Keep {:?} offline. Give {public:?} to `quorate backup`.", self.file));
         Ok(())
@@ -112,7 +107,7 @@ impl Backup {
         let recipient: age::pq::Recipient = key.parse().map_err(|_| {
             anyhow!("{:?} is not an age public key that starts with `age1pq1`", self.recipient)
         })?;
-        std::fs::create_dir_all(directory)
+        quorate_files::create_dir(directory, 0o777)
             .with_context(|| format!("can't create {directory:?}"))?;
         let lock = File::open(directory)?;
         lock.try_lock().with_context(|| format!("another backup is writing {directory:?}"))?;

@@ -51,6 +51,6 @@ impl Checkpoint {
 
     /// Ends a finished run, which has saved at least once.
     pub(super) fn remove(self) -> Result<()> {
-        std::fs::remove_file(&self.path).with_context(|| format!("can't remove {:?}", self.path))
+        quorate_files::remove(&self.path).with_context(|| format!("can't remove {:?}", self.path))
     }
 }

@@ -106,7 +106,8 @@ impl Export {
         checkpoint.save(&State { position: scan.position(), length, keys })?;
         ended.context("the export is incomplete; run the command again to go on")?;
         drop(progress);
-        std::fs::rename(&partial, &file).with_context(|| format!("can't create {file:?}"))?;
+        quorate_files::rename_new(&partial, &file)
+            .with_context(|| format!("can't create {file:?}"))?;
         checkpoint.remove()?;
         note(format_args!("Exported {keys} keys to {file:?}."));
         Ok(())

@@ -62,7 +62,8 @@ impl Site {
     pub(super) fn open(args: &Args, hooks: &mut impl Hooks) -> anyhow::Result<Self> {
         let replica_tuning = tuning(&args.replica_tuning).context("bad --replica-tuning")?;
         let client_tuning = tuning(&args.client_tuning).context("bad --client-tuning")?;
-        fs::create_dir_all(&args.dir).with_context(|| args.dir.display().to_string())?;
+        quorate_files::create_dir(&args.dir, 0o777)
+            .with_context(|| args.dir.display().to_string())?;
         let dir = args.dir.canonicalize()?;
         ensure!(dir.to_str().is_some(), "the directory's path must be UTF-8");
         let lock = lock::take(&dir.join(LOCK))?
@@ -95,7 +96,7 @@ impl Site {
     fn create(&mut self, hooks: &mut impl Hooks) -> anyhow::Result<()> {
         self.save()?;
         for name in SUBDIRECTORIES {
-            fs::create_dir(self.dir.join(name))?;
+            quorate_files::create_dir(&self.dir.join(name), 0o777)?;
         }
         let key = SecretKey::generate(&mut rand::rng());
         quorate_files::write_key(&self.home.key_file(), OPERATOR_KEY, &key)?;
@@ -194,7 +195,7 @@ impl Site {
             keyed.push((Node { name, provider: provider.into(), address, key: key.public() }, key));
         }
         in_parallel(&keyed, |(node, key)| {
-            fs::create_dir(self.node_dir(&node.name))?;
+            quorate_files::create_dir(&self.node_dir(&node.name), 0o777)?;
             Ok(quorate_files::write_key(
                 &self.node_dir(&node.name).join("node.key"),
                 NODE_KEY,

@@ -102,7 +102,7 @@ pub(super) fn newest(home: &Home) -> anyhow::Result<Option<Map>> {
 }
 
 fn store(home: &Home, map: &Map) -> anyhow::Result<()> {
-    fs::create_dir_all(archive(home))?;
+    quorate_files::create_dir(&archive(home), 0o777)?;
     quorate_files::write_map(&archived(home, map.epoch()), map)?;
     Ok(quorate_files::write_map(&home.map_file(), map)?)
 }

@@ -9,3 +9,4 @@ mod harness;
 mod offline;
 mod recovery;
 mod rotation;
+mod system_calls;

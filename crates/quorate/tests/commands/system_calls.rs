@@ -1,0 +1,69 @@
+//! What the manual pages of fsync(2) and fallocate(2) ask of their callers, checked under strace.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use crate::harness::{Background, Dev, QUORATE, eventually, finish, kill};
+
+/// The directories that the command changed, and did not sync afterwards.
+fn left_unsynced(dev: &Dev, line: &str) -> BTreeSet<String> {
+    let calls = "trace=/^(mkdir|rename|link|unlink|fsync)";
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-y", "--successful-only", "-o", "trace", "-e", calls, QUORATE]);
+    strace.args(["--config", "cluster/client/client.toml"]).args(line.split(' '));
+    finish(strace.current_dir(dev.dir()), b"").ok();
+
+    let (here, mut unsynced) = (dev.dir().canonicalize().unwrap(), BTreeSet::new());
+    let name =
+        |path: &Path| path.components().collect::<std::path::PathBuf>().display().to_string();
+    let mut changes = 0;
+    for call in fs::read_to_string(dev.path("trace")).unwrap().lines() {
+        if call.contains(" fsync(") {
+            unsynced.remove(call.split(['<', '>']).nth(1).unwrap());
+        } else if let Some(path) = call.rsplit('"').nth(1) {
+            unsynced.insert(name(here.join(path).parent().unwrap()));
+            changes += 1;
+        }
+    }
+    assert!(changes > 0, "strace saw nothing of `{line}`");
+    unsynced
+}
+
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
+fn a_command_that_has_succeeded_has_synced_every_directory_that_it_changed() {
+    let dev = Dev::start("--gateways 0");
+    dev.run("put k v").ok();
+    let commands = [
+        "keygen key",
+        "export all.jsonl",
+        "import all.jsonl",
+        "backup-key age",
+        "backup new/backup --recipient age.pub",
+        "restore new/backup --identity age --overwrite",
+    ];
+    let mut faults = commands.map(|line| (line, left_unsynced(&dev, line))).to_vec();
+    faults.retain(|(_, unsynced)| !unsynced.is_empty());
+    assert_eq!(faults, []);
+}
+
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
+fn an_interrupted_fallocate_does_not_cost_a_replica_its_disk() {
+    let dev = Dev::start("--gateways 0");
+    let node = dev.node("node-1");
+    kill(dev.node("node-0").pid);
+    kill(node.pid);
+    let mut strace = Command::new("strace");
+    // With -D the replica is this test's child, and gets its signal.
+    strace.args(["-D", "-f", "-e", "trace=fallocate"]);
+    strace.args(["-e", "inject=fallocate:error=EINTR:when=1+2"]).args(&node.command);
+    let mut replica = Background::start(&mut strace, &node.log);
+    eventually("it takes a write", || {
+        assert_eq!(replica.0.try_wait().unwrap(), None, "the replica has ended");
+        dev.run("put k v").code == 0
+    });
+    assert!(fs::read_to_string(&node.log).unwrap().contains("(INJECTED)"));
+}
