@@ -31,12 +31,19 @@ pub struct Ticker(Receiver);
 
 impl Ticker {
     pub fn new(first: u64, period: u64) -> io::Result<Self> {
-        let spec = |time| Timespec { tv_sec: (time / SECOND) as _, tv_nsec: (time % SECOND) as _ };
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK)?;
-        let times = Itimerspec { it_interval: spec(period), it_value: spec(first) };
-        timerfd_settime(&timer, TimerfdTimerFlags::ABSTIME, &times)?;
         // A timer reads like a pipe.
-        Receiver::from_owned_fd_unchecked(timer).map(Self)
+        let ticker = Self(Receiver::from_owned_fd_unchecked(timer)?);
+        ticker.set(first, period)?;
+        Ok(ticker)
+    }
+
+    /// Replaces its times. With a period of 0 it ticks once, and with both 0 never.
+    pub fn set(&self, first: u64, period: u64) -> io::Result<()> {
+        let spec = |time| Timespec { tv_sec: (time / SECOND) as _, tv_nsec: (time % SECOND) as _ };
+        let times = Itimerspec { it_interval: spec(period), it_value: spec(first) };
+        timerfd_settime(&self.0, TimerfdTimerFlags::ABSTIME, &times)?;
+        Ok(())
     }
 
     /// Waits for the next tick. Missed ticks count as one.

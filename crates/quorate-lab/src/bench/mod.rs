@@ -10,13 +10,13 @@ pub(crate) mod clock;
 mod data;
 mod flights;
 mod generator;
-mod latency;
+pub(crate) mod latency;
 mod log;
 mod report;
 mod target;
 mod usage;
 mod worker;
-mod workload;
+pub(crate) mod workload;
 
 use std::fs;
 use std::path::Path;

@@ -143,7 +143,7 @@ impl Args {
             ..dev::Args::default()
         };
         let (liars, attack) = (self.liars.unwrap_or(self.faults).into(), self.attack.clone());
-        cluster::Args { dev, liars, attack, seed: self.seed, rtt: Some(0), transcripts: false }
+        cluster::Args { dev, liars, attack, seed: self.seed, rtt: Some(0), ..Default::default() }
     }
 
     fn execute_in(

@@ -38,6 +38,10 @@ pub struct Args {
     /// Put a relay in front of each replica, which adds this round trip.
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(..=10_000))]
     pub rtt: Option<u32>,
+    /// The same, with a round trip for each of the four providers, such as 2,20,40,65.
+    #[arg(long, value_name = "MS,...", value_delimiter = ',', conflicts_with = "rtt")]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=10_000))]
+    pub provider_rtts: Vec<u32>,
     /// Have each replica write all that it sends and receives, after TLS, to a file in its directory.
     #[arg(long)]
     pub transcripts: bool,
@@ -92,6 +96,8 @@ struct Rigging {
     relays: Relays,
     /// Runs the relays, if there are any.
     runtime: Option<Runtime>,
+    /// The relays take these in turn, as the servers take providers.
+    round_trips: Vec<u32>,
 }
 
 impl Rigging {
@@ -108,12 +114,14 @@ impl Rigging {
         if liars > faults {
             eprintln!("warning: {liars} liars are more than f = {faults}, so no promise holds");
         }
+        let round_trips = args.rtt.map_or_else(|| args.provider_rtts.clone(), |rtt| vec![rtt]);
         Ok(Self {
             args: args.clone(),
             lab: programs.lab.display().to_string(),
             attack,
             relays: Relays::default(),
-            runtime: args.rtt.map(|_| Runtime::new()).transpose()?,
+            runtime: round_trips.first().map(|_| Runtime::new()).transpose()?,
+            round_trips,
         })
     }
 }
@@ -139,14 +147,14 @@ impl Hooks for Rigging {
     }
 
     fn advertise(&mut self, name: &str, listen: SocketAddr) -> anyhow::Result<SocketAddr> {
-        let Some((runtime, rtt)) = self.runtime.as_ref().zip(self.args.rtt) else {
-            return Ok(listen);
-        };
+        let Some(runtime) = &self.runtime else { return Ok(listen) };
+        let mut relays = self.relays.lock().expect("never poisoned");
+        let rtt = self.round_trips[relays.len() % self.round_trips.len()];
         let front = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         let address = front.local_addr()?;
         let round_trip = Duration::from_millis(rtt.into());
         let relay = Relay::start(runtime.handle(), front, listen, round_trip)?;
-        self.relays.lock().expect("never poisoned").insert(name.to_owned(), relay);
+        relays.insert(name.to_owned(), relay);
         Ok(address)
     }
 }

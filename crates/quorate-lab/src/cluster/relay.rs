@@ -10,7 +10,9 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::sleep;
+
+use crate::bench::clock::{self, Ticker};
 
 const CHUNK_BYTES: usize = 64 << 10;
 /// In each direction of a connection. Beyond this the sender waits.
@@ -108,11 +110,11 @@ async fn pump(
     mut state: watch::Receiver<State>,
     delay_under: impl Fn(Cut) -> Option<Duration>,
 ) -> io::Result<()> {
-    let (sender, mut receiver) = mpsc::channel(CHUNKS_IN_FLIGHT);
+    let (sender, mut receiver) = mpsc::channel::<(u64, BytesMut)>(CHUNKS_IN_FLIGHT);
     let read = async move {
         let mut buffer = BytesMut::with_capacity(CHUNK_BYTES);
         while from.read_buf(&mut buffer).await? > 0 {
-            sender.send((Instant::now(), buffer.split())).await.map_err(io::Error::other)?;
+            sender.send((clock::now(), buffer.split())).await.map_err(io::Error::other)?;
             if buffer.capacity() < CHUNK_BYTES / 8 {
                 buffer.reserve(CHUNK_BYTES);
             }
@@ -120,11 +122,19 @@ async fn pump(
         Ok(())
     };
     let write = async {
+        // Tokio's timer would add a millisecond or more in each direction.
+        let mut timer = None;
         while let Some((arrived, chunk)) = receiver.recv().await {
             let open = state.wait_for(|state| delay_under(state.cut).is_some());
             let cut = open.await.map_err(io::Error::other)?.cut;
-            if let Some(delay) = delay_under(cut).filter(|delay| !delay.is_zero()) {
-                sleep_until(arrived + delay).await;
+            let due = arrived + clock::nanos(delay_under(cut).unwrap_or_default());
+            if due > clock::now() {
+                let timer = match &mut timer {
+                    Some(timer) => timer,
+                    None => timer.insert(Ticker::new(0, 0)?),
+                };
+                timer.set(due, 0)?;
+                timer.tick().await?;
             }
             to.write_all(&chunk).await?;
         }
@@ -135,7 +145,7 @@ async fn pump(
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::timeout;
+    use tokio::time::{Instant, timeout};
 
     use super::*;
 
