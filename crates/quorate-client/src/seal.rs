@@ -103,6 +103,8 @@ impl Cipher for Sealer {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use quorate_protocol::crypto::PublicKey;
     use quorate_protocol::record::Namespace;
 
@@ -121,13 +123,24 @@ mod tests {
         assert_eq!(id.to_string(), "b0344c61d8db38535ca8afceaf0bf12b");
     }
 
+    /// Rival proposals share a key and a version, and come from different clients.
+    #[test]
+    fn no_two_ciphertexts_share_a_nonce() {
+        let (secrets, mut nonces) = (NamespaceSecrets::generate(), BTreeSet::new());
+        for _ in 0..2 {
+            let mut sealer = Sealer::new(CLUSTER, &secrets, SecretKey::from_seed([1; 32]));
+            for _ in 0..2 {
+                assert!(nonces.insert(sealer.seal(&KEY, &VERSION, b"balance").slice(..NONCE)));
+            }
+        }
+    }
+
     #[test]
     fn a_ciphertext_opens_only_in_its_own_place() {
         let secrets = NamespaceSecrets::generate();
         let mut sealer = Sealer::new(CLUSTER, &secrets, SecretKey::from_seed([1; 32]));
         let sealed = sealer.seal(&KEY, &VERSION, b"balance");
         assert_eq!(sealer.open(&KEY, &VERSION, &sealed).unwrap(), b"balance");
-        assert_ne!(sealer.seal(&KEY, &VERSION, b"balance")[..NONCE], sealed[..NONCE]);
 
         for key in [Key { id: Id([9; 16]), ..KEY }, Key { namespace: Namespace([9; 8]), ..KEY }] {
             assert_eq!(sealer.open(&key, &VERSION, &sealed), None);

@@ -1,21 +1,26 @@
 //! `quorate-lab mutants`: breaks each of the protocol's rules in turn, to show that it is checked.
 //!
-//! `mutants.toml` names expressions in quorate-protocol, each with a broken form. A copy of the
+//! `mutants.toml` names expressions, most in quorate-protocol, each with a broken form. A copy of the
 //! source gets all of them at once, behind an environment variable, so one build serves every
 //! mutant and the real source holds none.
 
-use std::collections::BTreeMap;
-use std::fs;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
+use std::sync::Mutex;
+use std::{fs, thread};
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
 
 const CATALOG: &str = include_str!("../mutants.toml");
-const SOURCE: &str = "crates/quorate-protocol/src";
+const PROTOCOL: &str = "quorate-protocol";
 const SKIPPED: [&str; 5] = [".git", "corpus", "node_modules", "scratch", "target"];
 const VARIABLE: &str = "QUORATE_MUTANT";
+
+/// What caught a mutant, if anything did.
+type Catch = anyhow::Result<Option<String>>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,11 +31,16 @@ struct Mutant {
     /// Whether it shows only in runs that rotate the data key.
     #[serde(default)]
     rotate: bool,
+    /// For a rule that the simulator does not see: the arguments of a `cargo test` that must fail.
+    test: Option<String>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Edit {
+    /// The crate to edit, if that is not quorate-protocol.
+    package: Option<String>,
+    /// Under the crate's `src`.
     file: String,
     /// Text that occurs once in the file, with the expression to break between `«` and `»`.
     /// Whitespace does not count.
@@ -49,9 +59,9 @@ pub struct Args {
     /// How many seeds to try on a mutant that no directed schedule catches.
     #[arg(long, default_value_t = 20_000)]
     seeds: u64,
-    /// The simulator's threads [default: one for each core]
+    /// How many simulations to run at once [default: one for each core]
     #[arg(long)]
-    threads: Option<usize>,
+    threads: Option<NonZeroUsize>,
 }
 
 fn catalog() -> anyhow::Result<BTreeMap<String, Mutant>> {
@@ -81,25 +91,29 @@ fn mutated(root: &Path) -> anyhow::Result<BTreeMap<PathBuf, String>> {
         "static MUTANT: std::sync::LazyLock<String> = \
          std::sync::LazyLock::new(|| std::env::var({VARIABLE:?}).unwrap_or_default());"
     );
-    let read =
-        |file: &str| fs::read_to_string(root.join(SOURCE).join(file)).context(file.to_owned());
+    let read = |file: &Path| fs::read_to_string(file).context(file.display().to_string());
     // For each file, what to insert where. Of those at one place, the widest opens first.
-    let mut insertions: BTreeMap<String, Vec<(usize, usize, String)>> = BTreeMap::new();
-    let lenience = (0, 0, "#![allow(unused_parens)]\n".into());
-    insertions.insert("lib.rs".into(), vec![lenience, (read("lib.rs")?.len(), 0, switch)]);
+    let mut insertions: BTreeMap<PathBuf, BTreeSet<(usize, usize, String)>> = BTreeMap::new();
     for (name, mutant) in catalog()? {
         for edit in mutant.edits {
-            let (start, end) = edit.locate(&read(&edit.file)?).context(name.clone())?;
+            let package = edit.package.as_deref().unwrap_or(PROTOCOL);
+            let source = root.join("crates").join(package).join("src");
+            let (library, file) = (source.join("lib.rs"), source.join(&edit.file));
+            let lenience = (0, 0, "#![allow(unused_parens)]\n".into());
+            let end = read(&library)?.len();
+            insertions.entry(library).or_default().extend([lenience, (end, 0, switch.clone())]);
+
+            let (start, end) = edit.locate(&read(&file)?).context(name.clone())?;
             let opening = format!("(if *crate::MUTANT == {name:?} {{ {} }} else {{ ", edit.broken);
-            let pair = [(start, usize::MAX - end, opening), (end, 0, " })".into())];
-            insertions.entry(edit.file).or_default().extend(pair);
+            let closing = format!(" /* {name} */ }})");
+            let pair = [(start, usize::MAX - end, opening), (end, 0, closing)];
+            insertions.entry(file).or_default().extend(pair);
         }
     }
-    let apply = |(file, mut insertions): (String, Vec<(usize, usize, String)>)| {
+    let apply = |(file, insertions): (PathBuf, BTreeSet<(usize, usize, String)>)| {
         let mut text = read(&file)?;
-        insertions.sort();
         insertions.iter().rev().for_each(|(at, _, addition)| text.insert_str(*at, addition));
-        Ok((root.join(SOURCE).join(file), text))
+        Ok((file, text))
     };
     insertions.into_iter().map(apply).collect()
 }
@@ -127,7 +141,7 @@ fn mirror(from: &Path, to: &Path, replaced: &BTreeMap<PathBuf, String>) -> anyho
 }
 
 /// The first line that starts with one of `prefixes`, if the command failed.
-fn complaint(output: &Output, prefixes: &[&str]) -> anyhow::Result<Option<String>> {
+fn complaint(output: &Output, prefixes: &[&str]) -> Catch {
     if output.status.success() {
         return Ok(None);
     }
@@ -135,6 +149,65 @@ fn complaint(output: &Output, prefixes: &[&str]) -> anyhow::Result<Option<String
     let line = text.lines().find(|line| prefixes.iter().any(|prefix| line.starts_with(prefix)));
     let line = line.with_context(|| String::from_utf8_lossy(&output.stderr).into_owned())?;
     Ok(Some(line.splitn(3, ':').take(2).collect::<Vec<_>>().join(":")))
+}
+
+/// A copy of the source that holds every mutant, and the simulator built from it.
+struct Workshop {
+    root: PathBuf,
+    threads: NonZeroUsize,
+}
+
+impl Workshop {
+    fn build(source: &Path, threads: NonZeroUsize) -> anyhow::Result<Self> {
+        let copy = Self { root: source.join("target/mutants"), threads };
+        mirror(source, &copy.root, &mutated(source)?)?;
+        eprintln!("building in {}", copy.root.display());
+        let built = copy.cargo("build").arg("--package=quorate-lab").output()?;
+        ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+        Ok(copy)
+    }
+
+    /// Optimising across crates would take longer than all the runs that it speeds up.
+    fn cargo(&self, verb: &str) -> Command {
+        let mut command = Command::new("cargo");
+        command.args([verb, "--release", "--target-dir=target"]).current_dir(&self.root);
+        command.args(["--config=profile.release.lto=false", "--config=profile.release.debug=0"]);
+        command
+    }
+
+    /// The first schedule or seed that fails with mutant `name`, or with none if that is empty.
+    fn simulate(&self, name: &str, what: &str, rotate: bool) -> Catch {
+        let mut command = Command::new(self.root.join("target/release/quorate-lab"));
+        command.env(VARIABLE, name).args(["sim", "--max-failures=1", what]);
+        command.arg(format!("--threads={}", self.threads)).args(rotate.then_some("--rotate"));
+        complaint(&command.output()?, &["seed ", "schedule "])
+    }
+
+    /// The schedules take one thread, so several mutants meet them at once.
+    fn run_schedules<'a>(&self, names: Vec<&'a str>) -> BTreeMap<&'a str, Catch> {
+        let (queue, catches) = (Mutex::new(names), Mutex::new(BTreeMap::new()));
+        let next = || queue.lock().expect("nothing panics").pop();
+        thread::scope(|scope| {
+            for _ in 0..self.threads.get() {
+                scope.spawn(|| {
+                    while let Some(name) = next() {
+                        let catch = self.simulate(name, "--directed", false);
+                        catches.lock().expect("nothing panics").insert(name, catch);
+                    }
+                });
+            }
+        });
+        catches.into_inner().expect("nothing panics")
+    }
+
+    /// The tests that `arguments` name, if they pass without mutant `name` and fail with it.
+    fn test(&self, name: &str, arguments: &str) -> Catch {
+        let run = |name| self.cargo("test").args(arguments.split(' ')).env(VARIABLE, name).output();
+        let control = complaint(&run("")?, &["test result: FAILED"])?;
+        ensure!(control.is_none(), "the unbroken source fails `cargo test {arguments}`");
+        let catch = complaint(&run(name)?, &["test result: FAILED"])?;
+        Ok(catch.map(|_| format!("cargo test {arguments}")))
+    }
 }
 
 impl Args {
@@ -145,54 +218,34 @@ impl Args {
             ensure!(mutants.contains_key(name), "mutants.toml has no mutant called {name:?}");
         }
         mutants.retain(|name, _| self.names.is_empty() || self.names.contains(name));
-        let lab = self.build()?;
-        let control = self.hunt(&lab, "", self.seeds.min(500), false)?;
+        let threads = self.threads.map_or_else(thread::available_parallelism, Ok)?;
+        let copy = Workshop::build(&self.source, threads)?;
+
+        let simulated = mutants.iter().filter(|(_, mutant)| mutant.test.is_none());
+        let names = simulated.map(|(name, _)| name.as_str()).chain([""]);
+        let mut directed = copy.run_schedules(names.collect());
+        let mut hunt = |name: &str, seeds: u64, rotate| match directed.remove(name) {
+            Some(Ok(None)) | None => copy.simulate(name, &format!("--seeds=0..{seeds}"), rotate),
+            Some(caught) => caught,
+        };
+        let control = hunt("", self.seeds.min(500), false)?;
         ensure!(control.is_none(), "the unbroken protocol fails: {control:?}");
         let mut escaped = Vec::new();
-        for (name, Mutant { rule, rotate, .. }) in mutants {
-            match self.hunt(&lab, &name, self.seeds, rotate)? {
+        for (name, Mutant { rule, rotate, test, .. }) in &mutants {
+            let catch = match test {
+                Some(arguments) => copy.test(name, arguments)?,
+                None => hunt(name, self.seeds, *rotate)?,
+            };
+            match catch {
                 Some(catch) => println!("caught   {name:<28} {catch}"),
                 None => {
                     println!("ESCAPED  {name:<28} {rule}");
-                    escaped.push(name);
+                    escaped.push(name.as_str());
                 }
             }
         }
         ensure!(escaped.is_empty(), "nothing caught {}", escaped.join(", "));
         Ok(())
-    }
-
-    /// Builds this program around the mutants, and returns its path.
-    fn build(&self) -> anyhow::Result<PathBuf> {
-        let (replaced, copy) = (mutated(&self.source)?, self.source.join("target/mutants"));
-        mirror(&self.source, &copy, &replaced)?;
-        eprintln!("building in {}", copy.display());
-        let build =
-            ["build", "--quiet", "--release", "--package=quorate-lab", "--target-dir=target"];
-        let built = Command::new("cargo").args(build).current_dir(&copy).output()?;
-        ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
-        Ok(copy.join("target/release/quorate-lab"))
-    }
-
-    /// What catches the mutant first: a directed schedule, or else a seed.
-    fn hunt(
-        &self,
-        lab: &Path,
-        name: &str,
-        seeds: u64,
-        rotate: bool,
-    ) -> anyhow::Result<Option<String>> {
-        let simulate = |what: String| {
-            let mut command = Command::new(lab);
-            command.env(VARIABLE, name).args(["sim", "--max-failures=1", &what]);
-            command.args(self.threads.map(|threads| format!("--threads={threads}")));
-            command.args(rotate.then_some("--rotate"));
-            complaint(&command.output()?, &["seed ", "schedule "])
-        };
-        match simulate("--directed".into())? {
-            None => simulate(format!("--seeds=0..{seeds}")),
-            caught => Ok(caught),
-        }
     }
 }
 

@@ -97,6 +97,10 @@ pub struct Group {
     pub replicas: Vec<Replica<Memory>>,
     pub disks: Vec<Memory>,
     pub script: Script,
+    /// How long a disk takes over a commit.
+    pub commit_time: Micros,
+    /// The most bytes of ciphertext that one commit has had.
+    pub largest_commit: usize,
     tuning: Tuning,
     in_flight: BTreeMap<(Micros, u64), (usize, Event)>,
     serial: u64,
@@ -128,6 +132,8 @@ impl Group {
             replicas: Vec::new(),
             disks: (0..4).map(|_| Memory::default()).collect(),
             script: Box::new(|_, _, _| MILLISECOND),
+            commit_time: 0,
+            largest_commit: 0,
             tuning,
             in_flight: BTreeMap::new(),
             serial: FIRST_CALLER,
@@ -235,8 +241,13 @@ impl Group {
             Output::Connect(to, _) => self.dial(from, self.member(to)),
             Output::Close(session) => self.closed.push(session),
             Output::Commit(commit, _) => {
+                let bytes = commit.records.iter().map(|held| held.record.ciphertext.len()).sum();
+                self.largest_commit = self.largest_commit.max(bytes);
                 self.disks[from].commit(commit);
-                self.tell(from, Event::Committed(Ok(())));
+                match self.commit_time {
+                    0 => self.tell(from, Event::Committed(Ok(()))),
+                    time => self.post(time, from, Event::Committed(Ok(()))),
+                }
             }
             other => panic!("{other:?}"),
         }

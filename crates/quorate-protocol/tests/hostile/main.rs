@@ -1,8 +1,10 @@
-//! What a liar, a stranger the operator or another namespace's writer can do that the simulator's
+//! What a liar, a stranger, the operator or another namespace's writer can do that the simulator's
 //! checks of answers would miss.
 
+mod backlog;
 mod floods;
 mod group;
 mod namespaces;
 mod operator;
 mod repair;
+mod revocations;

@@ -1,0 +1,55 @@
+//! A revoked credential, against a replica that has lost its disk.
+
+use quorate_protocol::batch::Item;
+use quorate_protocol::credential::Revocation;
+use quorate_protocol::crypto::Signed;
+use quorate_protocol::fact::Fact;
+use quorate_protocol::record::{Key, Version};
+use quorate_protocol::storage::Storage;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::{Denial, Reply, Request};
+
+use crate::group::{Group, OPERATOR, Writer, id, key};
+
+/// Saves a record, revokes its writer, and wipes member 3. Returns as soon as that votes again.
+fn revoked_then_rebuilt() -> (Group, Writer) {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let revocation = Revocation(writer.credential.holder());
+    let revocation = Signed::new(&group.map.cluster, &key(101), revocation);
+    let revoked = Fact::Revoked(Box::new((writer.credential.admission.clone(), revocation)));
+    for member in 0..4 {
+        let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+        let item = Item { id: id(1), version, bid: None, ciphertext: "value".into() };
+        let caller = writer.call(&mut group, member);
+        group.send(caller, writer.write(item));
+    }
+    group.run(10 * MILLISECOND);
+    for member in 0..4 {
+        let operator = group.call(member, key(OPERATOR).public(), None);
+        group.send(operator, Request::Learn(revoked.clone()));
+    }
+    group.run(10 * MILLISECOND);
+
+    group.wipe(3);
+    let deadline = group.now + 10 * SECOND;
+    while !group.is_voting(3) {
+        assert!(group.now < deadline, "it never merged");
+        group.run(MILLISECOND);
+    }
+    (group, writer)
+}
+
+#[test]
+fn a_rebuilt_replica_knows_a_revocation_before_it_votes() {
+    let (mut group, writer) = revoked_then_rebuilt();
+    let caller = group.call(3, writer.key.public(), Some(writer.credential));
+    assert_eq!(group.replies(caller), [Reply::Denied(Denial::Revoked)]);
+}
+
+#[test]
+fn a_rebuilt_replica_takes_what_a_revoked_writer_had_saved() {
+    let (group, writer) = revoked_then_rebuilt();
+    let record = group.disks[3].record(&Key { namespace: writer.namespace, id: id(1) }).unwrap();
+    assert_eq!(record.expect("it is saved").ciphertext, "value");
+}
