@@ -28,6 +28,7 @@ pub(crate) fn command(arguments: &[Bytes]) -> Reply {
         [word] if is(word, "list") => {
             Reply::Array(COMMANDS.iter().map(|command| Reply::text(command.name)).collect())
         }
+        [word, ..] if is(word, "count") => Reply::wrong_arity("command|count"),
         [word, ..] if is(word, "docs") => Reply::Map(Vec::new()),
         [word, ..] => unknown_subcommand(word),
     }
@@ -35,15 +36,18 @@ pub(crate) fn command(arguments: &[Bytes]) -> Reply {
 
 /// Name, arity, flags, first key, last key and step, then four lists that are empty here.
 fn entry(command: &Command) -> Reply {
-    let keys = match command.handler {
-        Handler::Key(_) => [1, 1, 1],
-        Handler::Keys(..) => [1, -1, 1],
-        Handler::Local(_) => [0, 0, 0],
+    let (keys, action) = match &command.handler {
+        // Every such command takes a number, if it takes anything after its key.
+        Handler::Key(parse) => ([1, 1, 1], parse(&["0".into()]).ok()),
+        Handler::Keys(action, _) => ([1, -1, 1], Some(action.clone())),
+        Handler::Local(_) => ([0, 0, 0], None),
     };
-    let none = Reply::Array(Vec::new());
-    let mut fields = vec![Reply::text(command.name), Reply::Integer(command.arity), none.clone()];
+    // Clients and proxies go by these flags to route a command, or to send it again.
+    let flag = action.map(|action| if action.is_read() { "readonly" } else { "write" });
+    let flags = Reply::Array(flag.into_iter().map(Reply::Status).collect());
+    let mut fields = vec![Reply::text(command.name), Reply::Integer(command.arity), flags];
     fields.extend(keys.map(Reply::Integer));
-    fields.resize(10, none);
+    fields.resize(10, Reply::Array(Vec::new()));
     Reply::Array(fields)
 }
 

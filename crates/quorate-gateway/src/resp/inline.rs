@@ -5,7 +5,7 @@ use bytes::Bytes;
 /// Appends the line's words, or returns `None` if its quotes are unbalanced.
 pub(super) fn split(mut line: &[u8], words: &mut Vec<Bytes>) -> Option<()> {
     loop {
-        line = line.trim_ascii_start();
+        line = &line[line.iter().take_while(|byte| is_blank(byte)).count()..];
         if line.is_empty() {
             return Some(());
         }
@@ -19,15 +19,14 @@ fn take_word<'a>(mut line: &'a [u8], word: &mut Vec<u8>) -> Option<&'a [u8]> {
     let mut quote = None;
     loop {
         let (byte, rest) = match (quote, line) {
-            (None, []) => return Some(line),
-            (None, [space, ..]) if space.is_ascii_whitespace() => return Some(line),
+            (None, [] | [b' ' | b'\t' | b'\r' | b'\n', ..]) => return Some(line),
             (None, [opening @ (b'"' | b'\''), rest @ ..]) => {
                 (quote, line) = (Some(*opening), rest);
                 continue;
             }
             (Some(_), []) => return None,
             (Some(opening), [closing, rest @ ..]) if *closing == opening => {
-                return rest.first().is_none_or(u8::is_ascii_whitespace).then_some(rest);
+                return rest.first().is_none_or(is_blank).then_some(rest);
             }
             (Some(b'"'), [b'\\', b'x', high, low, rest @ ..])
                 if let Some(byte) = hex(*high, *low) =>
@@ -41,6 +40,11 @@ fn take_word<'a>(mut line: &'a [u8], word: &mut Vec<u8>) -> Option<&'a [u8]> {
         word.push(byte);
         line = rest;
     }
+}
+
+/// C's `isspace`. Redis skips these between words, but a form feed or vertical tab ends none.
+fn is_blank(byte: &u8) -> bool {
+    matches!(byte, b' ' | b'\t'..=b'\r')
 }
 
 fn hex(high: u8, low: u8) -> Option<u8> {
@@ -61,6 +65,13 @@ fn unescape(byte: u8) -> u8 {
 #[cfg(test)]
 mod tests {
     use super::split;
+
+    #[test]
+    fn a_form_feed_does_not_make_one_key_two() {
+        let mut words = Vec::new();
+        split(b"\x0b\x0cdel a\x0cb 'c'\x0b\r\n", &mut words).unwrap();
+        assert_eq!(words, ["del", "a\x0cb", "c"]);
+    }
 
     #[test]
     fn quoting_follows_redis() {

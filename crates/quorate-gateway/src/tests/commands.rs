@@ -67,7 +67,9 @@ async fn handshakes_are_answered() {
         ),
         ("CLIENT GETNAME|CLIENT SETNAME me|CLIENT GETNAME|CLIENT ID", "$-1|+OK|$2|me|:7|"),
         ("CLIENT SETINFO LIB-NAME x|COMMAND DOCS|CONFIG GET s?v*", "+OK|*0|*2|$4|save|$0||"),
-        ("COMMAND INFO mget z", "*2|*10|$4|mget|:-2|*0|:1|:-1|:1|*0|*0|*0|*0|$-1|"),
+        ("COMMAND INFO mget z", "*2|*10|$4|mget|:-2|*1|+readonly|:1|:-1|:1|*0|*0|*0|*0|$-1|"),
+        ("COMMAND INFO decrby", "*1|*10|$6|decrby|:3|*1|+write|:1|:1|:1|*0|*0|*0|*0|"),
+        ("COMMAND COUNT z", "-ERR wrong number of arguments for 'command|count' command|"),
         ("INFO persistence", "$26|# Persistence|loading:0||"),
         ("QUIT|PING", "+OK|"),
     ];
