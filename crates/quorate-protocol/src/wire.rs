@@ -17,7 +17,7 @@ use crate::fact::{Fact, Topic};
 use crate::incarnation::{Incarnation, Override, Standing};
 use crate::map::{Epoch, SignedMap, SlotSet};
 use crate::merkle::Path;
-use crate::proposal::{Ballot, Proposal};
+use crate::proposal::{Ballot, Bid, Proposal};
 use crate::record::{Fingerprint, Height, Id, Key, Namespace, Proof, Record, Stamp, Version};
 use crate::rotation::Decree;
 use crate::status::Status;
@@ -193,11 +193,13 @@ pub enum Reply {
     },
     /// The promise. `proposals` are those accepted on the record shown or later bases, and on the
     /// base pursued. `forgotten` says that it may have dropped one that the pursuit needs.
+    /// `accepted` names one that it has voted for, on a base that its record does not exceed.
     Promised {
         request: RequestId,
         answer: Answer,
         proposals: Vec<Proposal>,
         forgotten: bool,
+        accepted: Option<Bid>,
     },
     /// It has promised this higher ballot.
     Outbid {
@@ -254,6 +256,20 @@ pub enum Reply {
         proposals: Vec<Proposal>,
         gaps: Option<Vec<Namespace>>,
     },
+    /// News for a prepare, whose answer is still to come.
+    Notice {
+        request: RequestId,
+        notice: Notice,
+    },
+}
+
+/// What a replica tells a proposer that waits in line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Notice {
+    /// An older ballot has just been given its turn.
+    Moving,
+    /// It has stored this successor of the base pursued.
+    Decided(Stamp),
 }
 
 /// A `None` takes one byte here and about 200 in memory, so the frame's limit is not enough.
@@ -279,6 +295,7 @@ impl Reply {
             | Self::Written { request, .. }
             | Self::Promised { request, .. }
             | Self::Outbid { request, .. }
+            | Self::Notice { request, .. }
             | Self::Facts { request, .. }
             | Self::Page { request, .. }
             | Self::Audited { request, .. }

@@ -63,6 +63,7 @@ const CATALOG: &[(&str, &dyn Attack)] = &[
     ("replayed-proposals", &paxos::ReplayedProposals),
     ("raised-ballots", &paxos::RaisedBallots),
     ("proposal-as-record", &paxos::ProposalAsRecord),
+    ("false-notices", &paxos::FalseNotices),
     ("stale", &reads::Stale),
     ("lagging", &reads::Lagging),
     ("absent", &reads::Absent),

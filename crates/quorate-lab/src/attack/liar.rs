@@ -279,8 +279,11 @@ impl<M: Machine> Liar<M> {
             }
             _ => {}
         }
-        let Some((request, Pending { question, attacks, delay })) =
-            request.and_then(|request| session.pending.remove_entry(&request))
+        let pending = |request| match honest {
+            Reply::Notice { .. } => Some((request, *session.pending.get(&request)?)),
+            _ => session.pending.remove_entry(&request),
+        };
+        let Some((request, Pending { question, attacks, delay })) = request.and_then(pending)
         else {
             return self.outbox.send_in(id, None, Output::Reply(id, honest));
         };

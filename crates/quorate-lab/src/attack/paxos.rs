@@ -1,9 +1,9 @@
 //! Lies about promises and proposals.
 
 use quorate_protocol::proposal::{Ballot, Proposal};
-use quorate_protocol::record::Record;
+use quorate_protocol::record::{Record, Stamp};
 use quorate_protocol::time::SECOND;
-use quorate_protocol::wire::{Answer, Prepare, Reply, Request};
+use quorate_protocol::wire::{Answer, Notice, Prepare, Reply, Request};
 
 use super::catalog::{Attack, Diversion, Lie, Need};
 use super::scene::{Question, Scene};
@@ -25,7 +25,13 @@ impl Attack for FalsePromises {
             return None;
         };
         let (request, answer, proposals) = (*request, answer.clone(), Vec::new());
-        Some(Lie::Instead(Reply::Promised { request, answer, proposals, forgotten: false }))
+        Some(Lie::Instead(Reply::Promised {
+            request,
+            answer,
+            proposals,
+            forgotten: false,
+            accepted: None,
+        }))
     }
 }
 
@@ -48,11 +54,12 @@ impl Attack for FalseOutbid {
     }
 }
 
-/// The honest promise, with other proposals.
+/// The honest promise, with other proposals. It claims to have accepted the last of them.
 fn promise(honest: &Reply, proposals: Vec<Proposal>, forgotten: bool) -> Option<Lie> {
     let Reply::Promised { request, answer, .. } = honest else { return None };
     let (request, answer) = (*request, answer.clone());
-    Some(Lie::Instead(Reply::Promised { request, answer, proposals, forgotten }))
+    let accepted = proposals.last().map(|proposal| proposal.bid);
+    Some(Lie::Instead(Reply::Promised { request, answer, proposals, forgotten, accepted }))
 }
 
 /// Says that it has forgotten its proposals, to clients and to a slot's new owners.
@@ -127,6 +134,22 @@ impl Attack for ProposalAsRecord {
             return Some(Lie::Instead(Reply::Holds { request, answer }));
         }
         scene.as_if_holding(Some(&record.into()), honest).map(Lie::Instead)
+    }
+
+    fn needs(&self) -> Option<Need> {
+        Some(Need::Proposals)
+    }
+}
+
+/// Tells a proposer that its line moves, or that an old proposal was chosen.
+pub struct FalseNotices;
+
+impl Attack for FalseNotices {
+    fn tamper(&self, scene: &mut Scene, _: &Reply) -> Option<Lie> {
+        let Proposal { version, ciphertext, .. } = old_proposal(scene)?;
+        let decided = Notice::Decided(Stamp::of(version, &ciphertext));
+        let notice = scene.pick(&[decided, decided, decided, Notice::Moving]);
+        Some(Lie::Before(Reply::Notice { request: scene.request, notice }))
     }
 
     fn needs(&self) -> Option<Need> {

@@ -72,6 +72,7 @@ pub(super) fn request_of(reply: &Reply) -> Option<RequestId> {
         | Reply::Written { request, .. }
         | Reply::Promised { request, .. }
         | Reply::Outbid { request, .. }
+        | Reply::Notice { request, .. }
         | Reply::Facts { request, .. }
         | Reply::Superseded { request, .. }
         | Reply::Page { request, .. }
@@ -142,7 +143,13 @@ impl Scene<'_> {
             }
             (Question::Prepare(_, want), Reply::Promised { .. }) => {
                 let answer = show(record, want);
-                Reply::Promised { request, answer, proposals: Vec::new(), forgotten: false }
+                Reply::Promised {
+                    request,
+                    answer,
+                    proposals: Vec::new(),
+                    forgotten: false,
+                    accepted: None,
+                }
             }
             _ => return None,
         })

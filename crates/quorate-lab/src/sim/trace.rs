@@ -64,8 +64,15 @@ impl fmt::Display for Brief<'_> {
             Packet::Reply(Reply::Written { request, outbid, .. }) => {
                 write!(f, "Written {request} outbid {outbid:?}")
             }
-            Packet::Reply(Reply::Promised { request, answer: held, proposals, forgotten }) => {
+            Packet::Reply(Reply::Promised {
+                request,
+                answer: held,
+                proposals,
+                forgotten,
+                accepted,
+            }) => {
                 write!(f, "Promised {request} {} forgotten {forgotten}", answer(held))?;
+                write!(f, " accepted {:?}", accepted.map(|bid| bid.ballot.time))?;
                 proposals.iter().try_for_each(|p| {
                     write!(f, " {} at {}", value(&p.version, &p.ciphertext), p.bid.ballot.time)
                 })

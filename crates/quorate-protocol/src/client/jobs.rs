@@ -10,12 +10,21 @@ use crate::time::Micros;
 /// Never reused, so a round whose job has ended reports to nobody.
 pub(super) type JobId = u64;
 
+/// How an update's deadline moves while it advances in a line.
+#[derive(Clone, Copy)]
+pub(super) struct Patience {
+    /// What it is given anew, each time.
+    pub(super) timeout: Micros,
+    pub(super) latest: Micros,
+}
+
 pub(super) enum Job {
     /// A caller's operation.
     Operation {
         token: Token,
         id: Id,
         deadline: Micros,
+        patience: Patience,
         /// Whether something has been signed that could make it take effect.
         may_apply: bool,
     },
@@ -42,13 +51,15 @@ pub(super) struct Jobs {
     pub(super) next_deadline: Micros,
     /// Ended steps, for the updates to act on.
     pub(super) news: Vec<(Id, News)>,
+    /// Keys whose updates are advancing in a line.
+    pub(super) advancing: Vec<Id>,
     pub(super) done: Vec<Output>,
 }
 
 impl Jobs {
     pub(super) fn new(seed: u64) -> Self {
-        let (news, done) = (Vec::new(), Vec::new());
-        Self { open: table(seed), last: 0, next_deadline: Micros::MAX, news, done }
+        let (news, advancing, done) = Default::default();
+        Self { open: table(seed), last: 0, next_deadline: Micros::MAX, news, advancing, done }
     }
 
     pub(super) fn count(&self) -> usize {
@@ -81,6 +92,13 @@ impl Jobs {
         let Some(Job::Operation { may_apply, .. }) = self.open.get_mut(&job) else { return false };
         *may_apply = may;
         true
+    }
+
+    /// Gives an operation its timeout anew, as far as its caller allows.
+    pub(super) fn renew(&mut self, job: JobId, now: Micros) {
+        if let Some(Job::Operation { deadline, patience, .. }) = self.open.get_mut(&job) {
+            *deadline = now.saturating_add(patience.timeout).min(patience.latest);
+        }
     }
 
     pub(super) fn succeed(&mut self, job: JobId, success: Success) {

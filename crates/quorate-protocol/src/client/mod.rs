@@ -26,6 +26,8 @@ mod task;
 mod update;
 mod write;
 
+use std::ops::RangeInclusive;
+
 use rand::rngs::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 
@@ -39,7 +41,7 @@ use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
 use crate::wire::{Reply, Request, RequestId};
 use context::{Ballots, Context};
-use jobs::{Job, JobId, Jobs, News};
+use jobs::{Job, JobId, Jobs, News, Patience};
 use links::{Links, Session};
 use prepare::Prepare;
 use probe::Probe;
@@ -120,8 +122,25 @@ impl<C: Cipher> Client<C> {
         operation: Operation,
         deadline: Micros,
     ) {
+        self.submit_patiently(now, token, id, operation, deadline..=deadline);
+    }
+
+    /// Begins an operation whose deadline is the start of `deadlines`. An update's moves toward
+    /// their end for as long as f+1 replicas say that it is advancing in its key's line.
+    pub fn submit_patiently(
+        &mut self,
+        now: Now,
+        token: Token,
+        id: Id,
+        operation: Operation,
+        deadlines: RangeInclusive<Micros>,
+    ) {
         self.cx.now = now;
-        let job = self.cx.jobs.open(Job::Operation { token, id, deadline, may_apply: false });
+        let (deadline, latest) = deadlines.into_inner();
+        let timeout = deadline.saturating_sub(now.steady);
+        let patience = Patience { timeout, latest: latest.max(deadline) };
+        let job =
+            self.cx.jobs.open(Job::Operation { token, id, deadline, patience, may_apply: false });
         let may_write = self.cx.credential.grant.body.role == Role::Writer;
         match operation {
             _ if self.cx.jobs.count() > self.cx.tuning.max_in_flight => {
@@ -364,6 +383,9 @@ impl<C: Cipher> Client<C> {
     }
 
     fn run_updates(&mut self) {
+        while let Some(id) = self.cx.jobs.advancing.pop() {
+            self.updates.get(&id).inspect(|updates| updates.renew(&mut self.cx));
+        }
         loop {
             while let Some((job, id)) = self.cx.uncarried.pop() {
                 self.updates_of(id).push(job, Box::new(|_| None));

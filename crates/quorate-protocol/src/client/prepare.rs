@@ -1,5 +1,7 @@
 //! The first round of an update: Paxos's prepare, which is also the update's read.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
 
 use super::context::Context;
@@ -8,10 +10,10 @@ use super::round::Round;
 use super::sightings::Sightings;
 use super::{Cause, Cipher, Progress};
 use crate::map::GroupId;
-use crate::proposal::{Ballot, Proposal};
+use crate::proposal::{Ballot, Bid, Proposal};
 use crate::record::{Stamp, Version};
 use crate::time::{MILLISECOND, Micros};
-use crate::wire::{self, Answer, Pursuit, Request, Want};
+use crate::wire::{self, Answer, Notice, Pursuit, Request, Want};
 
 /// A version and ciphertext that could follow a base.
 pub(super) type Successor = (Version, Bytes);
@@ -25,6 +27,8 @@ pub(super) struct Base {
     pub(super) instance: Version,
     /// Whether 2f+1 hold it or higher, so that it may be returned as read.
     pub(super) is_saved: bool,
+    /// Whether it is a chosen proposal, which may be stored nowhere yet.
+    pub(super) is_proposal: bool,
     /// The proposal that must be finished first.
     pub(super) unfinished: Option<Successor>,
 }
@@ -73,7 +77,7 @@ impl Rebuff {
 
 enum Stance {
     Unknown,
-    Promised { proposals: Vec<Proposal>, asked_for_record: bool },
+    Promised { proposals: Vec<Proposal>, accepted: Option<Bid>, asked_for_record: bool },
     Forgotten,
     Outbid(Ballot),
     Lied,
@@ -87,6 +91,10 @@ pub(super) struct Prepare {
     asked_for_value: bool,
     /// When 2f+1 had first replied.
     quorate_at: Option<Micros>,
+    /// The members that have said that the line moves, since that was last believed.
+    moving: BTreeSet<usize>,
+    /// The successor that each member says the pursued base has.
+    decided: BTreeMap<usize, Stamp>,
 }
 
 impl Prepare {
@@ -99,7 +107,16 @@ impl Prepare {
         round.wide = true;
         let stances = round.seats.iter().map(|_| Stance::Unknown).collect();
         let sightings = Sightings::new(cx, request.id, round.group);
-        Self { job, request, sightings, stances, asked_for_value: false, quorate_at: None }
+        Self {
+            job,
+            request,
+            sightings,
+            stances,
+            asked_for_value: false,
+            quorate_at: None,
+            moving: BTreeSet::new(),
+            decided: BTreeMap::new(),
+        }
     }
 
     pub(super) fn forget(&mut self, place: usize) {
@@ -113,6 +130,7 @@ impl Prepare {
         answer: Answer,
         proposals: Vec<Proposal>,
         forgotten: bool,
+        accepted: Option<Bid>,
     ) -> bool {
         if !matches!(self.stances[place], Stance::Unknown) {
             return true;
@@ -123,7 +141,7 @@ impl Prepare {
         self.stances[place] = match (is_sound, forgotten) {
             (false, _) => Stance::Lied,
             (true, true) => Stance::Forgotten,
-            (true, false) => Stance::Promised { proposals, asked_for_record: false },
+            (true, false) => Stance::Promised { proposals, accepted, asked_for_record: false },
         };
         is_sound
     }
@@ -134,6 +152,18 @@ impl Prepare {
             self.stances[place] = if is_sound { Stance::Outbid(promised) } else { Stance::Lied };
         }
         is_sound
+    }
+
+    /// A notice is believed once f+1 have given it, since one of those is honest.
+    pub(super) fn notice(&mut self, cx: &mut Context<impl Cipher>, place: usize, notice: Notice) {
+        match notice {
+            Notice::Decided(stamp) => drop(self.decided.insert(place, stamp)),
+            Notice::Moving => drop(self.moving.insert(place)),
+        }
+        if self.moving.len() > cx.faults() {
+            self.moving.clear();
+            cx.jobs.advancing.push(self.request.id);
+        }
     }
 
     /// Takes the answer to a later read, which counts only from a member that has promised.
@@ -177,21 +207,56 @@ impl Prepare {
         }
     }
 
-    /// The base is the highest authentic record, once 2f+1 that promised are known not to exceed
-    /// it. Those have shown every proposal that they accepted on it.
+    /// The proposals that members say they have accepted, with those members' places.
+    fn accepts(&self) -> impl Iterator<Item = (usize, &Proposal)> {
+        self.stances.iter().enumerate().filter_map(|(place, stance)| {
+            let Stance::Promised { proposals, accepted: Some(bid), .. } = stance else {
+                return None;
+            };
+            Some((place, proposals.iter().find(|proposal| proposal.bid == *bid)?))
+        })
+    }
+
+    /// The latest proposal of this generation that so many members say they have accepted.
+    fn accepted_by(&self, cx: &Context<impl Cipher>, members: usize) -> Option<&Proposal> {
+        let each = || self.accepts().map(|(_, proposal)| proposal);
+        each()
+            .filter(|proposal| !cx.generations.is_old(&proposal.version))
+            .filter(|proposal| each().filter(|other| other == proposal).count() >= members)
+            .max_by_key(|proposal| proposal.version)
+    }
+
+    /// How many that promised are known to have held `stamp` or a lower record.
+    fn at_most(&self, stamp: &Stamp) -> usize {
+        let below = self.accepts().filter(|(_, proposal)| proposal.bid.base < stamp.version);
+        let places = below.map(|(place, _)| place).chain(self.sightings.at_most(stamp));
+        places.collect::<BTreeSet<_>>().len()
+    }
+
+    /// The base is the highest authentic record or chosen proposal, once 2f+1 that promised are
+    /// known not to exceed it. Those have shown every proposal that they accepted on it.
     fn find_base(&mut self, cx: &mut Context<impl Cipher>, group: GroupId) -> Option<News> {
         let quorum = cx.quorum();
+        let chosen = self.accepted_by(cx, quorum).map(|p| (p.version, p.ciphertext.clone()));
+        let chosen = chosen.map(|(version, ciphertext)| self.sightings.shown(version, ciphertext));
         let (stamp, index) =
             self.sightings.in_order().into_iter().rev().find(|(stamp, index)| {
-                self.sightings.at_most(stamp).count() >= quorum
-                    && self.sightings.is_authentic(cx, *index)
+                self.at_most(stamp) >= quorum
+                    && (chosen == Some(*index) || self.sightings.is_authentic(cx, *index))
             })?;
+        // The last turn's proposal is probably chosen. Learning so is cheaper than finishing it.
+        if self.accepted_by(cx, cx.faults() + 1).is_some_and(|later| later.version > stamp.version)
+            && self.quorate_at.is_none_or(|since| cx.now.steady < since + Rebuff::grace(cx, group))
+        {
+            return None;
+        }
         let instance = stamp.version.max(cx.generations.origin());
         let unfinished = self.highest_on(cx, group, instance).map(|p| (p.version, p.ciphertext));
-        if self.sightings.at_most(&stamp).count() < quorum {
+        if self.at_most(&stamp) < quorum {
             return None;
         }
         let is_saved = self.sightings.at_least(&stamp).count() >= quorum;
+        let is_proposal = chosen == Some(index);
         let plaintext = match self.sightings.open(cx, index) {
             Ok(plaintext) => plaintext,
             // A thief's rubbish must not stop a rotation. It stays unreadable.
@@ -199,7 +264,8 @@ impl Prepare {
             Err(cause) => return Some(News::Failed(cause)),
         };
         let ciphertext = self.sightings.ciphertext(index);
-        let base = Base { stamp, ciphertext, plaintext, instance, is_saved, unfinished };
+        let base =
+            Base { stamp, ciphertext, plaintext, instance, is_saved, is_proposal, unfinished };
         Some(News::Prepared(Prepared::Base(Box::new(base))))
     }
 
@@ -211,6 +277,10 @@ impl Prepare {
         group: GroupId,
         pursuit: Pursuit,
     ) -> Option<News> {
+        let tellers = |stamp: &Stamp| self.decided.values().filter(|told| *told == stamp).count();
+        if let Some(&stamp) = self.decided.values().find(|stamp| tellers(stamp) > cx.faults()) {
+            return Some(News::Prepared(Prepared::Decided(stamp)));
+        }
         for (stamp, index) in self.sightings.in_order() {
             if stamp.version.follows(&pursuit.base) && self.sightings.is_authentic(cx, index) {
                 return Some(News::Prepared(Prepared::Decided(stamp)));

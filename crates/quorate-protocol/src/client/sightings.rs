@@ -77,7 +77,8 @@ impl Sightings {
         })
     }
 
-    fn shown(&mut self, version: Version, ciphertext: Bytes) -> usize {
+    /// The index of the candidate with these contents.
+    pub(super) fn shown(&mut self, version: Version, ciphertext: Bytes) -> usize {
         let is_same =
             |(stamp, known): &(Stamp, Bytes)| stamp.version == version && *known == ciphertext;
         let known = self.candidates.iter().position(|c| c.contents.as_ref().is_some_and(is_same));

@@ -52,6 +52,11 @@ impl Task {
     /// Takes a reply from a member whose answers count.
     pub(super) fn hear(&mut self, cx: &mut Context<impl Cipher>, place: usize, reply: Reply) {
         self.sync(cx);
+        if let (Question::Prepare(prepare), Reply::Notice { notice, .. }) =
+            (&mut self.question, &reply)
+        {
+            return prepare.notice(cx, place, *notice);
+        }
         if !self.round.replied(place) {
             return;
         }
@@ -73,9 +78,10 @@ impl Task {
                 probe.answer(place, header);
                 true
             }
-            (Question::Prepare(prepare), Reply::Promised { answer, proposals, forgotten, .. }) => {
-                prepare.promised(place, answer, proposals, forgotten)
-            }
+            (
+                Question::Prepare(prepare),
+                Reply::Promised { answer, proposals, forgotten, accepted, .. },
+            ) => prepare.promised(place, answer, proposals, forgotten, accepted),
             (Question::Prepare(prepare), Reply::Outbid { promised, .. }) => {
                 prepare.outbid(place, promised)
             }

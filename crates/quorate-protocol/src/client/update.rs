@@ -105,6 +105,13 @@ impl Updates {
         self.prepare(cx, 0)
     }
 
+    /// Moves the deadlines of all that wait for the key, which is advancing in its line.
+    pub(super) fn renew(&self, cx: &mut Context<impl Cipher>) {
+        for rider in self.riders.iter().chain(&self.queue) {
+            cx.jobs.renew(rider.job, cx.now.steady);
+        }
+    }
+
     fn begin_step(&mut self, cx: &mut Context<impl Cipher>) -> JobId {
         *self.step.insert(cx.jobs.open(Job::Step(self.id)))
     }
@@ -220,10 +227,13 @@ impl Updates {
                 if let Some(next) = self.cross(cx, &mut base) {
                     return next;
                 }
-                let Base { instance: base, plaintext, is_saved, unfinished, .. } = *base;
+                let record = (base.stamp.version, base.ciphertext.clone());
+                let Base { instance: base, plaintext, is_saved, is_proposal, unfinished, .. } =
+                    *base;
                 match (self.evaluate(cx, plaintext), unfinished) {
                     (None, _) if is_saved => self.succeed(cx, None),
                     // A comparison that fails is a read, and must leave its value saved like one.
+                    (None, _) if is_proposal => self.store_again(cx, base, record),
                     (None, _) => {
                         self.release(cx);
                         Next::Read(self.begin_step(cx))
@@ -257,6 +267,18 @@ impl Updates {
         let successor = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
         self.stake(cx, base, &successor);
         self.send(cx, Some(base), successor)
+    }
+
+    /// Gives up the turn, and ends the riders once `record` is saved.
+    fn store_again(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        base: Version,
+        record: Successor,
+    ) -> Next {
+        self.stake(cx, base, &record);
+        self.release(cx);
+        self.send(cx, None, record)
     }
 
     /// Makes `successor` the riders' own proposal.

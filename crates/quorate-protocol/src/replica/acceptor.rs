@@ -1,22 +1,22 @@
-//! A Paxos acceptor for each key's successors, and the line in which proposers take turns.
+//! A Paxos acceptor for each key's successors.
 //!
 //! Only proposals on bases that are not yet superseded go to disk. Promises and other proposals
 //! stay in memory, and two bounds for each namespace stand in for those that were dropped or lost.
 //! Ballots up to the *floor* are refused. A pursuit from one up to the *horizon* is told "forgotten".
 
 use std::cmp::Reverse;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use super::SessionId;
+use super::line::{Line, Mail, Suitor, Verdict};
 use super::recall::Recalled;
-use crate::proposal::{Ballot, Proposal};
-use crate::record::{Key, Namespace, Version};
+use crate::proposal::{Ballot, Bid, Proposal};
+use crate::record::{Key, Namespace, Stamp, Version};
 use crate::table::{Table, table};
 use crate::time::{MILLISECOND, Micros, SECOND};
-use crate::wire::{Prepare, Pursuit, RequestId};
+use crate::wire::Pursuit;
 
-const LONGEST_TURN: Micros = 2 * SECOND;
 /// For a proposer whose accept overtook its prepare.
 const DEFAULT_TURN: Micros = 100 * MILLISECOND;
 /// These three are each namespace's own, so that none can use up another's.
@@ -24,33 +24,14 @@ const MAX_SUPERSEDED_BYTES: usize = 64 << 20;
 const MAX_LIVE_BYTES: usize = 64 << 20;
 const MAX_SUITORS: usize = 1 << 17;
 const MAX_IDLE_LINES: usize = 1 << 18;
+/// A promise shows all of a key's live proposals, so none is built on once they weigh this much.
+const MAX_CHAIN_BYTES: usize = 256 << 10;
 
-/// A prepare that has yet to be answered.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Suitor {
-    pub(super) session: SessionId,
-    pub(super) request: RequestId,
-    pub(super) key: Key,
-    pub(super) prepare: Prepare,
-}
-
-/// What to tell a suitor.
-pub(super) enum Verdict {
-    Promised,
-    Outbid(Ballot),
-    /// It left the line, and wants no answer.
-    Left,
-}
-
-/// One key's promise, and who waits for the next.
-struct Line {
-    promised: Ballot,
-    /// Until then the promised ballot has its turn. Turns serve speed only.
-    turn_ends: Micros,
-    /// The version that it has proposed in that turn.
-    proposed: Option<Version>,
-    waiting: BTreeMap<Ballot, Suitor>,
-    used: Micros,
+/// A proposal on a superseded base.
+struct Kept {
+    proposal: Proposal,
+    /// The record that superseded the base, if that was its successor.
+    successor: Option<Stamp>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -75,12 +56,11 @@ pub(super) struct Acceptor {
     lines: Table<Key, Line>,
     bounds: BTreeMap<Namespace, Bounds>,
     live: BTreeMap<(Key, Version), Proposal>,
-    superseded: BTreeMap<(Key, Version), Box<Proposal>>,
+    superseded: BTreeMap<(Key, Version), Box<Kept>>,
     shares: BTreeMap<Namespace, Share>,
     /// When a line with waiters may be able to move.
     timers: BinaryHeap<Reverse<(Micros, Key)>>,
-    /// For the replica to deliver.
-    pub(super) verdicts: Vec<(Suitor, Verdict)>,
+    pub(super) mail: Mail,
 }
 
 fn weight(proposal: &Proposal) -> usize {
@@ -96,7 +76,7 @@ impl Acceptor {
             superseded: BTreeMap::new(),
             shares: BTreeMap::new(),
             timers: BinaryHeap::new(),
-            verdicts: Vec::new(),
+            mail: Mail::default(),
         }
     }
 
@@ -155,6 +135,10 @@ impl Acceptor {
             let lost = recalled.map_or(Micros::MAX, |recalled| recalled.since);
             bounds.horizon = bounds.horizon.max(lost.min(bounds.ceiling));
         }
+        for (key, line) in &mut self.lines {
+            let horizon = self.bounds.get(&key.namespace).map_or(0, |bounds| bounds.horizon);
+            line.horizon = line.horizon.max(horizon);
+        }
     }
 
     /// The namespaces in which it may have dropped a proposal with a ballot after `since`.
@@ -167,17 +151,16 @@ impl Acceptor {
     pub(super) fn start_afresh(&mut self, namespace: Namespace) {
         self.bounds.remove(&namespace);
         for (_, line) in self.lines.extract_if(|key, _| key.namespace == namespace) {
-            self.verdicts.extend(line.waiting.into_values().map(|suitor| (suitor, Verdict::Left)));
+            let left = line.waiting.into_values().map(|suitor| (suitor, Verdict::Left));
+            self.mail.verdicts.extend(left);
         }
     }
 
     fn line(&mut self, now: Micros, key: Key) -> &mut Line {
-        let promised = Ballot::highest_at(self.bounds(&key.namespace).floor);
-        let new =
-            || Line { promised, turn_ends: 0, proposed: None, waiting: BTreeMap::new(), used: 0 };
-        let line = self.lines.entry(key).or_insert_with(new);
-        // A key that stays busy must rise with the floor too, or every pursuit is told "forgotten".
-        (line.promised, line.used) = (line.promised.max(promised), now);
+        let Bounds { floor, horizon, .. } = self.bounds(&key.namespace);
+        let line = self.lines.entry(key).or_insert_with(|| Line::new(floor, horizon));
+        // A pursuit from under the horizon would be told "forgotten".
+        (line.promised, line.used) = (line.promised.max(Ballot::highest_at(line.horizon)), now);
         line
     }
 
@@ -189,31 +172,19 @@ impl Acceptor {
             let promised = line.promised;
             let verdict =
                 if ballot == promised { Verdict::Promised } else { Verdict::Outbid(promised) };
-            return self.verdicts.push((suitor, verdict));
+            return self.mail.verdicts.push((suitor, verdict));
         }
-        let repeated = line.waiting.insert(ballot, suitor);
+        let repeated = line.join(now, suitor);
         let needs_timer = line.waiting.len() == 1 || line.turn_ends <= now;
-        self.verdicts.extend(repeated.map(|earlier| (earlier, Verdict::Left)));
+        self.mail.verdicts.extend(repeated.map(|earlier| (earlier, Verdict::Left)));
         if needs_timer {
             self.advance(now, suitor.key);
         }
     }
 
-    /// Gives the turn to the oldest waiting ballot, if the last turn is over.
     fn advance(&mut self, now: Micros, key: Key) {
-        let Some(line) = self.lines.get_mut(&key) else { return };
-        while let Some(first) = line.waiting.first_entry() {
-            if *first.key() <= line.promised {
-                self.verdicts.push((first.remove(), Verdict::Outbid(line.promised)));
-            } else if line.turn_ends <= now {
-                let suitor = first.remove();
-                (line.promised, line.proposed, line.used) = (suitor.prepare.ballot, None, now);
-                line.turn_ends = now + Micros::from(suitor.prepare.turn).min(LONGEST_TURN);
-                self.verdicts.push((suitor, Verdict::Promised));
-            } else {
-                return self.timers.push(Reverse((line.turn_ends, key)));
-            }
-        }
+        let again = self.lines.get_mut(&key).and_then(|line| line.advance(now, &mut self.mail));
+        self.timers.extend(again.map(|time| Reverse((time, key))));
     }
 
     fn end_turn_if(&mut self, key: &Key, is_over: impl FnOnce(&Line) -> bool) {
@@ -228,13 +199,36 @@ impl Acceptor {
     /// Ends the turn of `ballot`, or takes it out of line.
     pub(super) fn release(&mut self, key: &Key, ballot: &Ballot) {
         let left = self.lines.get_mut(key).and_then(|line| line.waiting.remove(ballot));
-        self.verdicts.extend(left.map(|suitor| (suitor, Verdict::Left)));
+        self.mail.verdicts.extend(left.map(|suitor| (suitor, Verdict::Left)));
         self.end_turn_if(key, |line| line.promised == *ballot);
     }
 
     /// Ends the turn in which `version` was proposed, now that it is stored.
     pub(super) fn stored(&mut self, key: &Key, version: &Version) {
         self.end_turn_if(key, |line| line.proposed == Some(*version));
+    }
+
+    /// Ends the turn of a proposer whose accept it has voted for. The next one is shown that accept,
+    /// and can build on it while the first is still storing it.
+    pub(super) fn accepted(&mut self, key: &Key, bid: Bid) {
+        if self.live(*key, bid.base).is_some_and(|live| live.bid == bid)
+            && self.live_of(*key).map(weight).sum::<usize>() <= MAX_CHAIN_BYTES
+            && let Some(line) = self.lines.get_mut(key)
+        {
+            line.accepted = Some(bid);
+            self.end_turn_if(key, |line| line.promised == bid.ballot);
+        }
+    }
+
+    /// The last such accept, while its proposal is live.
+    pub(super) fn last_accepted(&self, key: Key) -> Option<Bid> {
+        let is_live = |bid: &Bid| self.live(key, bid.base).is_some_and(|live| live.bid == *bid);
+        self.lines.get(&key)?.accepted.filter(is_live)
+    }
+
+    /// Accepts count together only within one epoch and incarnation.
+    pub(super) fn disown_accepts(&mut self) {
+        self.lines.values_mut().for_each(|line| line.accepted = None);
     }
 
     /// Promises the proposal's ballot, or returns the higher one that was promised.
@@ -280,13 +274,13 @@ impl Acceptor {
     ) -> impl Iterator<Item = &Proposal> {
         self.superseded
             .range((after.map_or(Unbounded, Excluded), Unbounded))
-            .map(|(_, kept)| &**kept)
+            .map(|(_, kept)| &kept.proposal)
     }
 
     /// Whether it keeps a superseded proposal that makes this one needless.
     pub(super) fn has_superseded(&self, proposal: &Proposal) -> bool {
         let known = self.superseded.get(&(proposal.key, proposal.bid.base));
-        known.is_some_and(|known| known.bid.ballot >= proposal.bid.ballot)
+        known.is_some_and(|known| known.proposal.bid.ballot >= proposal.bid.ballot)
     }
 
     fn live_of(&self, key: Key) -> impl Iterator<Item = &Proposal> {
@@ -313,6 +307,10 @@ impl Acceptor {
 
     /// Remembers, for a while, a proposal on a superseded base.
     pub(super) fn keep_superseded(&mut self, now: Micros, proposal: Proposal) {
+        self.keep(now, proposal, None);
+    }
+
+    fn keep(&mut self, now: Micros, proposal: Proposal, successor: Option<Stamp>) {
         let place = (proposal.key, proposal.bid.base);
         if self.has_superseded(&proposal) {
             return;
@@ -320,9 +318,15 @@ impl Acceptor {
         let namespace = proposal.key.namespace;
         let share = self.shares.entry(namespace).or_default();
         share.superseded_bytes += weight(&proposal);
-        match self.superseded.insert(place, Box::new(proposal)) {
-            Some(lower) => share.superseded_bytes -= weight(&lower),
-            None => share.superseded_order.push_back((now, place)),
+        match self.superseded.entry(place) {
+            Entry::Occupied(mut kept) => {
+                let lower = std::mem::replace(&mut kept.get_mut().proposal, proposal);
+                share.superseded_bytes -= weight(&lower);
+            }
+            Entry::Vacant(vacancy) => {
+                vacancy.insert(Box::new(Kept { proposal, successor }));
+                share.superseded_order.push_back((now, place));
+            }
         }
         while self.share(namespace).superseded_bytes > MAX_SUPERSEDED_BYTES {
             self.forget_oldest(namespace);
@@ -331,22 +335,26 @@ impl Acceptor {
 
     fn forget_oldest(&mut self, namespace: Namespace) {
         let oldest = self.share(namespace).superseded_order.pop_front();
-        if let Some(proposal) = oldest.and_then(|(_, place)| self.superseded.remove(&place)) {
+        if let Some(kept) = oldest.and_then(|(_, place)| self.superseded.remove(&place)) {
+            let proposal = kept.proposal;
             self.share(namespace).superseded_bytes -= weight(&proposal);
             let bounds = self.bounds.entry(proposal.key.namespace).or_default();
             bounds.horizon = bounds.horizon.max(proposal.bid.ballot.time);
             bounds.floor = bounds.floor.max(bounds.horizon);
+            if let Some(line) = self.lines.get_mut(&proposal.key) {
+                line.horizon = line.horizon.max(proposal.bid.ballot.time);
+            }
         }
     }
 
-    /// Notes that a record at `version` is durable, and returns the bases that it supersedes.
-    pub(super) fn supersede(&mut self, now: Micros, key: Key, version: Version) -> Vec<Version> {
+    /// Notes that a record with `stamp` is durable, and returns the bases that it supersedes.
+    pub(super) fn supersede(&mut self, now: Micros, key: Key, stamp: Stamp) -> Vec<Version> {
         let bases = self.live_of(key).map(|live| live.bid.base);
-        let bases: Vec<Version> = bases.take_while(|base| *base < version).collect();
+        let bases: Vec<Version> = bases.take_while(|base| *base < stamp.version).collect();
         for base in &bases {
             if let Some(proposal) = self.live.remove(&(key, *base)) {
                 self.share(key.namespace).live_bytes -= weight(&proposal);
-                self.keep_superseded(now, proposal);
+                self.keep(now, proposal, stamp.version.follows(base).then_some(stamp));
             }
         }
         bases
@@ -355,15 +363,22 @@ impl Acceptor {
     /// The proposals that a promise on `key` shows.
     pub(super) fn proposals(&self, key: Key, pursuit: Option<Pursuit>) -> Vec<Proposal> {
         let pursued = pursuit.and_then(|pursuit| self.superseded.get(&(key, pursuit.base)));
-        let pursued = pursued.map(Box::as_ref);
+        let pursued = pursued.map(|kept| &kept.proposal);
         self.live_of(key).chain(pursued).cloned().collect()
+    }
+
+    /// The successor of `base` that it has stored, while it remembers that.
+    pub(super) fn successor(&self, key: Key, base: Version) -> Option<Stamp> {
+        self.superseded.get(&(key, base))?.successor
     }
 
     /// Whether a proposal that the pursuit needs may have been dropped, if its base is superseded.
     /// None below the pursuer's own is needed, nor any below one that is still kept.
     pub(super) fn may_have_forgotten(&self, key: Key, pursuit: &Pursuit) -> bool {
-        let kept = self.superseded.get(&(key, pursuit.base)).map(|kept| kept.bid.ballot);
-        pursuit.since.max(kept.unwrap_or_default()).time <= self.bounds(&key.namespace).horizon
+        let kept = self.superseded.get(&(key, pursuit.base)).map(|kept| kept.proposal.bid.ballot);
+        let horizon = self.lines.get(&key).map(|line| line.horizon);
+        pursuit.since.max(kept.unwrap_or_default()).time
+            <= horizon.unwrap_or(self.bounds(&key.namespace).horizon)
     }
 
     /// Moves the lines whose turns are over.

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `sessions`, `requests` | Who is connected, and what each may ask |
 //! | `lookups`, `reads`, `writes`, `list`, `testimony` | Answers, votes, listings and audits |
-//! | `acceptor`, `paxos` | Compare-and-swap |
+//! | `acceptor`, `line`, `paxos` | Compare-and-swap |
 //! | `staging`, `records`, `state` | The disk |
 //! | `facts` | Maps, incarnations, credentials and ceilings |
 //! | `rotations` | Closing a generation of a data key |
@@ -17,6 +17,7 @@ mod api;
 mod facts;
 mod feed;
 mod follower;
+mod line;
 mod list;
 mod lookups;
 mod merge;
@@ -221,7 +222,9 @@ impl<S: Storage> Replica<S> {
                 }
                 Fact::Proposal(proposal) => {
                     self.acceptor.keep_live((**proposal).clone());
-                    self.supersede(proposal.key, self.records.version(&proposal.key)?);
+                    if let Some(record) = self.records.storage.record(&proposal.key)? {
+                        self.supersede(proposal.key, record.stamp());
+                    }
                     continue;
                 }
                 Fact::Rotation(decree) => self.verifier.adopt(decree.clone()),
@@ -274,7 +277,7 @@ impl<S: Storage> Replica<S> {
         self.marked_feed_end = self.flying_feed_end;
         self.receipts.add(self.records.storage.feed_end(), stage.receipts);
         for held in stage.commit.records {
-            self.supersede(held.record.key, held.record.version);
+            self.supersede(held.record.key, held.stamp);
             self.records.landed(self.now.steady, held);
         }
         let mut votes = Vec::new();
@@ -299,6 +302,7 @@ impl<S: Storage> Replica<S> {
         }
         self.vote(votes);
         if let Some(state) = stage.state {
+            self.acceptor.disown_accepts();
             self.enter(state);
             self.finish_merges();
         }

@@ -1,14 +1,14 @@
 //! Ties the acceptor to sessions, records and the disk.
 
-use super::acceptor::{Suitor, Verdict};
+use super::line::{Suitor, Verdict};
 use super::staging::Waiter;
 use super::state::Name;
 use super::{Outcome, Replica};
 use crate::fact::{Fact, Topic};
 use crate::proposal::{Ballot, Proposal};
-use crate::record::{Key, Version};
+use crate::record::{Key, Stamp};
 use crate::storage::{Damaged, Storage};
-use crate::wire::{Denial, Refusal, Reply};
+use crate::wire::{Denial, Notice, Refusal, Reply};
 
 /// The most prepares of one session that wait in lines.
 const MAX_IN_LINE: usize = 4096;
@@ -37,15 +37,24 @@ impl<S: Storage> Replica<S> {
             }
             _ => return Err(Refusal::Overloaded.into()),
         }
+        self.tell_successor(&suitor);
         self.acceptor.prepare(self.now.steady, suitor);
         Ok(())
+    }
+
+    /// Tells a pursuer how its instance ended, if this replica knows. That needs no turn.
+    fn tell_successor(&mut self, &Suitor { session, request, key, prepare }: &Suitor) {
+        let known = prepare.pursuit.and_then(|pursuit| self.acceptor.successor(key, pursuit.base));
+        if let Some(stamp) = known {
+            self.sessions.reply(session, Reply::Notice { request, notice: Notice::Decided(stamp) });
+        }
     }
 
     /// Tells suitors what the acceptor has decided.
     pub(super) fn deliver_verdicts(&mut self) {
         self.acceptor.poll(self.now.steady);
-        while !self.acceptor.verdicts.is_empty() {
-            for (suitor, verdict) in std::mem::take(&mut self.acceptor.verdicts) {
+        while !self.acceptor.mail.verdicts.is_empty() {
+            for (suitor, verdict) in std::mem::take(&mut self.acceptor.mail.verdicts) {
                 let Suitor { session, request, key, prepare } = suitor;
                 self.acceptor.unbook(key.namespace);
                 let Some(open) = self.sessions.get(session) else {
@@ -65,6 +74,11 @@ impl<S: Storage> Replica<S> {
                 }
             }
             self.acceptor.poll(self.now.steady);
+        }
+        for suitor in std::mem::take(&mut self.acceptor.mail.notices) {
+            self.tell_successor(&suitor);
+            let notice = Reply::Notice { request: suitor.request, notice: Notice::Moving };
+            self.sessions.reply(suitor.session, notice);
         }
     }
 
@@ -88,7 +102,14 @@ impl<S: Storage> Replica<S> {
             }
             _ => false,
         };
-        self.sessions.reply(session, Reply::Promised { request, answer, proposals, forgotten });
+        let accepted = match self.acceptor.last_accepted(key) {
+            // The store shows a record a moment before its commit is reported.
+            Some(bid) if self.records.version(&key)? <= bid.base => Some(bid),
+            _ => None,
+        };
+        self.tell_successor(&suitor);
+        let promised = Reply::Promised { request, answer, proposals, forgotten, accepted };
+        self.sessions.reply(session, promised);
         Ok(())
     }
 
@@ -118,8 +139,8 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Takes off the disk the proposals that a durable record supersedes.
-    pub(super) fn supersede(&mut self, key: Key, version: Version) {
-        for base in self.acceptor.supersede(self.now.steady, key, version) {
+    pub(super) fn supersede(&mut self, key: Key, stamp: Stamp) {
+        for base in self.acceptor.supersede(self.now.steady, key, stamp) {
             self.staging.note(self.now.steady, Name::Fact(Topic::Proposal(key, base)).delete());
         }
     }

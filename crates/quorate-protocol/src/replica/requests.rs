@@ -1,6 +1,6 @@
 //! Decides what each session may ask, and hands its requests on.
 
-use super::acceptor::Suitor;
+use super::line::Suitor;
 use super::lookups::{Lookup, Question};
 use super::{Outcome, Replica, SessionId};
 use crate::audit::MAX_CHALLENGES;

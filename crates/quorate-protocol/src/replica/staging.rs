@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::acceptor::Suitor;
+use super::line::Suitor;
 use super::state::{Commits, Identity, Name, State};
 use super::writes::OwedVote;
 use super::{Marker, Output, SessionId};

@@ -10,7 +10,7 @@ use crate::credential::Holder;
 use crate::crypto::{Digest, Verified};
 use crate::map::Epoch;
 use crate::merkle::{MAX_DEPTH, Tree};
-use crate::proposal::{Ballot, Proposal};
+use crate::proposal::{Ballot, Bid, Proposal};
 use crate::record::{Fingerprint, Hashed, Key, Proof, Record, Stamp, Version};
 use crate::storage::{Damaged, Storage};
 use crate::wire::{Denial, Refusal, Reply, RequestId};
@@ -33,7 +33,8 @@ pub(super) struct OwedVote {
     epoch: Epoch,
     root: Digest,
     outbid: Vec<(u16, Ballot)>,
-    /// The successors in the batch. Storing one ends its proposer's turn.
+    /// The proposals that it accepted and the successors that it stored. Either ends a turn.
+    accepts: Vec<(Key, Bid)>,
     successors: Vec<(Key, Version)>,
     pub(super) bytes: usize,
 }
@@ -118,7 +119,7 @@ impl<S: Storage> Replica<S> {
             return Err(Refusal::DiskFull.into());
         }
         let (epoch, root) = (self.state.map.epoch(), tree.root());
-        let (mut outbid, mut successors) = (Vec::new(), Vec::new());
+        let (mut outbid, mut accepts, mut successors) = (Vec::new(), Vec::new(), Vec::new());
         let Batch { items, signature } = Arc::unwrap_or_clone(batch);
         let key_of =
             |item: &Item| (Key { namespace: writer.namespace, id: item.id }, item.version.step > 0);
@@ -133,8 +134,10 @@ impl<S: Storage> Replica<S> {
             let key = Key { namespace: writer.namespace, id };
             let proof = Proof { signer: writer.key, signature, path: tree.path(index) };
             if let Some(bid) = bid {
-                let promised = self.accept(Proposal { key, bid, version, ciphertext, proof })?;
-                outbid.extend(promised.map(|promised| (index as u16, promised)));
+                match self.accept(Proposal { key, bid, version, ciphertext, proof })? {
+                    Some(promised) => outbid.push((index as u16, promised)),
+                    None => accepts.push((key, bid)),
+                }
                 continue;
             }
             if version.step > 0 {
@@ -147,7 +150,7 @@ impl<S: Storage> Replica<S> {
         if has_records {
             self.followers.seen_batches.insert(receipt);
         }
-        let owed = OwedVote { session, request, epoch, root, outbid, successors, bytes };
+        let owed = OwedVote { session, request, epoch, root, outbid, accepts, successors, bytes };
         self.staging.wait(Waiter::Vote(owed));
         Ok(())
     }
@@ -199,6 +202,9 @@ impl<S: Storage> Replica<S> {
                 let reply = Reply::Written { request, path: tree.path(index), signature, outbid };
                 self.sessions.reply(vote.session, reply);
             }
+        }
+        for (key, bid) in owed.iter().flat_map(|vote| &vote.accepts) {
+            self.acceptor.accepted(key, *bid);
         }
         for (key, version) in owed.iter().flat_map(|vote| &vote.successors) {
             self.acceptor.stored(key, version);

@@ -15,7 +15,7 @@ use quorate_protocol::proposal::{Ballot, Bid, Ceiling, Proposal};
 use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
 use quorate_protocol::status::{Counters, FeedStatus, Status, Wait};
 use quorate_protocol::wire::{
-    Answer, Cursor, Denial, Page, Prepare, Pursuit, Refusal, Reply, Request, Want,
+    Answer, Cursor, Denial, Notice, Page, Prepare, Pursuit, Refusal, Reply, Request, Want,
 };
 
 pub const NAMESPACE: Namespace = Namespace([7; 8]);
@@ -241,8 +241,15 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("written", Reply::Written { request, path, signature, outbid: vec![(1, BALLOT)] }),
         (
             "promised",
-            Reply::Promised { request, answer: Answer::Absent, proposals, forgotten: true },
+            Reply::Promised {
+                request,
+                answer: Answer::Absent,
+                proposals,
+                forgotten: true,
+                accepted: Some(proposal().bid),
+            },
         ),
+        ("notice", Reply::Notice { request, notice: Notice::Decided(record().stamp()) }),
         ("outbid", Reply::Outbid { request, promised: BALLOT }),
         ("facts", Reply::Facts { request, facts: facts(), more: true }),
         ("page", Reply::Page { request, page: Box::new(page) }),

@@ -79,9 +79,7 @@ impl Updates {
             }
             // The base stands in for those puts, and storing it again gets them a certificate.
             let record = (base.stamp.version, base.ciphertext.clone());
-            self.stake(cx, instance, &record);
-            self.release(cx);
-            return Some(self.send(cx, None, record));
+            return Some(self.store_again(cx, instance, record));
         }
         if let Some(unfinished) = base.unfinished.take() {
             return Some(self.send(cx, Some(instance), unfinished));

@@ -1,0 +1,100 @@
+//! One key's promise, and the line in which its proposers take turns.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use super::SessionId;
+use crate::proposal::{Ballot, Bid};
+use crate::record::{Key, Version};
+use crate::time::{Micros, SECOND};
+use crate::wire::{Prepare, RequestId};
+
+const LONGEST_TURN: Micros = 2 * SECOND;
+/// About how often each waiter is told that the line moves. It is well inside a client's timeout.
+const NOTICE_EVERY: Micros = 2 * SECOND;
+
+/// A prepare that has yet to be answered.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Suitor {
+    pub(super) session: SessionId,
+    pub(super) request: RequestId,
+    pub(super) key: Key,
+    pub(super) prepare: Prepare,
+}
+
+/// What to tell a suitor.
+pub(super) enum Verdict {
+    Promised,
+    Outbid(Ballot),
+    /// It left the line, and wants no answer.
+    Left,
+}
+
+/// What lines have decided, for the replica to deliver.
+#[derive(Default)]
+pub(super) struct Mail {
+    pub(super) verdicts: Vec<(Suitor, Verdict)>,
+    /// Waiters to tell that their line has moved.
+    pub(super) notices: Vec<Suitor>,
+}
+
+#[derive(Default)]
+pub(super) struct Line {
+    pub(super) promised: Ballot,
+    /// This key's own horizon. While the line lasts, what other keys drop does not raise it.
+    pub(super) horizon: Micros,
+    /// Until then the promised ballot has its turn. Turns serve speed only.
+    pub(super) turn_ends: Micros,
+    /// The version that it has proposed in that turn.
+    pub(super) proposed: Option<Version>,
+    /// The last accept that the replica voted for, in its present epoch and incarnation.
+    pub(super) accepted: Option<Bid>,
+    pub(super) waiting: BTreeMap<Ballot, Suitor>,
+    pub(super) used: Micros,
+    /// The last waiter to be given a notice, and when.
+    noticed: (Ballot, Micros),
+}
+
+impl Line {
+    pub(super) fn new(floor: Micros, horizon: Micros) -> Self {
+        Self { promised: Ballot::highest_at(floor), horizon, ..Self::default() }
+    }
+
+    /// Adds a waiter, and returns the one with the same ballot that it replaces.
+    pub(super) fn join(&mut self, now: Micros, suitor: Suitor) -> Option<Suitor> {
+        if self.waiting.is_empty() {
+            self.noticed.1 = now;
+        }
+        self.waiting.insert(suitor.prepare.ballot, suitor)
+    }
+
+    /// Gives the turn to the oldest waiting ballot, if the last turn is over. If any is left
+    /// waiting, it returns when to try again.
+    pub(super) fn advance(&mut self, now: Micros, mail: &mut Mail) -> Option<Micros> {
+        while let Some(first) = self.waiting.first_entry() {
+            if *first.key() <= self.promised {
+                mail.verdicts.push((first.remove(), Verdict::Outbid(self.promised)));
+            } else if self.turn_ends <= now {
+                let suitor = first.remove();
+                (self.promised, self.proposed, self.used) = (suitor.prepare.ballot, None, now);
+                self.turn_ends = now + Micros::from(suitor.prepare.turn).min(LONGEST_TURN);
+                mail.verdicts.push((suitor, Verdict::Promised));
+                self.give_notices(now, mail);
+            } else {
+                return Some(self.turn_ends);
+            }
+        }
+        None
+    }
+
+    /// Goes round the waiters, a few at each turn, so that thousands never cost one long pause.
+    fn give_notices(&mut self, now: Micros, mail: &mut Mail) {
+        let (last, at) = self.noticed;
+        let due = self.waiting.len() as u64 * (now - at).min(NOTICE_EVERY) / NOTICE_EVERY;
+        let later = self.waiting.range((Excluded(last), Unbounded));
+        for (ballot, suitor) in later.chain(self.waiting.range(..=last)).take(due as usize) {
+            self.noticed = (*ballot, now);
+            mail.notices.push(*suitor);
+        }
+    }
+}
