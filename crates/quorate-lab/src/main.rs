@@ -26,6 +26,7 @@ enum Command {
     BenchWorker,
     /// Run the protocol's state machines under seeded faults, in virtual time.
     Sim(quorate_lab::sim::Args),
+    Trial(quorate_lab::sim::trial::Args),
     /// Break each of the protocol's rules in turn, and check that the simulator notices.
     Mutants(quorate_lab::mutants::Args),
     /// Check that recorded histories, taken together, are linearizable.
@@ -55,6 +56,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Report(args) => args.run(),
         Command::BenchWorker => bench::worker(),
         Command::Sim(args) => args.run(),
+        Command::Trial(args) => args.run(),
         Command::Mutants(args) => args.run(),
         Command::Check { files } => check(&files),
     }

@@ -52,6 +52,8 @@ pub struct Verifier {
     writers: BTreeMap<Holder, Verified<Credential>>,
     rotations: BTreeMap<Namespace, Decree>,
     checked: RecentSet<Digest>,
+    /// How many batches' and votes' signatures it has checked. One in a failed batch counts twice.
+    pub(crate) signatures: u64,
 }
 
 impl Verifier {
@@ -62,6 +64,7 @@ impl Verifier {
             writers: BTreeMap::new(),
             rotations: BTreeMap::new(),
             checked: RecentSet::new(CHECKED_ROOTS, seed),
+            signatures: 0,
         }
     }
 
@@ -141,7 +144,9 @@ impl Verifier {
     pub fn signed(&mut self, namespace: Namespace, leaf: Digest, proof: &Proof) -> bool {
         let Some(signed) = self.proven_root(namespace, leaf, proof) else { return false };
         let cache_key = signed.cache_key();
-        let valid = self.checked.contains(&cache_key) || signed.claim().holds();
+        let is_known = self.checked.contains(&cache_key);
+        self.signatures += u64::from(!is_known);
+        let valid = is_known || signed.claim().holds();
         if valid {
             self.checked.insert(cache_key);
         }
@@ -159,7 +164,10 @@ impl Verifier {
         unchecked
             .extend(keys.iter().copied().zip(roots).filter(|(k, _)| !self.checked.contains(k)));
         let claims = unchecked.values().map(|root| root.claim()).collect();
-        let mut verdicts = Claim::check_all(claims, rng).into_iter();
+        let verdicts = Claim::check_all(claims, rng);
+        let is_repeated = verdicts.len() > 1 && verdicts.contains(&false);
+        self.signatures += (verdicts.len() as u64) << u8::from(is_repeated);
+        let mut verdicts = verdicts.into_iter();
         unchecked.retain(|&key, _| {
             let valid = verdicts.next() == Some(true);
             if valid {

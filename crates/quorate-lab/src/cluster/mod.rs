@@ -75,7 +75,7 @@ impl Args {
 }
 
 /// The built-in script with this name, or else the one in this file.
-fn load_script(attack: &str) -> anyhow::Result<Script> {
+pub(crate) fn load_script(attack: &str) -> anyhow::Result<Script> {
     match Script::named(attack) {
         Err(_) if attack.contains(['/', '.']) || Path::new(attack).exists() => {
             let text = std::fs::read_to_string(attack).with_context(|| attack.to_owned())?;

@@ -23,6 +23,7 @@ mod stage;
 mod tests;
 mod thief;
 mod trace;
+pub mod trial;
 mod user;
 mod values;
 mod world;

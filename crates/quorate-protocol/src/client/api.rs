@@ -202,4 +202,6 @@ pub struct Counters {
     pub items: u64,
     /// Prepare rounds begun.
     pub prepares: u64,
+    /// Signatures checked, on votes and on records.
+    pub signatures: u64,
 }

@@ -101,6 +101,7 @@ impl<C: Cipher> Context<C> {
     /// Sends `request`, after the credential or ceiling that the replica needs to take it.
     pub(super) fn send(&mut self, group: GroupId, place: usize, request: Request) {
         let now = self.now.steady;
+        self.counters.signatures = self.verifier.signatures;
         let link = &mut self.links.group(now, group).links[place];
         let (node, Some(session)) = (link.node, &mut link.session) else { return };
         let mut needs_ceiling = false;
