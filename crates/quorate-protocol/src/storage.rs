@@ -1,6 +1,7 @@
 //! What a replica needs of its disk.
 
 use std::sync::Arc;
+use std::task::Poll;
 
 use crate::crypto::Verified;
 use crate::map::SlotSet;
@@ -45,6 +46,12 @@ pub trait Storage {
 
     /// The current record.
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged>;
+
+    /// The same, unless that would wait for the disk. The store then fetches it in the background,
+    /// and a later call may find it. Nothing says when, and only [`Storage::record`] is sure to.
+    fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
+        self.record(key).map(Poll::Ready)
+    }
 
     /// A shortcut past [`Storage::record`]: true only if the key is absent or its record is
     /// strictly lower than `height`. False is always allowed.

@@ -11,6 +11,7 @@ mod rocks;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::task::Poll;
 
 use quorate_protocol::record::{Fingerprint, Height, Key, Record};
 use quorate_protocol::storage::{Commit, Damaged, FeedPage, Position, Storage};
@@ -186,6 +187,10 @@ impl Storage for Reader {
 
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
         self.watch(self.source.record(key))
+    }
+
+    fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
+        self.watch(self.source.try_record(key))
     }
 
     fn is_surely_below(&self, key: &Key, height: Height) -> bool {

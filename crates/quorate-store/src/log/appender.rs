@@ -11,14 +11,18 @@ use quorate_protocol::storage::{Commit, Storage};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::retry_on_intr;
 
+use super::budget::Budget;
 use super::frame::{self, Checkpoint, Meta};
-use super::index::{MAX_OFFSET, MAX_SEGMENTS};
+use super::index::{MAX_OFFSET, MAX_SEGMENTS, WEIGHT_UNIT};
 use super::segment::{Name, Segment};
 use super::state::{self, State};
 use crate::{CommitError, Options};
 
 /// A new segment, until its first frame is durable.
 pub const DRAFT: &str = "segment.draft";
+/// A retired segment's file. Overwriting it takes no new pages or extents, and a sync then updates
+/// no metadata. What it held has another salt, so it is never read as part of the new segment.
+pub const SPARE: &str = "segment.spare";
 
 const MAX_SEGMENT_BYTES: u64 = 128 << 20;
 /// Bounds the memory that a segment's entries take.
@@ -29,7 +33,7 @@ const SMALL_FRAME: usize = 32 << 10;
 const MAX_ZEROS: u64 = 256 << 10;
 const PAGE: u64 = 4096;
 /// A larger buffer is freed after use.
-const MAX_IDLE_BUFFER: usize = 2 << 20;
+const MAX_IDLE_BUFFER: usize = 16 << 20;
 
 pub struct Appender {
     state: Arc<State>,
@@ -49,6 +53,8 @@ pub struct Appender {
     pub keep_only: Option<Arc<SlotSet>>,
     /// A moving average of commits' lengths.
     pub commit_bytes: usize,
+    pub budget: Budget,
+    pub has_spare: bool,
 }
 
 /// Sorts an error from a step that has changed nothing.
@@ -60,7 +66,7 @@ fn refusal(error: io::Error) -> CommitError {
 }
 
 /// Starts a segment that holds a checkpoint, and seals the one before it.
-fn start_segment(state: &State) -> Result<Arc<Segment>, CommitError> {
+fn start_segment(state: &State, has_spare: bool) -> Result<Arc<Segment>, CommitError> {
     let segments = state.segments.read();
     let (number, place) =
         (segments.order.last().map_or(0, |s| s.name.number + 1), segments.free_place());
@@ -78,8 +84,10 @@ fn start_segment(state: &State) -> Result<Arc<Segment>, CommitError> {
     let mut bytes = Vec::new();
     let nothing = frame::encode(&mut bytes, (name, 0, name.first), &meta, std::iter::empty());
 
-    let (dir, draft) = (&state.directory.path, state.directory.path.join(DRAFT));
-    let file = File::options().read(true).write(true).create(true).truncate(true).open(&draft);
+    let (dir, draft) =
+        (&state.directory.path, state.directory.path.join(if has_spare { SPARE } else { DRAFT }));
+    let file =
+        File::options().read(true).write(true).create(true).truncate(!has_spare).open(&draft);
     let file = file.map_err(refusal)?;
     file.write_all_at(&bytes, 0).map_err(refusal)?;
     file.sync_all()?;
@@ -95,7 +103,8 @@ fn start_segment(state: &State) -> Result<Arc<Segment>, CommitError> {
 impl Appender {
     pub fn new(state: Arc<State>, options: &Options) -> io::Result<Self> {
         let newest = state.segments.read().order.last().cloned();
-        let active = newest.map_or_else(|| start_segment(&state), Ok).map_err(io::Error::other)?;
+        let active =
+            newest.map_or_else(|| start_segment(&state, false), Ok).map_err(io::Error::other)?;
         let mut appender = Self {
             allocated: active.length(),
             limit: 0,
@@ -106,6 +115,8 @@ impl Appender {
             salvaged: state.directory.is_flagged(),
             keep_only: None,
             commit_bytes: 0,
+            budget: Budget::default(),
+            has_spare: false,
             active,
             state,
         };
@@ -116,16 +127,22 @@ impl Appender {
     /// Segments grow with the store, so that a small store wastes little and a large one has few
     /// files. They also dwarf their checkpoints, or compaction would make garbage without end.
     fn set_limit(&mut self, checkpoint_bytes: u64) {
-        let share = self.state.segments.read().live_bytes() / 16;
+        let share = self.state.segments.read().live_bytes() / 32;
         let limit = share.max(self.min_limit).min(MAX_SEGMENT_BYTES);
         self.limit = limit.max(8 * checkpoint_bytes).min(MAX_OFFSET / 2);
     }
 
     fn roll(&mut self) -> Result<(), CommitError> {
-        self.active = start_segment(&self.state)?;
-        self.allocated = self.active.length();
+        self.active = start_segment(&self.state, self.has_spare)?;
+        self.has_spare = false;
+        self.allocated = self.active.file.metadata()?.len();
         self.set_limit(self.active.length());
         Ok(())
+    }
+
+    /// Whether a retired file of this size would do for the next segment.
+    pub fn wants_spare(&self, bytes: u64) -> bool {
+        !self.has_spare && bytes <= 2 * self.limit
     }
 
     pub fn commit(
@@ -135,6 +152,9 @@ impl Appender {
     ) -> Result<(), CommitError> {
         if self.salvaged {
             self.unless_failed(Self::leave_damage_behind)?;
+        }
+        for Record { key, version, .. } in commit.records.iter().map(|hashed| &hashed.record) {
+            self.state.heights.cover(key, version.height());
         }
         let meta = Meta { notes: (&commit.notes).into(), ..Meta::default() };
         let records = commit.records.iter().map(|hashed| (&hashed.record, hashed.fingerprint));
@@ -186,7 +206,12 @@ impl Appender {
                 this.roll()?;
             }
             let at = (this.active.name, this.active.length(), this.active.end());
+            let mut ciphertexts = 0;
+            let records = records.inspect(|(record, _)| ciphertexts += record.ciphertext.len());
             let added = frame::encode(&mut this.buffer, at, meta, records);
+            let blocks: usize =
+                added.entries.iter().map(|e| (e.weight * WEIGHT_UNIT) as usize).sum();
+            this.budget.observe(added.entries.len(), blocks - ciphertexts);
             let length = this.buffer.len();
             this.write_buffer()?;
             on_durable()?;
@@ -213,6 +238,10 @@ impl Appender {
             retry_on_intr(|| fallocate(file, mode, self.allocated, length))
                 .map_err(|errno| refusal(errno.into()))?;
             self.allocated = wanted;
+        } else {
+            // Writing part of a page that is not cached would read it first.
+            let padded = end.next_multiple_of(PAGE).min(self.allocated);
+            self.buffer.resize((padded - start) as usize, 0);
         }
         self.written = true;
         file.write_all_at(&self.buffer, start)?;

@@ -86,6 +86,8 @@ pub fn encode(out: &mut Vec<u8>, seed: u64, records: &[&Record]) -> (usize, u32)
 /// Walks through a block whose checksum holds.
 pub struct Block<'a> {
     pub length: usize,
+    /// Holds the block. Records share it, and don't copy their ciphertexts.
+    source: &'a Bytes,
     shared: Shared,
     rest: &'a [u8],
     /// The last path read, from the root downward.
@@ -93,14 +95,15 @@ pub struct Block<'a> {
 }
 
 impl<'a> Block<'a> {
-    /// The block at the start of `bytes`, unless it is damaged.
-    pub fn open(bytes: &'a [u8], seed: u64) -> Option<Self> {
+    /// The block at `start`, unless it is damaged.
+    pub fn open(source: &'a Bytes, start: usize, seed: u64) -> Option<Self> {
+        let bytes = source.get(start..)?;
         let (sum, length) = <(u32, u32)>::deserialize(&mut &*bytes).ok()?;
         let length = length as usize;
         let mut rest = bytes.get(PREFIX..length)?;
         (checksum(seed, &bytes[4..length]) == sum).then_some(())?;
         let shared = Shared::deserialize(&mut rest).ok()?;
-        Some(Self { length, shared, rest, siblings: [&[]; MAX_DEPTH] })
+        Some(Self { length, source, shared, rest, siblings: [&[]; MAX_DEPTH] })
     }
 
     fn step(&mut self) -> Option<(Header, &'a [u8])> {
@@ -124,7 +127,7 @@ impl<'a> Block<'a> {
         Some(Record {
             key: Key { namespace, id: header.id },
             version: header.version,
-            ciphertext: Bytes::copy_from_slice(ciphertext),
+            ciphertext: self.source.slice_ref(ciphertext),
             proof: Proof { signer, signature, path: Path { sides: header.sides, siblings } },
         })
     }

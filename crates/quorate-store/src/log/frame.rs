@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use quorate_protocol::record::{Fingerprint, Record};
 use quorate_protocol::storage::Position;
 
@@ -89,16 +90,13 @@ pub struct Scan {
 }
 
 /// Reads every whole frame in a segment's bytes.
-pub fn scan(name: Name, bytes: &[u8]) -> Scan {
+pub fn scan(name: Name, bytes: &Bytes) -> Scan {
     let mut scan = Scan::default();
     let mut from = 0;
     while let Some((start, header)) = next_header(name, bytes, from) {
         scan.damaged |= start != scan.last.end;
         from = start + HEADER + header.body_length as usize;
-        let frame = bytes.get(start + HEADER..from);
-        let Some((meta, found)) = frame.and_then(|body| decode(name, start, &header, body)) else {
-            continue;
-        };
+        let Some((meta, found)) = decode(name, bytes, start, &header) else { continue };
         // The records of a lost frame keep their positions.
         let hole = Entry::hole(scan.last.end as u32);
         scan.summary.entries.resize((header.position - name.first) as usize, hole);
@@ -123,18 +121,19 @@ fn next_header(name: Name, bytes: &[u8], from: usize) -> Option<(usize, Header)>
 
 fn decode(
     name: Name,
+    bytes: &Bytes,
     start: usize,
     header: &Header,
-    mut body: &[u8],
 ) -> Option<(Meta<'static>, Summary)> {
+    let end = start + HEADER + header.body_length as usize;
+    let mut body = bytes.get(start + HEADER..end)?;
     (checksum(name.seed(start as u64), body) == header.body_sum).then_some(())?;
-    let end = start + HEADER + body.len();
     let meta = Meta::deserialize(&mut body).ok()?;
     let mut summary = Summary::default();
     while !body.is_empty() {
         let at = end - body.len();
-        let block = Block::open(body, name.seed(at as u64))?;
-        body = &body[block.length..];
+        let block = Block::open(bytes, at, name.seed(at as u64))?;
+        body = body.get(block.length..)?;
         let (records, weight) = block.records()?;
         for record in &records {
             summary.push(record, record.fingerprint(), at as u32, weight);

@@ -28,15 +28,22 @@ pub const MAX_SEGMENTS: usize = 1 << 17;
 /// How long a segment can be.
 pub const MAX_OFFSET: u64 = 1 << 30;
 
-/// Where a record is: its segment's place in the table (17 bits), its block's offset (30), and its
-/// weight (17), which is its share of the block's length and never zero.
+/// The bits of a record's ordinal in its segment that a location holds.
+pub const ORDINAL_MASK: usize = 0xff;
+
+/// Where a record is: its segment's place in the table (17 bits), its block's offset (30), the end
+/// of its ordinal (8), and its weight (9), which is its share of the block's length and never zero.
+/// The weight is a floating-point number with six significant bits, rounded up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(transparent)]
 pub struct Location(u64);
 
 impl Location {
-    pub fn new(place: usize, offset: u32, weight: u32) -> Self {
-        Self((place as u64) << 47 | u64::from(offset) << 17 | u64::from(weight))
+    pub fn new(place: usize, offset: u32, ordinal: usize, weight: u32) -> Self {
+        let exponent = (weight | 32).ilog2() - 5;
+        let weight = u64::from(exponent * 32 + weight.div_ceil(1 << exponent));
+        let ordinal = (ordinal & ORDINAL_MASK) as u64;
+        Self((place as u64) << 47 | u64::from(offset) << 17 | ordinal << 9 | weight)
     }
 
     pub fn place(self) -> usize {
@@ -47,8 +54,14 @@ impl Location {
         (self.0 >> 17 & (MAX_OFFSET - 1)) as u32
     }
 
+    pub fn ordinal(self) -> usize {
+        (self.0 >> 9) as usize & ORDINAL_MASK
+    }
+
     pub fn weight(self) -> u32 {
-        (self.0 & 0x1_ffff) as u32
+        let code = (self.0 & 0x1ff) as u32;
+        let exponent = (code / 32).saturating_sub(1);
+        (code - exponent * 32) << exponent
     }
 }
 
@@ -222,10 +235,7 @@ impl Index {
     }
 
     pub fn get(&self, key: &Key) -> Option<(Fingerprint, Location)> {
-        self.find(self.digest(key))
-    }
-
-    pub fn find(&self, digest: Digest) -> Option<(Fingerprint, Location)> {
+        let digest = self.digest(key);
         let shard = self.shards[digest.shard as usize].lock();
         let cell = &shard.cells[shard.find(digest).ok()?];
         Some((Fingerprint(cell.fingerprint), cell.location))
@@ -311,7 +321,7 @@ mod tests {
                     prop_assert_eq!(location, model.get(&(high, low)).copied());
                     match found {
                         Err(at) if add => {
-                            let location = Location::new(0, step as u32, 1);
+                            let location = Location::new(0, step as u32, 0, 1);
                             model.insert((high, low), location);
     let Digest { high, low, .. } = wanted;
                             shard.insert_at(at, Cell { high, low, location, ..Cell::EMPTY });

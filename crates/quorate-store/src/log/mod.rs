@@ -2,9 +2,12 @@
 
 mod appender;
 mod block;
+mod budget;
 mod cells;
 mod frame;
+mod heights;
 mod index;
+mod live;
 mod reclaim;
 mod recovery;
 mod scrub;

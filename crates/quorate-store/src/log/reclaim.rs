@@ -1,7 +1,8 @@
 //! Background upkeep: writes summaries, drops unwanted slots, and compacts the emptiest segments.
 
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -9,19 +10,23 @@ use quorate_protocol::map::{SLOTS, SlotSet, slot};
 use quorate_protocol::record::Record;
 use quorate_protocol::storage::{Damaged, Storage};
 
-use super::appender::Appender;
+use super::appender::{Appender, SPARE};
+use super::budget::{Budget, Pressure};
 use super::frame::Meta;
 use super::index::WEIGHT_UNIT;
-use super::segment::{self, Segment};
+use super::segment::Segment;
 use super::state::State;
 use super::summary::Entry;
 use super::take_turn;
 use crate::CommitError;
 use crate::background::{Background, Pacer, Stopped};
 
-/// Compaction runs while sealed segments hold this much garbage, as a percentage of the live bytes.
-/// The newest segment can add a sixteenth, which keeps the whole under 150%.
-const GARBAGE_PERCENT: u64 = 38;
+/// A fuller segment is not worth moving. A checkpoint alone can be an eighth of one.
+const MAX_LIVE_PERCENT: u64 = 80;
+/// Unless it is overdue, compaction rests this many times as long as it has worked.
+const REST: u32 = 4;
+/// One read covers at most this many times the bytes that are to be moved.
+const MAX_SPREAD: usize = 4;
 /// Commits wait while records are moved, so few are moved at a time: this many bytes, or more if
 /// the commits are so large that compaction would fall behind.
 const MIN_MOVE: usize = 256 << 10;
@@ -49,11 +54,13 @@ struct Reclaimer<'a> {
     pacer: &'a Pacer,
     /// The slots of the last sweep that finished.
     swept: Option<Arc<SlotSet>>,
+    /// For reading what is to be moved.
+    buffer: Vec<u8>,
 }
 
 pub fn spawn(state: Arc<State>, appender: Arc<Mutex<Appender>>) -> io::Result<Background> {
     Background::spawn("store-reclaim", move |pacer| {
-        let mut reclaimer = Reclaimer { state, appender, pacer, swept: None };
+        let mut reclaimer = Reclaimer { state, appender, pacer, swept: None, buffer: Vec::new() };
         let mut last_error = String::new();
         loop {
             match reclaimer.step() {
@@ -78,8 +85,8 @@ pub fn spawn(state: Arc<State>, appender: Arc<Mutex<Appender>>) -> io::Result<Ba
 impl Reclaimer<'_> {
     /// Returns whether there may be more to do.
     fn step(&mut self) -> Result<bool, Interrupted> {
-        let (salvaged, keep_only) =
-            take_turn(&self.appender, |a| (a.salvaged, a.keep_only.clone()));
+        let (salvaged, keep_only, budget) =
+            take_turn(&self.appender, |a| (a.salvaged, a.keep_only.clone(), a.budget));
         if salvaged {
             return Ok(false);
         }
@@ -89,24 +96,28 @@ impl Reclaimer<'_> {
             self.swept = Some(slots);
         }
         // A segment with nothing to move goes first: that needs no room, and may make some.
-        let victim = self.victim();
+        let victim = self.victim(budget);
         if victim.as_ref().is_none_or(|victim| victim.live_bytes() > 0) {
             self.summarize()?;
         }
-        let Some(victim) = victim else { return Ok(false) };
-        self.compact(&victim)?;
+        let Some(victim) = victim else {
+            self.buffer = Vec::new();
+            return Ok(false);
+        };
+        self.compact(&victim, budget)?;
+        self.dispose(victim)?;
         Ok(true)
     }
 
-    fn check_stop(&self) -> Result<(), Interrupted> {
-        self.pacer.sleep(Duration::ZERO).map_err(|Stopped| Interrupted::Stopped)
+    fn sleep(&self, time: Duration) -> Result<(), Interrupted> {
+        self.pacer.sleep(time).map_err(|Stopped| Interrupted::Stopped)
     }
 
     fn summarize(&self) -> io::Result<()> {
         let (end, sealed) = (self.state.feed_end(), self.state.segments.read().sealed().to_vec());
         for segment in sealed {
             if !segment.is_summarized() {
-                segment.summarize(|| self.state.feed_end())?;
+                segment.summarize(|| self.state.settled_end())?;
             }
             if segment.end() + RECENT_ENTRIES <= end {
                 segment.forget_recent();
@@ -123,13 +134,13 @@ impl Reclaimer<'_> {
         let segments = self.state.segments.read().order.clone();
         for segment in segments {
             for page in segment.pages() {
-                self.check_stop()?;
-                let mut entries = segment.entries(page)?;
-                entries.retain(|entry| !entry.is_hole() && !slots.contains(slot(&entry.key.id)));
+                self.sleep(Duration::ZERO)?;
+                let mut entries = current(&segment, page)?;
+                entries.retain(|(_, entry)| !slots.contains(slot(&entry.key.id)));
                 let evict = |appender: &mut Appender| {
                     let in_force = appender.keep_only.as_ref() == Some(slots);
                     if in_force {
-                        entries.iter().for_each(|entry| self.state.evict(&segment, entry));
+                        entries.iter().for_each(|(n, entry)| self.state.evict(&segment, *n, entry));
                     }
                     in_force
                 };
@@ -141,56 +152,91 @@ impl Reclaimer<'_> {
         Ok(true)
     }
 
+    fn pressure(&self, budget: Budget) -> Pressure {
+        let segments = self.state.segments.read();
+        budget.pressure(segments.disk_bytes(), segments.live_bytes(), self.state.index.keys())
+    }
+
     /// The emptiest sealed segment, if it is worth compacting.
-    fn victim(&self) -> Option<Arc<Segment>> {
+    fn victim(&self, budget: Budget) -> Option<Arc<Segment>> {
+        let is_due = self.pressure(budget) != Pressure::None;
         let segments = self.state.segments.read();
         let sealed = segments.sealed().iter();
-        let garbage: u64 = sealed.clone().map(|s| s.length().saturating_sub(s.live_bytes())).sum();
         let emptiest = sealed.min_by_key(|s| (s.live_bytes() << 20) / s.length().max(1))?;
-        let due = garbage * 100 > segments.live_bytes() * GARBAGE_PERCENT;
-        (due || emptiest.live_bytes() == 0).then(|| emptiest.clone())
+        let most = if is_due { emptiest.length() * MAX_LIVE_PERCENT / 100 } else { 0 };
+        (emptiest.live_bytes() <= most).then(|| emptiest.clone())
     }
 
-    /// Moves a segment's current records to the end of the log, and removes it.
-    fn compact(&self, victim: &Segment) -> Result<(), Interrupted> {
-        let (mut moving, mut bytes, mut quota) = (Vec::new(), 0, MIN_MOVE);
+    /// Moves a segment's current records to the end of the log, and takes it out of the log.
+    fn compact(&mut self, victim: &Segment, budget: Budget) -> Result<(), Interrupted> {
+        let (mut run, mut bytes, mut quota) = (Vec::<(usize, Entry)>::new(), 0, MIN_MOVE);
         for page in victim.pages().take_while(|_| victim.live_bytes() > 0) {
-            self.check_stop()?;
-            let entries = victim.entries(page)?;
-            let current = self.state.current(victim, &entries, |entry| entry);
-            let entries: Vec<Entry> = current.into_iter().copied().collect();
-            for run in segment::runs(&entries) {
-                let span = victim.span(run, victim.length())?;
-                for block in segment::blocks(run) {
-                    moving.extend(block.iter().copied().zip(span.records(block)?));
-                    bytes += block.len() * (block[0].weight * WEIGHT_UNIT) as usize;
-                    if bytes >= quota {
-                        quota = self.relocate(victim, &moving, None)?;
-                        (moving, bytes) = (Vec::new(), 0);
-                    }
+            for (ordinal, entry) in current(victim, page)? {
+                let spread = run.first().map_or(0, |(_, first)| entry.offset - first.offset);
+                if bytes >= quota || spread as usize >= quota * MAX_SPREAD {
+                    let began = Instant::now();
+                    quota = self.relocate(victim, &run, None)?;
+                    run.clear();
+                    bytes = 0;
+                    let is_overdue = self.pressure(budget) == Pressure::Overdue;
+                    self.sleep(if is_overdue { Duration::ZERO } else { began.elapsed() * REST })?;
                 }
+                run.push((ordinal, entry));
+                bytes += (entry.weight * WEIGHT_UNIT) as usize;
             }
         }
-        self.relocate(victim, &moving, Some(victim.name.number))?;
-        Ok(fs::remove_file(self.state.directory.path.join(victim.name.to_string()))?)
+        self.relocate(victim, &run, Some(victim.name.number)).map(drop)
     }
 
-    /// Appends those of `moving` that are still current. Returns how many bytes to move next.
+    /// Appends those of `run` that are still current. Returns how many bytes to move next.
     fn relocate(
-        &self,
+        &mut self,
         victim: &Segment,
-        moving: &[(Entry, Record)],
+        run: &[(usize, Entry)],
         retired: Option<u64>,
-    ) -> Result<usize, CommitError> {
-        take_turn(&self.appender, |appender| {
-            let current = self.state.current(victim, moving, |(entry, _)| entry).into_iter();
-            let records = current.map(|(entry, record)| (record, entry.fingerprint));
-            appender.append(&Meta { retired, ..Meta::default() }, records, &mut || Ok(()))?;
+    ) -> Result<usize, Interrupted> {
+        let entries: Vec<Entry> = run.iter().map(|(_, entry)| *entry).collect();
+        let read = || victim.span(&entries, victim.length(), std::mem::take(&mut self.buffer));
+        let span = (!run.is_empty()).then(read).transpose()?;
+        let records = span.as_ref().map_or(Ok(Vec::new()), |span| span.records(&entries))?;
+        let quota = take_turn(&self.appender, |appender| {
+            let live = victim.live.lock();
+            let moving: Vec<(&Record, _)> = (records.iter().zip(run))
+                .filter(|(_, (ordinal, _))| !live.is_released(*ordinal))
+                .map(|(record, (_, entry))| (record, entry.fingerprint))
+                .collect();
+            drop(live);
+            let meta = Meta { retired, ..Meta::default() };
+            appender.append(&meta, moving.into_iter(), &mut || Ok(()))?;
             if retired.is_some() {
                 assert_eq!(victim.live_bytes(), 0, "compaction left a record behind");
                 self.state.segments.write().remove(victim);
             }
-            Ok((appender.commit_bytes * 4).clamp(MIN_MOVE, MAX_MOVE))
-        })
+            Ok::<_, CommitError>((appender.commit_bytes * 4).clamp(MIN_MOVE, MAX_MOVE))
+        })?;
+        drop(records);
+        self.buffer = span.map_or_else(Vec::new, |span| span.bytes.into());
+        Ok(quota)
     }
+
+    /// Keeps a retired segment's file for the next segment to overwrite, or else removes it.
+    fn dispose(&self, retired: Arc<Segment>) -> io::Result<()> {
+        let dir = &self.state.directory;
+        let (path, bytes) = (dir.path.join(retired.name.to_string()), retired.disk_bytes());
+        // A reader that still holds it must find it unchanged.
+        let is_unread = Arc::into_inner(retired).is_some();
+        if !is_unread || !take_turn(&self.appender, |appender| appender.wants_spare(bytes)) {
+            return fs::remove_file(path);
+        }
+        fs::rename(path, dir.path.join(SPARE))?;
+        dir.sync()?;
+        take_turn(&self.appender, |appender| appender.has_spare = true);
+        Ok(())
+    }
+}
+
+/// The current records among these, with their ordinals.
+fn current(segment: &Segment, page: Range<usize>) -> Result<Vec<(usize, Entry)>, Damaged> {
+    let entries = segment.entries(page.clone())?;
+    Ok(page.zip(entries).filter(|(_, entry)| !entry.is_hole()).collect())
 }

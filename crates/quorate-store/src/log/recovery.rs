@@ -8,13 +8,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
+use bytes::Bytes;
 use quorate_protocol::storage::{Damaged, Storage};
 
+use super::appender::SPARE;
 use super::frame::{self, Meta, Scan};
+use super::heights::Heights;
 use super::index::Index;
 use super::segment::{self, Name, Segment};
 use super::state::{self, Notes, Segments, State};
-use super::summary::{Entry, Summary, Trailer};
+use super::summary::{Bounds, Entry, Summary, Trailer};
 use crate::directory::{self, Directory};
 
 /// Each loading thread holds one segment's summary, of up to 12 MB, or rarely its frames.
@@ -47,6 +50,7 @@ impl Ledger {
 }
 
 pub fn recover(directory: &Arc<Directory>) -> io::Result<State> {
+    _ = fs::remove_file(directory.path.join(SPARE));
     let mut names: Vec<Name> =
         directory::names_in(&directory.path)?.iter().filter_map(|name| Name::parse(name)).collect();
     names.sort();
@@ -61,13 +65,14 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<State> {
 
     let mut segments = Segments::default();
     order.iter().for_each(|segment| segments.push(segment.clone()));
-    let state = State {
+    let mut state = State {
+        showing: ().into(),
         end: order.last().map_or(0, |newest| newest.end()).into(),
         segments: segments.into(),
         index: Index::new(ledger.keys),
         notes: ledger.notes.into(),
         directory: directory.clone(),
-        cold: 0.into(),
+        heights: Heights::default(),
     };
     let (next, suspect) = (AtomicUsize::new(0), directory.is_flagged());
     let load = || -> io::Result<()> {
@@ -89,6 +94,9 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<State> {
         loaders.into_iter().try_for_each(|loader| loader.join().expect("loading doesn't panic"))
     })?;
     state.index.settle();
+    let mut bounds = Bounds::default();
+    order.iter().for_each(|segment| bounds.cover(&segment.bounds.lock()));
+    state.heights = Heights::new(bounds);
     Ok(state)
 }
 
@@ -105,12 +113,13 @@ fn lose(directory: &Directory, segment: &Segment, what: &str) -> io::Result<()> 
 }
 
 /// Reads a segment's frames. What the disk can't read counts as damaged.
-fn scan(segment: &Segment) -> io::Result<(Scan, Vec<u8>)> {
+fn scan(segment: &Segment) -> io::Result<(Scan, Bytes)> {
     let mut bytes = vec![0; segment.file.metadata()?.len() as usize];
     let mut unreadable = false;
     for (step, part) in (0..).zip(bytes.chunks_mut(READ_STEP as usize)) {
         unreadable |= segment.file.read_exact_at(part, step * READ_STEP).is_err();
     }
+    let bytes = Bytes::from(bytes);
     let mut scan = frame::scan(segment.name, &bytes);
     scan.damaged |= unreadable;
     Ok((scan, bytes))
@@ -198,7 +207,7 @@ fn drop_damaged(segment: &Segment, trailer: &Trailer, entries: &mut [Entry]) -> 
     let present: Vec<Entry> = entries.iter().copied().filter(|entry| !entry.is_hole()).collect();
     let mut bad = Vec::new();
     for run in segment::runs(&present) {
-        let span = segment.span(run, trailer.length);
+        let span = segment.span(run, trailer.length, Vec::new());
         let offsets = segment::blocks(run).map(|block| block[0].offset);
         bad.extend(offsets.filter(|&at| !span.as_ref().is_ok_and(|span| span.block(at).is_ok())));
     }

@@ -48,7 +48,7 @@ fn check(
     };
     entries.retain(|entry| !entry.is_hole());
     for run in segment::runs(&entries) {
-        let checked = segment.span(run, segment.length()).and_then(|span| {
+        let checked = segment.span(run, segment.length(), Vec::new()).and_then(|span| {
             segment::blocks(run).try_for_each(|block| span.block(block[0].offset).map(drop))?;
             Ok(span.bytes.len() as u64)
         });

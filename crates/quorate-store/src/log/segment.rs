@@ -2,20 +2,24 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::Poll;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_protocol::record::{Key, Record};
 use quorate_protocol::storage::{Damaged, Position};
 use rustix::fs::{Advice, fadvise};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use super::block::{self, Block};
 use super::index::{Location, WEIGHT_UNIT};
+use super::live::Live;
 use super::summary::{self, Bounds, CHUNK, Entry, Summary, TRAILER, Trailer};
 
 /// How many entries background work takes at a time.
@@ -62,8 +66,7 @@ pub struct Segment {
     /// Where its frames end.
     length: AtomicU64,
     count: AtomicU64,
-    /// The weights of its current records.
-    live: AtomicU64,
+    pub live: Mutex<Live>,
     /// Whether its summary is on disk.
     summarized: AtomicBool,
     pub bounds: Mutex<Bounds>,
@@ -73,13 +76,15 @@ pub struct Segment {
 
 impl Segment {
     pub fn new(name: Name, place: usize, file: File) -> Self {
+        // Each read asks for just what it needs. This is only a hint.
+        _ = fadvise(&file, 0, None, Advice::Random);
         Self {
             name,
             place,
             file,
             length: 0.into(),
             count: 0.into(),
-            live: 0.into(),
+            live: Mutex::default(),
             summarized: false.into(),
             bounds: Mutex::default(),
             recent: Mutex::new(Some(Vec::new())),
@@ -101,7 +106,7 @@ impl Segment {
     }
 
     pub fn live_bytes(&self) -> u64 {
-        self.live.load(Relaxed) * u64::from(WEIGHT_UNIT)
+        self.live.lock().weight * u64::from(WEIGHT_UNIT)
     }
 
     pub fn is_summarized(&self) -> bool {
@@ -112,8 +117,8 @@ impl Segment {
         self.length() + u64::from(self.is_summarized()) * summary::size(self.count())
     }
 
-    pub fn location(&self, entry: &Entry) -> Location {
-        Location::new(self.place, entry.offset, entry.weight)
+    pub fn location(&self, ordinal: usize, entry: &Entry) -> Location {
+        Location::new(self.place, entry.offset, ordinal, entry.weight)
     }
 
     /// Takes in frames that end at `length`.
@@ -124,24 +129,6 @@ impl Segment {
         self.count.fetch_add(added.entries.len() as u64, Release);
     }
 
-    /// Counts `entries` as current.
-    pub fn credit(&self, entries: &[Entry]) {
-        self.live.fetch_add(entries.iter().map(|entry| u64::from(entry.weight)).sum(), Relaxed);
-    }
-
-    /// Notes that a record is no longer current.
-    pub fn release(&self, key: &Key, location: Location) {
-        self.live.fetch_sub(location.weight().into(), Relaxed);
-        if let Some(entries) = &mut *self.recent.lock() {
-            let start = entries.partition_point(|entry| entry.offset < location.offset());
-            let mut block =
-                entries[start..].iter_mut().take_while(|e| e.offset == location.offset());
-            if let Some(entry) = block.find(|entry| entry.key == *key) {
-                entry.weight = 0;
-            }
-        }
-    }
-
     /// Frees the entries in memory, if they are on disk too.
     pub fn forget_recent(&self) {
         if self.is_summarized() {
@@ -150,26 +137,24 @@ impl Segment {
         }
     }
 
-    /// Applies `read` to these entries if they are in memory, where all but holes are current.
-    pub fn with_recent<T>(
-        &self,
-        range: Range<usize>,
-        read: impl FnOnce(&[Entry]) -> T,
-    ) -> Option<T> {
-        self.recent.lock().as_ref().map(|entries| read(&entries[range]))
-    }
-
     /// Its entries, cut into ranges of a size fit to work on.
     pub fn pages(&self) -> impl Iterator<Item = Range<usize>> + use<> {
         let count = self.count();
         (0..count).step_by(PAGE).map(move |start| start..count.min(start + PAGE))
     }
 
+    /// These entries, with holes for the records that are no longer current.
     pub fn entries(&self, range: Range<usize>) -> Result<Vec<Entry>, Damaged> {
-        match self.with_recent(range.clone(), <[Entry]>::to_vec) {
-            Some(entries) => Ok(entries),
-            None => self.read_summary(self.length(), self.count(), range),
+        let recent = self.recent.lock().as_ref().map(|entries| entries[range.clone()].to_vec());
+        let mut entries = match recent {
+            Some(entries) => entries,
+            None => self.read_summary(self.length(), self.count(), range.clone())?,
+        };
+        let live = self.live.lock();
+        for (ordinal, entry) in range.zip(&mut entries) {
+            entry.weight *= u32::from(!live.is_released(ordinal));
         }
+        Ok(entries)
     }
 
     /// Reads `range` from a summary of `count` entries that starts at the offset `length`.
@@ -182,7 +167,7 @@ impl Segment {
         let first = range.start / CHUNK * CHUNK;
         let start = length + summary::size(first);
         let end = length + summary::size(range.end.next_multiple_of(CHUNK).min(count));
-        let bytes = self.read(start..end)?;
+        let bytes = self.read(start..end, Vec::new())?;
         let entries = summary::decode(&bytes, self.name.seed(start));
         let mut entries = entries.ok_or_else(|| self.bad_checksum(start))?;
         entries.truncate(range.end - first);
@@ -194,7 +179,7 @@ impl Segment {
     pub fn trailer(&self) -> Option<Trailer> {
         let end = self.file.metadata().ok()?.len();
         let start = end.checked_sub(TRAILER as u64)?;
-        Trailer::decode(&self.read(start..end).ok()?, self.name.seed(start))
+        Trailer::decode(&self.read(start..end, Vec::new()).ok()?, self.name.seed(start))
     }
 
     /// Takes the summary on disk as its own.
@@ -229,29 +214,55 @@ impl Segment {
         Ok(())
     }
 
+    /// The bytes that are sure to hold the block at `location`.
+    fn extent(&self, location: Location) -> Range<u64> {
+        let start = u64::from(location.offset());
+        start..self.length().min(start + block::extent(location.weight()) as u64)
+    }
+
     pub fn record(&self, key: &Key, location: Location) -> Result<Record, Damaged> {
-        let (offset, weight) = (location.offset(), location.weight());
-        let entry = Entry { key: *key, weight, ..Entry::hole(offset) };
-        let span = self.span(&[entry], self.length())?;
-        let record = span.block(offset)?.seek(key);
-        record.ok_or_else(|| self.bad_checksum(offset.into()))
+        self.extract(key, location, self.read(self.extent(location), Vec::new())?)
     }
 
-    /// Starts reading a record from the disk. It is only a hint, so a failure does not matter.
-    pub fn read_ahead(&self, location: Location) {
-        let length = NonZeroU64::new(block::extent(location.weight()) as u64);
-        _ = fadvise(&self.file, location.offset().into(), length, Advice::WillNeed);
+    /// The same, but it has the kernel fetch in the background whatever is not in its cache.
+    pub fn try_record(&self, key: &Key, location: Location) -> Result<Poll<Record>, Damaged> {
+        let Range { start, end } = self.extent(location);
+        let mut bytes = vec![0; (end - start) as usize];
+        let parts = &mut [IoSliceMut::new(&mut bytes)];
+        let cached = match preadv2(&self.file, parts, start, ReadWriteFlags::NOWAIT) {
+            Ok(cached) => cached as u64,
+            Err(Errno::AGAIN) => 0,
+            // Some file systems can't tell. A plain read reports any other error.
+            Err(_) => return self.record(key, location).map(Poll::Ready),
+        };
+        let Some(missing) = NonZeroU64::new(end - start - cached) else {
+            return self.extract(key, location, bytes).map(Poll::Ready);
+        };
+        _ = fadvise(&self.file, start + cached, Some(missing), Advice::WillNeed);
+        Ok(Poll::Pending)
     }
 
-    /// Reads the blocks of `entries`, which must be in order, free of holes, and not empty.
-    pub fn span(&self, entries: &[Entry], length: u64) -> Result<Span<'_>, Damaged> {
+    fn extract(&self, key: &Key, location: Location, bytes: Vec<u8>) -> Result<Record, Damaged> {
+        let span = Span { segment: self, start: location.offset(), bytes: bytes.into() };
+        let record = span.block(span.start)?.seek(key);
+        record.ok_or_else(|| self.bad_checksum(span.start.into()))
+    }
+
+    /// Reads the blocks of `entries`, which must be in order, free of holes, and not empty, into
+    /// `buffer`. The frames end at `length`.
+    pub fn span(
+        &self,
+        entries: &[Entry],
+        length: u64,
+        buffer: Vec<u8>,
+    ) -> Result<Span<'_>, Damaged> {
         let (start, last) = (entries[0].offset, entries[entries.len() - 1]);
         let end = length.min(u64::from(last.offset) + block::extent(last.weight) as u64);
-        Ok(Span { segment: self, start, bytes: self.read(start.into()..end)? })
+        Ok(Span { segment: self, start, bytes: self.read(start.into()..end, buffer)?.into() })
     }
 
-    pub fn read(&self, range: Range<u64>) -> Result<Vec<u8>, Damaged> {
-        let mut bytes = vec![0; (range.end - range.start) as usize];
+    fn read(&self, range: Range<u64>, mut bytes: Vec<u8>) -> Result<Vec<u8>, Damaged> {
+        bytes.resize((range.end - range.start) as usize, 0);
         let read = self.file.read_exact_at(&mut bytes, range.start);
         read.map_err(|error| Damaged(format!("{} at {}: {error}", self.name, range.start)))?;
         Ok(bytes)
@@ -276,21 +287,27 @@ pub fn blocks(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
 pub struct Span<'a> {
     segment: &'a Segment,
     start: u32,
-    pub bytes: Vec<u8>,
+    pub bytes: Bytes,
 }
 
 impl Span<'_> {
     pub fn block(&self, offset: u32) -> Result<Block<'_>, Damaged> {
-        let bytes = &self.bytes[(offset - self.start) as usize..];
-        let block = Block::open(bytes, self.segment.name.seed(offset.into()));
+        let seed = self.segment.name.seed(offset.into());
+        let block = Block::open(&self.bytes, (offset - self.start) as usize, seed);
         block.ok_or_else(|| self.segment.bad_checksum(offset.into()))
     }
 
-    /// The records of `entries`, which are in order and share a block.
+    /// The records of `entries`, which are in order.
     pub fn records(&self, entries: &[Entry]) -> Result<Vec<Record>, Damaged> {
-        let offset = entries[0].offset;
-        let mut block = self.block(offset)?;
-        let records: Option<_> = entries.iter().map(|entry| block.seek(&entry.key)).collect();
-        records.ok_or_else(|| self.segment.bad_checksum(offset.into()))
+        let mut records = Vec::with_capacity(entries.len());
+        for entries in blocks(entries) {
+            let offset = entries[0].offset;
+            let mut block = self.block(offset)?;
+            for entry in entries {
+                let record = block.seek(&entry.key);
+                records.push(record.ok_or_else(|| self.segment.bad_checksum(offset.into()))?);
+            }
+        }
+        Ok(records)
     }
 }

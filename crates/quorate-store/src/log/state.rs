@@ -4,36 +4,35 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::task::Poll;
 
 use parking_lot::{Mutex, RwLock};
 use quorate_protocol::record::{Fingerprint, Height, Key, Record};
 use quorate_protocol::storage::{Damaged, FeedPage, Position, Storage};
 
+use super::heights::Heights;
 use super::index::{Index, Location};
 use super::segment::Segment;
 use super::summary::{Entry, Summary};
 use crate::directory::Directory;
 use crate::{Source, Stats};
 
-/// A read that takes this long missed the page cache, and the next so many may well do.
-const SLOW_READ: Duration = Duration::from_micros(40);
-const COLD_READS: u32 = 32;
-
 pub type Notes = BTreeMap<Vec<u8>, Vec<u8>>;
 /// A name, and its value unless it is deleted.
 pub type NoteChange = (Vec<u8>, Option<Vec<u8>>);
 
 pub struct State {
-    /// The feed's end. It is locked while a commit is being shown, which the feed must see whole.
-    pub end: Mutex<Position>,
+    /// Held while a commit is being shown, which the feed must see whole.
+    pub showing: Mutex<()>,
+    /// The feed's end, as of the last commit that was shown whole.
+    pub end: AtomicU64,
     pub segments: RwLock<Segments>,
     pub index: Index,
     pub notes: Mutex<Notes>,
     pub directory: Arc<Directory>,
-    /// Above zero while reads go to the disk, so that starting them together is worth a system call.
-    pub cold: AtomicU32,
+    pub heights: Heights,
 }
 
 #[derive(Default)]
@@ -68,6 +67,10 @@ impl Segments {
         self.order.iter().map(|segment| segment.live_bytes()).sum()
     }
 
+    pub fn disk_bytes(&self) -> u64 {
+        self.order.iter().map(|segment| segment.disk_bytes()).sum()
+    }
+
     fn at(&self, location: Location) -> &Arc<Segment> {
         self.places[location.place()].as_ref().expect("a segment outlives its current records")
     }
@@ -85,13 +88,19 @@ pub fn apply(notes: &mut Notes, changes: &[NoteChange]) {
 impl State {
     /// Shows a durable frame, which ends at `length` in the newest segment.
     pub fn show(&self, segment: &Segment, added: &Summary, length: u64) {
-        let mut end = self.end.lock();
+        let _showing = self.showing.lock();
         segment.extend(added, length);
         self.admit(segment, &added.entries, |_, _| false);
-        *end = segment.end();
+        self.end.store(segment.end(), Release);
     }
 
-    /// Makes each of `entries` current, unless `keep` prefers the old location to the new.
+    /// The feed's end, which covers whatever has superseded any record so far.
+    pub fn settled_end(&self) -> Position {
+        let _showing = self.showing.lock();
+        self.feed_end()
+    }
+
+    /// Makes the segment's next `entries` current, unless `keep` prefers the old location to the new.
     pub fn admit(
         &self,
         segment: &Segment,
@@ -99,15 +108,16 @@ impl State {
         keep: impl Fn(Location, Location) -> bool,
     ) {
         let segments = self.segments.read();
-        segment.credit(entries);
-        let mut new_keys = 0;
+        let first = segment.live.lock().extend(entries);
+        let (mut ordinal, mut new_keys) = (first, 0);
         self.index.visit(entries, Entry::key, |entry, digest| {
+            let new = segment.location(ordinal, entry);
+            ordinal += 1;
             if entry.is_hole() {
                 return;
             }
-            let new = segment.location(entry);
             match self.index.offer(digest, entry.fingerprint, new, |old| keep(old, new)) {
-                Some(loser) => segments.at(loser).release(&entry.key, loser),
+                Some(loser) => segments.at(loser).live.lock().release(loser),
                 None => new_keys += 1,
             }
         });
@@ -115,34 +125,17 @@ impl State {
     }
 
     /// Drops a record, if it is current.
-    pub fn evict(&self, segment: &Segment, entry: &Entry) {
-        if self.index.remove(&entry.key, segment.location(entry)) {
-            segment.release(&entry.key, segment.location(entry));
+    pub fn evict(&self, segment: &Segment, ordinal: usize, entry: &Entry) {
+        let location = segment.location(ordinal, entry);
+        if self.index.remove(&entry.key, location) {
+            segment.live.lock().release(location);
         }
     }
 
-    /// Those of `items` whose entries in `segment` are current.
-    pub fn current<'a, T>(
-        &self,
-        segment: &Segment,
-        items: &'a [T],
-        entry: impl Fn(&T) -> &Entry,
-    ) -> Vec<&'a T> {
-        let mut current = Vec::with_capacity(items.len());
-        self.index.visit(
-            items,
-            |item| entry(item).key(),
-            |item, digest| {
-                if self
-                    .index
-                    .find(digest)
-                    .is_some_and(|(_, at)| at == segment.location(entry(item)))
-                {
-                    current.push(item);
-                }
-            },
-        );
-        current
+    fn locate(&self, key: &Key) -> Option<(Arc<Segment>, Location)> {
+        let segments = self.segments.read();
+        let (_, location) = self.index.get(key)?;
+        Some((segments.at(location).clone(), location))
     }
 }
 
@@ -152,43 +145,24 @@ impl Storage for State {
     }
 
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
-        let segments = self.segments.read();
-        let Some((_, location)) = self.index.get(key) else { return Ok(None) };
-        let segment = segments.at(location).clone();
-        drop(segments);
-        let began = Instant::now();
-        let record = segment.record(key, location);
-        if began.elapsed() > SLOW_READ {
-            self.cold.store(COLD_READS, Relaxed);
-        } else if let Some(fewer) = self.cold.load(Relaxed).checked_sub(1) {
-            self.cold.store(fewer, Relaxed);
-        }
-        record.map(Some)
+        self.locate(key).map(|(segment, location)| segment.record(key, location)).transpose()
+    }
+
+    fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
+        let Some((segment, location)) = self.locate(key) else { return Ok(Poll::Ready(None)) };
+        Ok(segment.try_record(key, location)?.map(Some))
     }
 
     fn prefetch(&self, keys: &[(Key, bool)]) {
-        if keys.len() < 2 {
-            return;
+        if keys.len() > 1 {
+            self.index.visit(keys, |(key, _)| key, |_, _| {});
         }
-        let (is_cold, mut records) = (self.cold.load(Relaxed) > 0, Vec::new());
-        let segments = self.segments.read();
-        self.index.visit(
-            keys,
-            |(key, _)| key,
-            |&(_, whole), digest| {
-                if whole
-                    && is_cold
-                    && let Some((_, location)) = self.index.find(digest)
-                {
-                    records.push((segments.at(location).clone(), location));
-                }
-            },
-        );
-        drop(segments);
-        records.into_iter().for_each(|(segment, location)| segment.read_ahead(location));
     }
 
     fn is_surely_below(&self, key: &Key, height: Height) -> bool {
+        if self.heights.is_below(key, height) {
+            return true;
+        }
         let segments = self.segments.read();
         let bound = |location| segments.at(location).bounds.lock().of(key.namespace);
         self.index.get(key).is_none_or(|(_, location)| bound(location) < height)
@@ -196,34 +170,24 @@ impl Storage for State {
 
     fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {
         let (segment, range) = {
-            let (end, segments) = (self.end.lock(), self.segments.read());
+            let (_showing, segments) = (self.showing.lock(), self.segments.read());
             let passed = segments.order.partition_point(|segment| segment.end() <= from);
             let Some(segment) = segments.order[passed..].iter().find(|s| s.count() > 0) else {
-                return Ok(FeedPage { entries: Vec::new(), next: *end, end: *end });
+                let end = self.feed_end();
+                return Ok(FeedPage { entries: Vec::new(), next: end, end });
             };
             let start = from.saturating_sub(segment.name.first) as usize;
             (segment.clone(), start..segment.count().min(start.saturating_add(limit)))
         };
-        let mut entries = Vec::with_capacity(range.len());
-        let listing = |entry: &Entry| (entry.key, entry.fingerprint);
-        let recent = segment.with_recent(range.clone(), |recent| {
-            entries.extend(recent.iter().filter(|entry| !entry.is_hole()).map(listing));
-        });
-        if recent.is_none() {
-            // By fingerprint and not by location: the segment may be gone, and its place reused.
-            self.index.visit(&segment.entries(range.clone())?, Entry::key, |entry, digest| {
-                if self.index.find(digest).is_some_and(|(found, _)| found == entry.fingerprint) {
-                    entries.push(listing(entry));
-                }
-            });
-        }
+        let current = segment.entries(range.clone())?.into_iter().filter(|entry| !entry.is_hole());
+        let entries = current.map(|entry| (entry.key, entry.fingerprint)).collect();
         // Read again, so that it covers whatever superseded the entries that were left out.
-        let end = self.feed_end();
+        let end = self.settled_end();
         Ok(FeedPage { entries, next: segment.name.first + range.end as u64, end })
     }
 
     fn feed_end(&self) -> Position {
-        *self.end.lock()
+        self.end.load(Acquire)
     }
 
     fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {
@@ -233,7 +197,7 @@ impl Storage for State {
 
 impl Source for State {
     fn stats(&self) -> Stats {
-        let disk_bytes = self.segments.read().order.iter().map(|s| s.disk_bytes()).sum();
+        let disk_bytes = self.segments.read().disk_bytes();
         Stats { keys: self.index.keys(), disk_bytes, index_bytes: self.index.bytes() }
     }
 }

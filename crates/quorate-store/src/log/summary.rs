@@ -13,7 +13,7 @@ use super::{append, checksum};
 pub const CHUNK: usize = 256;
 const ENTRY: usize = 44;
 pub const TRAILER: usize = 24 + BOUNDS * 12 + 4;
-const BOUNDS: usize = 16;
+pub const BOUNDS: usize = 16;
 
 /// One record of a segment, and one position of the feed.
 #[derive(Clone, Copy)]
@@ -60,7 +60,7 @@ impl Entry {
 pub struct Bounds([Height; BOUNDS]);
 
 impl Bounds {
-    fn class(namespace: Namespace) -> usize {
+    pub fn class(namespace: Namespace) -> usize {
         usize::from(namespace.0[0]) % BOUNDS
     }
 
