@@ -92,10 +92,10 @@ await() {
     exit 1
 }
 
-# start_cluster FLAG...: starts a new f = 3 cluster in $cluster, in place of any other.
+# start_cluster FLAG...: starts a new cluster in $cluster, in place of any other. f is $FAULTS, or 3.
 start_cluster() {
     stop
-    spawn "$lab" cluster --dir "$cluster" --faults 3 --base-port 0 "$@" &>"$OUT/quorate.log"
+    spawn "$lab" cluster --dir "$cluster" --faults "${FAULTS:-3}" --base-port 0 "$@" &>"$OUT/quorate.log"
     await "the cluster" test -f "$cluster/dev.json"
 }
 
@@ -143,6 +143,13 @@ report() {
 
 # calc EXPRESSION: arithmetic with fractions.
 calc() { jq -nr "$definitions $1"; }
+
+# metric_of PID ADDRESS NAME: a metric of the replica that serves at ADDRESS, from its other port.
+metric_of() {
+    local at
+    at=$(ss -tlnpH | awk -v own="pid=$1," -v served="$2" 'index($0, own) && $4 != served { print $4 }')
+    [[ $at ]] && curl -sf --noproxy '*' "http://$at/metrics" | awk -v name="quorate_replica_$3" '$1 == name { print $2 }'
+}
 
 # peak_mib PID: the most memory that a process has had resident.
 peak_mib() { awk '$1 == "VmHWM:" { print int($2 / 1024) }' "/proc/$1/status"; }
