@@ -32,7 +32,7 @@ fn value(request: u64, length: usize) -> Reply {
 
 fn long_request(length: usize) -> Request {
     let key: Key = borsh::BorshDeserialize::deserialize(&mut &[0u8; 64][..]).unwrap();
-    Request::Fetch { request: 0, keys: vec![key; length / size_of::<Id>()] }
+    Request::Fetch { request: 0, keys: vec![(key, None); length / size_of::<Id>()] }
 }
 
 struct Side {

@@ -3,6 +3,8 @@
 //! A frame is a 32-bit little-endian length and a message in Borsh encoding. A session delivers
 //! frames in order or ends; replies need not come in the order of their requests.
 
+mod packed;
+
 use std::io;
 use std::sync::Arc;
 
@@ -32,6 +34,12 @@ pub const MAX_FRAME: usize = 8 << 20;
 
 /// Senders stop adding to a message once it is this long.
 pub const FRAME_BUDGET: usize = 1 << 20;
+
+/// The most keys in a fetch, and the most receipts in [`Scope::Missed`].
+pub const MAX_FETCH: usize = 1024;
+
+/// The most pages' worth in [`Scope::Records`].
+pub const MAX_SPAN: u8 = 8;
 
 /// Pairs a reply with its request. The requester never reuses one for another question.
 pub type RequestId = u64;
@@ -66,11 +74,10 @@ pub enum Request {
     /// From a peer: lists facts after a topic. With `lasting`, it leaves out ceilings and
     /// proposals, which only a merge needs.
     Facts { request: RequestId, after: Option<Topic>, lasting: bool },
-    /// From a peer: lists the change feed, for the slots that both keep. With `brief`, it may
-    /// list receipts instead: a fingerprint for each batch or lone record committed since.
-    Pull { request: RequestId, cursor: Cursor, brief: bool },
-    /// From a peer: fetches records.
-    Fetch { request: RequestId, keys: Vec<Key> },
+    /// From a peer: lists the change feed, for the slots that both keep.
+    Pull { request: RequestId, cursor: Cursor, scope: Scope },
+    /// From a peer: fetches records. Each key comes with the fingerprint of the peer's own record.
+    Fetch { request: RequestId, keys: Vec<(Key, Option<Fingerprint>)> },
     /// Asks for a report.
     Status { request: RequestId },
     /// Delivers the operator's override. Answered by [`Reply::Done`] if it applies.
@@ -152,6 +159,18 @@ pub struct Cursor {
     pub position: Position,
 }
 
+/// What to list of a feed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Scope {
+    /// Its records, this many pages' worth at once.
+    Records(u8),
+    /// A receipt for each writer's batch of which it has committed records. If it no longer has
+    /// those, it lists records.
+    Receipts,
+    /// The records that it committed under these of those receipts. It may list more, or refuse.
+    Missed(Vec<Fingerprint>),
+}
+
 /// What a replica holds for a key.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
@@ -215,9 +234,14 @@ pub enum Reply {
         request: RequestId,
         page: Box<Page>,
     },
-    /// The records that it holds among the first `covered` keys asked for.
+    /// The records that it holds among the first `covered` keys asked for, unless the peer has
+    /// the same.
     Fetched {
         request: RequestId,
+        #[borsh(
+            serialize_with = "packed::write_records",
+            deserialize_with = "packed::read_records"
+        )]
         records: Vec<Record>,
         covered: u32,
     },
@@ -315,6 +339,7 @@ pub struct Page {
     /// Of the records listed.
     pub fingerprints: Vec<Fingerprint>,
     /// Their keys, in the same order. Empty if it lists receipts.
+    #[borsh(serialize_with = "packed::write_keys", deserialize_with = "packed::read_keys")]
     pub keys: Vec<Key>,
     /// Where the next page starts.
     pub next: Cursor,
@@ -322,6 +347,13 @@ pub struct Page {
     pub remaining: u64,
     /// A hash of its lasting facts, so that a follower lists them only when they change.
     pub facts: Digest,
+}
+
+impl Page {
+    /// Whether it has a key for each fingerprint.
+    pub fn lists_records(&self) -> bool {
+        self.keys.len() == self.fingerprints.len()
+    }
 }
 
 /// Why a session is not allowed.

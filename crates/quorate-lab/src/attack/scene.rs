@@ -5,7 +5,7 @@ use quorate_protocol::incarnation::{Incarnation, Standing};
 use quorate_protocol::map::Map;
 use quorate_protocol::record::{Fingerprint, Hashed, Height, Key, Namespace};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
-use quorate_protocol::wire::{Answer, Reply, Request, RequestId, Want};
+use quorate_protocol::wire::{Answer, Reply, Request, RequestId, Scope, Want};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -39,7 +39,9 @@ impl Question {
             Request::Prepare { request, prepare } => {
                 (*request, Self::Prepare(key(&prepare.id), prepare.want))
             }
-            Request::Pull { request, brief, .. } => (*request, Self::Pull { brief: *brief }),
+            Request::Pull { request, scope, .. } => {
+                (*request, Self::Pull { brief: *scope == Scope::Receipts })
+            }
             Request::Fence { request, .. }
             | Request::Facts { request, lasting: false, .. }
             | Request::Superseded { request, .. } => (*request, Self::Merge),

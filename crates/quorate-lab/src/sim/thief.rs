@@ -13,7 +13,7 @@ use quorate_protocol::record::{Id, Record};
 use quorate_protocol::replica::{Event, Machine, Output, SessionId};
 use quorate_protocol::status::Status;
 use quorate_protocol::time::{Micros, Now};
-use quorate_protocol::wire::{Answer, Reply, Request, RequestId};
+use quorate_protocol::wire::{Answer, Reply, Request, RequestId, Scope};
 use rand::RngExt;
 use rand::rngs::ChaCha8Rng;
 
@@ -111,7 +111,9 @@ impl Machine for Accomplice {
                     Request::Read { id, .. } | Request::Probe { id, .. } => Some(Asked::About(*id)),
                     Request::Prepare { prepare, .. } => Some(Asked::About(prepare.id)),
                     Request::WriteBack { record, .. } => Some(Asked::About(record.key.id)),
-                    Request::Pull { brief, .. } => Some(Asked::Pull { brief: *brief }),
+                    Request::Pull { scope, .. } => {
+                        Some(Asked::Pull { brief: *scope == Scope::Receipts })
+                    }
                     _ => None,
                 };
                 self.asked.extend(request.id().map(|id| (*session, id)).zip(asked));

@@ -1,4 +1,4 @@
-//! What a replica gives the peers that follow it: fences, facts, its feed and its records.
+//! What a replica gives the peers that follow it: fences and facts.
 
 use std::ops::Bound::{Excluded, Unbounded};
 
@@ -7,14 +7,13 @@ use super::{Outcome, Replica, SessionId};
 use crate::crypto::Signed;
 use crate::fact::{Fact, Topic};
 use crate::incarnation::Incarnation;
-use crate::map::{NodeId, slot};
-use crate::record::Key;
-use crate::storage::{FeedPage, Storage};
+use crate::map::NodeId;
+use crate::storage::Storage;
 use crate::time::{MILLISECOND, Micros};
-use crate::wire::{Cursor, Denial, FRAME_BUDGET, Page, Refusal, Reply, RequestId};
+use crate::wire::{Denial, FRAME_BUDGET, Refusal, Reply, RequestId};
 
-/// The most keys in a fetch. It bounds how long one holds up live traffic.
-pub(super) const FETCH_KEYS: usize = 256;
+/// The most facts in a reply. It bounds how long one holds up live traffic.
+pub(super) const MAX_FACTS: usize = 256;
 /// The least time between one peer's fences, since each costs every session a new standing.
 const FENCE_GAP: Micros = 50 * MILLISECOND;
 
@@ -73,7 +72,7 @@ impl<S: Storage> Replica<S> {
             .chain(kept(true))
             .peekable();
         let (mut facts, mut bytes) = (Vec::new(), 0);
-        let limit = self.tuning.page_records.min(FETCH_KEYS);
+        let limit = self.tuning.page_records.min(MAX_FACTS);
         while let Some(fact) = rest.next_if(|_| facts.len() < limit && bytes < FRAME_BUDGET) {
             bytes += borsh::object_length(&fact).unwrap_or(FRAME_BUDGET);
             if let Some(writer) = fact.signer() {
@@ -83,79 +82,6 @@ impl<S: Storage> Replica<S> {
         }
         let more = rest.peek().is_some();
         self.sessions.reply(session, Reply::Facts { request, facts, more });
-        Ok(())
-    }
-
-    pub(super) fn list_feed(
-        &mut self,
-        session: SessionId,
-        request: RequestId,
-        peer: NodeId,
-        cursor: Cursor,
-        brief: bool,
-    ) -> Outcome {
-        self.check_incarnated()?;
-        let storage = &self.records.storage;
-        let from = Some(self.state.identity.resume(cursor)).filter(|&at| at <= storage.feed_end());
-        let from = from.unwrap_or(0);
-        let (limit, is_mate) = (self.tuning.page_records, self.followers.is_mate(peer));
-        let is_brief = brief && is_mate && cursor.issuer == self.state.identity.nonce();
-        let (fingerprints, keys, next, end) =
-            match self.receipts.since(from, limit).filter(|_| is_brief) {
-                Some((receipts, reach)) => {
-                    let end = self.receipts.end().max(self.marked_feed_end);
-                    (receipts, Vec::new(), reach.unwrap_or(end), end)
-                }
-                None => {
-                    let FeedPage { mut entries, next, end } = storage.feed(from, limit)?;
-                    if !is_mate {
-                        let wanted = self.state.map.slots_kept_by(peer);
-                        entries.retain(|(key, _)| wanted.contains(slot(&key.id)));
-                    }
-                    let (keys, fingerprints) = entries.into_iter().unzip();
-                    (fingerprints, keys, next, end)
-                }
-            };
-        // The store moves records on its own, and the marker does not cover that. A cursor past the
-        // last commit could outlive a rollback that nobody notices.
-        let position = next.min(self.marked_feed_end).max(from);
-        if position < next {
-            self.staging.hurry();
-        }
-        let page = Page {
-            fingerprints,
-            keys,
-            next: Cursor { issuer: self.state.identity.nonce(), position },
-            remaining: end.saturating_sub(next),
-            facts: self.lasting_digest(),
-        };
-        self.sessions.reply(session, Reply::Page { request, page: Box::new(page) });
-        Ok(())
-    }
-
-    pub(super) fn fetch(
-        &mut self,
-        session: SessionId,
-        request: RequestId,
-        keys: &[Key],
-    ) -> Outcome {
-        self.check_incarnated()?;
-        let (mut records, mut bytes, mut covered) = (Vec::new(), 0, 0);
-        for key in keys.iter().take(FETCH_KEYS) {
-            if bytes >= FRAME_BUDGET {
-                break;
-            }
-            covered += 1;
-            // The feed may list a record a moment before `fresh` has it, so this goes to the store.
-            if let Some(record) = self.records.storage.record(key)? {
-                // Damage may have taken the writer's credential, which a merge brings back.
-                self.verifier.writer(&record.writer()).ok_or(Refusal::CatchingUp)?;
-                bytes += record.ciphertext.len();
-                self.sessions.introduce(session, record.writer(), &self.verifier);
-                records.push(record);
-            }
-        }
-        self.sessions.reply(session, Reply::Fetched { request, records, covered });
         Ok(())
     }
 }

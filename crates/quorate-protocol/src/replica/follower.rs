@@ -4,34 +4,27 @@
 //! began, since a record that is overwritten or moved goes to the end again. Background repair and
 //! merging are both made of passes. Each peer has its own, so a liar holds back nobody else's.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::feed::FETCH_KEYS;
-use super::peers::{Follower, Followers, Pass, Step};
+use super::effort;
+use super::feed::MAX_FACTS;
+use super::intake::GRACE;
+use super::peers::{Follower, Pass, Step, span};
 use super::state::Name;
 use super::{Output, Replica};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::Standing;
-use crate::map::{Layout, NodeId, slot};
-use crate::record::{Fingerprint, Key, Record};
+use crate::map::NodeId;
 use crate::storage::{Damaged, Storage};
 use crate::time::{MILLISECOND, Micros, SECOND};
-use crate::wire::{Page, Reply, Request, RequestId};
+use crate::wire::{MAX_FETCH, Page, Reply, Request, RequestId, Scope};
 
 /// Between passes while merging, and before trying again after a refusal.
 const RETRY: Micros = 20 * MILLISECOND;
 /// After a lie.
-const PENALTY: Micros = SECOND;
-/// How long to let a write that a peer lists arrive from its client.
-const GRACE: Micros = 50 * MILLISECOND;
+pub(super) const PENALTY: Micros = SECOND;
 /// Between pages that brought nothing, which bounds the cost of an endless feed.
-const BARREN_GAP: Micros = 2 * MILLISECOND;
-/// For each needless fetch of a record that was not the one listed. An honest peer causes one only
-/// when a key is overwritten in between, and a false feed is slowed to a trickle.
-const MISLISTED: Micros = 2 * MILLISECOND;
-/// How long other followers fetch for themselves after one of them was slow.
-const DISTRUST: Micros = 10 * SECOND;
+const BARREN_GAP: Micros = 8 * MILLISECOND;
 /// The least and the most that it waits for an answer before it begins the pass again.
 const MIN_TIMEOUT: Micros = SECOND;
 const MAX_TIMEOUT: Micros = 120 * SECOND;
@@ -103,7 +96,7 @@ impl<S: Storage> Replica<S> {
             reply => {
                 let is_awaited = |(asked, _): &mut (RequestId, _)| Some(*asked) == reply.request();
                 let Some((_, sent)) = follower.asked.take_if(is_awaited) else { return Ok(()) };
-                follower.round_trip = now - sent;
+                follower.answered(now - sent);
                 self.step_answered(follower, reply)?
             }
         };
@@ -111,9 +104,7 @@ impl<S: Storage> Replica<S> {
             if may_be_forged {
                 follower.allowance.forged(now);
             }
-            follower.lies += 1;
-            follower.not_before = now + PENALTY;
-            follower.abandon(0);
+            follower.lied(now);
         }
         Ok(())
     }
@@ -149,6 +140,10 @@ impl<S: Storage> Replica<S> {
     /// Takes the answer to the request in flight. Returns false if no honest peer would give it.
     fn step_answered(&mut self, follower: &mut Follower, reply: Reply) -> Result<bool, Damaged> {
         match (std::mem::replace(&mut follower.step, Step::Idle), reply) {
+            (Step::Expanding(_), Reply::Refused { .. }) => {
+                follower.brief = false;
+                self.pull(follower);
+            }
             (_, Reply::Refused { .. }) => follower.abandon(self.now.steady + RETRY),
             (Step::Fencing, Reply::Done { .. }) => {
                 let own = self.state.identity.incarnation.as_ref().map(|own| &own.body);
@@ -162,7 +157,7 @@ impl<S: Storage> Replica<S> {
                 let is_merge = follower.pass.is_some_and(|pass| pass.is_merge);
                 let is_asked_for = |fact: &Fact| is_merge || fact.topic().is_lasting();
                 if (more && facts.is_empty())
-                    || facts.len() > FETCH_KEYS
+                    || facts.len() > MAX_FACTS
                     || !facts.iter().all(is_asked_for)
                 {
                     return Ok(false);
@@ -190,16 +185,19 @@ impl<S: Storage> Replica<S> {
             (Step::Recalling { after }, Reply::Superseded { proposals, gaps, .. }) => {
                 return self.recalled(follower, after, proposals, gaps);
             }
-            (Step::Pulling, Reply::Page { page, .. }) => {
-                let is_whole = page.keys.len() == page.fingerprints.len();
-                let is_receipts = follower.brief && page.keys.is_empty();
-                if !is_whole && !is_receipts {
-                    return Ok(false);
-                }
-                self.review(follower, page, true)?;
+            (Step::Pulling, Reply::Page { page, .. }) if page.lists_records() => {
+                follower.brief = false;
+                self.begin_intake(follower, *page, true);
             }
-            (Step::Fetching { page, missing, asked }, Reply::Fetched { records, covered, .. }) => {
-                return self.fetched(follower, page, missing, asked, records, covered as usize);
+            (Step::Pulling, Reply::Page { page, .. }) if follower.brief && page.keys.is_empty() => {
+                self.review_receipts(follower, page, true);
+            }
+            (Step::Expanding(receipts), Reply::Page { page, .. }) if page.lists_records() => {
+                let Page { keys, fingerprints, .. } = *page;
+                self.begin_intake(follower, Page { keys, fingerprints, ..*receipts }, false);
+            }
+            (Step::Taking(intake), Reply::Fetched { records, covered, .. }) => {
+                return Ok(self.fetched(follower, intake, records, covered as usize));
             }
             _ => return Ok(false),
         }
@@ -228,12 +226,16 @@ impl<S: Storage> Replica<S> {
         if self.staging.is_disk_full() || self.staging.bytes() > self.tuning.max_staged_bytes / 4 {
             // What fills the room may be notes that nothing else would hurry to the disk.
             self.staging.hurry();
+            // The other followers wait for the disk too, which is not their peers' fault.
+            if let Step::Taking(intake) = &mut follower.step {
+                intake.idle_since = None;
+            }
             follower.wake = self.now.steady + RETRY;
             return Ok(());
         }
         match std::mem::replace(&mut follower.step, Step::Idle) {
-            Step::Reviewing(page) => self.review(follower, page, false)?,
-            Step::Fetching { page, missing, .. } => self.fetch_missing(follower, page, missing)?,
+            Step::Expecting(page) => self.review_receipts(follower, page, false),
+            Step::Taking(intake) => self.take_in(follower, intake)?,
             Step::Pulling => self.pull(follower),
             _ => self.begin_pass(follower),
         }
@@ -295,151 +297,36 @@ impl<S: Storage> Replica<S> {
         follower.facts_listed = follower.facts_listed.or(follower.facts_offered);
         // Receipts follow the store by a moment, so a merge reads the feed itself.
         follower.brief &= !self.is_merging();
-        let (cursor, brief) = (follower.ahead.unwrap_or(follower.bookmark.cursor), follower.brief);
-        self.ask(follower, Step::Pulling, |request| Request::Pull { request, cursor, brief });
+        // A peer that is slow to give its pages must still outrun the writers, if a merge needs it.
+        let is_needed = follower.is_trailing && self.is_merging();
+        let trip = if is_needed { follower.round_trip } else { follower.least_trip };
+        let scope = if follower.brief { Scope::Receipts } else { Scope::Records(span(trip)) };
+        let cursor = follower.cursor();
+        self.ask(follower, Step::Pulling, |request| Request::Pull { request, cursor, scope });
     }
 
-    fn lacks(&self, (key, fingerprint): &(Key, Fingerprint)) -> Result<bool, Damaged> {
-        Ok(self.kept.contains(slot(&key.id))
-            && !self.followers.seen.contains(fingerprint)
-            && self.records.storage.fingerprint(key)? != Some(*fingerprint))
-    }
-
-    /// Works out what a page lists that this replica lacks.
-    fn review(
-        &mut self,
-        follower: &mut Follower,
-        page: Box<Page>,
-        patient: bool,
-    ) -> Result<(), Damaged> {
-        let Followers { seen, seen_batches, .. } = &self.followers;
-        let is_seen = |receipt| seen_batches.contains(receipt) || seen.contains(receipt);
-        if page.keys.len() == page.fingerprints.len() {
-            follower.brief = false;
-            let listed = page.keys.iter().copied().zip(page.fingerprints.iter().copied());
-            let unseen: VecDeque<_> = listed.filter(|(_, listed)| !seen.contains(listed)).collect();
-            let keys: Vec<_> = unseen.iter().map(|(key, _)| (*key, false)).collect();
-            self.records.storage.prefetch(&keys);
-            // The newest writes may still be on their way here from their clients.
-            if patient && page.remaining == 0 && !unseen.is_empty() && !self.is_merging() {
-                (follower.step, follower.wake) = (Step::Reviewing(page), self.now.steady + GRACE);
-            } else {
-                self.fetch_missing(follower, page, unseen)?;
-            }
-        } else if page.fingerprints.iter().all(is_seen) {
-            self.turn_page(follower, &page);
-        } else if patient {
-            (follower.step, follower.wake) = (Step::Reviewing(page), self.now.steady + GRACE);
-        } else {
+    /// Passes a page of receipts, or asks for the records of the batches that it has not seen.
+    fn review_receipts(&mut self, follower: &mut Follower, mut page: Box<Page>, is_patient: bool) {
+        self.followers.spend(effort::of_entries(page.fingerprints.len() / 4));
+        page.fingerprints.retain(|receipt| !self.followers.seen_batches.contains(receipt));
+        if page.fingerprints.is_empty() {
+            self.begin_intake(follower, *page, false);
+        } else if is_patient {
+            (follower.step, follower.wake) = (Step::Expecting(page), self.now.steady + GRACE);
+        } else if page.fingerprints.len() > MAX_FETCH {
             follower.brief = false;
             self.pull(follower);
-        }
-        Ok(())
-    }
-
-    /// Fetches some of what is missing, leaving out what another peer has just been asked for.
-    fn fetch_missing(
-        &mut self,
-        follower: &mut Follower,
-        page: Box<Page>,
-        mut missing: VecDeque<(Key, Fingerprint)>,
-    ) -> Result<(), Damaged> {
-        let now = self.now.steady;
-        let patience = 50 * MILLISECOND + 2 * follower.round_trip;
-        // A liar can have a key asked of it anew for ever, so this follower's own wait counts too.
-        let idle_since = follower.idle_since.take().unwrap_or(now);
-        let mut asked = Vec::new();
-        for _ in 0..missing.len() {
-            let Some(entry) = missing.pop_front_if(|_| asked.len() < FETCH_KEYS) else { break };
-            if !self.lacks(&entry)? {
-                continue;
-            }
-            follower.has_missed = true;
-            let rival = self.followers.fetching.get(&entry.0).copied();
-            let distrusted = &mut self.followers.distrusted;
-            match rival.filter(|(peer, _)| distrusted.get(peer).is_none_or(|&until| until < now)) {
-                Some((peer, since))
-                    if peer != follower.peer && now < since.min(idle_since) + patience =>
-                {
-                    missing.push_back(entry);
-                    continue;
-                }
-                Some((peer, _)) if peer != follower.peer => {
-                    distrusted.insert(peer, now + DISTRUST);
-                }
-                _ => {}
-            }
-            self.followers.fetching.insert(entry.0, (follower.peer, now));
-            asked.push(entry);
-        }
-        if !asked.is_empty() {
-            let keys = asked.iter().map(|(key, _)| *key).collect();
-            let step = Step::Fetching { page, missing, asked };
-            self.ask(follower, step, |request| Request::Fetch { request, keys });
-        } else if missing.is_empty() {
-            self.turn_page(follower, &page);
         } else {
-            follower.step = Step::Fetching { page, missing, asked };
-            (follower.wake, follower.idle_since) = (now + BARREN_GAP, Some(idle_since));
+            let scope = Scope::Missed(std::mem::take(&mut page.fingerprints));
+            let (cursor, step) = (follower.cursor(), Step::Expanding(page));
+            self.ask(follower, step, |request| Request::Pull { request, cursor, scope });
         }
-        Ok(())
-    }
-
-    fn fetched(
-        &mut self,
-        follower: &mut Follower,
-        page: Box<Page>,
-        mut missing: VecDeque<(Key, Fingerprint)>,
-        asked: Vec<(Key, Fingerprint)>,
-        records: Vec<Record>,
-        covered: usize,
-    ) -> Result<bool, Damaged> {
-        for (key, _) in &asked {
-            self.followers.fetching.remove(key);
-        }
-        let Some((answered, rest)) = asked.split_at_checked(covered) else { return Ok(false) };
-        // A peer lists only what it holds, and drops only what it need not keep.
-        let must_keep = |key: &Key| {
-            let holds =
-                |layout: &Layout| layout.members(layout.group_of(&key.id)).contains(&follower.peer);
-            self.state.map.layouts().any(holds)
-        };
-        let mut given = records.iter().map(|record| &record.key).peekable();
-        let is_whole =
-            answered.iter().all(|(key, _)| given.next_if_eq(&key).is_some() || !must_keep(key));
-        if covered == 0 || !is_whole || given.next().is_some() {
-            return Ok(false);
-        }
-        let listed = answered.iter().map(|(_, fingerprint)| fingerprint);
-        let (records, listed): (Vec<_>, Vec<&Fingerprint>) = records
-            .into_iter()
-            .zip(listed)
-            .filter(|(record, _)| self.wants_from_peer(record))
-            .unzip();
-        if records.len() < covered {
-            follower.ahead.get_or_insert(follower.bookmark.cursor);
-        }
-        let Some(records) = self.verifier.records(records, &mut self.rng) else { return Ok(false) };
-        let (mut news, mut mislisted) = (0, 0);
-        for (record, listed) in records.into_iter().zip(listed) {
-            let is_as_listed = record.fingerprint == *listed;
-            let is_news = self.stage(record)?;
-            news += usize::from(is_news);
-            mislisted += Micros::from(!is_news && !is_as_listed);
-        }
-        self.counters.repaired += news as u64;
-        missing.extend(rest);
-        follower.step = Step::Fetching { page, missing, asked: Vec::new() };
-        // A peer that lists old records costs little, and a merge is not held up by it.
-        let wasteful = news < covered / 2 && !self.is_merging();
-        follower.wake = self.now.steady + mislisted * MISLISTED + if wasteful { GRACE } else { 0 };
-        Ok(true)
     }
 
     /// Moves the cursor past a page, all of which is now held or staged.
-    fn turn_page(&mut self, follower: &mut Follower, page: &Page) {
+    pub(super) fn turn_page(&mut self, follower: &mut Follower, page: &Page) {
         let now = self.now.steady;
-        let has_moved = follower.ahead.unwrap_or(follower.bookmark.cursor) != page.next;
+        let has_moved = follower.cursor() != page.next;
         follower.ahead =
             follower.ahead.filter(|_| self.verifier.is_rotating()).and(Some(page.next));
         if follower.ahead.is_none() && follower.bookmark.cursor != page.next {
@@ -447,18 +334,18 @@ impl<S: Storage> Replica<S> {
             self.staging.note(now, Name::Cursor(follower.peer).set(&follower.bookmark));
         }
         follower.facts_offered = Some(page.facts);
-        let has_missed = follower.note_progress(now, page.remaining);
         if page.remaining > 0 {
-            let gap = match (has_moved, has_missed || self.is_merging()) {
+            let gap = match (has_moved, !follower.is_trailing || self.is_merging()) {
                 (true, true) => 0,
-                (true, false) => 4 * BARREN_GAP,
+                (true, false) => BARREN_GAP,
                 (false, _) => GRACE,
             };
             (follower.step, follower.wake) = (Step::Pulling, now + gap);
             return;
         }
         (follower.finished, follower.brief) = (follower.pass.take(), true);
-        let interval = self.tuning.pull_interval;
-        follower.abandon(now + if self.is_merging() { RETRY.min(interval) } else { interval });
+        // What a new owner has not copied by the switch, it must fetch while the keys wait.
+        let interval = if self.is_pressed() { RETRY } else { Micros::MAX };
+        follower.abandon(now + interval.min(self.tuning.pull_interval));
     }
 }

@@ -8,15 +8,19 @@
 //! | `staging`, `records`, `state` | The disk |
 //! | `facts` | Maps, incarnations, credentials and ceilings |
 //! | `rotations` | Closing a generation of a data key |
-//! | `feed`, `receipts`, `follower`, `peers` | Repair |
+//! | `feed`, `supply`, `receipts` | What it gives the peers that follow it |
+//! | `peers`, `follower`, `intake` | Following them |
+//! | `effort` | Repair's share of its time |
 //! | `merge` | When it may vote |
 //! | `recall` | Recent proposals, for a slot's new owners |
 
 mod acceptor;
 mod api;
+mod effort;
 mod facts;
 mod feed;
 mod follower;
+mod intake;
 mod line;
 mod list;
 mod lookups;
@@ -32,6 +36,7 @@ mod rotations;
 mod sessions;
 mod staging;
 mod state;
+mod supply;
 mod testimony;
 mod writes;
 
@@ -61,6 +66,7 @@ use records::Records;
 use sessions::Sessions;
 use staging::{Stage, Staging, Waiter};
 use state::{Identity, Name, Notes, State};
+use supply::Supply;
 use writes::Unchecked;
 
 /// Why a request got no answer.
@@ -108,6 +114,7 @@ pub struct Replica<S> {
     flying_feed_end: Position,
     acceptor: Acceptor,
     sessions: Sessions,
+    supply: Supply,
     followers: Followers,
     fence_allowed: BTreeMap<NodeId, Micros>,
     next_sweep: Micros,
@@ -183,7 +190,8 @@ impl<S: Storage> Replica<S> {
             flying_feed_end: 0,
             acceptor: Acceptor::new(seed),
             sessions: Sessions::new(state.map.clone(), standing, seed),
-            followers: Followers::new(notes.bookmarks, rng.next_u64(), seed),
+            supply: Supply::default(),
+            followers: Followers::new(now.steady, notes.bookmarks, rng.next_u64(), seed),
             fence_allowed: BTreeMap::new(),
             next_sweep: now.steady,
             counters: Counters::default(),
@@ -275,7 +283,7 @@ impl<S: Storage> Replica<S> {
         self.counters.commits += 1;
         self.acceptor.expire(self.now.steady, self.tuning.proposal_memory);
         self.marked_feed_end = self.flying_feed_end;
-        self.receipts.add(self.records.storage.feed_end(), stage.receipts);
+        self.receipts.add(self.records.storage.feed_end(), stage.receipts, &stage.commit.records);
         for held in stage.commit.records {
             self.supersede(held.record.key, held.stamp);
             self.records.landed(self.now.steady, held);
@@ -328,7 +336,7 @@ impl<S: Storage> Replica<S> {
         // liar could have every session sent a standing with every reply.
         self.announce();
         self.acceptor.sweep(now, self.tuning.proposal_memory);
-        self.followers.fetching.retain(|_, (_, since)| now < *since + 10 * SECOND);
+        self.followers.claims.retain(|_, (_, since)| now < *since + 10 * SECOND);
     }
 }
 
@@ -374,6 +382,7 @@ impl<S: Storage> Machine for Replica<S> {
                 self.sweep();
             }
             self.answer_lookups();
+            self.fill_orders();
             self.poll_followers();
             self.finish_merges();
             if self.staging.next_wake() <= now.steady {
@@ -398,7 +407,12 @@ impl<S: Storage> Machine for Replica<S> {
         if self.stopped {
             return Micros::MAX;
         }
-        let own = [self.next_sweep, self.staging.next_wake(), self.acceptor.next_wake()];
+        let own = [
+            self.next_sweep,
+            self.staging.next_wake(),
+            self.acceptor.next_wake(),
+            self.next_supply(),
+        ];
         self.followers.iter().map(|follower| follower.wake).chain(own).min().unwrap_or(Micros::MAX)
     }
 

@@ -3,6 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use super::effort::SLICE;
+use super::follower::PENALTY;
+use super::intake::Intake;
 use super::recall::Recall;
 use super::state::{Bookmark, Name};
 use super::{Output, Replica};
@@ -15,13 +18,21 @@ use crate::record::{Fingerprint, Key, Namespace, Version};
 use crate::status::FeedStatus;
 use crate::storage::Storage;
 use crate::table::{RecentSet, Table, table};
-use crate::time::{Micros, SECOND};
-use crate::wire::{Cursor, Page, RequestId};
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::wire::{Cursor, MAX_SPAN, Page, RequestId};
 
-/// How many of the newest records a replica recognises by fingerprint alone.
-const SEEN: usize = 1 << 16;
-/// A follower that has found this many pages with something missing in one pass has a backlog.
-const BACKLOG_PAGES: u64 = 4;
+/// How many of the newest batches a replica recognises by their receipts.
+const SEEN: usize = 1 << 14;
+/// A follower that finds a missed write this far from the feed's end has a backlog.
+const BACKLOG: u64 = 4096;
+/// How long a peer that was slow, or forged a record, is the last to be asked.
+const DISTRUST: Micros = 10 * SECOND;
+
+/// How many times the least to ask for at once, from a peer this far away. A long reply holds up
+/// live requests, which matters less where they take long anyway.
+pub(super) fn span(round_trip: Micros) -> u8 {
+    (round_trip / (4 * MILLISECOND)).clamp(1, MAX_SPAN.into()) as u8
+}
 
 /// Where a pass stands.
 pub(super) enum Step {
@@ -34,12 +45,11 @@ pub(super) enum Step {
         after: Option<(Key, Version)>,
     },
     Pulling,
-    Reviewing(Box<Page>),
-    Fetching {
-        page: Box<Page>,
-        missing: VecDeque<(Key, Fingerprint)>,
-        asked: Vec<(Key, Fingerprint)>,
-    },
+    /// Waiting for the batches of a page of receipts to come from their writers.
+    Expecting(Box<Page>),
+    /// Asking for the records behind those that did not.
+    Expanding(Box<Page>),
+    Taking(Box<Intake>),
 }
 
 /// How a pass began.
@@ -61,8 +71,6 @@ pub(super) struct Follower {
     pub(super) allowance: Allowance,
     /// A standing that came past the allowance. No pass begins until it is taken in.
     pub(super) postponed: Option<Arc<Standing>>,
-    /// Since when it has had nothing to do but wait for other followers' fetches.
-    pub(super) idle_since: Option<Micros>,
     /// The peer's incarnation number, in which `fenced` and `finished` hold.
     pub(super) incarnation: u32,
     /// When it recorded this replica's incarnation, on [`Followers::clock`].
@@ -77,7 +85,10 @@ pub(super) struct Follower {
     pub(super) asked: Option<(RequestId, Micros)>,
     pub(super) wake: Micros,
     pub(super) not_before: Micros,
+    /// The last round trip, the shortest, and the longest of late.
     pub(super) round_trip: Micros,
+    pub(super) least_trip: Micros,
+    long_trip: Micros,
     pub(super) bookmark: Bookmark,
     /// Where it has got to, while the bookmark stays before an old record that it passed over. A
     /// merge would need that record, until the rotation is complete.
@@ -88,9 +99,10 @@ pub(super) struct Follower {
     /// The hash of its lasting facts, as last seen and as last listed.
     pub(super) facts_offered: Option<Digest>,
     pub(super) facts_listed: Option<Digest>,
-    /// Whether the page in hand lists something that this replica lacked.
-    pub(super) has_missed: bool,
-    pages_missed: u64,
+    /// Whether the last page listed nothing that this replica lacked.
+    pub(super) is_trailing: bool,
+    /// Whether it has much to fetch, if that is known.
+    backlog: Option<bool>,
     lag: u64,
     /// When the lag was at its peak, and what it was.
     peak: (Micros, u64),
@@ -106,7 +118,6 @@ impl Follower {
             standing: None,
             allowance: Allowance::default(),
             postponed: None,
-            idle_since: None,
             incarnation: 0,
             fenced: None,
             pass: None,
@@ -117,13 +128,15 @@ impl Follower {
             wake: Micros::MAX,
             not_before: 0,
             round_trip: 0,
+            least_trip: Micros::MAX,
+            long_trip: 0,
             bookmark,
             ahead: None,
             brief: false,
             facts_offered: None,
             facts_listed: None,
-            has_missed: false,
-            pages_missed: 0,
+            is_trailing: false,
+            backlog: None,
             lag: 0,
             peak: (0, 0),
             lies: 0,
@@ -133,26 +146,49 @@ impl Follower {
     /// Drops the pass in hand, and begins another at `wake`. The cursor keeps its progress.
     pub(super) fn abandon(&mut self, wake: Micros) {
         (self.step, self.pass, self.asked) = (Step::Idle, None, None);
-        self.idle_since = None;
         self.wake = wake.max(self.not_before);
     }
 
+    /// Where its next page starts.
+    pub(super) fn cursor(&self) -> Cursor {
+        self.ahead.unwrap_or(self.bookmark.cursor)
+    }
+
     pub(super) fn disconnected(&mut self) {
-        (self.connected, self.standing, self.pages_missed) = (false, None, 0);
+        (self.connected, self.standing, self.backlog) = (false, None, None);
         self.postponed = None;
         self.abandon(Micros::MAX);
     }
 
-    /// Notes that a page is done, and returns whether it listed anything that was lacking.
-    pub(super) fn note_progress(&mut self, now: Micros, remaining: u64) -> bool {
-        let has_missed = std::mem::take(&mut self.has_missed);
-        self.pages_missed =
-            if remaining == 0 { 0 } else { self.pages_missed + u64::from(has_missed) };
+    /// Drops the pass in hand, and rests, for something that no honest peer would send.
+    pub(super) fn lied(&mut self, now: Micros) {
+        self.lies += 1;
+        self.not_before = now + PENALTY;
+        self.abandon(0);
+    }
+
+    pub(super) fn answered(&mut self, round_trip: Micros) {
+        self.round_trip = round_trip;
+        self.least_trip = self.least_trip.min(round_trip);
+        self.long_trip = round_trip.max(self.long_trip - self.long_trip / 8);
+    }
+
+    /// How long it lets another follower's fetch take.
+    pub(super) fn patience(&self) -> Micros {
+        20 * MILLISECOND + 3 * self.long_trip
+    }
+
+    /// Notes that a page is done, and whether it listed a missed write.
+    pub(super) fn note_progress(&mut self, now: Micros, remaining: u64, has_missed: bool) {
+        self.backlog = match self.backlog {
+            _ if remaining == 0 => Some(false),
+            _ if has_missed && remaining >= BACKLOG => Some(true),
+            known => known,
+        };
         self.lag = remaining;
         if remaining == 0 || remaining > self.peak.1 {
             self.peak = (now, remaining);
         }
-        has_missed
     }
 
     fn seconds_left(&self, now: Micros) -> Option<u64> {
@@ -169,14 +205,15 @@ pub(super) struct Followers {
     mates: BTreeSet<NodeId>,
     /// Bookmarks from the disk that no follower has taken up yet.
     bookmarks: BTreeMap<NodeId, Bookmark>,
-    /// Records that it has lately staged, or found superseded.
-    pub(super) seen: RecentSet<Fingerprint>,
-    /// The receipts of whole batches of those.
+    /// The receipts of the batches whose records it has lately staged, or found superseded, in whole.
     pub(super) seen_batches: RecentSet<Fingerprint>,
-    /// Which peer was last asked for a key, and when.
-    pub(super) fetching: Table<Key, (NodeId, Micros)>,
-    /// Until when nobody waits for a peer's fetches.
-    pub(super) distrusted: BTreeMap<NodeId, Micros>,
+    /// Which follower last claimed a key, and when.
+    pub(super) claims: Table<Key, (NodeId, Micros)>,
+    /// Until when nobody waits for a peer's fetches, latest first.
+    distrusted: VecDeque<(NodeId, Micros)>,
+    /// What is left of this turn's slice.
+    pub(super) effort_left: Micros,
+    unsure_until: Micros,
     /// Numbers requests, and orders fences and passes.
     pub(super) clock: u64,
     /// Names the current wait, for an override.
@@ -190,21 +227,27 @@ pub(super) struct Followers {
 }
 
 impl Followers {
-    pub(super) fn new(bookmarks: BTreeMap<NodeId, Bookmark>, ticket: u64, seed: u64) -> Self {
+    pub(super) fn new(
+        now: Micros,
+        bookmarks: BTreeMap<NodeId, Bookmark>,
+        ticket: u64,
+        seed: u64,
+    ) -> Self {
         Self {
             each: BTreeMap::new(),
             mates: BTreeSet::new(),
             bookmarks,
-            seen: RecentSet::new(SEEN, seed),
-            seen_batches: RecentSet::new(SEEN / 4, seed),
-            fetching: table(seed),
-            distrusted: BTreeMap::new(),
+            seen_batches: RecentSet::new(SEEN, seed),
+            claims: table(seed),
+            distrusted: VecDeque::new(),
+            effort_left: 0,
+            unsure_until: now + SECOND,
             clock: 0,
             ticket,
             declared: BTreeSet::new(),
             recall: Recall::default(),
             vouched: false,
-            behind: false,
+            behind: true,
         }
     }
 
@@ -229,7 +272,6 @@ impl Followers {
         self.ticket = ticket;
         self.recall = Recall::default();
         self.vouched = false;
-        self.seen.clear();
         self.seen_batches.clear();
         for follower in self.each.values_mut().flatten() {
             (follower.fenced, follower.finished, follower.gaps) = (None, None, None);
@@ -238,9 +280,27 @@ impl Followers {
         }
     }
 
-    /// Whether more than `faults` peers, and so an honest one, show a backlog.
-    pub(super) fn has_backlog(&self, faults: usize) -> bool {
-        self.iter().filter(|follower| follower.pages_missed >= BACKLOG_PAGES).count() > faults
+    /// Whether more than `faults` of its group, and so an honest one, show a backlog. Just after a
+    /// start, so does each that has yet to show otherwise.
+    fn has_backlog(&self, now: Micros, faults: usize) -> bool {
+        let shows = |f: &&Follower| f.backlog.unwrap_or(now < self.unsure_until);
+        self.iter().filter(shows).filter(|follower| self.is_mate(follower.peer)).count() > faults
+    }
+
+    pub(super) fn spend(&mut self, effort: Micros) {
+        self.effort_left = self.effort_left.saturating_sub(effort);
+    }
+
+    /// Makes a peer the last to be asked for records. That goes for a third of them at most, as a
+    /// stall of this replica makes all look slow.
+    pub(super) fn distrust(&mut self, peer: NodeId, now: Micros) {
+        self.distrusted.retain(|(other, _)| *other != peer);
+        self.distrusted.push_front((peer, now + DISTRUST));
+        self.distrusted.truncate(self.each.len() / 3);
+    }
+
+    pub(super) fn is_distrusted(&self, peer: NodeId, now: Micros) -> bool {
+        self.distrusted.iter().any(|&(other, until)| other == peer && now < until)
     }
 
     /// The median guess, which liars can't move far.
@@ -305,15 +365,22 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Moves every follower whose time has come.
+    /// Moves the followers whose time has come, longest waiting first, for one slice.
     pub(super) fn poll_followers(&mut self) {
         let now = self.now.steady;
-        let due: Vec<NodeId> =
-            self.followers.iter().filter(|f| f.wake <= now).map(|f| f.peer).collect();
-        for peer in due {
-            self.with_follower(peer, Self::follow);
+        // Clients read elsewhere while it is behind, and ask nothing of one that merges.
+        self.followers.effort_left = match (self.is_merging(), self.followers.behind) {
+            (true, _) => 8 * SLICE,
+            (false, true) => 3 * SLICE,
+            (false, false) => SLICE,
+        };
+        let due = self.followers.iter().filter(|f| f.wake <= now).map(|f| (f.wake, f.peer));
+        for (_, peer) in due.collect::<BTreeSet<_>>() {
+            if self.followers.effort_left > 0 {
+                self.with_follower(peer, Self::follow);
+            }
         }
-        let behind = self.followers.has_backlog(self.state.map.faults());
+        let behind = self.followers.has_backlog(now, self.state.map.faults());
         if std::mem::replace(&mut self.followers.behind, behind) != behind {
             self.announce();
         }

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use super::feed::FETCH_KEYS;
+use super::feed::MAX_FACTS;
 use super::peers::{Follower, Step};
 use super::{Outcome, Replica, SessionId};
 use crate::fact::{Fact, Topic};
@@ -55,7 +55,7 @@ impl<S: Storage> Replica<S> {
             |p: &&Proposal| p.bid.ballot.time > since && slots.contains(slot(&p.key.id));
         let mut rest = self.acceptor.superseded_after(after).filter(is_wanted).peekable();
         let (mut proposals, mut bytes) = (Vec::new(), 0);
-        let limit = self.tuning.page_records.min(FETCH_KEYS);
+        let limit = self.tuning.page_records.min(MAX_FACTS);
         while let Some(next) = rest.next_if(|_| proposals.len() < limit && bytes < FRAME_BUDGET) {
             bytes += next.ciphertext.len();
             self.sessions.introduce(session, next.writer(), &self.verifier);
@@ -92,7 +92,7 @@ impl<S: Storage> Replica<S> {
         proposals: Vec<Proposal>,
         gaps: Option<Vec<Namespace>>,
     ) -> Result<bool, Damaged> {
-        if (gaps.is_none() && proposals.is_empty()) || proposals.len() > FETCH_KEYS {
+        if (gaps.is_none() && proposals.is_empty()) || proposals.len() > MAX_FACTS {
             return Ok(false);
         }
         for proposal in proposals {

@@ -14,11 +14,8 @@ use crate::wire::{Denial, Refusal, Reply, Request};
 use super::Machine;
 
 fn is_costly(request: &Request) -> bool {
-    use Request::{Audit, Facts, Fetch, List, Pull, Superseded};
-    matches!(
-        request,
-        Audit { .. } | Facts { .. } | Fetch { .. } | List { .. } | Pull { .. } | Superseded { .. }
-    )
+    use Request::{Audit, Facts, List, Superseded};
+    matches!(request, Audit { .. } | Facts { .. } | List { .. } | Superseded { .. })
 }
 
 impl<S: Storage> Replica<S> {
@@ -166,13 +163,15 @@ impl<S: Storage> Replica<S> {
             (Request::Fence { request, incarnation }, Some(peer)) => {
                 self.fence(session, request, peer, incarnation)
             }
-            (Request::Pull { request, cursor, brief }, Some(peer)) => {
-                self.list_feed(session, request, peer, cursor, brief)
+            (Request::Pull { request, cursor, scope }, Some(peer)) => {
+                self.order_page((session, request, peer), cursor, scope)
             }
             (Request::Superseded { request, since, after }, Some(peer)) => {
                 self.list_superseded(session, request, peer, since, after)
             }
-            (Request::Fetch { request, keys }, Some(_)) => self.fetch(session, request, &keys),
+            (Request::Fetch { request, keys }, Some(peer)) => {
+                self.order_records((session, request, peer), keys)
+            }
             _ => Err(Denial::Violation.into()),
         }
     }

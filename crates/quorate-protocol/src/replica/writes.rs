@@ -157,7 +157,9 @@ impl<S: Storage> Replica<S> {
 
     /// Stages `record` if it is the highest of its key, and returns whether it is.
     pub(super) fn stage(&mut self, record: Verified<Hashed>) -> Result<bool, Damaged> {
-        let receipt = record.fingerprint;
+        // A peer that has had the whole of its batch has this record.
+        let root = record.record.proof.path.root(record.stamp.leaf(&record.record.key));
+        let receipt = Fingerprint::of(&batch_leaf(&root.expect("its path has been checked")));
         let is_highest = self.stage_covered(record)?;
         if is_highest {
             self.staging.receipt(receipt);
@@ -172,7 +174,6 @@ impl<S: Storage> Replica<S> {
             Some(staged) => *staged < record.stamp,
             None => self.records.is_below(key, &record.stamp)?,
         };
-        self.followers.seen.insert(record.fingerprint);
         if is_highest {
             self.remember_writer(record.record.writer());
             self.staging.record(Arc::new(record));

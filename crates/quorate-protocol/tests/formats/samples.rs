@@ -15,7 +15,7 @@ use quorate_protocol::proposal::{Ballot, Bid, Ceiling, Proposal};
 use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
 use quorate_protocol::status::{Counters, FeedStatus, Status, Wait};
 use quorate_protocol::wire::{
-    Answer, Cursor, Denial, Notice, Page, Prepare, Pursuit, Refusal, Reply, Request, Want,
+    Answer, Cursor, Denial, Notice, Page, Prepare, Pursuit, Refusal, Reply, Request, Scope, Want,
 };
 
 pub const NAMESPACE: Namespace = Namespace([7; 8]);
@@ -186,8 +186,8 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("release", Request::Release { id, ballot: BALLOT }),
         ("fence", Request::Fence { request, incarnation: incarnation() }),
         ("facts", Request::Facts { request, after, lasting: true }),
-        ("pull", Request::Pull { request, cursor, brief: false }),
-        ("fetch", Request::Fetch { request, keys: vec![KEY] }),
+        ("pull", Request::Pull { request, cursor, scope: Scope::Records(1) }),
+        ("fetch", Request::Fetch { request, keys: vec![(KEY, None)] }),
         ("status", Request::Status { request }),
         ("override", Request::Override { request, order }),
         (
@@ -253,7 +253,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("outbid", Reply::Outbid { request, promised: BALLOT }),
         ("facts", Reply::Facts { request, facts: facts(), more: true }),
         ("page", Reply::Page { request, page: Box::new(page) }),
-        ("fetched", Reply::Fetched { request, records: vec![record()], covered: 1 }),
+        ("fetched", Reply::Fetched { request, records: vec![record(), record()], covered: 2 }),
         ("status", Reply::Status { request, status: Box::new(status) }),
         ("done", Reply::Done { request }),
         ("refused", Reply::Refused { request, why: Refusal::DiskFull }),

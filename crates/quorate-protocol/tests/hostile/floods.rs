@@ -10,7 +10,7 @@ use quorate_protocol::map::SlotSet;
 use quorate_protocol::replica::{Event, Machine};
 use quorate_protocol::rotation::{Decree, Rotation};
 use quorate_protocol::time::SECOND;
-use quorate_protocol::wire::{self, Cursor, MAX_FRAME, Reply, Request};
+use quorate_protocol::wire::{self, Cursor, MAX_FRAME, Reply, Request, Scope};
 
 use crate::group::{Group, client, key};
 
@@ -133,7 +133,7 @@ fn a_session_gets_few_costly_answers_in_a_turn() {
         (group.call(3, group.key(0).public(), None), group.writer(1).call(&mut group, 3));
     let (request, slots) = (1, SlotSet::from_fn(|_| true));
     for (caller, costly) in [
-        (peer, Request::Pull { request, cursor: Cursor::default(), brief: true }),
+        (peer, Request::Pull { request, cursor: Cursor::default(), scope: Scope::Receipts }),
         (peer, Request::Fetch { request, keys: Vec::new() }),
         (peer, Request::Facts { request, after: None, lasting: true }),
         (peer, Request::Superseded { request, since: 0, after: None }),

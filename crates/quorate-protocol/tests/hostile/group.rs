@@ -23,7 +23,9 @@ use quorate_protocol::wire::{Reply, Request};
 
 #[derive(Default)]
 struct Contents {
-    log: Vec<Record>,
+    log: Vec<(Record, Fingerprint)>,
+    /// Each key's last place in the log.
+    places: BTreeMap<Key, usize>,
     notes: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
@@ -33,7 +35,11 @@ pub struct Memory(Rc<RefCell<Contents>>);
 impl Memory {
     fn commit(&self, commit: Commit) {
         let mut contents = self.0.borrow_mut();
-        contents.log.extend(commit.records.iter().map(|held| held.record.clone()));
+        let Contents { log, places, .. } = &mut *contents;
+        for held in commit.records {
+            places.insert(held.record.key, log.len());
+            log.push((held.record.clone(), held.fingerprint));
+        }
         for (name, value) in commit.notes {
             match value {
                 Some(value) => contents.notes.insert(name, value),
@@ -49,21 +55,23 @@ impl Memory {
 
 impl Storage for Memory {
     fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
-        Ok(self.record(key)?.map(|record| record.fingerprint()))
+        let contents = self.0.borrow();
+        Ok(contents.places.get(key).map(|&place| contents.log[place].1))
     }
 
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
-        Ok(self.0.borrow().log.iter().rfind(|record| record.key == *key).cloned())
+        let contents = self.0.borrow();
+        Ok(contents.places.get(key).map(|&place| contents.log[place].0.clone()))
     }
 
     fn is_surely_below(&self, _: &Key, _: Height) -> bool {
         false
     }
 
-    fn feed(&self, from: Position, _: usize) -> Result<FeedPage, Damaged> {
+    fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {
         let log = &self.0.borrow().log[from as usize..];
-        let entries = log.iter().map(|record| (record.key, record.fingerprint())).collect();
-        Ok(FeedPage { entries, next: self.feed_end(), end: self.feed_end() })
+        let entries: Vec<_> = log.iter().take(limit).map(|(r, listed)| (r.key, *listed)).collect();
+        Ok(FeedPage { next: from + entries.len() as Position, entries, end: self.feed_end() })
     }
 
     fn feed_end(&self) -> Position {
@@ -316,7 +324,11 @@ impl Writer {
     }
 
     pub fn write(&self, item: Item) -> Request {
-        let (batch, _) = Batch::sign(&self.cluster, &self.key, self.namespace, vec![item]);
+        self.write_all(vec![item])
+    }
+
+    pub fn write_all(&self, items: Vec<Item>) -> Request {
+        let (batch, _) = Batch::sign(&self.cluster, &self.key, self.namespace, items);
         Request::Write { request: 1, batch: Arc::new(batch) }
     }
 }

@@ -2,6 +2,7 @@
 //! checks of answers would miss.
 
 mod backlog;
+mod catch_up;
 mod floods;
 mod group;
 mod namespaces;

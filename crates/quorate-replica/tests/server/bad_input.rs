@@ -93,7 +93,7 @@ fn strangers_and_malformed_frames_harm_nothing() {
     unknown.send(Request::Hello { credential: None, epoch: 1 });
     assert_eq!(unknown.read(0), Some(Reply::Refused { request: 0, why: Refusal::Inapplicable }));
 
-    let keys = vec![Key { namespace: Namespace([0; 8]), id: Id([0; 16]) }; MAX_FRAME / 16];
+    let keys = vec![(Key { namespace: Namespace([0; 8]), id: Id([0; 16]) }, None); MAX_FRAME / 16];
     assert_eq!(Caller::writer(&cluster, 0).ask(Request::Fetch { request: 1, keys }), None);
 
     assert!(honest.shows(0));

@@ -1,0 +1,249 @@
+//! Gives peers its feed and its records, a slice in each turn.
+//!
+//! Each peer has one order under way, and they take turns. To its peer, an order that is filled over
+//! many turns is the same as many small ones.
+
+use std::collections::VecDeque;
+
+use super::effort::{self, SLICE, Share};
+use super::{Outcome, Replica, SessionId};
+use crate::map::{NodeId, Phase, slot};
+use crate::record::{Fingerprint, Key, Record};
+use crate::storage::{FeedPage, Position, Storage};
+use crate::time::Micros;
+use crate::wire::{
+    Cursor, Denial, FRAME_BUDGET, MAX_FETCH, MAX_SPAN, Page, Refusal, Reply, RequestId, Scope,
+};
+
+/// How many records are prefetched together.
+const CHUNK: usize = 16;
+
+struct Order {
+    session: SessionId,
+    request: RequestId,
+    peer: NodeId,
+    work: Work,
+}
+
+enum Work {
+    Pull(Cursor, Scope),
+    List(Listing),
+    Fetch(Fetch),
+}
+
+struct Listing {
+    from: Position,
+    so_far: FeedPage,
+    /// How many more records it should look at.
+    left: usize,
+}
+
+struct Fetch {
+    keys: Vec<(Key, Option<Fingerprint>)>,
+    covered: usize,
+    records: Vec<Record>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Supply {
+    orders: VecDeque<Order>,
+    share: Share,
+}
+
+impl Supply {
+    /// A peer that asks again has given up on its last order.
+    fn place(&mut self, order: Order) {
+        self.orders.retain(|other| other.peer != order.peer);
+        self.orders.push_back(order);
+    }
+}
+
+impl<S: Storage> Replica<S> {
+    pub(super) fn order_page(
+        &mut self,
+        (session, request, peer): (SessionId, RequestId, NodeId),
+        cursor: Cursor,
+        scope: Scope,
+    ) -> Outcome {
+        if matches!(&scope, Scope::Missed(missed) if missed.len() > MAX_FETCH) {
+            return Err(Denial::Violation.into());
+        }
+        self.supply.place(Order { session, request, peer, work: Work::Pull(cursor, scope) });
+        Ok(())
+    }
+
+    pub(super) fn order_records(
+        &mut self,
+        (session, request, peer): (SessionId, RequestId, NodeId),
+        mut keys: Vec<(Key, Option<Fingerprint>)>,
+    ) -> Outcome {
+        keys.truncate(MAX_FETCH);
+        let work = Work::Fetch(Fetch { keys, covered: 0, records: Vec::new(), bytes: 0 });
+        self.supply.place(Order { session, request, peer, work });
+        Ok(())
+    }
+
+    /// Keys that move wait for their new owners' merge, which is then live traffic too.
+    fn is_switching(&self) -> bool {
+        matches!(self.state.map.phase, Phase::Switching { .. })
+    }
+
+    pub(super) fn next_supply(&self) -> Micros {
+        match self.supply.orders.is_empty() {
+            true => Micros::MAX,
+            false if self.is_switching() => 0,
+            false => self.supply.share.ready(),
+        }
+    }
+
+    /// Does a slice of the orders, if their share allows.
+    pub(super) fn fill_orders(&mut self) {
+        let now = self.now.steady;
+        self.supply.share.watch(now, self.counters.lookups, self.counters.writes);
+        if now < self.next_supply() {
+            return;
+        }
+        let (slice, mut spent) = (if self.is_switching() { 4 * SLICE } else { SLICE }, 0);
+        while let Some(mut order) = self.supply.orders.pop_front_if(|_| spent < slice) {
+            let (session, request) = (order.session, order.request);
+            match self.fill(&mut order, slice, &mut spent) {
+                Ok(None) => self.supply.orders.push_back(order),
+                Ok(Some(reply)) => self.sessions.reply(session, reply),
+                Err(setback) => self.conclude(session, request, Err(setback)),
+            }
+        }
+        if !self.is_switching() {
+            self.supply.share.spend(now, spent);
+        }
+    }
+
+    /// Works on an order until about `slice` has been `spent`. Returns the reply once it is whole.
+    fn fill(
+        &mut self,
+        order: &mut Order,
+        slice: Micros,
+        spent: &mut Micros,
+    ) -> Outcome<Option<Reply>> {
+        self.check_incarnated()?;
+        let (request, limit) = (order.request, self.tuning.page_records);
+        let page = |page| Reply::Page { request, page: Box::new(page) };
+        match &mut order.work {
+            Work::Pull(cursor, scope) => {
+                let feed_end = self.records.storage.feed_end();
+                let from = Some(self.state.identity.resume(*cursor)).filter(|&at| at <= feed_end);
+                let from = from.unwrap_or(0);
+                let has_receipts = self.followers.is_mate(order.peer)
+                    && cursor.issuer == self.state.identity.nonce();
+                let span = match scope {
+                    Scope::Records(span) => (*span).clamp(1, MAX_SPAN),
+                    Scope::Receipts => match self.receipts.since(from, limit) {
+                        Some((receipts, reach)) if has_receipts => {
+                            *spent += effort::of_entries(receipts.len() / 8);
+                            let end = self.receipts.end().max(self.marked_feed_end);
+                            let listed = (Vec::new(), receipts);
+                            return Ok(Some(page(self.page(
+                                listed,
+                                from,
+                                reach.unwrap_or(end),
+                                end,
+                            ))));
+                        }
+                        _ => 1,
+                    },
+                    Scope::Missed(missed) => {
+                        *spent += effort::of_entries(limit / 8 + missed.len());
+                        let most = usize::from(MAX_SPAN) * limit;
+                        let entries = self.receipts.behind((from, limit), missed, most);
+                        let entries =
+                            entries.filter(|_| has_receipts).ok_or(Refusal::Inapplicable)?;
+                        *spent += effort::of_entries(entries.len() / 8);
+                        return Ok(Some(page(self.page(
+                            entries.into_iter().unzip(),
+                            from,
+                            from,
+                            from,
+                        ))));
+                    }
+                };
+                let so_far = FeedPage { next: from, ..FeedPage::default() };
+                order.work = Work::List(Listing { from, so_far, left: usize::from(span) * limit });
+                Ok(None)
+            }
+            Work::List(Listing { from, so_far, left }) => {
+                let step = effort::entries_in(slice).min(*left);
+                let FeedPage { entries, next, end } =
+                    self.records.storage.feed(so_far.next, step)?;
+                *spent += effort::of_entries(step.min(next.saturating_sub(so_far.next) as usize));
+                so_far.entries.extend(entries);
+                (so_far.next, *left) = (next, *left - step);
+                if *left > 0 && next < end {
+                    return Ok(None);
+                }
+                let mut entries = std::mem::take(&mut so_far.entries);
+                if !self.followers.is_mate(order.peer) {
+                    let wanted = self.state.map.slots_kept_by(order.peer);
+                    entries.retain(|(key, _)| wanted.contains(slot(&key.id)));
+                }
+                Ok(Some(page(self.page(entries.into_iter().unzip(), *from, next, end))))
+            }
+            Work::Fetch(fetch) => {
+                while fetch.covered < fetch.keys.len() && fetch.bytes < FRAME_BUDGET {
+                    if *spent >= slice {
+                        return Ok(None);
+                    }
+                    *spent += self.fetch_next(fetch)?;
+                }
+                let records = std::mem::take(&mut fetch.records);
+                for batch in records.chunk_by(|a, b| a.writer() == b.writer()) {
+                    self.sessions.introduce(order.session, batch[0].writer(), &self.verifier);
+                }
+                Ok(Some(Reply::Fetched { request, records, covered: fetch.covered as u32 }))
+            }
+        }
+    }
+
+    fn page(
+        &mut self,
+        (keys, fingerprints): (Vec<Key>, Vec<Fingerprint>),
+        from: Position,
+        next: Position,
+        end: Position,
+    ) -> Page {
+        // The store moves records on its own, and the marker does not cover that. A cursor past the
+        // last commit could outlive a rollback that nobody notices.
+        let position = next.min(self.marked_feed_end).max(from);
+        if position < next {
+            self.staging.hurry();
+        }
+        Page {
+            fingerprints,
+            keys,
+            next: Cursor { issuer: self.state.identity.nonce(), position },
+            remaining: end.saturating_sub(next),
+            facts: self.lasting_digest(),
+        }
+    }
+
+    /// Covers one more key of a fetch, and returns the effort.
+    fn fetch_next(&mut self, fetch: &mut Fetch) -> Outcome<Micros> {
+        // The feed may list a record a moment before `fresh` has it, so this goes to the store.
+        let (storage, rest) = (&self.records.storage, &fetch.keys[fetch.covered..]);
+        if fetch.covered.is_multiple_of(CHUNK) {
+            let chunk: Vec<_> = rest.iter().take(CHUNK).map(|(key, _)| (*key, true)).collect();
+            storage.prefetch(&chunk);
+        }
+        let (key, held) = &rest[0];
+        fetch.covered += 1;
+        let is_held = held.is_some() && storage.fingerprint(key)? == *held;
+        let Some(record) = (if is_held { None } else { storage.record(key)? }) else {
+            return Ok(effort::of_entries(1));
+        };
+        // Damage may have taken the writer's credential, which a merge brings back.
+        self.verifier.writer(&record.writer()).ok_or(Refusal::CatchingUp)?;
+        let bytes = record.ciphertext.len();
+        fetch.bytes += bytes;
+        fetch.records.push(record);
+        Ok(effort::of_record(bytes))
+    }
+}
