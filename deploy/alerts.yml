@@ -53,7 +53,9 @@ groups:
         annotations:
           summary: "Some replicas lack the newest map"
       - alert: QuoratePeerAccused
-        expr: count by (peer) (increase(quorate_replica_peer_lies_total[15m]) > 0)
+        expr: >-
+          count by (peer) (increase(quorate_replica_peer_lies_total[15m]) > 0
+          or (quorate_replica_peer_lies_total > 0 unless quorate_replica_peer_lies_total offset 15m))
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} replicas say that {{ $labels.peer }} sent invalid data"
@@ -75,7 +77,11 @@ groups:
         annotations:
           summary: "Over 0.1% of commands fail on {{ $labels.instance }}"
       - alert: QuorateReplicaLies
-        expr: sum by (replica) (increase(quorate_gateway_replica_lies_total[15m])) > 0
+        # `increase` misses the lies that were told before a series was first scraped.
+        expr: >-
+          sum by (replica) (increase(quorate_gateway_replica_lies_total[15m]) > 0
+          or (quorate_gateway_replica_lies_total > 0
+          unless quorate_gateway_replica_lies_total offset 15m))
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.replica }} gave a gateway answers that no honest replica gives"

@@ -1,0 +1,87 @@
+# `promtool test rules deploy/alerts.test.yml`: each alert fires for its cause, and not before.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: one of four replicas dies
+    interval: 1m
+    input_series:
+      - {series: 'up{job="quorate-replica", instance="a", group="0"}', values: '1x20'}
+      - {series: 'up{job="quorate-replica", instance="b", group="0"}', values: '1x20'}
+      - {series: 'up{job="quorate-replica", instance="c", group="0"}', values: '1x20'}
+      - {series: 'up{job="quorate-replica", instance="d", group="0"}', values: '1x4 0x15'}
+      - {series: 'quorate_replica_voting{job="quorate-replica", instance="a", group="0"}', values: '1x20'}
+      - {series: 'quorate_replica_voting{job="quorate-replica", instance="b", group="0"}', values: '1x20'}
+      - {series: 'quorate_replica_voting{job="quorate-replica", instance="c", group="0"}', values: '1x20'}
+      - {series: 'quorate_replica_voting{job="quorate-replica", instance="d", group="0"}', values: '1x4 stale'}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="QuorateGroupHasNoMargin"}', value: 1}
+          - {labels: '{alertname="QuorateReplicaDown"}', value: 1}
+  - name: a replica is unwell
+    interval: 1m
+    input_series:
+      - {series: 'quorate_replica_voting{instance="a"}', values: '1x9 0x50'}
+      - {series: 'quorate_replica_behind{instance="a"}', values: '0x9 1x50'}
+      - {series: 'quorate_replica_disk_full{instance="a"}', values: '0x9 1x50'}
+      - {series: 'quorate_replica_damage_total{instance="a"}', values: '0x9 1x50'}
+      - {series: 'quorate_replica_epoch{instance="a"}', values: '1x60'}
+      - {series: 'quorate_replica_epoch{instance="b"}', values: '1x9 2x50'}
+      - {series: 'quorate_replica_commit_seconds_bucket{instance="a", le="0.01"}', values: '0+100x9 900x50'}
+      - {series: 'quorate_replica_commit_seconds_bucket{instance="a", le="1"}', values: '0+100x60'}
+      - {series: 'quorate_replica_commit_seconds_bucket{instance="a", le="+Inf"}', values: '0+100x60'}
+      - {series: 'quorate_replica_peer_lies_total{instance="a", peer="b"}', values: '0x9 1+1x50'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="QuorateDiskFull"}', value: 1}
+          - {labels: '{alertname="QuorateEpochsDiffer"}', value: 1}
+          - {labels: '{alertname="QuoratePeerAccused"}', value: 1}
+          - {labels: '{alertname="QuorateReplicaBehind"}', value: 1}
+          - {labels: '{alertname="QuorateReplicaNotVoting"}', value: 1}
+          - {labels: '{alertname="QuorateSlowDisk"}', value: 1}
+          - {labels: '{alertname="QuorateStoreDamaged"}', value: 1}
+  - name: a gateway meets a liar, fails commands, and dies
+    interval: 1m
+    input_series:
+      - {series: 'up{job="quorate-gateway", instance="g"}', values: '1x19 0x5'}
+      - {series: 'quorate_gateway_commands_total{instance="g", command="get"}', values: '0+1000x19'}
+      - {series: 'quorate_gateway_errors_total{instance="g", kind="refused"}', values: '0+100x19'}
+      - {series: 'quorate_gateway_errors_total{instance="g", kind="unavailable"}', values: '0x9 10+10x9'}
+      - {series: 'quorate_gateway_replica_lies_total{instance="g", replica="a"}', values: '0x9 1x9'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="QuorateOperationsFail"}', value: 1}
+          - {labels: '{alertname="QuorateReplicaLies"}', value: 1}
+      - expr: *firing
+        eval_time: 26m
+        exp_samples:
+          - {labels: '{alertname="QuorateGatewayDown"}', value: 1}
+  - name: a replica has lied by the time that a gateway is first scraped
+    interval: 1m
+    input_series:
+      - {series: 'quorate_gateway_replica_lies_total{instance="g", replica="a"}', values: '_x5 3x40'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="QuorateReplicaLies"}', value: 1}
+      - expr: *firing
+        eval_time: 30m
+        exp_samples: []
