@@ -52,11 +52,8 @@ pub enum Reason {
     /// A writer of the namespace stored something else than this key's name and a value.
     #[error("the record holds another key's name, or is in a format that this client can't read")]
     Malformed,
-    /// A scan met a slot with more keys than [`crate::Scan::max_ids`] allows.
-    #[error("one slot has more than {0} keys, the most that this scan may hold")]
-    SlotTooLarge(usize),
-    /// The system refused a scan a thread or a poller.
-    #[error("can't start a listing: {0}")]
+    /// The system refused a scan a thread, a poller or room in the temporary directory.
+    #[error("can't list keys, which needs a thread and room in TMPDIR: {0}")]
     System(String),
     /// The client's thread has ended, and has logged why.
     #[error("the client has stopped")]

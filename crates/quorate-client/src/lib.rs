@@ -54,6 +54,7 @@ mod link;
 mod lister;
 mod multi_get;
 mod pending;
+mod roll;
 mod scan;
 mod seal;
 mod share;

@@ -1,101 +1,138 @@
-//! Runs one pass of a listing, on a thread and sessions of its own, so that long lists don't delay
-//! the client's other operations.
+//! Lists one group's ids for a scan, on a thread and sessions of its own, so that long lists and
+//! temporary files don't delay the client's other operations.
 
 use std::io;
+use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
 use std::time::Duration;
 
-use futures_channel::oneshot;
+use futures_channel::mpsc::{self, Receiver, Sender};
+use futures_util::future::poll_fn;
 use quorate_net::Endpoint;
-use quorate_protocol::client::Event;
-use quorate_protocol::fact::Fact;
-use quorate_protocol::listing::{ListError, Listed, Listing, Pass};
+use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::listing::{Census, Ending, Listing, Pass, Witnesses};
 use quorate_protocol::map::{Map, SlotSet};
-use quorate_protocol::rotation::Decree;
-use quorate_protocol::time::{Micros, Now};
-use quorate_protocol::wire::{Reply, Request};
+use quorate_protocol::record::Id;
+use quorate_protocol::time::Now;
 
 use crate::driver::client_event;
 use crate::error::Reason;
-use crate::keys::Access;
+use crate::roll::Roll;
 
-const TICK: Duration = Duration::from_millis(10);
+const TICK: Duration = Duration::from_millis(2);
+/// How many ids go to the scan at a time.
+const CHUNK: usize = 4096;
+const PAGES_WAITING: usize = 8;
 
-pub(crate) type Outcome = Result<Listed, Reason>;
+type Page = (Witnesses, Vec<Id>);
+
+/// What a lister sends: the slots that it covers, then their ids in order, then the end.
+pub(crate) enum Listed {
+    Slots(Box<SlotSet>),
+    Ids(Vec<Id>),
+    End,
+    Failed(Reason),
+}
 
 pub(crate) struct Lister {
-    pub(crate) access: Access,
+    pub(crate) key: SecretKey,
     pub(crate) map: Map,
-    /// Offered first, so that no list ends before its replica has closed the old generation.
-    pub(crate) rotation: Option<Decree>,
-    /// The pass covers this slot, and perhaps later ones of `wanted` in the same group.
-    pub(crate) first: usize,
-    pub(crate) wanted: SlotSet,
+    pub(crate) pass: Pass,
+    /// It leaves out this id and those before it.
+    pub(crate) after: Option<Id>,
     pub(crate) max_ids: usize,
-    pub(crate) timeout: Micros,
+}
+
+/// Waits for room. Fails if the scan has been dropped.
+fn send(scan: &mut Sender<Listed>, listed: Listed) -> Result<(), Reason> {
+    let ready = futures_executor::block_on(poll_fn(|context| scan.poll_ready(context)));
+    ready.and_then(|()| scan.start_send(listed)).map_err(|_| Reason::Stopped)
 }
 
 impl Lister {
     /// Dropping the receiver ends the thread.
-    pub(crate) fn spawn(mut self) -> io::Result<oneshot::Receiver<Outcome>> {
-        let (sender, receiver) = oneshot::channel();
+    pub(crate) fn spawn(self) -> io::Result<Receiver<Listed>> {
+        let (mut scan, receiver) = mpsc::channel(2);
         std::thread::Builder::new().name("quorate-list".into()).spawn(move || {
-            // Only a newer map makes it go round again.
-            while !sender.is_canceled() {
-                let outcome = self.run(&sender).unwrap_or_else(|error| Some(Err(error.into())));
-                if let Some(outcome) = outcome {
-                    _ = sender.send(outcome);
-                    return;
-                }
-            }
+            let last = self.run(&mut scan).map_or_else(Listed::Failed, |()| Listed::End);
+            _ = send(&mut scan, last);
         })?;
         Ok(receiver)
     }
 
-    /// Returns `None` if the map changed or the caller left.
-    fn run(&mut self, caller: &oneshot::Sender<Outcome>) -> io::Result<Option<Outcome>> {
-        let map = self.map.clone();
-        let group = map.layout.slots[self.first];
-        let slots = SlotSet::from_fn(|slot| {
-            slot >= self.first && self.wanted.contains(slot) && map.layout.slots[slot] == group
-        });
-        let pass = Pass { group, slots, max_ids: self.max_ids, timeout: self.timeout };
-        let mut listing = Listing::new(Now::read().steady, map.clone(), pass);
-        let mut endpoint = Endpoint::new(&self.access.key)?;
-        map.layout.members(group).iter().for_each(|id| endpoint.connect(*id, &map.nodes[id]));
-        let credential = Some(Box::new(self.access.credential.clone()));
-        let hello = Request::Hello { credential, epoch: map.epoch() };
-        let offer = self.rotation.clone().map(|decree| Request::Learn(Fact::Rotation(decree)));
+    fn run(mut self, scan: &mut Sender<Listed>) -> Result<(), Reason> {
+        // Only a newer map makes it go round again.
+        loop {
+            let (ending, roll) = self.gather(scan)?;
+            match ending {
+                Ending::Listed(census) => return self.hand_over(roll, &census, scan),
+                Ending::Moved(map) => self.map = map,
+                Ending::Failed(cause) => return Err(Reason::Protocol(cause)),
+            }
+        }
+    }
 
-        let mut requests = Vec::new();
-        while self.map.epoch() == map.epoch() && !caller.is_canceled() {
-            if let Some(result) = listing.poll(Now::read().steady, &mut requests) {
-                return Ok(Some(result.map_err(|error| match error {
-                    ListError::NoQuorum(cause) => Reason::Protocol(cause),
-                    ListError::SlotTooLarge(limit) => Reason::SlotTooLarge(limit),
-                })));
+    /// Another thread keeps the roll: replicas drop a session that is left unread for the seconds
+    /// that a merge of its files can take.
+    fn gather(&self, scan: &Sender<Listed>) -> Result<(Ending, Roll), Reason> {
+        let (clerk, inbox) = sync_channel::<Page>(PAGES_WAITING);
+        let mut roll = Roll::new(self.max_ids);
+        let keeper = std::thread::Builder::new().name("quorate-roll".into()).spawn(move || {
+            inbox.into_iter().try_for_each(|(witness, ids)| roll.add(witness, &ids)).map(|()| roll)
+        })?;
+        let ending = self.listen(clerk, scan);
+        let roll = keeper.join().map_err(|_| Reason::Stopped)??;
+        Ok((ending?, roll))
+    }
+
+    fn listen(&self, clerk: SyncSender<Page>, scan: &Sender<Listed>) -> Result<Ending, Reason> {
+        let mut listing = Listing::new(0, self.map.clone(), self.pass.clone());
+        let mut endpoint = Endpoint::new(&self.key)?;
+        listing.members().for_each(|node| endpoint.connect(node, &self.map.nodes[&node]));
+        let (mut requests, mut pages, mut now) = (Vec::new(), Vec::new(), 0);
+        while !scan.is_closed() {
+            let began = Now::read().steady;
+            while let Some(page) = pages.pop() {
+                match clerk.try_send(page) {
+                    Ok(()) => {}
+                    Err(TrySendError::Full(page)) => {
+                        pages.push(page);
+                        break;
+                    }
+                    Err(TrySendError::Disconnected(_)) => return Err(Reason::Stopped),
+                }
+            }
+            // While the roll is behind, nothing is asked, and the listing's clock stands still.
+            let is_behind = !pages.is_empty();
+            if !is_behind && let Some(ending) = listing.poll(now, &mut requests) {
+                return Ok(ending);
             }
             requests.drain(..).for_each(|(node, request)| endpoint.send(node, &request));
             endpoint.flush();
             endpoint.poll(Some(TICK), |event| {
-                let Some(event) = client_event(event) else { return };
-                match &event {
-                    Event::Connected(node) => {
-                        requests.push((*node, hello.clone()));
-                        requests.extend(offer.clone().map(|offer| (*node, offer)));
-                    }
-                    Event::Reply(node, Reply::Standing(s)) if s.epoch < map.epoch() => {
-                        requests.push((*node, Request::Map(map.signed().clone())));
-                    }
-                    Event::Reply(_, Reply::Map(newer)) => {
-                        if let Ok(newer) = self.map.advance(newer.clone()) {
-                            self.map = newer;
-                        }
-                    }
-                    _ => {}
-                }
-                listing.handle(Now::read().steady, event);
+                pages.extend(client_event(event).and_then(|event| listing.handle(now, event)));
             })?;
+            now += if is_behind { 0 } else { Now::read().steady - began };
         }
-        Ok(None)
+        Err(Reason::Stopped)
+    }
+
+    fn hand_over(
+        &self,
+        roll: Roll,
+        census: &Census,
+        scan: &mut Sender<Listed>,
+    ) -> Result<(), Reason> {
+        send(scan, Listed::Slots(Box::new(census.slots.clone())))?;
+        let mut ids = Vec::new();
+        for mention in roll.finish()? {
+            let (id, witnesses) = mention?;
+            if census.includes(witnesses) && Some(id) > self.after {
+                ids.push(id);
+            }
+            if ids.len() == CHUNK {
+                send(scan, Listed::Ids(std::mem::take(&mut ids)))?;
+            }
+        }
+        send(scan, Listed::Ids(ids))
     }
 }

@@ -1,26 +1,29 @@
-//! Streams every key of a namespace: lists ids a range of slots at a time, then reads each.
+//! Streams every key of a namespace: lists ids a group at a time, and reads each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures_channel::oneshot;
+use futures_channel::mpsc::Receiver;
 use futures_util::future::{self, Join, Ready, join};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
 use quorate_protocol::client::Operation;
-use quorate_protocol::listing::Listed;
+use quorate_protocol::listing::Pass;
 use quorate_protocol::map::{SLOTS, SlotSet, slot};
 use quorate_protocol::record::Id;
 
 use crate::Client;
 use crate::envelope::Envelope;
 use crate::error::{Error, Reason};
-use crate::lister::{Lister, Outcome};
+use crate::lister::{Listed, Lister};
 use crate::pending::{Finish, Pending};
 
-const DEFAULT_MAX_IDS: usize = 1 << 20;
+/// Just under what a table of a million places holds.
+const DEFAULT_MAX_IDS: usize = 900_000;
+/// How many ids, and an eighth, a member may list beyond what an honest one is known to have.
+const SLACK: u64 = 1 << 16;
 /// The reads in flight aim at this many bytes, judging by the largest recent value. Ids are
 /// hashes, so large values don't come in runs.
 const WINDOW_BYTES: usize = 16 << 20;
@@ -59,6 +62,12 @@ impl ScanPosition {
         1.0 - self.remaining.count() as f64 / SLOTS as f64
     }
 
+    /// The position once those of `slots` that are below `end` are finished.
+    fn past(&self, slots: &SlotSet, end: usize, after: Option<Id>) -> Self {
+        let is_left = |slot| self.remaining.contains(slot) && !(slot < end && slots.contains(slot));
+        Self { remaining: SlotSet::from_fn(is_left), after }
+    }
+
     fn next_slot(&self) -> Option<usize> {
         self.after.as_ref().map(slot).or_else(|| (0..SLOTS).find(|&s| self.remaining.contains(s)))
     }
@@ -88,67 +97,63 @@ impl ScanPosition {
 #[must_use = "a scan does nothing unless polled"]
 pub struct Scan {
     client: Client,
-    /// Leaves out what `Stage::Reading` has done.
+    /// Leaves out what `group` has done.
     position: ScanPosition,
     max_ids: usize,
     /// Decays, and sizes the window.
     largest: usize,
-    stage: Stage,
+    group: Option<Group>,
     /// Whether it carries each key into the current generation, instead of only reading it.
     carries: bool,
 }
 
-enum Stage {
-    Idle,
-    Listing(oneshot::Receiver<Outcome>),
-    Reading(Reading),
-}
-
 type Plaintext = Option<Vec<u8>>;
 
-struct Reading {
-    listed: Listed,
-    /// How many of the ids have been read.
-    done: usize,
-    /// The reads of the next ids, each with its index.
-    running: FuturesUnordered<Join<Ready<usize>, Pending<Plaintext>>>,
-    finished: BTreeMap<usize, Result<Plaintext, Error>>,
+/// The part of a scan that lies in one group.
+struct Group {
+    /// Absent once it has given every id.
+    lister: Option<Receiver<Listed>>,
+    slots: SlotSet,
+    /// The ids that have been listed, after `last`.
+    ids: VecDeque<Id>,
+    /// The last id that is done with, and how many are.
+    last: Option<Id>,
+    done: u64,
+    /// The reads of the next ids, each with its number.
+    running: FuturesUnordered<Join<Ready<u64>, Pending<Plaintext>>>,
+    finished: BTreeMap<u64, Result<Plaintext, Error>>,
+}
+
+/// What a group gives next.
+enum Step {
+    Read(Id, Result<Plaintext, Error>),
+    End,
+    Unlisted(Reason),
 }
 
 impl Scan {
     pub(crate) fn new(client: Client, position: ScanPosition) -> Self {
         let largest = crate::MAX_VALUE;
-        Self {
-            client,
-            position,
-            max_ids: DEFAULT_MAX_IDS,
-            largest,
-            stage: Stage::Idle,
-            carries: false,
-        }
+        Self { client, position, max_ids: DEFAULT_MAX_IDS, largest, group: None, carries: false }
     }
 
     pub(crate) fn carrying(self) -> Self {
         Self { carries: true, ..self }
     }
 
-    /// Sets how many ids it may keep from each member of a group, 1,048,576 by default. Each takes
-    /// 16 to 48 bytes. A group with more keys is listed in several passes over its replicas' feeds.
+    /// Sets how many ids it keeps in memory, 900,000 by default, at 40 to 70 bytes each. A larger
+    /// group's ids go to unnamed files in [`std::env::temp_dir`].
     pub fn max_ids(self, max_ids: usize) -> Self {
         Self { max_ids, ..self }
     }
 
     /// The position just after the last entry that it gave.
     pub fn position(&self) -> ScanPosition {
-        let Stage::Reading(Reading { listed, done, .. }) = &self.stage else {
-            return self.position.clone();
-        };
-        let end = listed.ids.get(*done).map_or(SLOTS, slot);
-        let last = done.checked_sub(1).map(|index| listed.ids[index]).or(self.position.after);
-        let finished = |slot| slot < end && listed.slots.contains(slot);
-        ScanPosition {
-            remaining: SlotSet::from_fn(|s| self.position.remaining.contains(s) && !finished(s)),
-            after: last.filter(|id| slot(id) == end),
+        match &self.group {
+            Some(Group { slots, last: Some(last), .. }) => {
+                self.position.past(slots, slot(last), Some(*last))
+            }
+            _ => self.position.clone(),
         }
     }
 
@@ -157,97 +162,127 @@ impl Scan {
         futures_executor::block_on(self.next())
     }
 
-    fn list(&self, first: usize) -> Result<Stage, Reason> {
-        let lister = Lister {
-            access: self.client.access().clone(),
-            map: self.client.map(),
+    fn list(&self, first: usize) -> Result<Group, Reason> {
+        let (access, ScanPosition { remaining, after }) = (self.client.access(), &self.position);
+        let pass = Pass {
+            credential: access.credential.clone(),
             rotation: self.client.rotation(),
             first,
-            wanted: self.position.remaining.clone(),
-            max_ids: self.max_ids,
+            wanted: remaining.clone(),
+            slack: SLACK,
             timeout: self.client.timeout_micros(),
         };
-        Ok(Stage::Listing(lister.spawn()?))
+        let (key, map) = (access.key.clone(), self.client.map());
+        let lister = Lister { key, map, pass, after: *after, max_ids: self.max_ids };
+        Ok(Group {
+            lister: Some(lister.spawn()?),
+            slots: SlotSet::from_fn(|_| false),
+            ids: VecDeque::new(),
+            last: None,
+            done: 0,
+            running: FuturesUnordered::new(),
+            finished: BTreeMap::new(),
+        })
     }
 
     fn poll_entry(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Entry>, Error>> {
         loop {
-            match &mut self.stage {
-                Stage::Idle => match self.position.next_slot() {
-                    Some(first) => self.stage = self.list(first).map_err(Error::NotApplied)?,
-                    None => return Poll::Ready(Ok(None)),
-                },
-                Stage::Listing(receiver) => {
-                    let outcome = ready!(Pin::new(receiver).poll(context));
-                    self.stage = Stage::Idle;
-                    let outcome = outcome.unwrap_or(Err(Reason::Stopped));
-                    let mut listed = outcome.map_err(Error::NotApplied)?;
-                    listed.ids.retain(|id| Some(*id) > self.position.after);
-                    let (running, finished) = Default::default();
-                    self.stage = Stage::Reading(Reading { listed, done: 0, running, finished });
-                }
-                Stage::Reading(reading) if reading.done == reading.listed.ids.len() => {
-                    (self.position, self.stage) = (self.position(), Stage::Idle);
-                }
-                Stage::Reading(reading) => {
-                    let (client, largest) = (&self.client, &mut self.largest);
-                    let read = ready!(reading.poll_read(client, largest, self.carries, context));
-                    let entry = read.inspect_err(|_| {
-                        reading.running.clear();
-                        reading.finished.clear();
+            let Some(group) = &mut self.group else {
+                let Some(first) = self.position.next_slot() else { return Poll::Ready(Ok(None)) };
+                self.group = Some(self.list(first).map_err(Error::NotApplied)?);
+                continue;
+            };
+            let (client, carries) = (&self.client, self.carries);
+            match ready!(group.poll_step(client, &mut self.largest, carries, context)) {
+                Step::Read(id, read) => {
+                    let entry = read.and_then(|read| entry(client, id, read, carries));
+                    let entry = entry.inspect_err(|_| {
+                        group.running.clear();
+                        group.finished.clear();
                     })?;
-                    reading.done += 1;
+                    (group.last, group.done) = (group.ids.pop_front(), group.done + 1);
                     if entry.is_some() {
                         return Poll::Ready(Ok(entry));
                     }
+                }
+                Step::End => {
+                    self.position = self.position.past(&group.slots, SLOTS, None);
+                    self.group = None;
+                }
+                Step::Unlisted(reason) => {
+                    (self.position, self.group) = (self.position(), None);
+                    return Poll::Ready(Err(Error::NotApplied(reason)));
                 }
             }
         }
     }
 }
 
-impl Reading {
-    /// Reads the next id. It has no entry if it was deleted, or a liar made it up.
-    fn poll_read(
+/// An id has no entry if it was deleted, or a liar made it up.
+fn entry(client: &Client, id: Id, read: Plaintext, carries: bool) -> Result<Option<Entry>, Error> {
+    let Some(plaintext) = read else { return Ok(None) };
+    if carries {
+        return Ok(Some(Entry { name: Vec::new(), value: plaintext }));
+    }
+    let envelope = Envelope::decode(&plaintext).filter(|e| client.id(e.name) == id);
+    let Envelope { name, value } = envelope.ok_or(Error::NotApplied(Reason::Malformed))?;
+    Ok(value.map(|value| Entry { name: name.to_vec(), value: value.to_vec() }))
+}
+
+impl Group {
+    /// Takes what the lister has ready, until it has `count` ids.
+    fn take_ids(&mut self, count: usize, context: &mut Context<'_>) -> Result<(), Reason> {
+        while self.ids.len() < count
+            && let Some(lister) = &mut self.lister
+            && let Poll::Ready(listed) = lister.poll_next_unpin(context)
+        {
+            match listed.ok_or(Reason::Stopped)? {
+                Listed::Slots(slots) => self.slots = *slots,
+                Listed::Ids(ids) => self.ids.extend(ids),
+                Listed::End => self.lister = None,
+                Listed::Failed(reason) => return Err(reason),
+            }
+        }
+        Ok(())
+    }
+
+    fn poll_step(
         &mut self,
         client: &Client,
         largest: &mut usize,
         carries: bool,
         context: &mut Context<'_>,
-    ) -> Poll<Result<Option<Entry>, Error>> {
-        let ids = &self.listed.ids[self.done..];
-        let read = loop {
+    ) -> Poll<Step> {
+        loop {
             if let Some(read) = self.finished.remove(&self.done) {
-                break read;
+                return Poll::Ready(Step::Read(self.ids[0], read));
             }
             let window = (WINDOW_BYTES / (*largest).max(1)).clamp(1, MAX_WINDOW);
             // A rotation keeps no values, so only its unfinished reads count against the window.
             let ahead =
                 if carries { CARRY_AHEAD.min(self.finished.len() + window) } else { window };
-            let started = self.running.len() + self.finished.len();
-            for (index, id) in ids.iter().enumerate().take(ahead).skip(started) {
+            if let Err(reason) = self.take_ids(ahead, context) {
+                return Poll::Ready(Step::Unlisted(reason));
+            }
+            if self.ids.is_empty() {
+                return if self.lister.is_some() { Poll::Pending } else { Poll::Ready(Step::End) };
+            }
+            for index in self.running.len() + self.finished.len()..ahead.min(self.ids.len()) {
                 // An update carries its key over, even if it writes nothing.
                 let operation =
                     if carries { Operation::Update(Box::new(|_| None)) } else { Operation::Get };
-                let pending = client.submit(*id, operation, 0, Finish::plaintext());
-                self.running.push(join(future::ready(self.done + index), pending));
+                let pending = client.submit(self.ids[index], operation, 0, Finish::plaintext());
+                self.running.push(join(future::ready(self.done + index as u64), pending));
             }
             let next = ready!(self.running.poll_next_unpin(context));
-            let (index, mut read) = next.expect("the next id's read is running");
+            let (number, mut read) = next.expect("the next id's read is running");
             let plaintext = read.as_mut().ok().and_then(Option::as_mut);
             *largest = plaintext.as_ref().map_or(0, |p| p.len()).max(*largest - *largest / 16);
             if let Some(plaintext) = plaintext.filter(|_| carries) {
                 *plaintext = Vec::new();
             }
-            self.finished.insert(index, read);
-        };
-        let Some(plaintext) = read? else { return Poll::Ready(Ok(None)) };
-        if carries {
-            return Poll::Ready(Ok(Some(Entry { name: Vec::new(), value: plaintext })));
+            self.finished.insert(number, read);
         }
-        let envelope = Envelope::decode(&plaintext).filter(|e| client.id(e.name) == ids[0]);
-        let Envelope { name, value } = envelope.ok_or(Error::NotApplied(Reason::Malformed))?;
-        Poll::Ready(Ok(value.map(|value| Entry { name: name.to_vec(), value: value.to_vec() })))
     }
 }
 

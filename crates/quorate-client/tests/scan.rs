@@ -2,18 +2,22 @@
 
 mod support;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use futures_util::{FutureExt, StreamExt};
 use quorate_client::keys::{Owner, Role};
-use quorate_client::{Cause, Client, Error, Reason, Scan, ScanPosition};
+use quorate_client::rotation::Rotator;
+use quorate_client::{Cause, Client, Error, Options, Reason, Scan, ScanPosition};
 use quorate_protocol::map::Map;
 use quorate_protocol::placement;
 use quorate_protocol::record::Id;
 use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::status::Status;
 use quorate_protocol::time::{Micros, Now};
-use quorate_protocol::wire::Reply;
+use quorate_protocol::wire::{Reply, Request};
 use quorate_replica::Replica;
 use support::{PATIENCE, Server, TestCluster};
 
@@ -88,7 +92,7 @@ fn a_scan_gives_the_live_keys_of_its_own_namespace() {
     contents.insert("key-7".into(), Vec::new());
     let reader = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
     assert_eq!(all(reader.scan()), contents);
-    assert_eq!(all(reader.scan().max_ids(50)), contents, "in many passes");
+    assert_eq!(all(reader.scan().max_ids(50)), contents, "through temporary files");
 }
 
 #[test]
@@ -137,6 +141,78 @@ fn a_liar_that_the_quorum_needs_adds_no_key_and_no_endless_wait() {
     assert!(matches!(error, Error::NotApplied(Reason::Protocol(Cause::Unavailable { .. }))));
     assert!(error.to_string().contains("server-0"), "{error}");
     assert_eq!(scan.position(), ScanPosition::default());
+}
+
+/// A replica that leaves the prepares of one key unanswered, while it is told to.
+struct Busy {
+    replica: Replica,
+    key: Id,
+    is_busy: Arc<AtomicBool>,
+    held: Vec<Event>,
+    /// The other keys that any replica has been asked to prepare.
+    others: Arc<Mutex<BTreeSet<Id>>>,
+}
+
+impl Machine for Busy {
+    fn handle(&mut self, now: Now, event: Event) {
+        if let Event::Request(_, Request::Prepare { prepare, .. }) = &event {
+            if prepare.id == self.key {
+                return self.held.push(event);
+            }
+            self.others.lock().unwrap().insert(prepare.id);
+        }
+        self.replica.handle(now, event);
+    }
+
+    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        if !self.is_busy.load(Relaxed) {
+            self.held.drain(..).for_each(|event| self.replica.handle(now, event));
+        }
+        self.replica.poll(now, outputs);
+    }
+
+    fn next_wake(&self) -> Micros {
+        self.replica.next_wake()
+    }
+
+    fn status(&self) -> Status {
+        self.replica.status()
+    }
+
+    fn map(&self) -> &Map {
+        self.replica.map()
+    }
+}
+
+#[test]
+fn a_rotation_runs_ahead_of_a_busy_key_but_its_position_does_not() {
+    // More than a scan has in flight.
+    const KEYS: usize = 10_000;
+    let mut cluster = TestCluster::start(1);
+    let client = cluster.client();
+    let key = fill(&client, KEYS).keys().map(|name| client.id(name)).min().unwrap();
+    let (is_busy, others) = (Arc::new(AtomicBool::new(true)), Arc::<Mutex<_>>::default());
+    for server in &mut cluster.servers {
+        let (is_busy, others) = (is_busy.clone(), others.clone());
+        server.start(move |replica| {
+            let (is_busy, others) = (is_busy.clone(), others.clone());
+            Busy { replica, key, is_busy, held: Vec::new(), others }
+        });
+    }
+    cluster.wait_until_voting();
+
+    let decree = cluster.owner.begin_rotation(None, &[]).unwrap();
+    let options = Options { timeout: 2 * PATIENCE, ..Options::default() };
+    let rotator = Rotator::open(&cluster.owner, cluster.map.clone(), options, Some(&decree));
+    let (mut scan, started) = (rotator.unwrap().carry(ScanPosition::default()), Instant::now());
+    while others.lock().unwrap().len() < KEYS - 1 {
+        assert!(scan.next().now_or_never().is_none(), "it passed the busy key");
+        assert!(started.elapsed() < PATIENCE, "it waits for the busy key");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    assert_eq!(scan.position(), ScanPosition::default());
+    is_busy.store(false, Relaxed);
+    assert_eq!(std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap).count(), KEYS);
 }
 
 /// Adds a group, and sees the change through.

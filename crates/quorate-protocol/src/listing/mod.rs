@@ -1,64 +1,91 @@
 //! Lists a namespace's ids in one group, so that no liar can hide a saved key.
 //!
 //! A saved record is on 2f+1 members, so any 2f+1 members that list all they hold include an honest
-//! one that has it. The union of their lists may also hold ids that liars made up; reading each id
-//! weeds those out.
+//! one that has it. An id is therefore left out only if 2f+1 finished lists lack it. What is left
+//! may still hold ids that liars made up; reading each id weeds those out.
 //!
-//! A member's list is capped. When it outgrows the cap it gives up its highest slots, and the
-//! caller lists those in a later pass.
+//! Each member's feed is read once. The driver keeps the ids, and what it must keep is bounded: no
+//! member may run far ahead of the f+1 longest lists, one of which is honest.
 
 #[cfg(test)]
 mod tests;
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::client::{Cause, Event, Obstacle};
+use crate::credential::Credential;
+use crate::fact::Fact;
 use crate::incarnation::{Condition, Incarnations, Standing};
-use crate::map::{GroupId, Map, NodeId, SLOTS, SlotSet, slot};
+use crate::map::{GroupId, Map, NodeId, SlotSet, slot};
 use crate::record::Id;
+use crate::rotation::Decree;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Refusal, Reply, Request, RequestId};
 
 /// The pause before asking a member that refused.
 const RETRY: Micros = 50 * MILLISECOND;
-/// An honest list rarely exceeds the median by more than an eighth and this many ids.
-const SLACK: usize = 1024;
 /// The last f members get this many times as long as the others took, since only time tells a slow
 /// list from an endless one.
 const PATIENCE: u64 = 8;
 
+/// A set of members, as bits. Past 32 they share bits, which can only keep a needless id.
+pub type Witnesses = u32;
+
 /// What one pass lists.
 #[derive(Clone, Debug)]
 pub struct Pass {
-    /// The group to ask.
-    pub group: GroupId,
-    /// Slots that it holds. There is at least one.
-    pub slots: SlotSet,
-    /// The most ids to keep from one member. No slot may have more.
-    pub max_ids: usize,
+    /// The caller's.
+    pub credential: Credential,
+    /// Offered first, so that no list ends before its replica has closed the old generation.
+    pub rotation: Option<Decree>,
+    /// The pass covers this slot, and the later ones of `wanted` that are in the same group.
+    pub first: usize,
+    /// It includes `first`.
+    pub wanted: SlotSet,
+    /// An honest list rarely exceeds the median by more than an eighth and this many ids.
+    pub slack: u64,
     /// How long a member may take to send a page.
     pub timeout: Micros,
 }
 
-/// What a pass found.
+/// Which of the ids that a pass gathered must be read.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Listed {
-    /// The slots covered: the lowest of those asked for, and at least one.
+pub struct Census {
+    /// The slots covered.
     pub slots: SlotSet,
-    /// Sorted. It has every id in those slots that was saved before the pass began.
-    pub ids: Vec<Id>,
+    finished: Vec<Witnesses>,
+    quorum: usize,
+}
+
+impl Census {
+    /// Takes all the members that listed an id. It is true of each that was saved before the pass
+    /// began. Once every honest list has finished, it is false of those that only liars gave.
+    pub fn includes(&self, witnesses: Witnesses) -> bool {
+        let lacking = self.finished.iter().filter(|&member| member & witnesses == 0).count();
+        lacking < self.quorum
+    }
+}
+
+/// How a pass ended.
+#[derive(Clone, Debug)]
+pub enum Ending {
+    /// 2f+1 members finished their lists.
+    Listed(Box<Census>),
+    /// Begin again under this newer map.
+    Moved(Map),
+    /// Fewer finished.
+    Failed(Cause),
 }
 
 /// One member's list.
 struct Member {
+    bit: Witnesses,
     standing: Option<Arc<Standing>>,
-    ids: Vec<Id>,
-    /// It has given up this slot and those above.
-    end: usize,
+    /// How many ids it has sent, in abandoned lists too.
+    sent: u64,
     state: State,
-    /// When it last sent a page, or the pass began.
+    /// Since when it has owed a page.
     heard: Micros,
     obstacle: Option<Obstacle>,
 }
@@ -71,94 +98,103 @@ enum State {
     Continue,
     Asked(RequestId),
     Finished,
-    /// One slot alone is over the cap.
-    Overflowed,
 }
 
 impl Member {
-    fn restart(&mut self, at: Micros) {
-        if self.state != State::Overflowed {
-            (self.ids, self.end, self.state) = (Vec::new(), SLOTS, State::Start(at));
-        }
-    }
-
-    /// Sorts the list, and cuts it to `max_ids` at a slot's boundary.
-    fn compact(&mut self, pass: &Pass) {
-        self.ids.sort_unstable();
-        self.ids.dedup();
-        let Some(excess) = self.ids.get(pass.max_ids) else { return };
-        self.end = slot(excess);
-        self.ids.truncate(self.count_below(self.end));
-        if !(0..self.end).any(|slot| pass.slots.contains(slot)) {
-            self.state = State::Overflowed;
-        }
-    }
-
-    fn count_below(&self, end: usize) -> usize {
-        self.ids.partition_point(|id| slot(id) < end)
+    /// Whether it would be asked for a page, had it not sent so many ids.
+    fn is_held(&self, limit: u64) -> bool {
+        self.sent > limit && matches!(self.state, State::Start(_) | State::Continue)
     }
 }
 
-/// One pass, in one epoch. Its driver opens a session to each member, and begins another pass if
-/// it learns of a newer map.
+/// One pass, in one epoch. Its driver opens a session to each of [`Listing::members`].
 pub struct Listing {
     map: Map,
+    newer: Option<Map>,
     pass: Pass,
+    group: GroupId,
+    slots: SlotSet,
     members: BTreeMap<NodeId, Member>,
     incarnations: Incarnations,
+    requests: Vec<(NodeId, Request)>,
     began: Micros,
-    /// When to settle for an uneven quorum.
-    settle_at: Option<Micros>,
-    /// When to stop waiting for the last f members.
-    give_up_at: Option<Micros>,
+    /// When 2f+1 lists had first finished.
+    quorate_at: Option<Micros>,
+    /// When the members that were sending first came to f or fewer.
+    last_few_at: Option<Micros>,
+    /// When an honest member was last sure to be at work.
+    progressed_at: Micros,
+    /// The length of the shortest of the f+1 longest lists. An honest list is at least as long.
+    attested: u64,
     last_request: RequestId,
 }
 
 impl Listing {
     /// Begins a pass. All times are on the steady clock.
     pub fn new(now: Micros, map: Map, pass: Pass) -> Self {
-        let member = || Member {
-            standing: None,
-            ids: Vec::new(),
-            end: SLOTS,
-            state: State::Start(now),
-            heard: now,
-            obstacle: None,
+        let group = map.layout.slots[pass.first];
+        let member = |(place, &node): (u32, &NodeId)| {
+            let (bit, state) = (Witnesses::rotate_left(1, place), State::Start(now));
+            (node, Member { bit, standing: None, sent: 0, state, heard: now, obstacle: None })
         };
         Self {
-            members: map.layout.members(pass.group).iter().map(|&id| (id, member())).collect(),
+            members: (0..).zip(map.layout.members(group)).map(member).collect(),
+            slots: SlotSet::from_fn(|slot| {
+                slot >= pass.first && pass.wanted.contains(slot) && map.layout.slots[slot] == group
+            }),
+            group,
             map,
+            newer: None,
             pass,
             incarnations: Incarnations::default(),
+            requests: Vec::new(),
             began: now,
-            settle_at: None,
-            give_up_at: None,
+            quorate_at: None,
+            last_few_at: None,
+            progressed_at: now,
+            attested: 0,
             last_request: 0,
         }
     }
 
-    /// Takes in an event.
-    pub fn handle(&mut self, now: Micros, event: Event) {
+    /// The group that it asks.
+    pub fn members(&self) -> impl Iterator<Item = NodeId> {
+        self.members.keys().copied()
+    }
+
+    /// Takes in an event. If that brings a page, the driver must remember who listed which ids.
+    #[must_use]
+    pub fn handle(&mut self, now: Micros, event: Event) -> Option<(Witnesses, Vec<Id>)> {
         let (Event::Connected(node) | Event::Disconnected(node, _) | Event::Reply(node, _)) = event;
-        if let Event::Reply(_, Reply::Standing(standing)) = &event {
-            for claimed in standing.incarnations.iter().take(self.map.most_mates()) {
-                self.incarnations.learn(&self.map, claimed);
-            }
-        }
-        let Some(member) = self.members.get_mut(&node) else { return };
+        let member = self.members.get_mut(&node)?;
         match event {
+            Event::Connected(_) => {
+                let credential = Some(Box::new(self.pass.credential.clone()));
+                self.requests.push((node, Request::Hello { credential, epoch: self.map.epoch() }));
+                let offer = self.pass.rotation.clone().map(Fact::Rotation).map(Request::Learn);
+                self.requests.extend(offer.map(|offer| (node, offer)));
+            }
             Event::Disconnected(_, why) => {
                 if !matches!(member.obstacle, Some(Obstacle::Denied(_))) {
                     member.obstacle = Some(Obstacle::Unreachable(why));
                 }
-                member.standing = None;
-                member.restart(now);
+                (member.standing, member.state) = (None, State::Start(now));
             }
             Event::Reply(_, Reply::Denied(why)) => member.obstacle = Some(Obstacle::Denied(why)),
+            Event::Reply(_, Reply::Map(map)) if self.newer.is_none() => {
+                self.newer = self.map.advance(map).ok().filter(|m| m.epoch() > self.map.epoch());
+            }
             Event::Reply(_, Reply::Standing(standing)) => {
+                for claimed in standing.incarnations.iter().take(self.map.most_mates()) {
+                    self.incarnations.learn(&self.map, claimed);
+                }
                 let life = |s: &Standing| (s.epoch, s.condition, s.incarnation(node).copied());
-                if member.standing.as_deref().map(life) != Some(life(&standing)) {
-                    member.restart(now);
+                let known = member.standing.as_deref();
+                if known.map(life) != Some(life(&standing)) {
+                    member.state = State::Start(now);
+                }
+                if known.is_none() && standing.epoch < self.map.epoch() {
+                    self.requests.push((node, Request::Map(self.map.signed().clone())));
                 }
                 let voting = standing.condition == Condition::Voting;
                 member.obstacle = (!voting).then_some(Obstacle::Refused(Refusal::CatchingUp));
@@ -168,31 +204,31 @@ impl Listing {
                 if member.state == State::Asked(request) =>
             {
                 member.obstacle = Some(Obstacle::Refused(why));
-                member.restart(now + RETRY);
+                member.state = State::Start(now + RETRY);
             }
-            Event::Reply(_, Reply::Listed { request, ids, more })
+            Event::Reply(_, Reply::Listed { request, mut ids, more })
                 if member.state == State::Asked(request) =>
             {
-                let end = member.end;
-                let wanted = |id: &Id| slot(id) < end && self.pass.slots.contains(slot(id));
-                member.ids.extend(ids.into_iter().filter(wanted));
+                ids.retain(|id| self.slots.contains(slot(id)));
+                member.sent += ids.len() as u64;
                 (member.heard, member.obstacle) = (now, None);
                 member.state = if more { State::Continue } else { State::Finished };
-                if !more || member.ids.len() > self.pass.max_ids + self.pass.max_ids / 2 {
-                    member.compact(&self.pass);
-                }
+                return Some((member.bit, ids));
             }
-            _ => {}
+            Event::Reply(..) => {}
         }
+        None
     }
 
-    /// Appends what to send, and returns the result once there is one. Call it after each burst of
+    /// Appends what to send, and says how the pass ended once it has. Call it after each burst of
     /// events, and every few milliseconds.
-    pub fn poll(
-        &mut self,
-        now: Micros,
-        requests: &mut Vec<(NodeId, Request)>,
-    ) -> Option<Result<Listed, ListError>> {
+    pub fn poll(&mut self, now: Micros, requests: &mut Vec<(NodeId, Request)>) -> Option<Ending> {
+        if let Some(map) = self.newer.take() {
+            return Some(Ending::Moved(map));
+        }
+        requests.append(&mut self.requests);
+        self.attest(now);
+        let limit = self.limit(now);
         for (&node, member) in &mut self.members {
             let counts = member.standing.as_ref().is_some_and(|standing| {
                 standing.map == self.map.digest()
@@ -201,7 +237,11 @@ impl Listing {
             });
             let restart = match member.state {
                 _ if !counts => {
-                    member.restart(now);
+                    member.state = State::Start(now);
+                    continue;
+                }
+                _ if member.is_held(limit) => {
+                    member.heard = now;
                     continue;
                 }
                 State::Start(at) if at <= now => true,
@@ -209,84 +249,82 @@ impl Listing {
                 _ => continue,
             };
             self.last_request += 1;
-            let (request, end) = (self.last_request, member.end);
+            let (request, slots) = (self.last_request, self.slots.clone());
             member.state = State::Asked(request);
-            let slots = SlotSet::from_fn(|slot| slot < end && self.pass.slots.contains(slot));
             requests.push((node, Request::List { request, slots, restart }));
         }
-        self.conclude(now)
+        self.conclude(now, limit)
     }
 
-    fn conclude(&mut self, now: Micros) -> Option<Result<Listed, ListError>> {
-        let Pass { timeout, .. } = self.pass;
-        let count =
-            |test: &dyn Fn(&Member) -> bool| self.members.values().filter(|m| test(m)).count();
-        let finished = count(&|member| member.state == State::Finished);
-        let active = count(&|member| {
-            !matches!(member.state, State::Finished | State::Overflowed)
-                && !matches!(member.obstacle, Some(Obstacle::Denied(_)))
-                && now < member.heard + timeout
-        });
-        let elapsed = now - self.began;
-        if finished >= self.map.quorum() {
-            let settle_at = *self.settle_at.get_or_insert(now + elapsed.max(timeout));
-            return self.union(active == 0 || now >= settle_at).map(Ok);
-        }
-        // While more than f are active, one of them is honest and will finish.
-        if active <= self.map.faults() {
-            self.give_up_at.get_or_insert(now + PATIENCE * elapsed.max(timeout));
-        }
-        let hopeless = finished + active < self.map.quorum();
-        (hopeless || self.give_up_at.is_some_and(|at| now >= at)).then(|| Err(self.error()))
-    }
-
-    /// Joins the 2f+1 finished lists that reach furthest and are shortest. Unless it must `settle`,
-    /// it declines while one of them looks padded, since honest ones may yet finish.
-    fn union(&self, settle: bool) -> Option<Listed> {
-        let mut lists: Vec<&Member> =
-            self.members.values().filter(|member| member.state == State::Finished).collect();
-        lists.sort_by_key(|member| (Reverse(member.end), member.ids.len()));
-        lists.truncate(self.map.quorum());
-        let end = lists.last()?.end;
-        let mut counts: Vec<usize> = lists.iter().map(|member| member.count_below(end)).collect();
+    fn attest(&mut self, now: Micros) {
+        let mut counts: Vec<u64> = self.members.values().map(|member| member.sent).collect();
         counts.sort_unstable();
-        let median = counts[self.map.faults()];
-        let plausible = median + median / 8 + SLACK;
-        let cut_short = end < SLOTS && lists[self.map.faults()].end == SLOTS;
-        if !settle && (cut_short || counts.last() > Some(&plausible)) {
-            return None;
+        let attested = counts[counts.len() - 1 - self.map.faults()];
+        if attested > self.attested {
+            (self.attested, self.progressed_at) = (attested, now);
         }
-        let mut ids = Vec::new();
-        for member in lists {
-            ids.extend_from_slice(&member.ids[..member.count_below(end)]);
-            // The stable sort merges two sorted runs in linear time.
-            ids.sort();
-            ids.dedup();
-        }
-        let slots = SlotSet::from_fn(|slot| slot < end && self.pass.slots.contains(slot));
-        Some(Listed { slots, ids })
     }
 
-    fn error(&self) -> ListError {
-        let overflowed = self.members.values().filter(|m| m.state == State::Overflowed).count();
-        if overflowed > self.map.faults() {
-            return ListError::SlotTooLarge(self.pass.max_ids);
+    fn plausible(&self) -> u64 {
+        self.attested + self.attested / 8 + self.pass.slack
+    }
+
+    /// How long the pass took to reach `time`, or the timeout if that is longer.
+    fn span(&self, time: Micros) -> Micros {
+        (time - self.began).max(self.pass.timeout).max(1)
+    }
+
+    /// How many ids a member may have sent and still be asked for more. An honest list can be far
+    /// longer than its peers', so once the quorum needs the last few, they may go on at the pace of
+    /// the pass so far.
+    fn limit(&self, now: Micros) -> u64 {
+        let plausible = self.plausible();
+        let Some(since) = self.last_few_at else { return plausible };
+        let waited = self.quorate_at.unwrap_or(now).saturating_sub(since);
+        let spans = (waited as f64 / self.span(since) as f64).min(PATIENCE as f64);
+        plausible + (plausible as f64 * spans) as u64
+    }
+
+    fn conclude(&mut self, now: Micros, limit: u64) -> Option<Ending> {
+        let members = || self.members.values();
+        let finished = || members().filter(|member| member.state == State::Finished);
+        let active = || {
+            members().filter(|member| {
+                member.state != State::Finished
+                    && !matches!(member.obstacle, Some(Obstacle::Denied(_)))
+                    && now < member.heard + self.pass.timeout
+            })
+        };
+        let sending = || active().filter(|member| !member.is_held(limit));
+        if finished().count() >= self.map.quorum() {
+            // Each further list spares reads of false ids, and most of all if one looks padded.
+            let since = *self.quorate_at.get_or_insert(now);
+            let is_padded = finished().any(|member| member.sent > self.plausible());
+            let grace = if is_padded { self.span(since) } else { (since - self.began) / 4 };
+            let is_over = now >= since + grace || sending().all(|m| m.obstacle.is_some());
+            let finished = finished().map(|member| member.bit).collect();
+            let census =
+                || Census { slots: self.slots.clone(), finished, quorum: self.map.quorum() };
+            return is_over.then(census).map(Box::new).map(Ending::Listed);
         }
+        self.quorate_at = None;
+        // While more than f are sending, one of them is honest and will finish or be held.
+        if sending().count() > self.map.faults() {
+            self.progressed_at = now;
+        } else {
+            self.last_few_at.get_or_insert(now);
+        }
+        let is_hopeless = finished().count() + active().count() < self.map.quorum();
+        let is_late = now >= self.progressed_at + PATIENCE * self.span(self.progressed_at);
+        (is_hopeless || is_late).then(|| Ending::Failed(self.cause()))
+    }
+
+    fn cause(&self) -> Cause {
         let unfinished = self.members.iter().filter(|(_, member)| member.state != State::Finished);
         let obstacles = unfinished.map(|(node, member)| {
             let unknown = || Obstacle::Unreachable("it did not finish its list".into());
             (self.map.nodes[node].name.clone(), member.obstacle.clone().unwrap_or_else(unknown))
         });
-        let (group, obstacles) = (self.pass.group, obstacles.collect());
-        ListError::NoQuorum(Cause::Unavailable { group, obstacles })
+        Cause::Unavailable { group: self.group, obstacles: obstacles.collect() }
     }
-}
-
-/// Why a pass failed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum ListError {
-    /// Fewer than 2f+1 members finished their lists.
-    NoQuorum(Cause),
-    /// One slot has more ids than this cap.
-    SlotTooLarge(usize),
 }

@@ -1,11 +1,13 @@
 use super::*;
+use crate::credential::{Admission, Grant, Role};
 use crate::crypto::{Cluster, SecretKey, Signed};
 use crate::incarnation::Incarnation;
 use crate::map::Node;
 use crate::placement::first_map;
+use crate::record::Namespace;
 use crate::time::SECOND;
 
-const MAX_IDS: usize = 4000;
+const SLACK: u64 = 1000;
 
 /// A pass over a group of four, whose members the test plays.
 struct Stage {
@@ -13,7 +15,8 @@ struct Stage {
     map: Map,
     now: Micros,
     asked: BTreeMap<NodeId, (RequestId, bool)>,
-    result: Option<Result<Listed, ListError>>,
+    roll: BTreeMap<Id, Witnesses>,
+    result: Option<Ending>,
 }
 
 fn key(index: usize) -> SecretKey {
@@ -33,10 +36,17 @@ impl Stage {
         let cluster = Cluster { operator: key(9).public(), nonce: 0 };
         let map =
             Map::sign(first_map(cluster, 1, &[0, 1, 2, 3].map(node)).unwrap(), &key(9)).unwrap();
-        let (group, slots) = (map.layout.slots[0], SlotSet::from_fn(|_| true));
-        let listing =
-            Listing::new(0, map.clone(), Pass { group, slots, max_ids: MAX_IDS, timeout: SECOND });
-        let mut stage = Self { listing, map, now: 0, asked: BTreeMap::new(), result: None };
+        let (namespace, owner) = (Namespace([1; 8]), key(9).public());
+        let admission = Admission { namespace, owner, secrets_check: map.digest() };
+        let grant = Grant { namespace, holder: owner, role: Role::Reader, expires: None };
+        let credential = Credential {
+            admission: Signed::new(&cluster, &key(9), admission),
+            grant: Signed::new(&cluster, &key(9), grant),
+        };
+        let (wanted, timeout) = (SlotSet::from_fn(|_| true), SECOND);
+        let pass = Pass { credential, rotation: None, first: 0, wanted, slack: SLACK, timeout };
+        let (listing, (asked, roll)) = (Listing::new(0, map.clone(), pass), Default::default());
+        let mut stage = Self { listing, map, now: 0, asked, roll, result: None };
         (0..4).for_each(|member| stage.stand(member, |_| {}));
         stage
     }
@@ -69,12 +79,14 @@ impl Stage {
     }
 
     fn reply(&mut self, member: usize, reply: Reply) {
-        self.listing.handle(self.now, Event::Reply(self.node(member), reply));
+        let page = self.listing.handle(self.now, Event::Reply(self.node(member), reply));
+        let (witness, ids) = page.unwrap_or_default();
+        ids.into_iter().for_each(|id| *self.roll.entry(id).or_default() |= witness);
         self.wait(0);
     }
 
     fn wait(&mut self, time: Micros) {
-        assert_eq!(self.result, None, "the pass ended too soon");
+        assert!(self.result.is_none(), "the pass ended too soon");
         self.now += time;
         let mut requests = Vec::new();
         self.result = self.listing.poll(self.now, &mut requests);
@@ -84,8 +96,13 @@ impl Stage {
         }
     }
 
-    fn listed(self) -> Listed {
-        self.result.unwrap().unwrap()
+    fn is_asked(&self, member: usize) -> bool {
+        matches!(self.listing.members[&self.node(member)].state, State::Asked(_))
+    }
+
+    fn listed(self) -> Vec<Id> {
+        let Some(Ending::Listed(census)) = self.result else { panic!("{:?}", self.result) };
+        self.roll.into_iter().filter(|(_, by)| census.includes(*by)).map(|(id, _)| id).collect()
     }
 }
 
@@ -97,7 +114,7 @@ fn one_list_among_the_quorum_is_enough_to_show_a_key() {
     stage.page(1, [], false);
     stage.page(2, [id(7, 0)], true);
     stage.page(2, [id(3, 0), id(7, 0)], false);
-    assert_eq!(stage.listed().ids, [id(3, 0), id(7, 0)]);
+    assert_eq!(stage.listed(), [id(3, 0), id(7, 0)]);
 }
 
 #[test]
@@ -111,7 +128,7 @@ fn a_finished_list_stops_counting_once_its_incarnation_is_superseded() {
     stage.page(1, [], false);
     stage.page(2, [], false);
     stage.page(3, [id(1, 0)], false);
-    assert_eq!(stage.listed().ids, [id(1, 0)]);
+    assert_eq!(stage.listed(), [id(1, 0)]);
 }
 
 #[test]
@@ -130,7 +147,7 @@ fn a_list_does_not_span_a_change_of_incarnation_epoch_or_condition() {
         stage.page(1, [], false);
         stage.page(2, [], false);
         stage.page(3, [id(1, 0)], false);
-        assert_eq!(stage.listed().ids, [id(1, 0)]);
+        assert_eq!(stage.listed(), [id(1, 0)]);
     }
 }
 
@@ -146,26 +163,76 @@ fn a_padded_list_is_used_only_if_no_other_finishes() {
         } else {
             stage.wait(SECOND)
         }
-        assert_eq!(stage.listed().ids.len(), if others_finish { 1 } else { 3001 });
+        assert_eq!(stage.listed().len(), if others_finish { 1 } else { 3001 });
     }
 }
 
 #[test]
-fn lists_over_the_cap_give_up_their_highest_slots() {
+fn an_id_is_left_out_only_if_a_quorum_of_finished_lists_lacks_it() {
     let mut stage = Stage::new();
-    for member in 0..3 {
-        for slot in (0..100).rev() {
-            stage.page(member, (0..300).map(|serial| id(slot, serial)), slot > 0);
-            assert!(stage.listing.members.values().all(|m| m.ids.len() <= MAX_IDS * 3 / 2));
+    stage.wait(SECOND / 2);
+    stage.page(0, [id(1, 0), id(2, 0)], false);
+    stage.page(1, [id(2, 0), id(3, 0)], false);
+    stage.page(2, [id(3, 0)], false);
+    stage.page(3, [id(4, 0)], false);
+    assert_eq!(stage.listed(), [id(2, 0), id(3, 0)]);
+}
+
+#[test]
+fn an_endless_list_is_held_near_the_honest_ones_even_if_it_starts_again() {
+    let mut stage = Stage::new();
+    for slot in 0..40 {
+        for flood in 0..10 {
+            if stage.is_asked(0) {
+                stage.page(0, (0..100).map(|serial| id(100 + slot, 100 * flood + serial)), true);
+            }
+        }
+        let reborn = stage.incarnation(0, 2 + u32::from(slot) / 8);
+        stage.stand(0, |standing| standing.incarnations = vec![reborn]);
+        stage.wait(SECOND / 2);
+        (1..4).for_each(|member| stage.page(member, (0..100).map(|n| id(slot, n)), slot < 39));
+    }
+    assert!(stage.roll.len() as u64 <= 4000 + (4500 + SLACK + 100), "{}", stage.roll.len());
+    stage.wait(5 * SECOND);
+    assert_eq!(stage.listed().len(), 4000);
+}
+
+/// Members 1 and 2 hold nothing, 3 is silent, and 0 lists so many pages as fast as it may.
+fn needing_a_long_list(pages: u16) -> Stage {
+    let (mut stage, mut sent) = (Stage::new(), 0);
+    stage.page(1, [], false);
+    stage.page(2, [], false);
+    while stage.result.is_none() {
+        if stage.is_asked(0) {
+            sent += 1;
+            stage.page(0, (0..100).map(|serial| id(sent, serial)), sent < pages);
+        } else {
+            stage.wait(10 * MILLISECOND);
         }
     }
-    let Listed { slots, ids } = stage.listed();
-    assert_eq!((slots, ids.len()), (SlotSet::from_fn(|slot| slot < 13), 13 * 300));
+    stage
 }
 
 #[test]
-fn a_slot_over_the_cap_is_an_error_only_if_an_honest_member_says_so() {
+fn a_list_that_the_quorum_needs_may_be_far_longer_than_the_others_but_not_endless() {
+    assert_eq!(needing_a_long_list(80).listed().len(), 8000);
+    let stage = needing_a_long_list(u16::MAX);
+    assert!(matches!(stage.result, Some(Ending::Failed(_))));
+    assert!(stage.roll.len() as u64 <= (PATIENCE + 1) * SLACK + 100);
+}
+
+#[test]
+fn a_pass_goes_on_for_as_long_as_honest_lists_grow() {
     let mut stage = Stage::new();
-    (0..2).for_each(|member| stage.page(member, (0..5000).map(|serial| id(0, serial)), false));
-    assert_eq!(stage.result, Some(Err(ListError::SlotTooLarge(MAX_IDS))));
+    stage.page(2, [], false);
+    // Member 0 is held for most of the time, so that only member 1 is sending.
+    for slot in 0..200 {
+        if stage.is_asked(0) {
+            stage.page(0, (0..2000).map(|serial| id(slot, serial)), true);
+        }
+        stage.wait(SECOND / 2);
+        stage.page(1, [id(slot, 0)], slot < 199);
+    }
+    stage.page(3, [], false);
+    assert_eq!(stage.listed().len(), 200);
 }

@@ -104,6 +104,7 @@ pub struct Replica<S> {
     records: Records<S>,
     receipts: Receipts,
     lookups: Vec<Lookup>,
+    lists: list::Lists,
     /// The total length of the ciphertexts that it has shown.
     value_bytes: u64,
     unchecked: Vec<Unchecked>,
@@ -182,6 +183,7 @@ impl<S: Storage> Replica<S> {
             receipts: Receipts::new(storage.feed_end()),
             records: Records::new(storage, seed),
             lookups: Vec::new(),
+            lists: list::Lists::default(),
             value_bytes: 0,
             unchecked: Vec::new(),
             unchecked_bytes: 0,
@@ -383,6 +385,7 @@ impl<S: Storage> Machine for Replica<S> {
             }
             self.answer_lookups();
             self.fill_orders();
+            self.poll_lists();
             self.poll_followers();
             self.finish_merges();
             if self.staging.next_wake() <= now.steady {
@@ -412,6 +415,7 @@ impl<S: Storage> Machine for Replica<S> {
             self.staging.next_wake(),
             self.acceptor.next_wake(),
             self.next_supply(),
+            self.lists.next_wake(),
         ];
         self.followers.iter().map(|follower| follower.wake).chain(own).min().unwrap_or(Micros::MAX)
     }
