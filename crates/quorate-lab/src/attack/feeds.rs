@@ -1,4 +1,4 @@
-//! Lies to peers that follow the change feed, or merge.
+//! Lies to peers that follow the change feed or merge, and to clients that list it.
 
 use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
 use quorate_protocol::wire::{Page, Reply};
@@ -14,12 +14,24 @@ fn rewrite_page(honest: &Reply, rewrite: impl FnOnce(&mut Page)) -> Option<Lie> 
     Some(Lie::Instead(Reply::Page { request: *request, page }))
 }
 
+fn rewrite_list(honest: &Reply, rewrite: impl FnOnce(&mut Vec<Id>, &mut bool)) -> Option<Lie> {
+    let Reply::Listed { request, ids, more } = honest else { return None };
+    let (mut ids, mut more) = (ids.clone(), *more);
+    rewrite(&mut ids, &mut more);
+    Some(Lie::Instead(Reply::Listed { request: *request, ids, more }))
+}
+
 /// Says that there is always more of its feed.
 pub struct Endless;
 
 impl Attack for Endless {
-    fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
-        rewrite_page(honest, |page| page.remaining = page.remaining.max(1 << 40))
+    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
+        rewrite_page(honest, |page| page.remaining = page.remaining.max(1 << 40)).or_else(|| {
+            rewrite_list(honest, |ids, more| {
+                ids.extend((0..64).map(|_| Id(scene.props.rng.random())));
+                *more = true;
+            })
+        })
     }
 }
 
@@ -28,8 +40,12 @@ pub struct FalseEntries;
 
 impl Attack for FalseEntries {
     fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
-        let Question::Pull { brief } = scene.question else { return None };
         let rng = &mut scene.props.rng;
+        let Question::Pull { brief } = scene.question else {
+            return rewrite_list(honest, |ids, _| {
+                *ids = (0..ids.len().max(64)).map(|_| Id(rng.random())).collect();
+            });
+        };
         rewrite_page(honest, |page| {
             let namespace = page.keys.first().map_or(Namespace([0; 8]), |key| key.namespace);
             let invented = 64usize.saturating_sub(page.fingerprints.len());
@@ -59,6 +75,7 @@ impl Attack for Omitting {
             page.keys.clear();
             page.remaining = 0;
         })
+        .or_else(|| rewrite_list(honest, |ids, more| (*ids, *more) = (Vec::new(), false)))
     }
 }
 
@@ -67,7 +84,8 @@ pub struct Slow;
 
 impl Attack for Slow {
     fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
-        matches!(honest, Reply::Page { .. } | Reply::Fetched { .. }).then_some(Lie::Delay)
+        matches!(honest, Reply::Page { .. } | Reply::Fetched { .. } | Reply::Listed { .. })
+            .then_some(Lie::Delay)
     }
 }
 

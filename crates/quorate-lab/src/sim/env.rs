@@ -21,6 +21,7 @@ pub enum Host {
     Server(usize),
     User(usize),
     Operator,
+    Lister,
 }
 
 impl fmt::Display for Host {
@@ -29,6 +30,7 @@ impl fmt::Display for Host {
             Self::Server(index) => write!(f, "s{index}"),
             Self::User(index) => write!(f, "c{index}"),
             Self::Operator => f.write_str("op"),
+            Self::Lister => f.write_str("ls"),
         }
     }
 }

@@ -9,6 +9,7 @@ mod directed;
 mod disk;
 mod env;
 mod liars;
+mod lister;
 mod nemesis;
 mod network;
 mod operator;

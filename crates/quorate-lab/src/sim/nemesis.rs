@@ -190,7 +190,8 @@ impl World {
     fn hosts(&self) -> Vec<Host> {
         let serving = self.servers.iter().filter(|(_, server)| server.fate == Fate::Serving);
         let servers = serving.map(|(&index, _)| Host::Server(index));
-        servers.chain((0..self.users.len()).map(Host::User)).collect()
+        let lister = self.lister.as_ref().map(|_| Host::Lister);
+        servers.chain((0..self.users.len()).map(Host::User)).chain(lister).collect()
     }
 
     fn duration(&mut self) -> Micros {

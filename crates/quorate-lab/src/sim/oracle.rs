@@ -27,6 +27,8 @@ pub enum Check {
     Durable,
     /// A replica that ends a merge holds all that was saved before it began.
     Merged,
+    /// A listing has every key that was saved before it began.
+    Listed,
     /// Only an update's last call takes effect, and nothing does that was "not applied".
     AtMostOnce,
     /// A version has one value, and a value one version.
@@ -89,6 +91,10 @@ impl Oracle {
     pub fn tick(&mut self) -> u64 {
         self.ticks += 1;
         self.ticks
+    }
+
+    pub fn saved_keys(&self) -> Vec<Key> {
+        self.saved.keys().copied().collect()
     }
 
     pub fn has_stored(&self, generation: u32) -> bool {
@@ -179,7 +185,7 @@ impl World {
             Reply::Refused { why: Refusal::DiskFull, .. } => "reply: disk full",
             Reply::Denied(denial) => {
                 // A server that is not in the replica's map is a stranger to it, and rightly so.
-                if let Some(user @ Host::User(_)) = self.network.dialer(wire) {
+                if let Some(user @ (Host::User(_) | Host::Lister)) = self.network.dialer(wire) {
                     self.oracle.fail(Check::Unframed, format!("{host} denied {user}: {denial}"));
                 }
                 "reply: denied"

@@ -30,7 +30,7 @@ const OWNER: usize = 0;
 pub struct Rotator {
     /// How many rotations have yet to begin.
     left: usize,
-    decree: Option<Decree>,
+    pub decree: Option<Decree>,
     stage: Stage,
     thief: SecretKey,
     credential: Credential,
@@ -56,6 +56,13 @@ impl Rotator {
     pub fn worth(&self, stamp: Stamp) -> Stamp {
         let is_void = |decree: &Decree| decree.generations().is_void(&stamp.version);
         if self.decree.as_ref().is_some_and(is_void) { Stamp::ABSENT } else { stamp }
+    }
+
+    /// Takes the keys that a scan found under `decree`.
+    pub fn listed(&mut self, decree: &Decree, keys: &[usize]) {
+        if matches!(self.stage, Stage::Listing) && self.decree.as_ref() == Some(decree) {
+            self.stage = Stage::Carrying(keys.to_vec());
+        }
     }
 
     pub fn carried(&mut self, key: usize) {
@@ -167,8 +174,10 @@ impl World {
             return;
         }
         let patience = 4 * self.plan.storm + self.env.now / 8;
+        let has_lister = self.lister.is_some();
         match &self.rotator().stage {
             Stage::Idle => {}
+            Stage::Listing if has_lister => {}
             Stage::Carrying(keys) if keys.is_empty() => {
                 self.decree(true);
                 self.rotator().stage = Stage::Announcing;

@@ -47,6 +47,9 @@ impl World {
         self.env.trace(Host::Operator, format_args!("the storm begins"));
         self.nemesis.storming = true;
         self.restart_liars();
+        if self.env.chance(0.3) {
+            self.enter_lister();
+        }
         let (storm, latency) = (self.plan.storm, self.plan.weather.latency);
         let bursts: Vec<Micros> = (0..self.plan.bursts).map(|_| self.env.up_to(storm)).collect();
         let near_a_burst = |world: &mut Self, spread: Micros| {
@@ -162,6 +165,7 @@ impl World {
         let reader = self.env.below(self.users.len());
         (0..self.keys.len()).for_each(|key| self.submit(reader, key, Kind::Get, PATIENCE));
         self.demand("the last reads end", Self::is_idle);
+        self.demand_listing();
     }
 
     pub fn judge(&mut self) {

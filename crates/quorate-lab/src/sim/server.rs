@@ -231,6 +231,7 @@ impl World {
                     Host::Server(peer) => &self.servers[&(peer % TWIN)].key,
                     Host::User(user) => &self.users[user].key,
                     Host::Operator => &self.operator.key,
+                    Host::Lister => &self.lister.as_ref().expect("it has dialled").key,
                 };
                 Event::Opened(wire, key.public())
             }

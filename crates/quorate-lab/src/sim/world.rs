@@ -8,6 +8,7 @@ use quorate_protocol::time::{Micros, Now, SECOND};
 use rand::RngExt;
 
 use super::env::{Env, Host, Task};
+use super::lister::Lister;
 use super::nemesis::Nemesis;
 use super::network::{Arrival, End, Network, Packet, Wire};
 use super::operator::Operator;
@@ -45,6 +46,7 @@ pub struct World {
     pub operator: Operator,
     pub nemesis: Nemesis,
     pub rotator: Option<Rotator>,
+    pub lister: Option<Lister>,
     pub oracle: Oracle,
     pub keys: Vec<Key>,
     pub steps: u64,
@@ -63,6 +65,7 @@ impl World {
             operator: Operator::new(&mut env, &plan, namespace),
             nemesis: Nemesis::default(),
             rotator: None,
+            lister: None,
             oracle: Oracle::default(),
             keys,
             steps: 0,
@@ -143,6 +146,7 @@ impl World {
             Task::Start(Host::Server(index)) => self.start_server(index),
             Task::Start(Host::User(index)) => self.start_user(index),
             Task::Start(Host::Operator) => self.change_map(),
+            Task::Start(Host::Lister) => self.start_lister(),
             Task::Commit(index, number) => {
                 if !self.defer(Host::Server(index), task) {
                     self.advance_commit(index, number);
@@ -170,6 +174,7 @@ impl World {
             Host::Server(index) => self.poll_server(index),
             Host::User(index) => self.poll_user(index),
             Host::Operator => self.poll_operator(),
+            Host::Lister => self.poll_lister(),
         }
     }
 
@@ -190,6 +195,7 @@ impl World {
             Host::Server(index) => self.server_receives(index, arrival),
             Host::User(index) => self.user_receives(index, arrival),
             Host::Operator => self.operator_receives(arrival),
+            Host::Lister => self.lister_receives(arrival),
         }
         if springs {
             self.spring_trap(to, from);
