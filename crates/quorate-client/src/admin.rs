@@ -51,7 +51,7 @@ pub enum Problem {
 /// What came of asking each replica.
 pub type Answers<T> = BTreeMap<NodeId, Result<T, Problem>>;
 
-/// How far a fact is known to have got.
+/// How far a fact is known to have got. Either way, a revocation is on the replica's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delivery {
     /// The replica lists it among its lasting facts. Only the operator may ask for that list.
@@ -171,7 +171,7 @@ impl Admin {
             Reply::Facts { facts, .. } if facts.iter().any(|f| f.topic() == fact.topic()) => {
                 Step::Finish(Delivery::Confirmed)
             }
-            // At the list's end it starts again, since the fact may not be on disk yet.
+            // At the list's end it starts again.
             Reply::Facts { request: answered, facts, more } if answered == request => {
                 Step::Ask(list(facts.last().filter(|_| more).map(Fact::topic)))
             }

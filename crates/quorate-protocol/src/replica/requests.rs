@@ -42,6 +42,12 @@ impl<S: Storage> Replica<S> {
             {
                 Ok(())
             }
+            // Whoever revokes takes the next answer for a receipt.
+            (_, Request::Status { .. } | Request::Facts { .. }, _)
+                if self.counters.commits < open.saved_at =>
+            {
+                Err(Refusal::Overloaded.into())
+            }
             (_, request, Some((holder, role))) => {
                 self.client_request(session, holder, role, request)
             }
@@ -128,7 +134,7 @@ impl<S: Storage> Replica<S> {
                 Ok(())
             }
             Request::Learn(fact) if fact.topic().namespace().is_none_or(|own| own == namespace) => {
-                self.offered(fact)
+                self.offered(session, fact)
             }
             Request::List { request, slots, restart } => {
                 self.list_ids(session, request, namespace, &slots, restart)
@@ -150,7 +156,7 @@ impl<S: Storage> Replica<S> {
             return Err(Refusal::Inapplicable.into());
         }
         match (request, peer) {
-            (Request::Learn(fact), _) => self.offered(fact),
+            (Request::Learn(fact), _) => self.offered(session, fact),
             (Request::Status { request }, _) => self.report(session, request),
             (Request::Facts { request, after, lasting }, _) => {
                 self.list_facts(session, request, after, lasting)
@@ -177,8 +183,12 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Proposals come only by an accept or a merge.
-    fn offered(&mut self, fact: Fact) -> Outcome {
+    fn offered(&mut self, session: SessionId, fact: Fact) -> Outcome {
+        let is_revocation = matches!(fact, Fact::Revoked(_));
         let valid = !matches!(fact, Fact::Proposal(_)) && self.learn(fact)?;
+        if let Some(open) = self.sessions.get(session).filter(|_| is_revocation) {
+            open.saved_at = self.counters.commits + self.staging.commits_owed();
+        }
         if valid { Ok(()) } else { Err(Denial::Violation.into()) }
     }
 

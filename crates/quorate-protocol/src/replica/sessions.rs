@@ -37,6 +37,8 @@ pub(super) struct Session {
     pub(super) in_line: usize,
     /// How far into the feed its listing has got.
     pub(super) listed: Position,
+    /// The count of commits at which the revocations that it has offered are on disk.
+    pub(super) saved_at: u64,
     pub(super) allowance: Allowance,
     opened: Micros,
     /// The serial number of the last standing that it was sent.
@@ -95,6 +97,7 @@ impl Sessions {
             staged_bytes: 0,
             in_line: 0,
             listed: 0,
+            saved_at: 0,
             allowance: Allowance::default(),
             opened: now,
             told: 0,

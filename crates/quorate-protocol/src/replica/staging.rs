@@ -114,6 +114,11 @@ impl Staging {
         self.retry.is_some()
     }
 
+    /// How many more commits must land before all that is staged now is durable.
+    pub(super) fn commits_owed(&self) -> u64 {
+        u64::from(self.flying.is_some()) + u64::from(self.open.due < Micros::MAX)
+    }
+
     /// Whether a change of state has yet to take effect.
     pub(super) fn is_changing_state(&self) -> bool {
         self.stages().any(|stage| stage.state.is_some())

@@ -1,4 +1,4 @@
-//! A revoked credential, against a replica that has lost its disk.
+//! A revoked credential, against slow and lost disks.
 
 use quorate_protocol::batch::Item;
 use quorate_protocol::credential::Revocation;
@@ -7,17 +7,20 @@ use quorate_protocol::fact::Fact;
 use quorate_protocol::record::{Key, Version};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Denial, Reply, Request};
+use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 
 use crate::group::{Group, OPERATOR, Writer, id, key};
+
+fn revoke(group: &Group, writer: &Writer) -> Request {
+    let revocation = Revocation(writer.credential.holder());
+    let revocation = Signed::new(&group.map.cluster, &key(101), revocation);
+    Request::Learn(Fact::Revoked(Box::new((writer.credential.admission.clone(), revocation))))
+}
 
 /// Saves a record, revokes its writer, and wipes member 3. Returns as soon as that votes again.
 fn revoked_then_rebuilt() -> (Group, Writer) {
     let mut group = Group::new();
     let writer = group.writer(1);
-    let revocation = Revocation(writer.credential.holder());
-    let revocation = Signed::new(&group.map.cluster, &key(101), revocation);
-    let revoked = Fact::Revoked(Box::new((writer.credential.admission.clone(), revocation)));
     for member in 0..4 {
         let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
         let item = Item { id: id(1), version, bid: None, ciphertext: "value".into() };
@@ -27,7 +30,7 @@ fn revoked_then_rebuilt() -> (Group, Writer) {
     group.run(10 * MILLISECOND);
     for member in 0..4 {
         let operator = group.call(member, key(OPERATOR).public(), None);
-        group.send(operator, Request::Learn(revoked.clone()));
+        group.send(operator, revoke(&group, &writer));
     }
     group.run(10 * MILLISECOND);
 
@@ -52,4 +55,24 @@ fn a_rebuilt_replica_takes_what_a_revoked_writer_had_saved() {
     let (group, writer) = revoked_then_rebuilt();
     let record = group.disks[3].record(&Key { namespace: writer.namespace, id: id(1) }).unwrap();
     assert_eq!(record.expect("it is saved").ciphertext, "value");
+}
+
+/// The second caller offers what is no longer news, as a command that is run again does.
+#[test]
+fn a_revocation_is_acknowledged_only_once_it_is_on_disk() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    group.commit_time = SECOND;
+    let callers = [(); 2].map(|()| group.call(0, key(OPERATOR).public(), None));
+    for caller in callers {
+        group.send(caller, revoke(&group, &writer));
+        group.send(caller, Request::Status { request: 1 });
+        let refused = Reply::Refused { request: 1, why: Refusal::Overloaded };
+        assert_eq!(group.replies(caller).last(), Some(&refused));
+    }
+    group.run(3 * SECOND);
+    for caller in callers {
+        group.send(caller, Request::Status { request: 2 });
+        assert!(matches!(group.replies(caller).last(), Some(Reply::Status { .. })));
+    }
 }
