@@ -18,6 +18,9 @@ pub struct Limits {
     /// Once a poll has reported this many requests, other connections wait for the next. Replies
     /// are built before they are queued, so no other limit bounds the memory that they take.
     pub total_requests_per_turn: usize,
+    /// How many callers that seldom ask anything one poll serves, beside the busy ones. They have
+    /// a `total_requests_per_turn` of their own.
+    pub crowd_per_turn: usize,
     /// A caller's requests are left unread while this many bytes wait to go to it.
     pub pause_output: usize,
     /// A connection is dropped if this many bytes wait to go to it.
@@ -35,6 +38,7 @@ impl Default for Limits {
             first_frame: 8 << 10,
             requests_per_turn: 128,
             total_requests_per_turn: 1024,
+            crowd_per_turn: 64,
             pause_output: 2 << 20,
             max_output: 256 << 20,
             max_buffered: 1 << 30,

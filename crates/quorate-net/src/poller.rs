@@ -16,6 +16,9 @@ use rustix::time::{
 
 const WAKER: Token = Token(usize::MAX);
 const TIMER: Token = Token(usize::MAX - 1);
+/// How many events one system call fetches, and how many such calls one wait makes.
+const EVENTS: usize = 1024;
+const MOST_FETCHES: usize = 32;
 /// The timer is left alone if it would be no later than this.
 const SLACK: Duration = Duration::from_micros(20);
 
@@ -49,7 +52,7 @@ impl Poller {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
         let waker = Waker(Arc::new((waker, AtomicBool::new(false))));
-        Ok(Self { poll, events: Events::with_capacity(1024), waker, timer, armed: None })
+        Ok(Self { poll, events: Events::with_capacity(EVENTS), waker, timer, armed: None })
     }
 
     pub(crate) fn waker(&self) -> &Waker {
@@ -83,17 +86,24 @@ impl Poller {
             }
             _ => {}
         }
-        match self.poll.poll(&mut self.events, timeout) {
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
-            result => result?,
-        }
-        for event in &self.events {
-            match event.token() {
-                // A swap, so that this thread sees what was queued before a skipped wake.
-                WAKER => _ = self.waker.0.1.swap(false, Ordering::AcqRel),
-                TIMER => self.armed = None,
-                Token(id) => ready(id as u64, event),
+        // It takes all that are ready, so that the endpoint picks who goes first.
+        for _ in 0..MOST_FETCHES {
+            match self.poll.poll(&mut self.events, timeout) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => break,
+                result => result?,
             }
+            for event in &self.events {
+                match event.token() {
+                    // A swap, so that this thread sees what was queued before a skipped wake.
+                    WAKER => _ = self.waker.0.1.swap(false, Ordering::AcqRel),
+                    TIMER => self.armed = None,
+                    Token(id) => ready(id as u64, event),
+                }
+            }
+            if self.events.iter().count() < EVENTS {
+                break;
+            }
+            timeout = Some(Duration::ZERO);
         }
         Ok(())
     }

@@ -65,7 +65,7 @@ impl<M: Machine> EventLoop<'_, '_, M> {
                 next_tick = now.steady + TICK;
                 self.tick(now, pacer)?;
             }
-            pacer.pause(operations);
+            pacer.pause(if self.endpoint.is_crowded() { 0 } else { operations });
             operations = self.take_in(self.machine.next_wake().min(next_tick))?;
         }
         Ok(())

@@ -6,6 +6,7 @@ use quorate_protocol::map::NodeId;
 use quorate_protocol::wire::MAX_FRAME;
 
 use super::Event;
+use super::ready::{Ready, Usage};
 use crate::Limits;
 use crate::stream::{Failure, Shared, Stream};
 
@@ -27,6 +28,7 @@ pub(super) struct Connection {
     pub(super) deadline: Instant,
     /// Its share of the endpoint's `buffered`.
     pub(super) counted: usize,
+    pub(super) usage: Usage,
     pub(super) in_ready: bool,
     pub(super) in_dirty: bool,
 }
@@ -36,6 +38,13 @@ impl Connection {
     pub(super) fn wants_to_read(&self, limits: &Limits) -> bool {
         let paused = self.node.is_none() && self.stream.queued() > limits.pause_output;
         self.stream.has_input() && !paused
+    }
+
+    /// Joins a queue for its turn, unless it is in one.
+    pub(super) fn line_up(&mut self, id: u64, now: Instant, ready: &mut Ready) {
+        if !std::mem::replace(&mut self.in_ready, true) {
+            ready.push(id, self.node.is_some() || self.usage.is_regular(now));
+        }
     }
 
     pub(super) fn flush(&mut self, shared: &mut Shared) -> Result<(), Failure> {

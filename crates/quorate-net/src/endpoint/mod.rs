@@ -3,10 +3,10 @@
 mod accept;
 mod connection;
 mod dial;
+mod ready;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::mem::take;
 use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
@@ -24,6 +24,7 @@ use crate::{Limits, socket};
 use accept::Listener;
 use connection::{Connection, Phase};
 use dial::Dialler;
+use ready::{Ready, Usage};
 
 /// The poller's name for the listener. Connections are numbered from 1.
 const LISTENER: u64 = 0;
@@ -73,7 +74,7 @@ pub struct Endpoint {
     /// Callers that the driver has not trusted, oldest first.
     strangers: BTreeSet<u64>,
     /// Connections with input to serve.
-    ready: Vec<u64>,
+    ready: Ready,
     /// Connections with output to flush.
     dirty: Vec<u64>,
     /// Endings to report, at the end of the current poll or in the next.
@@ -103,7 +104,7 @@ impl Endpoint {
             last_id: LISTENER,
             deadlines: BTreeSet::new(),
             strangers: BTreeSet::new(),
-            ready: Vec::new(),
+            ready: Ready::default(),
             dirty: Vec::new(),
             ended: Vec::new(),
             buffered: 0,
@@ -192,34 +193,16 @@ impl Endpoint {
         self.poller.wait(now, wakes.into_iter().flatten().min(), |id, event| {
             if let Some(connection) = self.connections.get_mut(&id) {
                 connection.stream.note(event);
-                enlist(&mut self.ready, &mut connection.in_ready, id);
+                connection.line_up(id, now, &mut self.ready);
             } else if let (LISTENER, Some(listener)) = (id, &mut self.listener) {
                 listener.note(now);
             }
         })?;
 
-        let mut turn = take(&mut self.ready);
-        let (mut served, mut requests) = (0, 0);
-        while let Some(&id) = turn.get(served)
-            && requests < self.limits.total_requests_per_turn
-        {
-            served += 1;
-            let mut handler = |event| {
-                requests += usize::from(matches!(event, Event::Request(..)));
-                handler(event);
-            };
-            let Some(connection) = self.connections.get_mut(&id) else { continue };
-            connection.in_ready = false;
-            let before = connection.phase;
-            let result = connection.serve(id, &mut self.shared, &self.limits, &mut handler);
-            if before != Phase::Open && connection.phase == Phase::Open {
-                self.deadlines.remove(&(connection.deadline, id));
-            }
-            self.settle(id, result);
-        }
-        turn.drain(..served);
-        turn.append(&mut self.ready);
-        self.ready = turn;
+        // Each queue has its own budget, so that neither can starve the other.
+        let crowd = self.ready.crowd.len().min(self.limits.crowd_per_turn);
+        self.serve_queue(|ready| &mut ready.regulars, usize::MAX, &mut handler);
+        self.serve_queue(|ready| &mut ready.crowd, crowd, &mut handler);
 
         let now = Instant::now();
         while let Some(&(deadline, id)) = self.deadlines.first()
@@ -231,6 +214,46 @@ impl Endpoint {
         self.dial(now);
         self.ended.drain(..).for_each(handler);
         Ok(())
+    }
+
+    /// Whether the last poll left some of the crowd waiting. A driver should then not pause.
+    pub fn is_crowded(&self) -> bool {
+        !self.ready.crowd.is_empty()
+    }
+
+    /// Serves at most so many of those that are in a queue now.
+    fn serve_queue(
+        &mut self,
+        queue: fn(&mut Ready) -> &mut VecDeque<u64>,
+        most: usize,
+        handler: &mut impl FnMut(Event),
+    ) {
+        let (now, mut requests) = (Instant::now(), 0);
+        for _ in 0..queue(&mut self.ready).len().min(most) {
+            if requests < self.limits.total_requests_per_turn
+                && let Some(id) = queue(&mut self.ready).pop_front()
+            {
+                requests += self.serve(id, now, handler);
+            }
+        }
+    }
+
+    /// Gives a connection its share of a turn, and says how many requests that brought.
+    fn serve(&mut self, id: u64, now: Instant, handler: &mut impl FnMut(Event)) -> usize {
+        let Some(connection) = self.connections.get_mut(&id) else { return 0 };
+        connection.in_ready = false;
+        let (before, mut requests) = (connection.phase, 0);
+        let mut handler = |event| {
+            requests += usize::from(matches!(event, Event::Request(..)));
+            handler(event);
+        };
+        let result = connection.serve(id, &mut self.shared, &self.limits, &mut handler);
+        connection.usage.add(now, requests);
+        if before != Phase::Open && connection.phase == Phase::Open {
+            self.deadlines.remove(&(connection.deadline, id));
+        }
+        self.settle(id, result);
+        requests
     }
 
     fn add(
@@ -248,6 +271,7 @@ impl Endpoint {
             phase: Phase::Handshake,
             deadline: Instant::now() + self.limits.handshake,
             counted: 0,
+            usage: Usage::new(Instant::now()),
             in_ready: false,
             in_dirty: false,
         };
@@ -279,7 +303,7 @@ impl Endpoint {
         connection.counted = connection.stream.buffered();
         self.buffered += connection.counted;
         if connection.wants_to_read(&self.limits) {
-            enlist(&mut self.ready, &mut connection.in_ready, id);
+            connection.line_up(id, Instant::now(), &mut self.ready);
         }
         while self.buffered > self.limits.max_buffered
             && let Some((&largest, _)) = self
