@@ -16,6 +16,8 @@ use crate::history::{self, Action, Outcome, Value};
 
 /// How long to wait with no success before giving up on what is in flight.
 const PATIENCE: u64 = 15 * SECOND;
+/// The same in a burst, where all of one process's updates may be at the end of a long line.
+const BURST_PATIENCE: u64 = 120 * SECOND;
 /// A slot whose operation failed rests until the next tick, so that a closed loop can't spin.
 const CLOSED_TICK: u64 = 20 * MILLISECOND;
 /// In an open loop, each millisecond's operations are due together.
@@ -102,6 +104,7 @@ impl Generator {
             (0..self.slots).for_each(|_| self.draw(start));
         }
 
+        let patience = if pace == Pace::Burst { BURST_PATIENCE } else { PATIENCE };
         let (mut resting, mut last_success) = (0, start);
         loop {
             let now = clock::now();
@@ -130,7 +133,7 @@ impl Generator {
             }
             self.flights.send(&mut self.orders)?;
             let all_sent = now >= stop && schedule.as_ref().is_none_or(Schedule::is_over);
-            if all_sent && (self.flights.len() == 0 || now > stop.max(last_success) + PATIENCE) {
+            if all_sent && (self.flights.len() == 0 || now > stop.max(last_success) + patience) {
                 break;
             }
 

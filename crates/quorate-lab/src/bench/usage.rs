@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::process::Command;
 
+/// `ss` takes about 15 s over 100,000.
+const MOST_SOCKETS: u64 = 30_000;
+
 /// The processes whose costs count.
 #[derive(Debug, Default)]
 pub struct Watched {
@@ -42,8 +45,13 @@ impl Watched {
         Totals(self.processes.iter().filter_map(read).collect())
     }
 
-    /// TCP payload sent on open connections, by role. `None` without iproute2's `ss`.
+    /// TCP payload sent on open connections, by role. `None` without iproute2's `ss`, or if the
+    /// machine has more sockets than that can list quickly.
     pub fn sent(&self) -> Option<Totals> {
+        let counts = std::fs::read_to_string("/proc/net/sockstat").unwrap_or_default();
+        if number_after(&counts, "TCP: inuse ").is_some_and(|sockets| sockets > MOST_SOCKETS) {
+            return None;
+        }
         let listing = Command::new("ss").arg("-tinpHO").output().ok()?;
         let roles: HashMap<u64, &str> =
             self.processes.iter().map(|&(role, pid)| (pid.into(), role)).collect();

@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 use super::args::Plan;
 use super::generator::{Generator, Window};
 use super::log::Log;
+use super::target::Address;
 
 const FAILED: &str = "a client process failed";
 
@@ -29,6 +30,10 @@ impl Worker {
     pub fn spawn(plan: &Plan, process: u32) -> anyhow::Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("bench-worker").stdin(Stdio::piped()).stdout(Stdio::piped());
+        if matches!(plan.address, Address::Library { clients: 2.., .. }) {
+            // Each client has a thread, and the allocator would clear megabytes for each.
+            command.env("MIMALLOC_ALLOW_THP", "0");
+        }
         let mut worker = Self(command.spawn().context("can't start a client process")?);
         worker.tell(&(process, plan))?;
         Ok(worker)
