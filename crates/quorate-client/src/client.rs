@@ -48,6 +48,8 @@ pub enum Change {
 pub struct Client {
     shared: Arc<Shared>,
     timeout: Duration,
+    /// For an update that advances in a line.
+    longest: Duration,
 }
 
 struct Shared {
@@ -84,19 +86,19 @@ impl Client {
         if decree.is_some_and(|d| d.namespace != namespace || !d.is_valid(&map.cluster)) {
             return Err(OpenError::ForeignDecree);
         }
-        let timeout = options.timeout;
+        let (timeout, longest) = (options.timeout, options.longest());
         let shared = Shared {
             access: access.clone(),
             namer: Namer::new(&access.secrets),
             link: driver::spawn(map, access, options, decree)?,
         };
-        Ok(Self { shared: Arc::new(shared), timeout })
+        Ok(Self { shared: Arc::new(shared), timeout, longest })
     }
 
-    /// A clone whose operations have another timeout.
+    /// A clone whose operations have another timeout, which holds even for an update in a line.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { shared: self.shared.clone(), timeout }
+        Self { shared: self.shared.clone(), timeout, longest: timeout }
     }
 
     /// Reads the latest saved value of `name`, or a newer one.
@@ -222,7 +224,7 @@ impl Client {
     }
 
     pub(crate) fn timeout_micros(&self) -> Micros {
-        self.timeout.min(LONGEST_TIMEOUT).as_micros() as Micros
+        micros(self.timeout)
     }
 
     fn write(&self, envelope: Envelope) -> Pending<Certificate> {
@@ -256,7 +258,8 @@ impl Client {
         finish: Finish<T>,
     ) -> Pending<T> {
         let (completion, pending) = Pending::new(finish);
-        match self.shared.link.submit(id, operation, bytes, self.timeout_micros(), completion) {
+        let timeouts = self.timeout_micros()..=micros(self.longest);
+        match self.shared.link.submit(id, operation, bytes, timeouts, completion) {
             Ok(()) => pending,
             Err(reason) => Pending::refused(reason),
         }
@@ -267,6 +270,10 @@ impl std::fmt::Debug for Client {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("Client").field("namespace", &self.namespace()).finish_non_exhaustive()
     }
+}
+
+fn micros(timeout: Duration) -> Micros {
+    timeout.min(LONGEST_TIMEOUT).as_micros() as Micros
 }
 
 /// The plaintext that `function` wants written after `found`, if any.

@@ -11,6 +11,8 @@ use quorate_protocol::map::Map;
 use serde::{Deserialize, Serialize};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest that an update waits in a line that keeps moving.
+const LONGEST_IN_LINE: Duration = Duration::from_secs(600);
 const DEFAULT_BYTES_IN_FLIGHT: usize = 256 << 20;
 
 /// A client's configuration file.
@@ -27,7 +29,8 @@ pub struct ClientConfig {
     pub map_file: PathBuf,
     /// Holds the client's key, its credential and the namespace's secrets.
     pub credential_file: PathBuf,
-    /// How long an operation may take. The default is 5,000.
+    /// How long an operation may take. Left out, it is 5,000, but an update
+    /// [may wait in line](Options::waits_in_line) for longer.
     pub timeout_ms: Option<NonZeroU64>,
     /// Choices that affect speed only.
     #[serde(default, skip_serializing_if = "Tuning::is_default")]
@@ -79,6 +82,7 @@ impl ClientConfig {
     pub fn options(&self) -> Options {
         Options {
             timeout: self.timeout_ms.map_or(DEFAULT_TIMEOUT, |ms| Duration::from_millis(ms.get())),
+            waits_in_line: self.timeout_ms.is_none(),
             tuning: self.tuning,
             map_cache_file: self.map_cache_file.clone(),
             certificate_log: self.certificate_log.clone(),
@@ -91,6 +95,9 @@ impl ClientConfig {
 pub struct Options {
     /// How long an operation may take.
     pub timeout: Duration,
+    /// Whether an update gets its timeout anew, for up to ten minutes, while it advances in a line
+    /// of other clients' updates. It applies only while `timeout` has its default value.
+    pub waits_in_line: bool,
     /// Choices that affect speed only.
     pub tuning: Tuning,
     /// Where to write each newer map that it learns.
@@ -99,10 +106,19 @@ pub struct Options {
     pub certificate_log: Option<PathBuf>,
 }
 
+impl Options {
+    /// How long an update that advances in a line may take.
+    pub(crate) fn longest(&self) -> Duration {
+        let is_default = self.waits_in_line && self.timeout == DEFAULT_TIMEOUT;
+        if is_default { LONGEST_IN_LINE } else { self.timeout }
+    }
+}
+
 impl Default for Options {
     fn default() -> Self {
         Self {
             timeout: DEFAULT_TIMEOUT,
+            waits_in_line: true,
             tuning: Tuning::default(),
             map_cache_file: None,
             certificate_log: None,

@@ -134,11 +134,12 @@ impl Driver {
     }
 
     fn begin(&mut self, now: Now, submission: Submission) {
-        let Submission { id, operation, timeout, bytes, completion } = submission;
+        let Submission { id, operation, timeouts, bytes, completion } = submission;
         self.submitted = self.submitted.wrapping_add(1);
         let index = self.in_flight.insert((completion, bytes));
         let token = Token::from(self.submitted) << 32 | index as Token;
-        self.machine.submit(now, token, id, operation, now.steady + timeout);
+        let deadlines = now.steady + timeouts.start()..=now.steady + timeouts.end();
+        self.machine.submit_patiently(now, token, id, operation, deadlines);
     }
 
     fn carry_out(&mut self, outputs: &mut Vec<Output>) {

@@ -1,5 +1,6 @@
 //! What a client's handles share with its thread: a queue one way, and a report the other.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -19,7 +20,8 @@ const OVERHEAD: usize = 256;
 pub(crate) struct Submission {
     pub(crate) id: Id,
     pub(crate) operation: Operation,
-    pub(crate) timeout: Micros,
+    /// From its timeout to the longest that a moving line may make that.
+    pub(crate) timeouts: RangeInclusive<Micros>,
     /// Its share of the budget.
     pub(crate) bytes: usize,
     pub(crate) completion: Completion,
@@ -74,7 +76,7 @@ impl Link {
         id: Id,
         operation: Operation,
         bytes: usize,
-        timeout: Micros,
+        timeouts: RangeInclusive<Micros>,
         completion: Completion,
     ) -> Result<(), Reason> {
         let bytes = bytes + OVERHEAD;
@@ -86,7 +88,7 @@ impl Link {
             return Err(Reason::Protocol(Cause::Overloaded));
         }
         self.shared.bytes_in_flight.fetch_add(bytes, Ordering::Relaxed);
-        queue.submissions.push(Submission { id, operation, timeout, bytes, completion });
+        queue.submissions.push(Submission { id, operation, timeouts, bytes, completion });
         let asleep = std::mem::take(&mut queue.asleep);
         drop(queue);
         if asleep {

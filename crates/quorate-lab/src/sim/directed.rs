@@ -3,6 +3,8 @@
 //! Each leads up to the moment at which a broken rule would do harm, and then ends as a seed does,
 //! with the calm and every check. Background repair is all but off.
 
+mod turns;
+
 use quorate_protocol::map::NodeId;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
@@ -28,6 +30,12 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("pursuit-sees-a-rival", |world| pursuit(world, true)),
     on_four("pursuit-after-forgetting", pursuit_after_forgetting),
     on_four("busy-key-under-the-floor", busy_key_under_the_floor),
+    on_four("pursuit-on-an-idle-key", turns::pursuit_on_an_idle_key),
+    on_four("pursuit-without-a-quorum", turns::pursuit_without_a_quorum),
+    on_four("false-successor", turns::false_successor),
+    on_four("accepted-by-too-few", turns::accepted_by_too_few),
+    on_four("accept-dies-with-its-commit", turns::accept_dies_with_its_commit),
+    on_four("chosen-and-never-stored", turns::chosen_and_never_stored),
     on_four("ceiling-never-written", ceiling_never_written),
     on_four("chosen-then-killed", |world| chosen_then(world, |world| world.kill(ALL))),
     on_four("chosen-then-wiped", |world| chosen_then(world, wipe_in_turn)),

@@ -51,8 +51,17 @@ pub(super) struct Line {
     pub(super) accepted: Option<Bid>,
     pub(super) waiting: BTreeMap<Ballot, Suitor>,
     pub(super) used: Micros,
-    /// The last waiter to be given a notice, and when.
-    noticed: (Ballot, Micros),
+    tour: Tour,
+}
+
+/// One round of notices, from the head of a line to its end.
+#[derive(Default)]
+struct Tour {
+    began: Micros,
+    /// The most that have waited meanwhile, which sets its pace.
+    size: u64,
+    told: u64,
+    last: Ballot,
 }
 
 impl Line {
@@ -63,7 +72,7 @@ impl Line {
     /// Adds a waiter, and returns the one with the same ballot that it replaces.
     pub(super) fn join(&mut self, now: Micros, suitor: Suitor) -> Option<Suitor> {
         if self.waiting.is_empty() {
-            self.noticed.1 = now;
+            self.tour = Tour { began: now, ..Tour::default() };
         }
         self.waiting.insert(suitor.prepare.ballot, suitor)
     }
@@ -89,12 +98,17 @@ impl Line {
 
     /// Goes round the waiters, a few at each turn, so that thousands never cost one long pause.
     fn give_notices(&mut self, now: Micros, mail: &mut Mail) {
-        let (last, at) = self.noticed;
-        let due = self.waiting.len() as u64 * (now - at).min(NOTICE_EVERY) / NOTICE_EVERY;
-        let later = self.waiting.range((Excluded(last), Unbounded));
-        for (ballot, suitor) in later.chain(self.waiting.range(..=last)).take(due as usize) {
-            self.noticed = (*ballot, now);
+        let tour = &mut self.tour;
+        tour.size = tour.size.max(self.waiting.len() as u64);
+        let is_over = tour.began + NOTICE_EVERY <= now;
+        let due = if is_over { u64::MAX } else { tour.size * (now - tour.began) / NOTICE_EVERY };
+        let rest = self.waiting.range((Excluded(tour.last), Unbounded));
+        for (ballot, suitor) in rest.take((due - tour.told) as usize) {
+            (tour.last, tour.told) = (*ballot, tour.told + 1);
             mail.notices.push(*suitor);
+        }
+        if is_over {
+            *tour = Tour { began: now, ..Tour::default() };
         }
     }
 }

@@ -5,6 +5,7 @@ mod backlog;
 mod catch_up;
 mod floods;
 mod group;
+mod lines;
 mod namespaces;
 mod operator;
 mod repair;

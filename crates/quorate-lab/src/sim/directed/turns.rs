@@ -1,0 +1,78 @@
+//! Directed schedules for the hand-over between proposers, and for what replicas tell pursuers.
+
+use quorate_protocol::time::{MILLISECOND, SECOND};
+
+use super::{A, ALL, B, C, D, L};
+use crate::sim::user::Kind::{Swap, Update};
+use crate::sim::world::World;
+
+/// A and a liar say that they accepted a proposal, which then loses.
+pub fn accepted_by_too_few(world: &mut World) {
+    world.turn_liar(L, "replayed-proposals");
+    world.begin(0, Update, 0);
+    world.exchange(0, ALL);
+    world.begin(2, Update, 0);
+    world.exchange(2, &[B, C, L]);
+    world.exchange(0, &[A, L]);
+    world.perform(1, Update, 0, &[A, B, L]);
+    world.talk(2, &[A, B, C]);
+}
+
+/// The next proposer is served while an accept is on its way to every disk, and never gets there.
+pub fn accept_dies_with_its_commit(world: &mut World) {
+    world.begin(0, Update, 0);
+    world.exchange(0, ALL);
+    let fsync = std::mem::replace(&mut world.plan.fsync, SECOND);
+    world.exchange(0, ALL);
+    world.begin(1, Update, 0);
+    world.exchange(1, ALL);
+    world.plan.fsync = fsync;
+    ALL.iter().for_each(|&server| world.server(server).in_flight = None);
+    world.kill(ALL);
+    world.perform(2, Update, 0, ALL);
+    world.talk(1, ALL);
+}
+
+/// Comparisons fail on a proposal that is chosen, and whose proposer dies before storing it.
+pub fn chosen_and_never_stored(world: &mut World) {
+    world.begin(0, Update, 0);
+    world.exchange(0, ALL);
+    world.exchange(0, ALL);
+    world.stop_user(0);
+    world.perform(1, Swap, 0, ALL);
+}
+
+/// A liar tells a proposer that lost that it won.
+pub fn false_successor(world: &mut World) {
+    world.turn_liar(L, "false-notices");
+    world.begin(0, Update, 0);
+    world.exchange(0, ALL);
+    world.exchange(0, &[L]);
+    world.perform(1, Update, 0, &[A, B, C]);
+    world.exchange(0, &[A, B, C]);
+    world.talk(0, &[L]);
+}
+
+/// A proposer that lost finds that A has forgotten and D is silent. B and C can still tell it.
+pub fn pursuit_without_a_quorum(world: &mut World) {
+    world.begin(0, Update, 0);
+    world.exchange(0, ALL);
+    (0..2).for_each(|_| world.perform(1, Update, 0, ALL));
+    world.turn_liar(D, "silent");
+    world.kill(&[A]);
+    world.talk(0, ALL);
+    world.run_for(3 * SECOND);
+    world.expect(world.users[0].is_idle(), "the pursuit waited for the liar");
+}
+
+/// A proposer that lost comes back after the winner is forgotten, and the key's line with it.
+pub fn pursuit_on_an_idle_key(world: &mut World) {
+    world.plan.replica.proposal_memory = 300 * MILLISECOND;
+    world.kill(ALL);
+    world.pause();
+    world.begin(0, Update, 0);
+    world.exchange(0, ALL);
+    (0..2).for_each(|_| world.perform(1, Update, 0, ALL));
+    world.run_for(SECOND);
+    world.talk(0, ALL);
+}

@@ -1,0 +1,89 @@
+//! Waiting in a key's line: what moves an update's deadline, and what does not.
+
+use std::ops::RangeInclusive;
+
+use quorate_protocol::client::{Cause, Event, Operation, Output};
+use quorate_protocol::proposal::Ballot;
+use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::wire::{Notice, Prepare, Reply, Request, Want};
+
+use crate::group::{self, Group, id};
+
+const UPDATE: u64 = 1;
+const TURN: Micros = SECOND / 10;
+
+/// Runs an update behind 8 s of older turns. Notices come only from the first `tellers` members,
+/// and member 0 makes up more. Returns how the update ended, and in which second.
+fn wait_in_line(timeouts: RangeInclusive<Micros>, tellers: usize) -> (Result<(), Cause>, Micros) {
+    let mut group = Group::new();
+    let (writer, began) = (group.writer(1), group.now);
+    for member in 0..4 {
+        let rival = writer.call(&mut group, member);
+        for request in 0..8 * SECOND / TURN {
+            let ballot = Ballot { time: 1 + request, proposer: 0 };
+            let (want, turn) = (Want::Fingerprint, TURN as u32);
+            let prepare = Prepare { id: id(1), ballot, want, turn, pursuit: None };
+            group.send(rival, Request::Prepare { request, prepare });
+        }
+    }
+    let mut client = group::client(&group);
+    let mut callers = Vec::new();
+    for member in 0..4 {
+        client.handle(group.clock(), Event::Connected(group.node(member)));
+        callers.push(group.call(member, writer.key.public(), Some(writer.credential.clone())));
+    }
+    let update = Operation::Update(Box::new(|_| Some(vec![1])));
+    let deadlines = began + timeouts.start()..=began + timeouts.end();
+    client.submit_patiently(group.clock(), UPDATE, id(1), update, deadlines);
+
+    let mut waiting = None;
+    while group.now < began + 60 * SECOND {
+        let mut outputs = Vec::new();
+        client.poll(group.clock(), &mut outputs);
+        for output in outputs {
+            match output {
+                Output::Send(_, Request::Hello { .. }) => {}
+                Output::Send(node, request) => {
+                    waiting = request.id().filter(|_| matches!(request, Request::Prepare { .. }));
+                    let caller = callers.iter().find(|caller| group.node(caller.0) == node);
+                    group.send(*caller.unwrap(), request);
+                }
+                Output::Done(UPDATE, result) => {
+                    let result = result.map(drop).map_err(|failure| failure.cause);
+                    return (result, (group.now - began) / SECOND);
+                }
+                _ => {}
+            }
+        }
+        for (member, &caller) in callers.iter().enumerate() {
+            let mut replies = group.replies(caller);
+            replies.retain(|reply| member < tellers || !matches!(reply, Reply::Notice { .. }));
+            let made_up = waiting.filter(|_| member == 0);
+            replies
+                .extend(made_up.map(|request| Reply::Notice { request, notice: Notice::Moving }));
+            for reply in replies {
+                client.handle(group.clock(), Event::Reply(group.node(member), reply));
+            }
+        }
+    }
+    panic!("the update never ended");
+}
+
+#[test]
+fn an_update_outlasts_its_timeout_while_the_line_moves() {
+    assert_eq!(wait_in_line(5 * SECOND..=30 * SECOND, 4), (Ok(()), 8));
+}
+
+#[test]
+fn a_callers_latest_deadline_holds_in_a_line_that_moves() {
+    for latest in [5, 7] {
+        let ended = wait_in_line(5 * SECOND..=latest * SECOND, 4);
+        assert!(matches!(ended, (Err(Cause::Deadline { .. }), second) if second == latest));
+    }
+}
+
+#[test]
+fn a_liars_notices_move_no_deadline() {
+    let ended = wait_in_line(5 * SECOND..=30 * SECOND, 1);
+    assert!(matches!(ended, (Err(Cause::Deadline { .. }), 5)), "{ended:?}");
+}
