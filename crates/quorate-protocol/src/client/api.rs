@@ -130,6 +130,8 @@ pub struct Tuning {
     pub extra_asks: usize,
     /// The least wait before it asks the rest.
     pub min_hedge: Micros,
+    /// From this round trip on, it asks every replica at first.
+    pub far: Micros,
     /// While a group has a batch in flight, how long after it the next may be held to grow. It is
     /// multiplied by the number of groups written to, up to three.
     pub linger: Micros,
@@ -144,6 +146,7 @@ impl Default for Tuning {
         Self {
             extra_asks: 0,
             min_hedge: 3 * MILLISECOND,
+            far: 1500,
             linger: MILLISECOND,
             batch_items: 64,
             max_in_flight: 1 << 17,

@@ -69,7 +69,7 @@ impl<C: Cipher> Context<C> {
     }
 
     pub(super) fn group(&mut self, group: GroupId) -> &mut Group {
-        self.links.group(self.now.steady, group)
+        self.links.group(self.now.steady, group, &self.tuning)
     }
 
     pub(super) fn link(&mut self, group: GroupId, place: usize) -> &mut Link {
@@ -78,21 +78,16 @@ impl<C: Cipher> Context<C> {
 
     /// How long to wait for a group before asking more of its members.
     pub(super) fn hedge(&mut self, group: GroupId) -> Micros {
-        self.tuning.min_hedge + self.group(group).latency * 3 / 2
+        self.group(group).ranking.hedge
     }
 
     /// If some of a group's first choice are far slower than the rest, times those passed over, with
     /// a read whose answer is not used. Or one hiccup would leave a slow liar in an honest one's place.
     pub(super) fn time_reserves(&mut self, request: RequestId, id: Id) {
-        let (now, group, quorum) = (self.now.steady, self.group_of(&id), self.quorum());
-        let slack = self.tuning.min_hedge / 2;
-        let Group { links, ranking, latency, .. } = &*self.group(group);
-        let fastest = ranking.first().map_or(0, |&place| links[place].repute.totals.latency);
-        if *latency <= fastest + fastest / 2 + slack {
-            return;
-        }
-        let is_due = |place: &usize| links[*place].repute.is_worth_timing(now, *latency);
-        let due: Vec<usize> = ranking.iter().copied().skip(quorum).filter(is_due).collect();
+        let (now, group) = (self.now.steady, self.group_of(&id));
+        let Group { links, ranking, .. } = &*self.group(group);
+        let is_due = |place: &usize| links[*place].counts() && links[*place].repute.is_stale(now);
+        let due: Vec<usize> = ranking.doubtful.iter().copied().filter(is_due).collect();
         for place in due {
             self.send(group, place, Request::Read { request, id, want: Want::Fingerprint });
         }
@@ -101,8 +96,7 @@ impl<C: Cipher> Context<C> {
     /// Sends `request`, after the credential or ceiling that the replica needs to take it.
     pub(super) fn send(&mut self, group: GroupId, place: usize, request: Request) {
         let now = self.now.steady;
-        self.counters.signatures = self.verifier.signatures;
-        let link = &mut self.links.group(now, group).links[place];
+        let link = &mut self.links.group(now, group, &self.tuning).links[place];
         let (node, Some(session)) = (link.node, &mut link.session) else { return };
         let mut needs_ceiling = false;
         let mut writer: Option<Holder> = None;
@@ -135,7 +129,7 @@ impl<C: Cipher> Context<C> {
     /// Gives up a ballot's turn, or its place in line, at every member.
     pub(super) fn release(&mut self, id: Id, ballot: Ballot) {
         let group = self.group_of(&id);
-        for place in self.group(group).ranking.clone() {
+        for place in self.group(group).ranking.places.clone() {
             self.send(group, place, Request::Release { id, ballot });
         }
     }

@@ -7,14 +7,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use super::ranking::Ranking;
 use super::repute::Repute;
-use super::{Obstacle, Output, Reputation};
+use super::{Obstacle, Output, Reputation, Tuning};
 use crate::allowance::Allowance;
 use crate::credential::Holder;
 use crate::fact::Fact;
 use crate::incarnation::{Incarnations, Standing};
 use crate::map::{GroupId, Map, NodeId};
-use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Refusal, Request};
 
 const RANK_EVERY: Micros = 2 * MILLISECOND;
@@ -56,7 +57,7 @@ impl Link {
         self.voice.is_some()
     }
 
-    fn standing(&self) -> Option<&Standing> {
+    pub(super) fn standing(&self) -> Option<&Standing> {
         self.session.as_ref()?.standing.as_deref()
     }
 
@@ -98,35 +99,10 @@ impl Link {
 pub(super) struct Group {
     /// In the map's order.
     pub(super) links: Vec<Link>,
-    /// The places of those whose answers count, best first.
-    pub(super) ranking: Vec<usize>,
-    /// How long 2f+1 of them take to answer a read.
-    pub(super) latency: Micros,
+    pub(super) ranking: Ranking,
     /// Changes whenever a link's standing or era does.
     pub(super) serial: u64,
     ranked: Option<Micros>,
-}
-
-impl Group {
-    fn rank(&mut self, now: Micros, map: &Map) {
-        let mut scores: Vec<(Micros, usize)> = Vec::with_capacity(self.links.len());
-        for (place, link) in self.links.iter_mut().enumerate() {
-            let Some(standing) = link.standing() else { continue };
-            let lagging = standing.behind || standing.adopting;
-            // One that is still storing a new map will count in a moment. Without it, a silent
-            // liar's latency would pass for the group's, and rounds would wait seconds for it.
-            if link.counts() || standing.is_voting() && standing.epoch < map.epoch() {
-                scores.push((link.repute.score(now) + if lagging { SECOND } else { 0 }, place));
-            }
-        }
-        scores.sort_unstable();
-        let best = scores.iter().take(map.quorum());
-        self.latency =
-            best.map(|&(_, place)| self.links[place].repute.totals.latency).max().unwrap_or(0);
-        let places = scores.into_iter().map(|(_, place)| place);
-        self.ranking = places.filter(|&place| self.links[place].counts()).collect();
-        self.ranked = Some(now);
-    }
 }
 
 /// The groups that have been dialled.
@@ -166,21 +142,21 @@ impl Links {
                 Link::new(node)
             }));
         }
-        self.groups.insert(
-            group,
-            Group { links, ranking: Vec::new(), latency: 0, serial: 0, ranked: None },
-        );
+        self.groups
+            .insert(group, Group { links, ranking: Ranking::default(), serial: 0, ranked: None });
         self.review(group);
     }
 
     /// A group of the layout in force, which is dialled if need be, with its ranking up to date.
-    pub(super) fn group(&mut self, now: Micros, id: GroupId) -> &mut Group {
+    pub(super) fn group(&mut self, now: Micros, id: GroupId, tuning: &Tuning) -> &mut Group {
         if !self.groups.contains_key(&id) {
             self.add_group(id, |_| None);
         }
         let group = self.groups.get_mut(&id).expect("just added");
         if group.ranked.is_none_or(|ranked| ranked + RANK_EVERY <= now) {
-            group.rank(now, &self.map);
+            group.links.iter_mut().for_each(|link| link.repute.age(now));
+            group.ranking = Ranking::new(now, &group.links, &self.map, tuning);
+            group.ranked = Some(now);
         }
         group
     }

@@ -8,7 +8,7 @@
 //! | `carry` | Following a rotation of the data key |
 //! | `outbox`, `write` | Signed batches, accepts and certificates |
 //! | `round`, `task`, `jobs` | Asking a group, and who waits for the answer |
-//! | `links`, `repute` | Whose answers count, and whom to ask first |
+//! | `links`, `repute`, `ranking` | Whose answers count, and whom to ask first |
 
 mod api;
 mod carry;
@@ -18,6 +18,7 @@ mod links;
 mod outbox;
 mod prepare;
 mod probe;
+mod ranking;
 mod read;
 mod repute;
 mod round;
@@ -240,7 +241,7 @@ impl<C: Cipher> Client<C> {
 
     /// Its totals.
     pub fn counters(&self) -> Counters {
-        self.cx.counters
+        Counters { signatures: self.cx.verifier.signatures, ..self.cx.counters }
     }
 
     fn caught_lying(&mut self, node: NodeId) {
@@ -373,7 +374,8 @@ impl<C: Cipher> Client<C> {
                 {
                     write.checked(place, valid);
                     if !valid {
-                        self.cx.link(round.group, place).repute.lied();
+                        let now = self.cx.now.steady;
+                        self.cx.link(round.group, place).repute.voted_falsely(now);
                     }
                 }
             }

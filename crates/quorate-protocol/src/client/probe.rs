@@ -43,6 +43,7 @@ impl Probe {
         &mut self,
         cx: &mut Context<impl Cipher>,
         round: &Round,
+        late: bool,
     ) -> Option<Result<Height, Cause>> {
         let quorum = cx.quorum();
         while self.answers.len() >= quorum {
@@ -51,6 +52,9 @@ impl Probe {
                 return Some(Ok(self.proposed));
             };
             let (stamp, proof) = &**shown;
+            if cx.link(round.group, *place).repute.is_suspect() && !late && round.is_hopeful(cx) {
+                return None;
+            }
             if cx.verifier.record(&self.key, stamp, proof) {
                 let Height { generation, counter } = stamp.version.height();
                 if generation > self.proposed.generation {
@@ -71,7 +75,7 @@ impl Probe {
         round: &mut Round,
         late: bool,
     ) -> Progress {
-        match self.decide(cx, round) {
+        match self.decide(cx, round, late) {
             Some(Ok(height)) => self.store(cx, height),
             Some(Err(cause)) => cx.jobs.report(self.job, News::Failed(cause)),
             None => {

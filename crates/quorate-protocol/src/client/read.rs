@@ -65,7 +65,10 @@ impl Read {
             return false;
         }
         let needs_value = self.asked.iter().all(|want| *want == Want::Fingerprint);
-        let chosen = usize::from(self.sightings.key.id.0[15]) % recruits.len().min(cx.quorum());
+        // From afar it is one of the nearest, since the round ends without the slowest.
+        let is_far = cx.group(round.group).ranking.is_far;
+        let sources = if is_far { cx.faults() + 1 } else { cx.quorum() };
+        let chosen = usize::from(self.sightings.key.id.0[15]) % recruits.len().min(sources);
         for (index, &place) in recruits.iter().enumerate() {
             let want = if needs_value && index == chosen { Want::Value } else { Want::Fingerprint };
             self.ask(cx, round, place, want);
@@ -103,7 +106,7 @@ impl Read {
     fn write_back(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> bool {
         let Some((record, stamp)) = self.write_back_target(cx) else { return false };
         let holders: Vec<usize> = self.sightings.at_least(&stamp).collect();
-        let mut places = cx.group(round.group).ranking.clone();
+        let mut places = cx.group(round.group).ranking.places.clone();
         places.retain(|place| {
             let was_sent =
                 self.written.iter().any(|(other, sent)| other == place && *sent >= stamp);
@@ -126,8 +129,13 @@ impl Read {
             return false;
         }
         let holders = self.sightings.holders_of_unshown();
-        let best =
-            cx.group(round.group).ranking.iter().copied().find(|place| holders.contains(place));
+        let best = cx
+            .group(round.group)
+            .ranking
+            .places
+            .iter()
+            .copied()
+            .find(|place| holders.contains(place));
         if let Some(place) = best {
             self.ask(cx, round, place, Want::Value);
         }
@@ -135,7 +143,7 @@ impl Read {
     }
 
     fn ask_for_records(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> bool {
-        let mut places = cx.group(round.group).ranking.clone();
+        let mut places = cx.group(round.group).ranking.places.clone();
         places.retain(|&place| self.asked[place] < Want::Record && !round.has_refused(place));
         places.iter().for_each(|&place| self.ask(cx, round, place, Want::Record));
         !places.is_empty()
@@ -158,7 +166,7 @@ impl Read {
             return self.unpark(cx, round);
         }
         self.recruit(cx, round);
-        if !round.gives_up(cx, late) && round.is_waiting() {
+        if round.is_waiting() && !round.gives_up(cx, late) {
             return Progress::Waiting;
         }
         let has_quorum = self.sightings.answered() >= cx.quorum();
@@ -167,7 +175,7 @@ impl Read {
             || (has_quorum && self.ask_for_records(cx, round));
         if asked_more {
             self.rounds += 1;
-            round.wake = cx.now.steady + 2 * cx.hedge(round.group);
+            round.followed_up(cx);
         } else if self.is_stuck_on_old(cx) {
             if cx.credential.grant.body.role == Role::Writer && cx.check_has_key().is_ok() {
                 self.jobs.iter().for_each(|&job| self.hand_over(cx, job));
@@ -209,11 +217,11 @@ impl Read {
 
     fn finish(&mut self, cx: &mut Context<impl Cipher>, round: &Round, index: usize) {
         cx.counters.read_rounds[self.rounds.min(3) - 1] += 1;
-        // Honest replicas differ while a write is under way.
-        let may_differ = self.volunteered > 0 && self.sightings.was_shown_whole(index);
-        for place in self.sightings.dissenters(index).filter(|_| !may_differ) {
-            let now = cx.now.steady;
-            cx.link(round.group, place).repute.dissented(now);
+        // Honest replicas differ while a write is under way. That is a fault only if it costs time.
+        let is_harmless =
+            self.rounds == 1 && self.volunteered > 0 && self.sightings.was_shown_whole(index);
+        for place in self.sightings.dissenters(index).filter(|_| !is_harmless) {
+            cx.link(round.group, place).repute.dissented();
         }
         let result = self.sightings.open(cx, index);
         let is_old = self.sightings.stamp(index).is_some_and(|stamp| self.sightings.is_old(stamp));

@@ -1,6 +1,7 @@
 //! One question to one group: who has been asked, who has answered, and when to stop waiting.
 
 use super::context::Context;
+use super::ranking::Ranking;
 use super::{Cause, Cipher, Obstacle};
 use crate::map::GroupId;
 use crate::time::{MILLISECOND, Micros, SECOND};
@@ -34,8 +35,12 @@ pub(super) struct Round {
     /// One for each member, in the map's order.
     pub(super) seats: Vec<Seat>,
     pub(super) wake: Micros,
-    /// Whether it asks every member now.
+    /// Whether it has stopped relying on a first choice, and asks every member.
     pub(super) wide: bool,
+    /// How many members are its first choice.
+    width: usize,
+    /// Whether it has asked for more than its first question.
+    has_followed_up: bool,
     began: Micros,
     /// When to stop waiting for the last f of its first choice. Set once the others have answered.
     hedge_at: Option<Micros>,
@@ -48,6 +53,7 @@ pub(super) struct Round {
 impl Round {
     pub(super) fn new(cx: &mut Context<impl Cipher>, request: RequestId, group: GroupId) -> Self {
         let (began, wake) = (cx.now.steady, cx.now.steady + cx.hedge(group));
+        let narrow = cx.quorum() + cx.tuning.extra_asks;
         let members = cx.group(group);
         let seats =
             members.links.iter().map(|link| Seat { era: link.era, ..Seat::default() }).collect();
@@ -57,6 +63,8 @@ impl Round {
             seats,
             wake,
             wide: false,
+            width: if members.ranking.is_far { members.links.len() } else { narrow },
+            has_followed_up: false,
             began,
             hedge_at: None,
             blocked_since: None,
@@ -91,12 +99,12 @@ impl Round {
 
     /// The best members that are free to be asked, as many as bring the round up to its width.
     pub(super) fn recruits(&self, cx: &mut Context<impl Cipher>) -> Vec<usize> {
-        let width = if self.wide { self.seats.len() } else { cx.quorum() + cx.tuning.extra_asks };
+        let width = if self.wide { self.seats.len() } else { self.width };
         let vacancies = width.saturating_sub(self.seats.iter().filter(|seat| seat.asked).count());
         if vacancies == 0 {
             return Vec::new();
         }
-        let ranking = cx.group(self.group).ranking.iter().copied();
+        let ranking = cx.group(self.group).ranking.places.iter().copied();
         ranking.filter(|&place| self.seats[place].is_free()).take(vacancies).collect()
     }
 
@@ -121,35 +129,54 @@ impl Round {
         self.seats.iter().any(|seat| seat.outstanding > 0)
     }
 
+    /// Whether it waits for a member that is likely to help.
+    pub(super) fn is_hopeful(&self, cx: &mut Context<impl Cipher>) -> bool {
+        let trusted = cx.group(self.group).ranking.trusted();
+        trusted.iter().any(|&place| self.seats[place].outstanding > 0)
+    }
+
     /// Whether so many of its first choice have yet to reply that there is nothing to decide.
     pub(super) fn is_early(&self, faults: usize) -> bool {
         let silent = self.seats.iter().filter(|seat| seat.outstanding > 0).count();
-        !self.wide && self.hedge_at.is_none() && silent > faults
+        !self.wide && !self.has_followed_up && self.hedge_at.is_none() && silent > faults
     }
 
     /// Whether to stop waiting for those asked, given whether the round's timer has fired.
     ///
     /// While more than f are silent, asking the other f can't make a quorum. And if the first
-    /// answers were slow, the last get as long again. So an overloaded group gets no extra requests.
+    /// answers had to queue, the last get as long again. So an overloaded group gets no extra
+    /// requests.
     pub(super) fn gives_up(&mut self, cx: &mut Context<impl Cipher>, late: bool) -> bool {
-        if self.wide {
-            return late;
+        if self.wide || self.has_followed_up {
+            return late || !self.is_hopeful(cx);
         }
         let silent = || (0..self.seats.len()).filter(|&place| self.seats[place].outstanding > 0);
         if silent().count() > cx.faults() {
             return false;
         }
         let (now, waited) = (cx.now.steady, cx.now.steady - self.began);
-        let usual = || (self.began + cx.hedge(self.group)).max(now + waited);
-        let hedge_at = *self.hedge_at.get_or_insert_with(usual);
-        if now < hedge_at {
+        let Ranking { hedge, distance, .. } = cx.group(self.group).ranking;
+        let usual = (self.began + hedge).max(now + waited.saturating_sub(distance));
+        let hedge_at = *self.hedge_at.get_or_insert(usual);
+        if now < hedge_at && self.is_hopeful(cx) {
             self.wake = hedge_at;
             return false;
         }
-        for place in silent().filter(|&place| late && self.seats[place].replies == 0) {
-            cx.link(self.group, place).repute.was_late(waited);
+        let most_replied = self.seats.iter().filter(|seat| seat.replies > 0).count() > cx.faults();
+        for place in silent().filter(|&place| most_replied && self.seats[place].replies == 0) {
+            let repute = &mut cx.link(self.group, place).repute;
+            // A distant member is not late.
+            if waited > repute.floor() {
+                repute.was_late();
+            }
         }
-        late
+        true
+    }
+
+    /// Gives the requests just sent the time of a round and a commit.
+    pub(super) fn followed_up(&mut self, cx: &mut Context<impl Cipher>) {
+        let Ranking { hedge, distance, .. } = cx.group(self.group).ranking;
+        (self.has_followed_up, self.wake) = (true, cx.now.steady + 2 * hedge - distance.min(hedge));
     }
 
     /// Backs off, and lets those that refused be asked again. Returns a cause if the round should

@@ -67,8 +67,7 @@ impl Task {
         }
         let is_sound = match (&mut self.question, reply) {
             (_, Reply::Refused { why, .. }) => {
-                let now = cx.now.steady;
-                cx.link(self.round.group, place).repute.was_no_help(now);
+                cx.link(self.round.group, place).repute.was_no_help();
                 self.round.refused(place, why);
                 self.forget(place);
                 true

@@ -121,7 +121,7 @@ impl Write {
     }
 
     /// The votes worth checking now: just enough for a certificate, if there are that many. Those of
-    /// known liars would spoil a batch verification, so they are a last resort.
+    /// members that lately gave a false one would spoil a batch verification, so they are a last resort.
     pub(super) fn votes_to_check(
         &mut self,
         cx: &mut Context<impl Cipher>,
@@ -132,8 +132,9 @@ impl Write {
         if self.places(Check::Pending).count() < needed || !self.awaits_certificate() {
             return Vec::new();
         }
+        let now = cx.now.steady;
         let links = &cx.group(round.group).links;
-        let is_suspect = |place: &usize| links[*place].repute.is_suspect();
+        let is_suspect = |place: &usize| links[*place].repute.is_banned(now);
         let (suspects, mut places): (Vec<usize>, Vec<usize>) =
             self.places(Check::Pending).partition(is_suspect);
         let hopeful =
