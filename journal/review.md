@@ -41,9 +41,44 @@ make honest replicas send standings, so the limit would have throttled honest se
 | TLS | Version 1.3 only, no resumption, ALPN required. Both sides' handshake signatures are verified, and the replica's key is pinned. rustls updates traffic keys itself |
 | fsync | Files are synced before a rename and directories after. A failed sync poisons the writer. The marker is written between the sync and the first read |
 | age | Streams are finished, and read to their end. Parts are bound by the manifest's hashes |
-| Redis | Integers, inline commands, `SET` options, `HELLO`, `AUTH`, `RESET` and RESP3 types, against Redis's behaviour as known; no server was run. Errors can't hold a line break |
+| Redis | Integers, inline commands, `SET` options, `HELLO`, `AUTH`, `RESET` and RESP3 types, from memory at first, and later beside real servers (below). Errors can't hold a line break |
 | Namespaces | A client names keys by id alone. Write-backs and offered facts are held to the session's namespace |
 | Arithmetic | Counters, steps and ballots from peers use checked or saturating operations |
+
+## A second reading, with the documents open
+
+The first reading took Redis, age and fsync from memory, and passed all three. A second model repeated it with the
+sources below, and found faults in two. Each fix has a test that failed first.
+
+| Read against | How | Found |
+|---|---|---|
+| fsync(2) and rename(2), Debian's manpages-dev 6.03 | Every call that changes a directory was listed, and commands were then run under strace | `export`, `import`, `backup` and `restore` each left a changed directory unsynced, so a finished backup or export could vanish in a power cut. The operator's ledger and `dev` made directories the same way. `export` could replace a file made while it ran |
+| fallocate(2) | Each listed error was traced through the appender, and EINTR was injected with strace | EINTR failed the commit, and the replica condemned its disk and exited. Rust's standard library retries its own calls, but rustix does not |
+| Redis 8.8.0 and Valkey 9.1.0, on Unix sockets | 86 written cases of login, introspection, inline quoting and broken framing, and 27,547 random replies from `differential.py` | No random reply differed. Of 28 cases that did, two kinds mattered: a form feed split an inline word, so `DEL` could name other keys, and `COMMAND` marked nothing `write` or `readonly`. The rest are the wording of errors, the server's name, and details that [the manual](../docs/gateway.md#commands) now lists |
+| age 1.3.1, the reference program | It opened our backup, and we restored one made for its key | They agree. The crate calls itself a beta, which the threat model now says |
+| rustls 0.23.49 | The documentation of `read_tls` and `refresh_traffic_keys`, beside `stream.rs` and `tls.rs` | Nothing. Plaintext is drained after each read, as it asks, and it renews traffic keys itself |
+| aws-lc-rs 1.20, ed25519-zebra 5.0.1 | The documentation of `from_seed_unchecked` and of batches | Nothing. The hazard of the first is passing a public key, which the kinds of key file rule out |
+
+Reading the admin code beside the replica found one more. `namespace revoke` took a status for its receipt, and a replica
+answered that from memory. So a crash, or a full disk, could undo a revocation that had been reported. A new request that
+waits for the disk was considered. Refusing that one session's status until the commit lands needs no new message, since
+the caller already asks again when a replica is overloaded.
+
+The tests that need strace are ignored by `cargo test`, and `tests/run` runs them. A power cut on ext4 would have been a
+weaker test: its journal commits unrelated names together, which hides a missing sync of a directory.
+
+### Mutants for the rules that had none
+
+| Rule | Mutant | Caught by |
+|---|---|---|
+| Nonces are random | The nonce is made from the version | A test with two clients. The old test used one, so a counter for each client would have passed |
+| A digest leaves out its signer | No digest is ever given a signer, so the mutant has that rule's effect: one's own proposal, signed anew by another, looks like a rival's | `Linearizable`, at seed 90 |
+| A merge takes in revocations | A merging replica ignores them | A test that calls the replica in the millisecond in which it first votes |
+| A record can always be handed on | Its writer's credential is not stored | `OneSuccessor`, in a directed schedule |
+| A revoked writer's records stay valid | Repair drops them | A test. The first form of this mutant escaped, because it broke only one side of an "or" |
+
+The last two were not known to be missing. The directed schedules take 3.4 s on one thread, and ran for each mutant in
+turn. They now run for several mutants at once.
 
 ## Left as limits
 
