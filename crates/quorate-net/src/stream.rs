@@ -1,6 +1,6 @@
 //! Frames over TLS over one non-blocking socket.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::Shutdown;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,6 +17,8 @@ const SPARE_CAPACITY: usize = 256 << 10;
 const RECORD: usize = 16 << 10;
 /// A TLS 1.3 record's header, content type and tag.
 const RECORD_OVERHEAD: usize = 22;
+/// Room is made for the rest of a frame, but for at most this many times what has come of it.
+const MAX_RESERVE: usize = 16;
 
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
@@ -77,6 +79,8 @@ pub(crate) struct Stream {
     writable: bool,
     /// The socket's end is in sight, and no further event will announce it.
     hung_up: bool,
+    /// Why a frame was cut short. The next flush reports it.
+    broken: Option<io::Error>,
 }
 
 impl Stream {
@@ -92,6 +96,7 @@ impl Stream {
             readable: false,
             writable: false,
             hung_up: false,
+            broken: None,
         }
     }
 
@@ -114,7 +119,7 @@ impl Stream {
     }
 
     pub(crate) fn buffered(&self) -> usize {
-        self.queued() + self.inbox.len()
+        self.queued() + self.inbox.capacity()
     }
 
     /// Advances the handshake, and returns the peer's key once it is proved.
@@ -136,11 +141,8 @@ impl Stream {
         mut deliver: impl FnMut(T),
     ) -> Result<usize, Failure> {
         shared.plaintext.clear();
-        let read = if self.undelivered { Ok(()) } else { self.decrypt(shared) };
         let fresh = self.inbox.is_empty();
-        if !fresh {
-            self.inbox.extend_from_slice(&shared.plaintext);
-        }
+        let read = if self.undelivered { Ok(()) } else { self.decrypt(shared) };
         let mut rest = if fresh { &shared.plaintext[..] } else { &self.inbox[..] };
         let mut frames = 0;
         while frames < budget
@@ -152,7 +154,7 @@ impl Stream {
         }
         self.undelivered = frames == budget && !rest.is_empty();
         if fresh || frames > 0 {
-            self.inbox = rest.to_vec();
+            self.inbox = keep(rest, limit);
         }
         read.map(|()| frames)
     }
@@ -180,8 +182,10 @@ impl Stream {
         Ok(length)
     }
 
+    /// Adds what has come to the inbox, or if that is empty, to the shared plaintext.
     fn decrypt(&mut self, shared: &mut Shared) -> Result<(), Failure> {
         let length = self.read(shared)?;
+        let plaintext = if self.inbox.is_empty() { &mut shared.plaintext } else { &mut self.inbox };
         let mut ciphertext = &shared.ciphertext[..length];
         while !ciphertext.is_empty() {
             if self.tls.read_tls(&mut ciphertext)? == 0 {
@@ -194,7 +198,7 @@ impl Stream {
             self.sealed = state.tls_bytes_to_write();
             let mut reader = self.tls.reader();
             while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
-                shared.plaintext.extend_from_slice(chunk);
+                plaintext.extend_from_slice(chunk);
                 let length = chunk.len();
                 reader.consume(length);
             }
@@ -206,19 +210,37 @@ impl Stream {
         if self.outbox.capacity() == 0 {
             self.outbox = shared.spare.pop().unwrap_or_default();
         }
-        wire::write_frame(&mut self.outbox, message);
+        let length = borsh::object_length(message).expect("counting can't fail");
+        if length < RECORD {
+            return wire::write_frame(&mut self.outbox, message);
+        }
+        let frame = (length as u32, message);
+        if let Err(error) = frame.serialize(&mut Direct(self)) {
+            self.broken = Some(error);
+        }
+    }
+
+    /// Encrypts the queued bytes, and then `more`.
+    fn seal(&mut self, more: &[u8]) -> io::Result<()> {
+        let parts = [IoSlice::new(&self.outbox), IoSlice::new(more)];
+        let length = self.outbox.len() + more.len();
+        if self.tls.writer().write_vectored(&parts[..1 + usize::from(!more.is_empty())])? < length {
+            return Err(ErrorKind::WriteZero.into());
+        }
+        self.sealed += length + length.div_ceil(RECORD) * RECORD_OVERHEAD;
+        self.outbox.clear();
+        Ok(())
     }
 
     /// Encrypts the queued frames together, and writes as much as the socket takes.
     pub(crate) fn flush(&mut self, shared: &mut Shared) -> Result<(), Failure> {
+        self.broken.take().map_or(Ok(()), Err)?;
         if !self.outbox.is_empty() {
-            let mut frames = std::mem::take(&mut self.outbox);
-            self.tls.writer().write_all(&frames)?;
-            self.sealed += frames.len() + frames.len().div_ceil(RECORD) * RECORD_OVERHEAD;
-            if frames.capacity() <= SPARE_CAPACITY && shared.spare.len() < SPARE_BUFFERS {
-                frames.clear();
-                shared.spare.push(frames);
-            }
+            self.seal(&[])?;
+        }
+        let used = std::mem::take(&mut self.outbox);
+        if (1..=SPARE_CAPACITY).contains(&used.capacity()) && shared.spare.len() < SPARE_BUFFERS {
+            shared.spare.push(used);
         }
         while self.writable && self.tls.wants_write() {
             match self.tls.write_tls(&mut self.socket) {
@@ -240,6 +262,35 @@ impl Stream {
         if self.outbox.is_empty() && !self.tls.wants_write() {
             self.socket.shutdown(Shutdown::Write)?;
         }
+        Ok(())
+    }
+}
+
+/// Copies the start of a frame. A long one gets room for its rest and for the read that ends it.
+fn keep(start: &[u8], limit: usize) -> Vec<u8> {
+    let whole = start.first_chunk().map_or(0, |length| u32::from_le_bytes(*length) as usize);
+    let room = (whole + whole.min(READ_BUDGET + RECORD)).min(start.len() * MAX_RESERVE);
+    let is_long = start.len() >= RECORD && (start.len()..=limit).contains(&whole);
+    let mut kept = Vec::with_capacity(if is_long { room } else { start.len() });
+    kept.extend_from_slice(start);
+    kept
+}
+
+/// Queues bytes, but encrypts a large value from where it lies.
+struct Direct<'a>(&'a mut Stream);
+
+impl Write for Direct<'_> {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if bytes.len() < RECORD { self.0.outbox.write_all(bytes) } else { self.0.seal(bytes) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
 }
