@@ -2,6 +2,7 @@
 
 mod author;
 mod basics;
+mod cache;
 mod crashes;
 mod damage;
 mod format;

@@ -103,3 +103,29 @@ fn a_small_log_is_small() {
     assert!(Image::of(dir.path()).0.values().map(Vec::len).sum::<usize>() <= 8 << 10);
     assert!(store.reader.stats().index_bytes <= 256 << 10);
 }
+
+/// A reused file still holds whole, sound frames of the segment that it was.
+#[test]
+fn what_a_reused_file_held_is_never_read_again() {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(dir.path(), Engine::Log), Model::default());
+    let spare = dir.path().join("segment.spare");
+    model.commit(&mut store, &puts(&mut author, 0..20, 500));
+    let first = Image::of(dir.path()).data_files().next().unwrap().1.len();
+    model.commit(&mut store, &puts(&mut author, 0..20, 500));
+    eventually(|| spare.exists());
+    // The rename comes just before the writer is told.
+    let mut serial = 100;
+    eventually(|| {
+        serial += 1;
+        model.commit(&mut store, &puts(&mut author, [serial], 10));
+        !spare.exists()
+    });
+
+    let crashed = Image::of(dir.path());
+    assert!(crashed.data_files().last().unwrap().1.len() >= first);
+    let dir = crashed.restore();
+    let store = open(dir.path(), Engine::Log);
+    assert!(!store.damaged);
+    model.check(&store.reader);
+}

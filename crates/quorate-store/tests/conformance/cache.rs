@@ -1,0 +1,30 @@
+//! Reads that must not wait for the disk.
+
+use std::fs::File;
+use std::task::Poll;
+
+use quorate_protocol::record::MAX_CIPHERTEXT;
+use quorate_protocol::storage::Storage;
+use quorate_store::Engine;
+use rustix::fs::{Advice, fadvise};
+
+use crate::author::{Author, key};
+use crate::harness::{Image, Model, eventually, open, puts};
+
+#[test]
+fn a_record_that_is_tried_for_comes_without_a_blocking_read() {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(dir.path(), Engine::Log), Model::default());
+    model.commit(&mut store, &puts(&mut author, 0..50, 300));
+    model.commit(&mut store, &puts(&mut author, [50], MAX_CIPHERTEXT));
+    for (name, _) in Image::of(dir.path()).data_files() {
+        fadvise(File::open(dir.path().join(name)).unwrap(), 0, None, Advice::DontNeed).unwrap();
+    }
+    assert_eq!(store.reader.try_record(&key(51)), Ok(Poll::Ready(None)));
+    for (key, record) in &model.records {
+        eventually(|| match store.reader.try_record(key).unwrap() {
+            Poll::Ready(found) => found.unwrap() == *record,
+            Poll::Pending => false,
+        });
+    }
+}
