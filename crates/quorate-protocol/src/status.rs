@@ -80,6 +80,8 @@ pub struct Counters {
     pub commits: u64,
     /// Records fetched from peers.
     pub repaired: u64,
+    /// Requests that waited for a record to be read from the disk.
+    pub cold_reads: u64,
     /// Requests refused.
     pub refused: u64,
 }

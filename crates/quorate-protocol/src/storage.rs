@@ -57,8 +57,8 @@ pub trait Storage {
     /// strictly lower than `height`. False is always allowed.
     fn is_surely_below(&self, key: &Key, height: Height) -> bool;
 
-    /// A hint that these keys are about to be looked up: their records too, where marked.
-    fn prefetch(&self, _keys: &[(Key, bool)]) {}
+    /// A hint that these keys are about to be looked up.
+    fn prefetch(&self, _keys: &[Key]) {}
 
     /// Lists the feed from `from`, looking at about `limit` records. It always makes progress.
     fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged>;

@@ -150,6 +150,7 @@ impl Collector for Scrape {
             ("writes", "Records and proposals received from clients.", counters.writes),
             ("commits", "Commits made durable.", counters.commits),
             ("repaired", "Records fetched from peers.", counters.repaired),
+            ("cold_reads", "Requests that waited for the disk to read.", counters.cold_reads),
             ("refused", "Requests refused.", counters.refused),
             ("sent_bytes", "Bytes written to sockets.", traffic.bytes_sent),
             ("received_bytes", "Bytes read from sockets.", traffic.bytes_received),

@@ -197,7 +197,7 @@ impl Storage for Reader {
         self.source.is_surely_below(key, height)
     }
 
-    fn prefetch(&self, keys: &[(Key, bool)]) {
+    fn prefetch(&self, keys: &[Key]) {
         self.source.prefetch(keys);
     }
 

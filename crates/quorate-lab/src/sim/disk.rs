@@ -1,9 +1,10 @@
 //! A store in memory, with a change feed that compacts.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::Poll;
 
 use quorate_protocol::crypto::Verified;
 use quorate_protocol::map::{SlotSet, slot};
@@ -97,6 +98,8 @@ pub struct Store {
     pub image: Rc<RefCell<Image>>,
     /// Whether [`Storage::is_surely_below`] ever says yes.
     pub shortcuts: bool,
+    /// Present if the cache can be cold. Each try stirs it, to pick those that find it so.
+    pub cache: Option<Cell<u64>>,
 }
 
 impl Storage for Store {
@@ -106,6 +109,17 @@ impl Storage for Store {
 
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
         Ok(self.image.borrow().read(key)?.map(|held| held.record.clone()))
+    }
+
+    fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
+        let Some(cache) = &self.cache else { return self.record(key).map(Poll::Ready) };
+        let stirred = (cache.get() ^ self.feed_end()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        cache.set(stirred.rotate_left(32) ^ 1);
+        // One key in four is so slow to load that later messages often overtake.
+        let cold_in_eight = if key.id.0[15].is_multiple_of(4) { 7 } else { 2 };
+        let record = self.record(key)?;
+        let is_cold = record.is_some() && stirred >> 61 < cold_in_eight;
+        Ok(if is_cold { Poll::Pending } else { Poll::Ready(record) })
     }
 
     fn is_surely_below(&self, key: &Key, height: Height) -> bool {

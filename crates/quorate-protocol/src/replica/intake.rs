@@ -10,9 +10,11 @@
 use std::collections::VecDeque;
 
 use super::Replica;
+use super::cold::{READ_AHEAD, Stall};
 use super::effort;
 use super::follower::PENALTY;
 use super::peers::{Follower, Step, span};
+use super::records::Need;
 use crate::map::{Layout, NodeId, slot};
 use crate::record::{Fingerprint, Key, Record};
 use crate::storage::{Damaged, Storage};
@@ -49,6 +51,8 @@ pub(super) struct Intake {
     claimed: Vec<Lack>,
     /// Not checked yet, each with its fingerprint as listed.
     arrived: VecDeque<(Record, Fingerprint)>,
+    /// For the record that the first of them would replace.
+    stall: Stall,
     /// How long to rest before the next fetch, for what the last one wasted.
     rest: Micros,
     /// Whether it listed anything lacking, and anything in a slot that this replica votes on.
@@ -84,6 +88,7 @@ impl<S: Storage> Replica<S> {
             idle_since: None,
             claimed: Vec::new(),
             arrived: VecDeque::new(),
+            stall: Stall::default(),
             rest: 0,
             has_missed: false,
             is_behind: false,
@@ -148,7 +153,7 @@ impl<S: Storage> Replica<S> {
                 break;
             }
             let chunk: Vec<_> = list.drain(..CHUNK.min(list.len())).filter(is_kept).collect();
-            let keys: Vec<_> = chunk.iter().map(|(key, _)| (*key, false)).collect();
+            let keys: Vec<_> = chunk.iter().map(|(key, _)| *key).collect();
             self.records.storage.prefetch(&keys);
             if is_last_look {
                 intake.idle_since.get_or_insert(self.now.steady);
@@ -239,6 +244,26 @@ impl<S: Storage> Replica<S> {
         records.next().is_none()
     }
 
+    /// Whether the next record that has arrived must be compared with one that is not in memory.
+    fn must_wait_for_disk(
+        &mut self,
+        follower: &mut Follower,
+        Intake { arrived, stall, .. }: &mut Intake,
+    ) -> Result<bool, Damaged> {
+        let mut needs =
+            arrived.iter().map(|(record, _)| (record.key, Need::Outrank(record.version.height())));
+        let has_begun = stall.has_begun();
+        if self.records.has_all(needs.by_ref().take(1), true)? || !stall.go_on(self.now.steady) {
+            *stall = Stall::default();
+            return Ok(false);
+        }
+        if !has_begun {
+            self.records.has_all(needs.take(READ_AHEAD), true)?;
+        }
+        follower.wake = stall.until;
+        Ok(true)
+    }
+
     /// Checks and stages a slice of the records that have arrived. Returns false if one is forged.
     fn check_arrived(
         &mut self,
@@ -246,7 +271,10 @@ impl<S: Storage> Replica<S> {
         intake: &mut Intake,
     ) -> Result<bool, Damaged> {
         let (mut records, mut listed) = (Vec::<Record>::new(), Vec::new());
-        while let Some(next) = intake.arrived.pop_front_if(|_| self.followers.effort_left > 0) {
+        while self.followers.effort_left > 0
+            && !self.must_wait_for_disk(follower, intake)?
+            && let Some(next) = intake.arrived.pop_front()
+        {
             let Record { ciphertext, proof, .. } = &next.0;
             let is_new = records.last().is_some_and(|last| last.proof.signature != proof.signature);
             let signature = if is_new { effort::SIGNATURE } else { 0 };

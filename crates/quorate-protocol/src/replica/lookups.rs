@@ -1,7 +1,7 @@
 //! Reads and probes wait for the end of their burst, so that the store can overlap their trips to
 //! memory and disk.
 
-use super::{Replica, SessionId};
+use super::{Outcome, Replica, SessionId};
 use crate::record::{Height, Key};
 use crate::storage::Storage;
 use crate::wire::{Refusal, RequestId, Want};
@@ -33,12 +33,22 @@ impl Lookup {
 
 impl<S: Storage> Replica<S> {
     pub(super) fn answer_lookups(&mut self) {
+        self.answer_burst(Self::try_read);
+        self.resume_cold();
+        self.answer_burst(Self::read);
+    }
+
+    fn answer_burst(
+        &mut self,
+        read: impl Fn(&mut Self, SessionId, RequestId, Key, Want) -> Outcome,
+    ) {
         let mut lookups = std::mem::take(&mut self.lookups);
         let (mut keys, burst_began) = (Vec::new(), self.value_bytes);
         let (mut last_session, mut session_began) = (None, burst_began);
         for chunk in lookups.chunks(CHUNK) {
             keys.clear();
-            keys.extend(chunk.iter().map(|lookup| (lookup.key, lookup.wants_value())));
+            let reads = chunk.iter().filter(|lookup| matches!(lookup.question, Question::Read(_)));
+            keys.extend(reads.map(|lookup| lookup.key));
             self.records.storage.prefetch(&keys);
             for lookup @ &Lookup { session, request, key, .. } in chunk {
                 if last_session.replace(session) != Some(session) {
@@ -48,7 +58,7 @@ impl<S: Storage> Replica<S> {
                     && self.value_bytes - burst_began < BURST_BYTES;
                 let outcome = match lookup.question {
                     _ if lookup.wants_value() && !has_room => Err(Refusal::Overloaded.into()),
-                    Question::Read(want) => self.read(session, request, key, want),
+                    Question::Read(want) => read(self, session, request, key, want),
                     Question::Probe(height) => self.probe(session, request, key, height),
                 };
                 self.conclude(session, request, outcome);

@@ -6,6 +6,7 @@
 //! | `lookups`, `reads`, `writes`, `list`, `testimony` | Answers, votes, listings and audits |
 //! | `acceptor`, `line`, `paxos` | Compare-and-swap |
 //! | `staging`, `records`, `state` | The disk |
+//! | `cold` | Requests that wait for a record to be read |
 //! | `facts` | Maps, incarnations, credentials and ceilings |
 //! | `rotations` | Closing a generation of a data key |
 //! | `feed`, `supply`, `receipts` | What it gives the peers that follow it |
@@ -16,6 +17,7 @@
 
 mod acceptor;
 mod api;
+mod cold;
 mod effort;
 mod facts;
 mod feed;
@@ -59,6 +61,7 @@ use crate::time::{Micros, Now, SECOND};
 use crate::verifier::Verifier;
 use crate::wire::{Denial, Refusal, Reply, RequestId};
 use acceptor::Acceptor;
+use cold::Cold;
 use lookups::Lookup;
 use peers::Followers;
 use receipts::Receipts;
@@ -104,6 +107,7 @@ pub struct Replica<S> {
     records: Records<S>,
     receipts: Receipts,
     lookups: Vec<Lookup>,
+    cold: Cold,
     lists: list::Lists,
     /// The total length of the ciphertexts that it has shown.
     value_bytes: u64,
@@ -183,6 +187,7 @@ impl<S: Storage> Replica<S> {
             receipts: Receipts::new(storage.feed_end()),
             records: Records::new(storage, seed),
             lookups: Vec::new(),
+            cold: Cold::default(),
             lists: list::Lists::default(),
             value_bytes: 0,
             unchecked: Vec::new(),
@@ -354,7 +359,7 @@ impl<S: Storage> Machine for Replica<S> {
             Event::Closed(session) => self.sessions.closed(session),
             Event::Request(session, request) => {
                 let id = request.id().unwrap_or(0);
-                let outcome = self.request(session, request);
+                let outcome = self.receive(session, request);
                 self.conclude(session, id, outcome);
             }
             Event::PeerConnected(peer) => self.with_follower(peer, |replica, follower| {
@@ -413,6 +418,7 @@ impl<S: Storage> Machine for Replica<S> {
         let own = [
             self.next_sweep,
             self.staging.next_wake(),
+            self.cold.next_wake(),
             self.acceptor.next_wake(),
             self.next_supply(),
             self.lists.next_wake(),

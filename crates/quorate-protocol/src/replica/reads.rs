@@ -1,28 +1,34 @@
 //! Answers to reads, probes and write-backs.
 
+use std::task::Poll;
+
 use super::staging::Waiter;
 use super::{Outcome, Replica, SessionId};
 use crate::credential::Holder;
 use crate::record::{Fingerprint, Height, Key, Record, Stamp};
 use crate::storage::Storage;
-use crate::wire::{Answer, Denial, Refusal, Reply, RequestId, Want};
+use crate::wire::{Answer, Denial, Refusal, Reply, Request, RequestId, Want};
 
 impl<S: Storage> Replica<S> {
     /// What it holds for `key`, having introduced the signer if the answer names one.
     pub(super) fn answer(&mut self, session: SessionId, key: &Key, want: Want) -> Outcome<Answer> {
         self.check_serves(&key.id)?;
-        self.counters.lookups += 1;
         let answer = self.records.answer(key, want)?;
+        Ok(self.show(session, answer))
+    }
+
+    fn show(&mut self, session: SessionId, answer: Answer) -> Answer {
+        self.counters.lookups += 1;
         let ciphertext = match &answer {
             Answer::Record(record) => {
                 self.sessions.introduce(session, record.writer(), &self.verifier);
                 &record.ciphertext
             }
             Answer::Value { ciphertext, .. } => ciphertext,
-            _ => return Ok(answer),
+            _ => return answer,
         };
         self.value_bytes += ciphertext.len() as u64;
-        Ok(answer)
+        answer
     }
 
     pub(super) fn read(
@@ -33,6 +39,23 @@ impl<S: Storage> Replica<S> {
         want: Want,
     ) -> Outcome {
         let answer = self.answer(session, &key, want)?;
+        self.sessions.reply(session, Reply::Holds { request, answer });
+        Ok(())
+    }
+
+    /// The same, but a read that would wait for the disk is set aside.
+    pub(super) fn try_read(
+        &mut self,
+        session: SessionId,
+        request: RequestId,
+        key: Key,
+        want: Want,
+    ) -> Outcome {
+        self.check_serves(&key.id)?;
+        let Poll::Ready(answer) = self.records.try_answer(&key, want, self.cold.may_load())? else {
+            return self.set_aside(session, Request::Read { request, id: key.id, want });
+        };
+        let answer = self.show(session, answer);
         self.sessions.reply(session, Reply::Holds { request, answer });
         Ok(())
     }

@@ -1,9 +1,10 @@
 //! The records on disk, with the newest of them kept at hand.
 
 use std::collections::VecDeque;
+use std::task::Poll;
 
 use super::staging::Held;
-use crate::record::{Height, Key, Proof, Record, Stamp, Version};
+use crate::record::{Fingerprint, Height, Key, Proof, Record, Stamp, Version};
 use crate::storage::{Damaged, Storage};
 use crate::table::{Table, table};
 use crate::time::{MILLISECOND, Micros};
@@ -14,16 +15,49 @@ use crate::wire::{Answer, Want};
 const FRESH_FOR: Micros = 10 * MILLISECOND;
 /// Longer ciphertexts are not worth sending unasked.
 const FRESH_BYTES: usize = 4096;
+/// Far more than the updates that are between their accept and their store.
+const KNOWN_VERSIONS: usize = 1 << 12;
+
+/// What a message needs of a key's record.
+#[derive(Clone, Copy)]
+pub(super) enum Need {
+    Record,
+    /// The record, unless it is lower than this.
+    Header(Height),
+    Version,
+    /// Its version, unless it is lower than this.
+    Outrank(Height),
+}
+
+fn answer_with(record: Option<Record>, want: Want) -> Answer {
+    match record {
+        None => Answer::Absent,
+        Some(record) if want == Want::Record => Answer::Record(Box::new(record)),
+        Some(Record { version, ciphertext, .. }) => Answer::Value { version, ciphertext },
+    }
+}
+
+fn place(fingerprint: &Fingerprint) -> usize {
+    usize::from(u16::from_le_bytes([fingerprint.0[0], fingerprint.0[1]])) % KNOWN_VERSIONS
+}
 
 pub(super) struct Records<S> {
     pub(super) storage: S,
     fresh: Table<Key, Held>,
     landed: VecDeque<(Micros, Held)>,
+    /// The versions that some fingerprints stand for. A fingerprint covers its key and version, so
+    /// these never go out of date, and the index says which of them is current.
+    versions: Vec<Option<(Fingerprint, Version)>>,
 }
 
 impl<S: Storage> Records<S> {
     pub(super) fn new(storage: S, seed: u64) -> Self {
-        Self { storage, fresh: table(seed), landed: VecDeque::new() }
+        Self {
+            storage,
+            fresh: table(seed),
+            landed: VecDeque::new(),
+            versions: vec![None; KNOWN_VERSIONS],
+        }
     }
 
     /// Notes a record that has just become durable.
@@ -44,9 +78,64 @@ impl<S: Storage> Records<S> {
         }
     }
 
+    /// The version of the record on disk, if the index is enough to tell.
+    fn known_version(&self, key: &Key) -> Result<Option<Version>, Damaged> {
+        let Some(current) = self.storage.fingerprint(key)? else {
+            return Ok(Some(Version::ABSENT));
+        };
+        let known = self.versions[place(&current)];
+        Ok(known.filter(|(fingerprint, _)| *fingerprint == current).map(|(_, version)| version))
+    }
+
+    fn try_record(&self, key: &Key, may_load: bool) -> Result<Poll<Option<Record>>, Damaged> {
+        if may_load || self.storage.fingerprint(key)?.is_none() {
+            self.storage.try_record(key)
+        } else {
+            Ok(Poll::Pending)
+        }
+    }
+
+    /// Whether `need` can be met without waiting for the disk. If not, and it `may_load`, the disk
+    /// starts on the record.
+    pub(super) fn has(&mut self, key: &Key, need: Need, may_load: bool) -> Result<bool, Damaged> {
+        let is_met = match need {
+            Need::Header(height) | Need::Outrank(height)
+                if self.storage.is_surely_below(key, height) =>
+            {
+                true
+            }
+            _ if self.fresh.contains_key(key) => true,
+            Need::Version | Need::Outrank(_) => self.known_version(key)?.is_some(),
+            Need::Record | Need::Header(_) => false,
+        };
+        if is_met {
+            return Ok(true);
+        }
+        let before = self.storage.fingerprint(key)?;
+        let Poll::Ready(record) = self.try_record(key, may_load)? else { return Ok(false) };
+        // A commit may have replaced the record meanwhile.
+        if let Some((fingerprint, record)) = before.zip(record)
+            && self.storage.fingerprint(key)? == before
+        {
+            self.versions[place(&fingerprint)] = Some((fingerprint, record.version));
+        }
+        Ok(true)
+    }
+
+    pub(super) fn has_all(
+        &mut self,
+        mut needs: impl Iterator<Item = (Key, Need)>,
+        may_load: bool,
+    ) -> Result<bool, Damaged> {
+        needs.try_fold(true, |so_far, (key, need)| Ok(self.has(&key, need, may_load)? && so_far))
+    }
+
     pub(super) fn version(&self, key: &Key) -> Result<Version, Damaged> {
-        Ok(match self.fresh.get(key) {
-            Some(held) => held.stamp.version,
+        if let Some(held) = self.fresh.get(key) {
+            return Ok(held.stamp.version);
+        }
+        Ok(match self.known_version(key)? {
+            Some(version) => version,
             None => self.storage.record(key)?.map_or(Version::ABSENT, |record| record.version),
         })
     }
@@ -55,13 +144,25 @@ impl<S: Storage> Records<S> {
         if let Some(held) = self.fresh.get(key) {
             return Ok(Answer::Record(Box::new(held.record.clone())));
         }
-        let answer = match want {
-            Want::Fingerprint => self.storage.fingerprint(key)?.map(Answer::Fingerprint),
-            Want::Value => (self.storage.record(key)?)
-                .map(|Record { version, ciphertext, .. }| Answer::Value { version, ciphertext }),
-            Want::Record => self.storage.record(key)?.map(Box::new).map(Answer::Record),
-        };
-        Ok(answer.unwrap_or(Answer::Absent))
+        Ok(match want {
+            Want::Fingerprint => {
+                self.storage.fingerprint(key)?.map_or(Answer::Absent, Answer::Fingerprint)
+            }
+            _ => answer_with(self.storage.record(key)?, want),
+        })
+    }
+
+    /// The same, unless that would wait for the disk.
+    pub(super) fn try_answer(
+        &self,
+        key: &Key,
+        want: Want,
+        may_load: bool,
+    ) -> Result<Poll<Answer>, Damaged> {
+        if want == Want::Fingerprint || self.fresh.contains_key(key) {
+            return self.answer(key, want).map(Poll::Ready);
+        }
+        Ok(self.try_record(key, may_load)?.map(|record| answer_with(record, want)))
     }
 
     /// The signed header of the record of `key`, unless that is strictly lower than `height`.
@@ -84,12 +185,20 @@ impl<S: Storage> Records<S> {
 
     /// Whether the record of `key` is lower than `stamp`.
     pub(super) fn is_below(&self, key: &Key, stamp: &Stamp) -> Result<bool, Damaged> {
-        Ok(match self.fresh.get(key) {
-            Some(held) => held.stamp < *stamp,
-            None if self.storage.is_surely_below(key, stamp.version.height()) => true,
-            None => self.storage.record(key)?.is_none_or(|record| {
-                record.version.cmp(&stamp.version).then_with(|| record.stamp().cmp(stamp)).is_lt()
-            }),
-        })
+        if let Some(held) = self.fresh.get(key) {
+            return Ok(held.stamp < *stamp);
+        }
+        if self.storage.is_surely_below(key, stamp.version.height()) {
+            return Ok(true);
+        }
+        if let Some(version) = self.known_version(key)?.filter(|known| *known != stamp.version) {
+            return Ok(version < stamp.version);
+        }
+        if self.storage.fingerprint(key)? == Some(Fingerprint::of(&stamp.leaf(key))) {
+            return Ok(false);
+        }
+        Ok(self.storage.record(key)?.is_none_or(|record| {
+            record.version.cmp(&stamp.version).then_with(|| record.stamp().cmp(stamp)).is_lt()
+        }))
     }
 }

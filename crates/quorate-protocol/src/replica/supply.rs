@@ -4,7 +4,9 @@
 //! many turns is the same as many small ones.
 
 use std::collections::VecDeque;
+use std::task::Poll;
 
+use super::cold::{READ_AHEAD, Stall};
 use super::effort::{self, SLICE, Share};
 use super::{Outcome, Replica, SessionId};
 use crate::map::{NodeId, Phase, slot};
@@ -38,11 +40,20 @@ struct Listing {
     left: usize,
 }
 
+#[derive(Default)]
 struct Fetch {
     keys: Vec<(Key, Option<Fingerprint>)>,
     covered: usize,
     records: Vec<Record>,
     bytes: usize,
+    /// For the next key's record.
+    stall: Stall,
+}
+
+impl Order {
+    fn due(&self) -> Micros {
+        if let Work::Fetch(fetch) = &self.work { fetch.stall.until } else { 0 }
+    }
 }
 
 #[derive(Default)]
@@ -79,7 +90,7 @@ impl<S: Storage> Replica<S> {
         mut keys: Vec<(Key, Option<Fingerprint>)>,
     ) -> Outcome {
         keys.truncate(MAX_FETCH);
-        let work = Work::Fetch(Fetch { keys, covered: 0, records: Vec::new(), bytes: 0 });
+        let work = Work::Fetch(Fetch { keys, ..Fetch::default() });
         self.supply.place(Order { session, request, peer, work });
         Ok(())
     }
@@ -90,11 +101,8 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(super) fn next_supply(&self) -> Micros {
-        match self.supply.orders.is_empty() {
-            true => Micros::MAX,
-            false if self.is_switching() => 0,
-            false => self.supply.share.ready(),
-        }
+        let due = self.supply.orders.iter().map(Order::due).min().unwrap_or(Micros::MAX);
+        if self.is_switching() { due } else { due.max(self.supply.share.ready()) }
     }
 
     /// Does a slice of the orders, if their share allows.
@@ -105,7 +113,10 @@ impl<S: Storage> Replica<S> {
             return;
         }
         let (slice, mut spent) = (if self.is_switching() { 4 * SLICE } else { SLICE }, 0);
-        while let Some(mut order) = self.supply.orders.pop_front_if(|_| spent < slice) {
+        while spent < slice
+            && let Some(next) = self.supply.orders.iter().position(|order| order.due() <= now)
+            && let Some(mut order) = self.supply.orders.remove(next)
+        {
             let (session, request) = (order.session, order.request);
             match self.fill(&mut order, slice, &mut spent) {
                 Ok(None) => self.supply.orders.push_back(order),
@@ -189,7 +200,7 @@ impl<S: Storage> Replica<S> {
             }
             Work::Fetch(fetch) => {
                 while fetch.covered < fetch.keys.len() && fetch.bytes < FRAME_BUDGET {
-                    if *spent >= slice {
+                    if *spent >= slice || fetch.stall.until > self.now.steady {
                         return Ok(None);
                     }
                     *spent += self.fetch_next(fetch)?;
@@ -225,18 +236,28 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Covers one more key of a fetch, and returns the effort.
+    /// Covers one more key of a fetch, unless it must wait for the disk. Returns the effort.
     fn fetch_next(&mut self, fetch: &mut Fetch) -> Outcome<Micros> {
         // The feed may list a record a moment before `fresh` has it, so this goes to the store.
         let (storage, rest) = (&self.records.storage, &fetch.keys[fetch.covered..]);
         if fetch.covered.is_multiple_of(CHUNK) {
-            let chunk: Vec<_> = rest.iter().take(CHUNK).map(|(key, _)| (*key, true)).collect();
+            let chunk: Vec<_> = rest.iter().take(CHUNK).map(|(key, _)| *key).collect();
             storage.prefetch(&chunk);
         }
         let (key, held) = &rest[0];
-        fetch.covered += 1;
         let is_held = held.is_some() && storage.fingerprint(key)? == *held;
-        let Some(record) = (if is_held { None } else { storage.record(key)? }) else {
+        let has_begun = fetch.stall.has_begun();
+        let record = match if is_held { Poll::Ready(None) } else { storage.try_record(key)? } {
+            Poll::Ready(record) => record,
+            Poll::Pending if fetch.stall.go_on(self.now.steady) => {
+                let mut ahead = rest[1..].iter().take(if has_begun { 0 } else { READ_AHEAD });
+                ahead.try_for_each(|(key, _)| storage.try_record(key).map(drop))?;
+                return Ok(effort::of_record(0));
+            }
+            Poll::Pending => storage.record(key)?,
+        };
+        (fetch.covered, fetch.stall) = (fetch.covered + 1, Stall::default());
+        let Some(record) = record else {
             return Ok(effort::of_entries(1));
         };
         // Damage may have taken the writer's credential, which a merge brings back.

@@ -121,9 +121,6 @@ impl<S: Storage> Replica<S> {
         let (epoch, root) = (self.state.map.epoch(), tree.root());
         let (mut outbid, mut accepts, mut successors) = (Vec::new(), Vec::new(), Vec::new());
         let Batch { items, signature } = Arc::unwrap_or_clone(batch);
-        let key_of =
-            |item: &Item| (Key { namespace: writer.namespace, id: item.id }, item.version.step > 0);
-        self.records.storage.prefetch(&items.iter().map(key_of).collect::<Vec<_>>());
         let receipt = Fingerprint::of(&batch_leaf(&root));
         let has_records = items.iter().any(|item| item.bid.is_none());
         if has_records {

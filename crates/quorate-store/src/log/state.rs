@@ -153,9 +153,9 @@ impl Storage for State {
         Ok(segment.try_record(key, location)?.map(Some))
     }
 
-    fn prefetch(&self, keys: &[(Key, bool)]) {
+    fn prefetch(&self, keys: &[Key]) {
         if keys.len() > 1 {
-            self.index.visit(keys, |(key, _)| key, |_, _| {});
+            self.index.visit(keys, |key| key, |_, _| {});
         }
     }
 

@@ -1,0 +1,44 @@
+# Reading from a cold cache
+
+A server with 500 million keys has 430 GB of log and perhaps 32 GB of memory, so nearly every value comes from the disk. The
+event loop read it with a blocking call, and everything else waited: fingerprints, which need no disk, and votes. Reads of one
+burst were started together, but the loop still waited for the slowest.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A pool of reader threads, with an output and an event for each load | Not built. Two more context switches a read, on servers with two cores, and new cases in every driver |
+| `io_uring` | Not built. Container runtimes often forbid it, and it needs `unsafe` |
+| `preadv2` with `RWF_NOWAIT`, then `fadvise`, and try again on a timer | Chosen. A warm read costs what it did. The kernel does the waiting, and drivers don't change |
+
+The price is that nothing says when a record has come. A message is tried after 100 µs, and then at half its age.
+
+## Set the whole message aside
+
+Records are read in the middle of accepts, stores, promises and repair. Making each of those resumable would have touched most
+rules of the protocol. Instead a gate looks at a message before anything is done with it, and holds it if a record that it needs is
+cold. Later it goes through every check as if it had just come. That is what a slow network does, so no rule needed a new argument,
+and the reads behind the gate still block if the gate was wrong. The simulator's disks say "cold" at random.
+
+Two things that the kernel does shaped it:
+
+- With the device's queue full, even starting a read sleeps. So only 128 messages load at once, and the rest queue untried.
+- A read that may not wait says "try again" for a bad sector too, for ever. After a second the replica makes a blocking read, which reports it.
+
+## A version without a read
+
+A compare-and-swap read its base twice at all ten replicas, only for its version: at the accept, and at the store. The index has
+no room for versions (28 B). It has fingerprints, and a fingerprint covers the version.
+
+- Remembering versions by key would need care whenever a record is replaced or swept, and a stale entry could make a replica skip a write.
+- Remembering them by fingerprint needs none: the pair is true for ever, and the index says which fingerprint is current.
+
+That saves the second read. For the first, the proposer sends its base's stamp ahead of the accept, and the replica hashes it into
+such a pair. It needs no trust, since a false stamp gives a fingerprint that the index doesn't hold. It is a message of its own, so
+that the signed batch keeps its form.
+
+## What still blocks
+
+A page of an old summary (90 kB), for a listing or a peer that is far behind; an audit's 64 records; and the version of each live
+proposal in a merge.
