@@ -25,7 +25,7 @@ Microseconds of CPU for one write and sync, over 400 commits, on ext4 on a busy 
 `fallocate` alone gains little, and `O_DSYNC` nothing. `O_DIRECT` is cheapest, but leaves fresh records uncached, and an
 uncached read costs 47 µs against 3.2. So commits under 32 KiB write up to 256 KiB of zeros ahead. That doubles their
 bytes; when a disk falls behind, commits grow and the zeroing stops. Writing the zeros in smaller pieces made no clear
-difference. Recycling segments was not tried.
+difference. Retired files are now reused too: see [compaction](compaction.md).
 
 ## The index
 
