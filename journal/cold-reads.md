@@ -24,7 +24,11 @@ and the reads behind the gate still block if the gate was wrong. The simulator's
 Two things that the kernel does shaped it:
 
 - With the device's queue full, even starting a read sleeps. So only 128 messages load at once, and the rest queue untried.
-- A read that may not wait says "try again" for a bad sector too, for ever. After a second the replica makes a blocking read, which reports it.
+- A read that may not wait says "try again" for a bad sector too, for ever. After 100 ms the replica makes a blocking read, which reports it.
+
+That limit was a second at first, and 9 of 4,000 simulated runs never finished. By a flaw in its random numbers, a simulated disk could say "cold" for
+ever. A peer's fetch then timed out just before the blocking read, was sent again, and began to wait anew. A real bad sector would have done the
+same. The simulator now has keys that never come, on purpose.
 
 ## A version without a read
 

@@ -115,8 +115,12 @@ impl Storage for Store {
         let Some(cache) = &self.cache else { return self.record(key).map(Poll::Ready) };
         let stirred = (cache.get() ^ self.feed_end()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         cache.set(stirred.rotate_left(32) ^ 1);
-        // One key in four is so slow to load that later messages often overtake.
-        let cold_in_eight = if key.id.0[15].is_multiple_of(4) { 7 } else { 2 };
+        // Some keys are so slow to load that later messages often overtake, and some never come.
+        let cold_in_eight = match key.id.0[15] % 16 {
+            0 => 8,
+            1..4 => 7,
+            _ => 2,
+        };
         let record = self.record(key)?;
         let is_cold = record.is_some() && stirred >> 61 < cold_in_eight;
         Ok(if is_cold { Poll::Pending } else { Poll::Ready(record) })

@@ -12,7 +12,7 @@ use crate::batch::MAX_ITEMS;
 use crate::credential::Role;
 use crate::record::Key;
 use crate::storage::{Damaged, Storage};
-use crate::time::{Micros, SECOND};
+use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Refusal, Request, Want};
 
 /// How many requests the disk works for at once. With its queue full, even starting a read waits.
@@ -22,8 +22,9 @@ const MAX_BYTES: usize = 64 << 20;
 /// What a request counts as, beyond its length.
 const REQUEST_BYTES: usize = 4096;
 const FIRST_RETRY: Micros = 100;
-/// After this long it waits for the disk, since only such a read reports an error.
-const PATIENCE: Micros = SECOND;
+/// After this long it waits for the disk, since only such a read reports an error. It is
+/// well below any timeout, or a request that is sent again would wait anew for ever.
+const PATIENCE: Micros = 100 * MILLISECOND;
 /// How many more records repair has the disk start on, when it must wait for one.
 pub(super) const READ_AHEAD: usize = 32;
 
@@ -43,8 +44,15 @@ impl Stall {
     /// Notes a try that failed. Returns false once it is time for a read that waits.
     pub(super) fn go_on(&mut self, now: Micros) -> bool {
         let age = now.saturating_sub(*self.since.get_or_insert(now));
-        self.until = now + FIRST_RETRY.max(age / 2);
+        self.until = if age < PATIENCE { now + FIRST_RETRY.max(age / 2) } else { 0 };
         age < PATIENCE
+    }
+
+    /// Moves on to the next record of a series. Patience that has run out does not come back.
+    pub(super) fn advance(&mut self) {
+        if std::mem::take(&mut self.until) > 0 {
+            self.since = None;
+        }
     }
 }
 

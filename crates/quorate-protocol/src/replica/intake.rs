@@ -254,7 +254,7 @@ impl<S: Storage> Replica<S> {
             arrived.iter().map(|(record, _)| (record.key, Need::Outrank(record.version.height())));
         let has_begun = stall.has_begun();
         if self.records.has_all(needs.by_ref().take(1), true)? || !stall.go_on(self.now.steady) {
-            *stall = Stall::default();
+            stall.advance();
             return Ok(false);
         }
         if !has_begun {

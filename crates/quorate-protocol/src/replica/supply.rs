@@ -256,7 +256,8 @@ impl<S: Storage> Replica<S> {
             }
             Poll::Pending => storage.record(key)?,
         };
-        (fetch.covered, fetch.stall) = (fetch.covered + 1, Stall::default());
+        fetch.covered += 1;
+        fetch.stall.advance();
         let Some(record) = record else {
             return Ok(effort::of_entries(1));
         };

@@ -221,8 +221,23 @@ impl Appender {
         })
     }
 
+    /// Gives the active segment's file space up to `end`. On a full disk the spare makes way.
+    fn allocate(&mut self, end: u64) -> Result<(), CommitError> {
+        let (mode, length) = (FallocateFlags::empty(), end - self.allocated);
+        let reserve =
+            || retry_on_intr(|| fallocate(&self.active.file, mode, self.allocated, length));
+        let mut reserved = reserve();
+        if reserved.is_err() && std::mem::take(&mut self.has_spare) {
+            fs::remove_file(self.state.directory.path.join(SPARE))?;
+            reserved = reserve();
+        }
+        reserved.map_err(|errno| refusal(errno.into()))?;
+        self.allocated = end;
+        Ok(())
+    }
+
     fn write_buffer(&mut self) -> Result<(), CommitError> {
-        let (file, start) = (&self.active.file, self.active.length());
+        let start = self.active.length();
         let end = start + self.buffer.len() as u64;
         if end > MAX_OFFSET {
             return Err(io::Error::other("a commit may have at most 512 MiB").into());
@@ -234,18 +249,15 @@ impl Appender {
                 wanted = (end + zeros).next_multiple_of(PAGE);
                 self.buffer.resize((wanted - start) as usize, 0);
             }
-            let (mode, length) = (FallocateFlags::empty(), wanted - self.allocated);
-            retry_on_intr(|| fallocate(file, mode, self.allocated, length))
-                .map_err(|errno| refusal(errno.into()))?;
-            self.allocated = wanted;
+            self.allocate(wanted)?;
         } else {
             // Writing part of a page that is not cached would read it first.
             let padded = end.next_multiple_of(PAGE).min(self.allocated);
             self.buffer.resize((padded - start) as usize, 0);
         }
         self.written = true;
-        file.write_all_at(&self.buffer, start)?;
-        file.sync_data()?;
+        self.active.file.write_all_at(&self.buffer, start)?;
+        self.active.file.sync_data()?;
         if self.buffer.capacity() > MAX_IDLE_BUFFER {
             self.buffer = Vec::new();
         }

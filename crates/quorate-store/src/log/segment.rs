@@ -230,10 +230,10 @@ impl Segment {
         let mut bytes = vec![0; (end - start) as usize];
         let parts = &mut [IoSliceMut::new(&mut bytes)];
         let cached = match preadv2(&self.file, parts, start, ReadWriteFlags::NOWAIT) {
-            Ok(cached) => cached as u64,
+            Ok(cached @ 1..) => cached as u64,
             Err(Errno::AGAIN) => 0,
-            // Some file systems can't tell. A plain read reports any other error.
-            Err(_) => return self.record(key, location).map(Poll::Ready),
+            // Some file systems can't tell. A plain read reports any other error, or an early end.
+            _ => return self.record(key, location).map(Poll::Ready),
         };
         let Some(missing) = NonZeroU64::new(end - start - cached) else {
             return self.extract(key, location, bytes).map(Poll::Ready);

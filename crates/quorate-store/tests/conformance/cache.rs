@@ -28,3 +28,15 @@ fn a_record_that_is_tried_for_comes_without_a_blocking_read() {
         });
     }
 }
+
+#[test]
+fn a_try_past_the_end_of_a_cut_file_reports_damage() {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let mut store = open(dir.path(), Engine::Log);
+    Model::default().commit(&mut store, &puts(&mut author, [0], 300));
+    for (name, _) in Image::of(dir.path()).data_files() {
+        File::create(dir.path().join(name)).unwrap();
+    }
+    assert!(store.reader.try_record(&key(0)).is_err());
+    assert!(store.reader.damage().is_some());
+}
