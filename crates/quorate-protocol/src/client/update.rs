@@ -291,6 +291,8 @@ impl Updates {
     /// steps that double, and no liar can run the ballots out.
     fn outbid(&mut self, cx: &mut Context<impl Cipher>, rebuff: Rebuff) -> Next {
         self.overruns += u32::from(self.carried.is_some());
+        // Riders that wrote nothing need not learn how their instance ended.
+        self.own.take_if(|_| self.riders.iter().all(|rider| !rider.wrote));
         self.rebuffs = if rebuff.proven == 0 { self.rebuffs + 1 } else { 0 };
         let stride = MILLISECOND << (2 * self.rebuffs).min(36);
         let reach = self.ballot.map_or(0, |ballot| ballot.time).saturating_add(stride);

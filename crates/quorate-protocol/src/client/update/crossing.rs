@@ -91,7 +91,9 @@ impl Updates {
             .max_by_key(|(stamp, _)| *stamp)?;
         let version = generations.carried(&highest.version);
         let first = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
-        if has_covered {
+        let plaintext = plaintext.clone();
+        // Riders that write nothing have read the value that is carried, once that is saved.
+        if has_covered || self.evaluate(cx, Some(plaintext)).is_none() {
             self.stake(cx, instance, &first);
         }
         Some(self.send(cx, Some(instance), first))
