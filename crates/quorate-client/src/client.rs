@@ -54,6 +54,7 @@ pub struct Client {
 
 struct Shared {
     access: Access,
+    options: Options,
     namer: Namer,
     link: Link,
 }
@@ -89,10 +90,19 @@ impl Client {
         let (timeout, longest) = (options.timeout, options.longest());
         let shared = Shared {
             access: access.clone(),
+            options: options.clone(),
             namer: Namer::new(&access.secrets),
             link: driver::spawn(map, access, options, decree)?,
         };
         Ok(Self { shared: Arc::new(shared), timeout, longest })
+    }
+
+    /// A client like it, with a thread and sessions of its own.
+    pub(crate) fn sibling(&self) -> Result<Self, OpenError> {
+        let (options, decree) = (self.shared.options.clone(), self.rotation());
+        let Self { shared, .. } =
+            Self::knowing(self.map(), self.access(), options, decree.as_ref())?;
+        Ok(Self { shared, ..*self })
     }
 
     /// A clone whose operations have another timeout, which holds even for an update in a line.

@@ -9,8 +9,6 @@ use crate::lanes::Lanes;
 use crate::window::{MAX_BYTES, Window};
 use crate::{Client, Entry, Error, Pending};
 
-const QUEUED_PUTS: usize = 2048;
-
 /// Puts many keys, about as fast as the cluster takes them. Its methods block this thread.
 ///
 /// ```
@@ -51,7 +49,7 @@ impl Loader {
         Self {
             client: client.clone(),
             lanes: Lanes::to_all_groups(client),
-            window: Window::new(QUEUED_PUTS),
+            window: Window::new(),
             running: VecDeque::new(),
             names: HashSet::new(),
             bytes: 0,

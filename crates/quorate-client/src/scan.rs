@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_channel::mpsc::Receiver;
@@ -17,17 +18,15 @@ use quorate_protocol::record::Id;
 use crate::Client;
 use crate::envelope::Envelope;
 use crate::error::{Error, Reason};
+use crate::lanes::Lanes;
 use crate::lister::{Listed, Lister};
 use crate::pending::{Finish, Pending};
+use crate::window::{MAX_BYTES, Window};
 
 /// Just under what a table of a million places holds.
 const DEFAULT_MAX_IDS: usize = 900_000;
 /// How many ids, and an eighth, a member may list beyond what an honest one is known to have.
 const SLACK: u64 = 1 << 16;
-/// The reads in flight aim at this many bytes, judging by the largest recent value. Ids are
-/// hashes, so large values don't come in runs.
-const WINDOW_BYTES: usize = 16 << 20;
-const MAX_WINDOW: usize = 4096;
 /// How far a rotation runs ahead of a key that is still waiting its turn among other updates.
 const CARRY_AHEAD: usize = 1 << 18;
 
@@ -100,7 +99,7 @@ pub struct Scan {
     /// Leaves out what `group` has done.
     position: ScanPosition,
     max_ids: usize,
-    /// Decays, and sizes the window.
+    /// Decays, and bounds the window. Ids are hashes, so large values don't come in runs.
     largest: usize,
     group: Option<Group>,
     /// Whether it carries each key into the current generation, instead of only reading it.
@@ -108,6 +107,8 @@ pub struct Scan {
 }
 
 type Plaintext = Option<Vec<u8>>;
+/// A read, with its number and its start.
+type Running = Join<Ready<(u64, Instant)>, Pending<Plaintext>>;
 
 /// The part of a scan that lies in one group.
 struct Group {
@@ -119,8 +120,10 @@ struct Group {
     /// The last id that is done with, and how many are.
     last: Option<Id>,
     done: u64,
-    /// The reads of the next ids, each with its number.
-    running: FuturesUnordered<Join<Ready<u64>, Pending<Plaintext>>>,
+    lanes: Lanes,
+    window: Window,
+    /// The reads of the next ids.
+    running: FuturesUnordered<Running>,
     finished: BTreeMap<u64, Result<Plaintext, Error>>,
 }
 
@@ -180,6 +183,8 @@ impl Scan {
             ids: VecDeque::new(),
             last: None,
             done: 0,
+            lanes: Lanes::to_one_group(&self.client),
+            window: Window::new(),
             running: FuturesUnordered::new(),
             finished: BTreeMap::new(),
         })
@@ -193,7 +198,7 @@ impl Scan {
                 continue;
             };
             let (client, carries) = (&self.client, self.carries);
-            match ready!(group.poll_step(client, &mut self.largest, carries, context)) {
+            match ready!(group.poll_step(&mut self.largest, carries, context)) {
                 Step::Read(id, read) => {
                     let entry = read.and_then(|read| entry(client, id, read, carries));
                     let entry = entry.inspect_err(|_| {
@@ -248,7 +253,6 @@ impl Group {
 
     fn poll_step(
         &mut self,
-        client: &Client,
         largest: &mut usize,
         carries: bool,
         context: &mut Context<'_>,
@@ -257,7 +261,7 @@ impl Group {
             if let Some(read) = self.finished.remove(&self.done) {
                 return Poll::Ready(Step::Read(self.ids[0], read));
             }
-            let window = (WINDOW_BYTES / (*largest).max(1)).clamp(1, MAX_WINDOW);
+            let window = (MAX_BYTES / (*largest).max(1)).clamp(1, self.window.size());
             // A rotation keeps no values, so only its unfinished reads count against the window.
             let ahead =
                 if carries { CARRY_AHEAD.min(self.finished.len() + window) } else { window };
@@ -271,11 +275,15 @@ impl Group {
                 // An update carries its key over, even if it writes nothing.
                 let operation =
                     if carries { Operation::Update(Box::new(|_| None)) } else { Operation::Get };
-                let pending = client.submit(self.ids[index], operation, 0, Finish::plaintext());
-                self.running.push(join(future::ready(self.done + index as u64), pending));
+                let (id, began) = (self.ids[index], Instant::now());
+                let pending = self.lanes.next(|| id).submit(id, operation, 0, Finish::plaintext());
+                self.running.push(join(future::ready((self.done + index as u64, began)), pending));
             }
             let next = ready!(self.running.poll_next_unpin(context));
-            let (number, mut read) = next.expect("the next id's read is running");
+            let ((number, began), mut read) = next.expect("the next id's read is running");
+            if read.is_ok() {
+                self.window.ended(began, Instant::now());
+            }
             let plaintext = read.as_mut().ok().and_then(Option::as_mut);
             *largest = plaintext.as_ref().map_or(0, |p| p.len()).max(*largest - *largest / 16);
             if let Some(plaintext) = plaintext.filter(|_| carries) {

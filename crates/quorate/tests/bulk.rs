@@ -150,6 +150,17 @@ fn import_takes_files_as_people_save_them_and_resumes_after_a_mistake() {
 }
 
 #[test]
+fn the_last_line_of_a_key_wins_in_an_import_that_takes_several_clients() {
+    let cluster = TestCluster::start(1);
+    let here = cluster.dir.path();
+    let line = |n| format!("{{\"key\":\"{}\",\"value\":\"{n}\"}}\n", n % 333);
+    fs::write(here.join("in.jsonl"), (0..12_000).map(line).collect::<String>()).unwrap();
+    assert_eq!(succeeds(quorate(&cluster, here, "import in.jsonl --json")), "{\"keys\":12000}\n");
+    let last = |n: usize| ((n % 333).to_string().into(), n.to_string().into());
+    assert!(contents(&cluster) == (12_000 - 333..12_000).map(last).collect());
+}
+
+#[test]
 fn an_interrupted_backup_resumes_and_restores_into_a_new_cluster() {
     let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
     let (expected, here) = (fill(&old), new.dir.path());
@@ -173,6 +184,10 @@ fn an_interrupted_backup_resumes_and_restores_into_a_new_cluster() {
 
     fails(quorate(&new, here, "restore b --identity other"), "manifest.age");
     fails(quorate(&new, here, "restore b --identity key.pub"), "AGE-SECRET-KEY");
+    let secret = fs::read_to_string(here.join("key")).unwrap();
+    let pasted = quorate(&new, here, &format!("restore b --identity {}", secret.trim()));
+    assert!(!String::from_utf8_lossy(&pasted.stderr).contains(secret.trim()));
+    fails(pasted, "not the key");
     let second = here.join("b/part-000002.age");
     let intact = fs::read(&second).unwrap();
     fs::copy(here.join("b/part-000001.age"), &second).unwrap();

@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::sync_channel;
 use std::time::{Duration, Instant};
 
 use age::secrecy::ExposeSecret;
@@ -17,7 +18,8 @@ use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
 use super::checkpoint::Checkpoint;
-use super::{Progress, lines};
+use super::lines::MAX_LINE;
+use super::{Progress, lines, report};
 use crate::output::note;
 
 pub(super) const FORMAT: u32 = 1;
@@ -54,6 +56,9 @@ pub(super) fn read_file(path: &Path) -> Result<Vec<u8>> {
 
 /// The one key in a file of age's, which may have comments too.
 pub(super) fn read_key_line(path: &Path) -> Result<String> {
+    // An error would quote the path, and so log the secret.
+    let is_key = ["AGE-SECRET-KEY-", "age1"].iter().any(|k| path.to_string_lossy().starts_with(k));
+    ensure!(!is_key || path.exists(), "give the path of a file that holds the key, not the key");
     let bytes = read_file(path)?;
     let text = String::from_utf8_lossy(&bytes);
     let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
@@ -101,7 +106,7 @@ struct State {
 }
 
 impl Backup {
-    pub(super) fn run(self, client: &Client) -> Result<()> {
+    pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
         let directory = &self.directory;
         let key = read_key_line(&self.recipient)?;
         let recipient: age::pq::Recipient = key.parse().map_err(|_| {
@@ -125,34 +130,45 @@ impl Backup {
         checkpoint.save(&state)?;
 
         let (mut scan, progress) = (client.scan_from(state.position.clone()), Progress::new());
-        let mut ended = None;
-        while ended.is_none() {
-            let (mut part, begun) = (Vec::new(), Instant::now());
-            while ended.is_none() && part.len() < PART_BYTES && begun.elapsed() < PART_TIME {
-                match scan.wait_next() {
-                    Some(Ok(Entry { name, value })) => {
-                        part.extend(lines::encode(name, Some(value)));
-                        progress.update(state.keys, || scan.position().progress());
-                        state.keys += 1;
-                    }
-                    other => ended = Some(other.transpose()),
-                }
-            }
+        let (mut ended, mut keys) = (None, state.keys);
+        let mut save = |(part, position, keys): (Vec<u8>, ScanPosition, u64)| {
             if !part.is_empty() {
                 let path = part_path(directory, state.parts.len());
                 state.parts.push(write_encrypted(&path, &recipient, &part)?);
             }
-            state.position = scan.position();
-            checkpoint.save(&state)?;
-        }
+            (state.position, state.keys) = (position, keys);
+            checkpoint.save(&state)
+        };
+        // Each part is encrypted and written while the next is read.
+        std::thread::scope(|scope| {
+            let (writer, parts) = sync_channel(0);
+            let written = scope.spawn(|| parts.into_iter().try_for_each(&mut save));
+            while ended.is_none() {
+                let (mut part, begun) = (Vec::with_capacity(PART_BYTES + MAX_LINE), Instant::now());
+                while ended.is_none() && part.len() < PART_BYTES && begun.elapsed() < PART_TIME {
+                    match scan.wait_next() {
+                        Some(Ok(Entry { name, value })) => {
+                            part.extend(lines::encode(name, Some(value)));
+                            progress.update(keys, || scan.position().progress());
+                            keys += 1;
+                        }
+                        other => ended = Some(other.transpose()),
+                    }
+                }
+                if writer.send((part, scan.position(), keys)).is_err() {
+                    break;
+                }
+            }
+            drop(writer);
+            written.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })?;
         drop(progress);
         ended.transpose().context("the backup is incomplete; run the command again to go on")?;
 
         let manifest = Manifest { format: FORMAT, keys: state.keys, parts: state.parts };
         write_encrypted(&directory.join(MANIFEST), &recipient, &serde_json::to_vec(&manifest)?)?;
         checkpoint.remove()?;
-        note(format_args!("Backed up {} keys to {directory:?}.", manifest.keys));
-        Ok(())
+        report(json, keys, format_args!("Backed up {keys} keys to {directory:?}."))
     }
 }
 
@@ -163,7 +179,7 @@ fn write_encrypted(
     plaintext: &[u8],
 ) -> Result<String> {
     let encryptor = age::Encryptor::with_recipients(std::iter::once(recipient))?;
-    let mut writer = encryptor.wrap_output(Vec::new())?;
+    let mut writer = encryptor.wrap_output(Vec::with_capacity(plaintext.len() + (64 << 10)))?;
     writer.write_all(plaintext)?;
     let encrypted = writer.finish()?;
     quorate_files::replace(path, &encrypted)?;

@@ -11,8 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::{Client, Entry, ScanPosition};
 
 use super::checkpoint::Checkpoint;
-use super::{Progress, lines};
-use crate::output::note;
+use super::{Progress, lines, report};
 
 /// Print the name of every key, in no useful order
 #[derive(Debug, clap::Args)]
@@ -75,7 +74,7 @@ struct State {
 }
 
 impl Export {
-    pub(super) fn run(self, client: &Client) -> Result<()> {
+    pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
         let Self { file } = self;
         if file == Path::new("-") {
             return print(client, |entry| lines::encode(entry.name, Some(entry.value)));
@@ -109,8 +108,7 @@ impl Export {
         quorate_files::rename_new(&partial, &file)
             .with_context(|| format!("can't create {file:?}"))?;
         checkpoint.remove()?;
-        note(format_args!("Exported {keys} keys to {file:?}."));
-        Ok(())
+        report(json, keys, format_args!("Exported {keys} keys to {file:?}."))
     }
 }
 

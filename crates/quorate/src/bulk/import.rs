@@ -6,12 +6,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_client::Client;
+use quorate_client::{Client, Loader};
 use sha2::{Digest, Sha256};
 
 use super::checkpoint::Checkpoint;
-use super::loader::Loader;
-use super::{Progress, lines};
+use super::{Progress, WRITE_FAILED, lines, report};
 use crate::output::note;
 
 /// Put each key and value of a JSON Lines file. Run it again to resume
@@ -52,7 +51,7 @@ impl Input {
     /// Opens the file after the lines that `saved` covers, or at its start if they have changed.
     fn resume(path: &Path, saved: Option<State>) -> std::io::Result<Self> {
         let mut input = Self::open(path)?;
-        let Some(saved) = saved else { return Ok(input) };
+        let Some(saved) = saved.filter(|saved| saved.lines > 0) else { return Ok(input) };
         while input.lines < saved.lines && input.read()? {
             input.count();
         }
@@ -80,7 +79,7 @@ impl Input {
 }
 
 impl Import {
-    pub(super) fn run(self, client: &Client) -> Result<()> {
+    pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
         let file = &self.file;
         let unreadable = || format!("can't read {file:?}");
         let (mut input, mut checkpoint) = if file == Path::new("-") {
@@ -102,7 +101,7 @@ impl Import {
         while input.read().with_context(unreadable)? {
             let entry = lines::decode(&input.line);
             if entry.is_err() || checkpoint.as_ref().is_some_and(Checkpoint::is_due) {
-                loader.drain()?;
+                loader.drain().context(WRITE_FAILED)?;
                 checkpoint
                     .as_mut()
                     .map(|checkpoint| checkpoint.save(&input.state()))
@@ -112,15 +111,14 @@ impl Import {
             if let Some(entry) =
                 entry.with_context(|| format!("{}:{}", file.display(), input.lines))?
             {
-                loader.put(entry)?;
+                loader.put(entry).context(WRITE_FAILED)?;
                 progress.update(keys, || input.bytes as f64 / length as f64);
                 keys += 1;
             }
         }
-        loader.drain()?;
+        loader.drain().context(WRITE_FAILED)?;
         drop(progress);
         checkpoint.map(Checkpoint::remove).transpose()?;
-        note(format_args!("Imported {keys} keys."));
-        Ok(())
+        report(json, keys, format_args!("Imported {keys} keys."))
     }
 }

@@ -46,7 +46,10 @@ pub(super) fn decode(line: &[u8]) -> Result<Option<Entry>> {
     if line.is_empty() {
         return Ok(None);
     }
-    ensure!(line.trim_ascii_start().starts_with('{'), "expected a JSON object");
+    ensure!(
+        line.trim_ascii_start().starts_with('{'),
+        r#"expected a JSON object on each line, such as {{"key":"k","value":"v"}}"#
+    );
     let line: Line = serde_json::from_str(line).map_err(|error| {
         let (message, column) = (error.to_string(), error.column());
         let cause = message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause);

@@ -5,15 +5,18 @@ mod checkpoint;
 mod export;
 mod import;
 mod lines;
-mod loader;
 mod restore;
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use quorate_client::Client;
 
 use crate::cli::Global;
+use crate::output::{note, say};
+
+const WRITE_FAILED: &str = "a write failed; run the command again to go on";
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
@@ -30,13 +33,22 @@ impl Command {
         let client = || anyhow::Ok(Client::open(global.config()?)?);
         match self {
             Self::List(list) => list.run(&client()?, global.json),
-            Self::Export(export) => export.run(&client()?),
-            Self::Import(import) => import.run(&client()?),
+            Self::Export(export) => export.run(&client()?, global.json),
+            Self::Import(import) => import.run(&client()?, global.json),
             Self::BackupKey(key) => key.run(),
-            Self::Backup(backup) => backup.run(&client()?),
-            Self::Restore(restore) => restore.run(&client()?),
+            Self::Backup(backup) => backup.run(&client()?, global.json),
+            Self::Restore(restore) => restore.run(&client()?, global.json),
         }
     }
+}
+
+/// Says that a command has finished, and how many keys it moved.
+fn report(json: bool, keys: u64, text: impl Display) -> anyhow::Result<()> {
+    if json {
+        return Ok(say(serde_json::json!({ "keys": keys }))?);
+    }
+    note(text);
+    Ok(())
 }
 
 /// A progress bar on standard error, if that is a terminal.

@@ -5,13 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_client::Client;
+use quorate_client::{Client, Loader};
 
 use super::backup::{FORMAT, MANIFEST, Manifest, hash, part_path, read_file, read_key_line};
 use super::checkpoint::Checkpoint;
-use super::loader::Loader;
-use super::{Progress, lines};
-use crate::output::note;
+use super::{Progress, WRITE_FAILED, lines, report};
 
 /// Put each key and value of a backup, into any cluster. Run it again to resume
 #[derive(Debug, clap::Args)]
@@ -39,7 +37,7 @@ struct State {
 }
 
 impl Restore {
-    pub(super) fn run(self, client: &Client) -> Result<()> {
+    pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
         let directory = &self.directory;
         let identity: age::pq::Identity = read_key_line(&self.identity)?.parse().map_err(|_| {
             anyhow!("{:?} is not an age key that starts with `AGE-SECRET-KEY-PQ-`", self.identity)
@@ -72,19 +70,18 @@ impl Restore {
                 if let Some(entry) =
                     entry.with_context(|| format!("{}:{number}", path.display()))?
                 {
-                    loader.put(entry)?;
+                    loader.put(entry).context(WRITE_FAILED)?;
                     progress.update(state.keys, || state.keys as f64 / manifest.keys as f64);
                     state.keys += 1;
                 }
             }
-            loader.drain()?;
+            loader.drain().context(WRITE_FAILED)?;
             state.parts += 1;
             checkpoint.save(&state)?;
         }
         drop(progress);
         checkpoint.remove()?;
-        note(format_args!("Restored {} keys.", state.keys));
-        Ok(())
+        report(json, state.keys, format_args!("Restored {} keys.", state.keys))
     }
 }
 

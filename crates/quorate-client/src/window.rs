@@ -1,0 +1,70 @@
+//! How many operations a long job keeps in flight.
+//!
+//! It takes as many as fill the round trips at its present rate, and a fixed number more. Only
+//! those wait in queues, which is where they delay other clients, so distance costs it no speed and
+//! a busy cluster slows it down.
+
+use std::time::{Duration, Instant};
+
+/// How many operations may wait in queues.
+const QUEUED: usize = 1024;
+const MAX_OPERATIONS: usize = 1 << 15;
+/// The operations in flight aim at this many bytes, judging by the largest recent value.
+pub(crate) const MAX_BYTES: usize = 16 << 20;
+
+pub(crate) struct Window {
+    size: usize,
+    /// The least time that an operation has taken.
+    fastest: Duration,
+    /// When this round began, and how many operations have ended in it.
+    began: Instant,
+    ended: usize,
+}
+
+impl Window {
+    pub(crate) fn new() -> Self {
+        Self { size: QUEUED, fastest: Duration::MAX, began: Instant::now(), ended: 0 }
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        self.size
+    }
+
+    /// Notes that an operation has succeeded.
+    pub(crate) fn ended(&mut self, began: Instant, now: Instant) {
+        self.fastest = self.fastest.min(now - began);
+        self.ended += 1;
+        if self.ended >= self.size {
+            let round = (now - self.began).max(self.fastest);
+            let travelling = self.ended as f64 * self.fastest.div_duration_f64(round);
+            self.size = (travelling as usize + QUEUED).min(MAX_OPERATIONS);
+            (self.began, self.ended) = (now, 0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The size that it settles at, if the cluster is so far away and serves so many a millisecond.
+    fn settled(round_trip_ms: u64, rate: usize) -> usize {
+        let mut window = Window::new();
+        let (mut now, round_trip) = (window.began, Duration::from_millis(round_trip_ms));
+        window.ended(now, now + round_trip);
+        for _ in 0..200 {
+            let (began, size) = (now, window.size());
+            now += round_trip.max(Duration::from_micros((1000 * size / rate) as u64));
+            (0..size).for_each(|_| window.ended(began, now));
+        }
+        window.size()
+    }
+
+    #[test]
+    fn it_fills_the_round_trip_and_queues_no_more_than_it_may() {
+        assert!(settled(1, 100).abs_diff(100 + QUEUED) < 20);
+        assert!(settled(100, 100).abs_diff(10_000 + QUEUED) < 100);
+        assert!(settled(100, 10).abs_diff(1000 + QUEUED) < 20);
+        assert_eq!(settled(1000, 1000), MAX_OPERATIONS);
+    }
+}
