@@ -89,5 +89,5 @@ These are in [the threat model](../docs/threat-model.md).
 - Sizes are not padded, so deletes can usually be told from puts.
 - The map is public, since a retired server learns of its retirement with no credential.
 - A testimony names a stamp with no writer's signature. Adding one would not stop a liar from claiming a new incarnation.
-- Repair recognises fingerprints across keys, which allows a multi-target search of about 2^67 hashes.
+- Repair recognises the fingerprints of recent batches across namespaces, which allows a short multi-target search.
 - `rand::rng()` is not reseeded after a fork.

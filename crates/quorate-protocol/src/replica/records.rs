@@ -46,8 +46,9 @@ pub(super) struct Records<S> {
     fresh: Table<Key, Held>,
     landed: VecDeque<(Micros, Held)>,
     /// The versions that some fingerprints stand for. A fingerprint covers its key and version, so
-    /// these never go out of date, and the index says which of them is current.
-    versions: Vec<Option<(Fingerprint, Version)>>,
+    /// these never go out of date, and the index says which of them is current. The key is kept too,
+    /// or a writer could search for a fingerprint that any record of another namespace has.
+    versions: Vec<Option<(Fingerprint, Key, Version)>>,
 }
 
 impl<S: Storage> Records<S> {
@@ -84,7 +85,7 @@ impl<S: Storage> Records<S> {
             return Ok(Some(Version::ABSENT));
         };
         let known = self.versions[place(&current)];
-        Ok(known.filter(|(fingerprint, _)| *fingerprint == current).map(|(_, version)| version))
+        Ok(known.filter(|known| (known.0, known.1) == (current, *key)).map(|(.., version)| version))
     }
 
     fn try_record(&self, key: &Key, may_load: bool) -> Result<Poll<Option<Record>>, Damaged> {
@@ -117,7 +118,7 @@ impl<S: Storage> Records<S> {
         if let Some((fingerprint, record)) = before.zip(record)
             && self.storage.fingerprint(key)? == before
         {
-            self.versions[place(&fingerprint)] = Some((fingerprint, record.version));
+            self.versions[place(&fingerprint)] = Some((fingerprint, *key, record.version));
         }
         Ok(true)
     }
