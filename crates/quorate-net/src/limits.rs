@@ -38,7 +38,7 @@ impl Default for Limits {
             first_frame: 8 << 10,
             requests_per_turn: 128,
             total_requests_per_turn: 1024,
-            crowd_per_turn: 64,
+            crowd_per_turn: 16,
             pause_output: 2 << 20,
             max_output: 256 << 20,
             max_buffered: 1 << 30,

@@ -2,7 +2,7 @@
 //!
 //! | File | Its job |
 //! |---|---|
-//! | `read`, `sightings` | get |
+//! | `read`, `sightings`, `contended` | get |
 //! | `probe` | The first round of a put |
 //! | `update`, `prepare` | compare-and-swap and update |
 //! | `carry` | Following a rotation of the data key |
@@ -12,6 +12,7 @@
 
 mod api;
 mod carry;
+mod contended;
 mod context;
 mod jobs;
 mod links;
@@ -41,6 +42,7 @@ use crate::table::{Table, table};
 use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
 use crate::wire::{Reply, Request, RequestId};
+use contended::Contended;
 use context::{Ballots, Context};
 use jobs::{Job, JobId, Jobs, News, Patience};
 use links::{Links, Session};
@@ -48,7 +50,6 @@ use prepare::Prepare;
 use probe::Probe;
 use read::Read;
 use round::Round;
-use sightings::Sightings;
 use task::{Question, Task};
 use update::{Next, Updates};
 use write::Write;
@@ -74,6 +75,7 @@ pub struct Client<C> {
     next_timeout: Micros,
     /// Reads that have not left yet, which later gets may join.
     unsent_reads: Table<Id, RequestId>,
+    contended: Contended,
     updates: Table<Id, Updates>,
     /// Keys whose updates may need to be started.
     stirred: Vec<Id>,
@@ -108,6 +110,7 @@ impl<C: Cipher> Client<C> {
             last_request: 0,
             next_timeout: Micros::MAX,
             unsent_reads: table(seed),
+            contended: Contended::new(seed),
             updates: table(seed),
             stirred: Vec::new(),
             with_votes: Vec::new(),
@@ -276,10 +279,11 @@ impl<C: Cipher> Client<C> {
     }
 
     fn start_read(&mut self, jobs: Vec<JobId>, id: Id) -> RequestId {
+        let is_contended = self.contended.contains(self.cx.now.steady, &id);
         self.last_request += 1;
         self.cx.time_reserves(self.last_request, id);
         self.start(self.cx.group_of(&id), |cx, round| {
-            Question::Read(Read::new(jobs, Sightings::new(cx, id, round.group), round.seats.len()))
+            Question::Read(Read::new(cx, jobs, id, is_contended, round))
         })
     }
 
@@ -291,9 +295,9 @@ impl<C: Cipher> Client<C> {
         self.start(self.cx.group_of(&id), |_, _| Question::Probe(probe));
     }
 
-    fn start_prepare(&mut self, job: JobId, request: crate::wire::Prepare) {
+    fn start_prepare(&mut self, job: JobId, request: crate::wire::Prepare, may_yield: bool) {
         self.start(self.cx.group_of(&request.id), |cx, round| {
-            Question::Prepare(Box::new(Prepare::new(cx, job, request, round)))
+            Question::Prepare(Box::new(Prepare::new(cx, job, request, may_yield, round)))
         });
     }
 
@@ -321,6 +325,11 @@ impl<C: Cipher> Client<C> {
         if progress == Progress::Finished {
             if let Question::Write(write) = &task.question {
                 self.cx.outbox.finished(task.round.group, write.items());
+            }
+            if let Question::Read(read) = &task.question
+                && let Some(id) = read.raced()
+            {
+                self.contended.insert(self.cx.now.steady, id);
             }
             self.tasks.remove(&request);
             return;
@@ -412,7 +421,9 @@ impl<C: Cipher> Client<C> {
     fn take_step(&mut self, id: Id, next: Next) {
         match next {
             Next::Wait => {}
-            Next::Prepare(job, request) => self.start_prepare(job, request),
+            Next::Prepare { job, request, may_yield } => {
+                self.start_prepare(job, request, may_yield)
+            }
             Next::Read(job) => self.read(job, id),
             Next::Idle => drop(self.updates.remove(&id)),
         }
@@ -453,7 +464,9 @@ impl<C: Cipher> Client<C> {
                     self.start_probe(probe.job, probe.key.id, probe.plaintext)
                 }
                 Question::Prepare(prepare) if !self.cx.jobs.is_open(prepare.job) => {}
-                Question::Prepare(prepare) => self.start_prepare(prepare.job, prepare.request),
+                Question::Prepare(prepare) => {
+                    self.start_prepare(prepare.job, prepare.request, prepare.may_yield)
+                }
                 Question::Write(write) => items.extend(write.into_items()),
             }
         }

@@ -91,6 +91,12 @@ pub(super) struct Prepare {
     asked_for_value: bool,
     /// When 2f+1 had first replied.
     quorate_at: Option<Micros>,
+    /// Whether it may give up its place in line on the word of f members or fewer.
+    pub(super) may_yield: bool,
+    /// When a member was first found to have passed its ballot.
+    passed_at: Option<Micros>,
+    /// How far its ballot was ahead of the clock.
+    lead: Micros,
     /// The members that have said that the line moves, since that was last believed.
     moving: BTreeSet<usize>,
     /// The successor that each member says the pursued base has.
@@ -102,6 +108,7 @@ impl Prepare {
         cx: &Context<impl Cipher>,
         job: JobId,
         request: wire::Prepare,
+        may_yield: bool,
         round: &mut Round,
     ) -> Self {
         round.wide = true;
@@ -114,6 +121,9 @@ impl Prepare {
             stances,
             asked_for_value: false,
             quorate_at: None,
+            may_yield,
+            passed_at: None,
+            lead: request.ballot.time.saturating_sub(cx.now.wall),
             moving: BTreeSet::new(),
             decided: BTreeMap::new(),
         }
@@ -324,6 +334,24 @@ impl Prepare {
         }
     }
 
+    /// Leaves the line if a member has passed its ballot and would take a new one. With f silent it
+    /// could have no quorum, and each such waiter would hold up the line in its turn to learn so.
+    fn yield_place(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        round: &mut Round,
+        outbid: &[Ballot],
+    ) -> Option<Rebuff> {
+        if !self.may_yield
+            || outbid.iter().all(|ballot| ballot.time >= cx.now.wall.saturating_add(self.lead))
+        {
+            return None;
+        }
+        let due = *self.passed_at.get_or_insert(cx.now.steady) + Rebuff::grace(cx, round.group);
+        round.wake = round.wake.min(due);
+        (due <= cx.now.steady).then_some(Rebuff { proven: 0, claimed: 0 })
+    }
+
     fn decide(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Option<News> {
         let found = match self.request.pursuit {
             Some(pursuit) => self.pursue(cx, round.group, pursuit),
@@ -341,7 +369,8 @@ impl Prepare {
         if promises + outbid.len() < cx.quorum() {
             // It is waiting in line, or for the network.
             self.quorate_at = None;
-            return Rebuff::weigh(cx, promises, outbid, false).map(News::Outbid);
+            let yielded = self.yield_place(cx, round, &outbid);
+            return Rebuff::weigh(cx, promises, outbid, false).or(yielded).map(News::Outbid);
         }
         let now = cx.now.steady;
         let since = *self.quorate_at.get_or_insert(now);

@@ -4,14 +4,17 @@ use super::context::Context;
 use super::jobs::{JobId, News};
 use super::round::Round;
 use super::sightings::Sightings;
-use super::{Cipher, Progress};
+use super::{Cipher, Progress, contended};
 use crate::credential::Role;
-use crate::record::{Record, Stamp};
+use crate::record::{Id, Record, Stamp};
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Answer, Request, Want};
 
 /// How often a parked read asks again.
 const PARKED_FOR: Micros = 50 * MILLISECOND;
+
+/// How long a read of a contended key holds out for the first answers of 2f+1 honest members.
+const THOROUGH_FOR: Micros = 250 * MILLISECOND;
 
 pub(super) struct Read {
     /// All began before the first request was sent.
@@ -26,12 +29,31 @@ pub(super) struct Read {
     rounds: usize,
     /// Whether it waits for a writer to carry the key into the current generation.
     is_parked: bool,
+    /// Whether it asks everyone for the whole record: see [`super::contended`].
+    is_contended: bool,
+    began: Micros,
 }
 
 impl Read {
-    pub(super) fn new(jobs: Vec<JobId>, sightings: Sightings, members: usize) -> Self {
-        let (asked, written) = (vec![Want::Fingerprint; members], Vec::new());
-        Self { jobs, sightings, asked, written, volunteered: 0, rounds: 1, is_parked: false }
+    pub(super) fn new(
+        cx: &Context<impl Cipher>,
+        jobs: Vec<JobId>,
+        id: Id,
+        is_contended: bool,
+        round: &mut Round,
+    ) -> Self {
+        round.wide |= is_contended;
+        Self {
+            jobs,
+            sightings: Sightings::new(cx, id, round.group),
+            asked: vec![Want::Fingerprint; round.seats.len()],
+            written: Vec::new(),
+            volunteered: 0,
+            rounds: 1,
+            is_parked: false,
+            is_contended,
+            began: cx.now.steady,
+        }
     }
 
     /// Forgets what a member was asked, so that it can be asked again.
@@ -71,7 +93,7 @@ impl Read {
         let chosen = usize::from(self.sightings.key.id.0[15]) % recruits.len().min(sources);
         for (index, &place) in recruits.iter().enumerate() {
             let want = if needs_value && index == chosen { Want::Value } else { Want::Fingerprint };
-            self.ask(cx, round, place, want);
+            self.ask(cx, round, place, if self.is_contended { Want::Record } else { want });
         }
         true
     }
@@ -101,6 +123,12 @@ impl Read {
         high.into_iter()
             .chain(hopeful)
             .find_map(|(stamp, index)| Some((sightings.proven(cx, index)?, stamp)))
+    }
+
+    /// Whether it has a proven record that 2f+1 are known not to exceed.
+    fn has_target(&mut self, cx: &mut Context<impl Cipher>) -> bool {
+        let target = self.write_back_target(cx);
+        target.is_some_and(|(_, stamp)| self.sightings.at_most(&stamp).count() >= cx.quorum())
     }
 
     fn write_back(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> bool {
@@ -170,6 +198,20 @@ impl Read {
             return Progress::Waiting;
         }
         let has_quorum = self.sightings.answered() >= cx.quorum();
+        let written = self.written.iter().map(|(_, stamp)| *stamp).max();
+        if written.is_some_and(|stamp| self.sightings.at_most(&stamp).count() >= cx.quorum()) {
+            // The honest members' answers to that write-back will end the read, however slow.
+            self.write_back(cx, round);
+            return Progress::Waiting;
+        }
+        // Those answers will name a record that one write-back is sure to settle.
+        if self.is_contended
+            && round.is_waiting()
+            && cx.now.steady < self.began + THOROUGH_FOR
+            && !self.has_target(cx)
+        {
+            return Progress::Waiting;
+        }
         let asked_more = (has_quorum && self.write_back(cx, round))
             || self.widen(cx, round)
             || (has_quorum && self.ask_for_records(cx, round));
@@ -207,19 +249,26 @@ impl Read {
     }
 
     fn unpark(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Progress {
-        let sightings = Sightings::new(cx, self.sightings.key.id, round.group);
-        let fresh = Self::new(std::mem::take(&mut self.jobs), sightings, self.asked.len());
+        let fresh =
+            Self::new(cx, std::mem::take(&mut self.jobs), self.sightings.key.id, false, round);
         *self = Self { rounds: self.rounds, ..fresh };
         round.seats.iter_mut().for_each(|seat| seat.asked = false);
         self.ask_for_records(cx, round);
         Progress::Waiting
     }
 
+    /// Its key, if it had to write back, and was shown more than one record.
+    pub(super) fn raced(&self) -> Option<Id> {
+        let raced =
+            !self.written.is_empty() && self.sightings.shown_whole(contended::LONGEST_VALUE) > 1;
+        raced.then_some(self.sightings.key.id)
+    }
+
     fn finish(&mut self, cx: &mut Context<impl Cipher>, round: &Round, index: usize) {
         cx.counters.read_rounds[self.rounds.min(3) - 1] += 1;
         // Honest replicas differ while a write is under way. That is a fault only if it costs time.
-        let is_harmless =
-            self.rounds == 1 && self.volunteered > 0 && self.sightings.was_shown_whole(index);
+        let is_harmless = self.is_contended
+            || self.rounds == 1 && self.volunteered > 0 && self.sightings.was_shown_whole(index);
         for place in self.sightings.dissenters(index).filter(|_| !is_harmless) {
             cx.link(round.group, place).repute.dissented();
         }

@@ -170,6 +170,13 @@ impl Sightings {
         checked.is_some() || !unchecked.is_empty()
     }
 
+    /// How many candidates of at most this length were shown so.
+    pub(super) fn shown_whole(&self, longest: usize) -> usize {
+        let counts =
+            |&index: &usize| self.was_shown_whole(index) && self.ciphertext(index).len() <= longest;
+        (0..self.candidates.len()).filter(counts).count()
+    }
+
     /// The members whose first answer was another candidate.
     pub(super) fn dissenters(&self, index: usize) -> impl Iterator<Item = usize> {
         let each = self.answers.chunk_by(|a, b| a.0 == b.0);

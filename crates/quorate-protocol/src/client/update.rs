@@ -21,6 +21,9 @@ use crate::record::{Id, Stamp, Version};
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{self, Pursuit, Want};
 
+/// How often in a row liars can send an update to the back of its line.
+const MAX_YIELDS: u32 = 2;
+
 struct Rider {
     job: JobId,
     function: UpdateFn,
@@ -51,7 +54,11 @@ struct Own {
 pub(super) enum Next {
     /// None: one is under way, or its item is in the outbox.
     Wait,
-    Prepare(JobId, wire::Prepare),
+    Prepare {
+        job: JobId,
+        request: wire::Prepare,
+        may_yield: bool,
+    },
     Read(JobId),
     /// No update of the key is left.
     Idle,
@@ -150,10 +157,8 @@ impl Updates {
         let pursuit = self.own.as_ref().map(|own| own.pursuit);
         let want = if pursuit.is_some() { Want::Record } else { Want::Fingerprint };
         let turn = turn.try_into().unwrap_or(u32::MAX);
-        Next::Prepare(
-            self.begin_step(cx),
-            wire::Prepare { id: self.id, ballot, want, turn, pursuit },
-        )
+        let request = wire::Prepare { id: self.id, ballot, want, turn, pursuit };
+        Next::Prepare { job: self.begin_step(cx), request, may_yield: self.rebuffs < MAX_YIELDS }
     }
 
     /// Applies the riders' functions in order. Returns the result if any of them wrote.

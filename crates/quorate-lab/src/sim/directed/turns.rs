@@ -3,7 +3,7 @@
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use super::{A, ALL, B, C, D, L};
-use crate::sim::user::Kind::{Swap, Update};
+use crate::sim::user::Kind::{Get, Swap, Update};
 use crate::sim::world::World;
 
 /// A and a liar say that they accepted a proposal, which then loses.
@@ -75,4 +75,24 @@ pub fn pursuit_on_an_idle_key(world: &mut World) {
     (0..2).for_each(|_| world.perform(1, Update, 0, ALL));
     world.run_for(SECOND);
     world.talk(0, ALL);
+}
+
+/// A gives its turn to the newest of a crowd, so the others have no quorum past a silent liar. They
+/// must all learn so at once, and not each in its own turn.
+pub fn crowd_out_of_order(world: &mut World) {
+    const CROWD: usize = 40;
+    world.plan.short_turns = false;
+    world.turn_liar(L, "silent");
+    (world.users.len()..CROWD).for_each(|_| world.add_user());
+    (0..CROWD).for_each(|user| world.begin(user, Get, 0));
+    world.pause();
+    for user in 0..CROWD {
+        world.begin(user, Update, 0);
+        world.exchange(user, &[]);
+    }
+    world.exchange(CROWD - 1, &[A]);
+    world.network.release(&mut world.env, |_, _| true);
+    world.run_for(300 * MILLISECOND);
+    let waiting = world.users.iter().filter(|user| !user.is_idle()).count();
+    world.expect(waiting == 0, &format!("{waiting} updates still wait"));
 }
