@@ -1,13 +1,15 @@
 //! How many operations a long job keeps in flight.
 //!
-//! It takes as many as fill the round trips at its present rate, and a fixed number more. Only
-//! those wait in queues, which is where they delay other clients, so distance costs it no speed and
-//! a busy cluster slows it down.
+//! It takes as many as fill the round trips at its present rate, and few enough more that they
+//! wait in queues for only some milliseconds, since that is where they delay other clients. So
+//! distance costs it little speed, and a busy cluster slows it down.
 
 use std::time::{Duration, Instant};
 
-/// How many operations may wait in queues.
-const QUEUED: usize = 1024;
+/// Operations may take this much longer than the fastest did, and a quarter of that one's time.
+const DELAY: Duration = Duration::from_millis(3);
+/// And so many more may be in flight, however slow the cluster is.
+const MIN_OPERATIONS: usize = 256;
 const MAX_OPERATIONS: usize = 1 << 15;
 /// The operations in flight aim at this many bytes, judging by the largest recent value.
 pub(crate) const MAX_BYTES: usize = 16 << 20;
@@ -23,7 +25,7 @@ pub(crate) struct Window {
 
 impl Window {
     pub(crate) fn new() -> Self {
-        Self { size: QUEUED, fastest: Duration::MAX, began: Instant::now(), ended: 0 }
+        Self { size: MIN_OPERATIONS, fastest: Duration::MAX, began: Instant::now(), ended: 0 }
     }
 
     pub(crate) fn size(&self) -> usize {
@@ -35,9 +37,11 @@ impl Window {
         self.fastest = self.fastest.min(now - began);
         self.ended += 1;
         if self.ended >= self.size {
-            let round = (now - self.began).max(self.fastest);
-            let travelling = self.ended as f64 * self.fastest.div_duration_f64(round);
-            self.size = (travelling as usize + QUEUED).min(MAX_OPERATIONS);
+            let (round, allowed) =
+                ((now - self.began).max(self.fastest), self.fastest * 5 / 4 + DELAY);
+            let growth = allowed.div_duration_f64(round).min(2.0);
+            self.size =
+                ((self.ended as f64 * growth) as usize + MIN_OPERATIONS).min(MAX_OPERATIONS);
             (self.began, self.ended) = (now, 0);
         }
     }
@@ -62,9 +66,9 @@ mod tests {
 
     #[test]
     fn it_fills_the_round_trip_and_queues_no_more_than_it_may() {
-        assert!(settled(1, 100).abs_diff(100 + QUEUED) < 20);
-        assert!(settled(100, 100).abs_diff(10_000 + QUEUED) < 100);
-        assert!(settled(100, 10).abs_diff(1000 + QUEUED) < 20);
+        assert!(settled(4, 100).abs_diff(800 + MIN_OPERATIONS) < 20);
+        assert!(settled(100, 100).abs_diff(12_800 + MIN_OPERATIONS) < 100);
+        assert!(settled(4, 10).abs_diff(80 + MIN_OPERATIONS) < 20);
         assert_eq!(settled(1000, 1000), MAX_OPERATIONS);
     }
 }

@@ -23,7 +23,7 @@ const DEFAULT_TURN: Micros = 100 * MILLISECOND;
 const MAX_SUPERSEDED_BYTES: usize = 64 << 20;
 const MAX_LIVE_BYTES: usize = 64 << 20;
 const MAX_SUITORS: usize = 1 << 17;
-const MAX_IDLE_LINES: usize = 1 << 18;
+const MAX_IDLE_LINES: usize = 1 << 16;
 /// A promise shows all of a key's live proposals, so none is built on once they weigh this much.
 const MAX_CHAIN_BYTES: usize = 256 << 10;
 

@@ -93,6 +93,8 @@ impl Line {
                 return Some(self.turn_ends);
             }
         }
+        // An emptied tree keeps a node, which is many times the size of the rest of a line.
+        self.waiting = BTreeMap::new();
         None
     }
 

@@ -1,9 +1,10 @@
 //! Lists a namespace's ids for a client. The other side is [`crate::listing`].
 //!
 //! All listings together get one page of the feed a millisecond, so live traffic never waits for
-//! more than a page. A reply gathers several pages, so that distance does not set the pace.
+//! more than a page. Namespaces take turns, so that none can crowd out another. A reply gathers
+//! several pages, so that distance does not set the pace.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{Outcome, Replica, SessionId};
 use crate::map::{SlotSet, slot};
@@ -13,22 +14,25 @@ use crate::time::{MILLISECOND, Micros};
 use crate::wire::{FRAME_BUDGET, Refusal, Reply, RequestId};
 
 const PAGE_INTERVAL: Micros = MILLISECOND;
-/// The most pages in a reply. Listings that wait together share them.
+/// The most pages in a reply. A namespace's listings that wait together share them.
 const PAGES: usize = 16;
 /// A reply ends once it has this many ids.
 const REPLY_IDS: usize = FRAME_BUDGET / 2 / size_of::<Id>();
 
-/// The requests that wait, at most one of each session. Only the first holds any ids.
 #[derive(Default)]
 pub(super) struct Lists {
-    waiting: VecDeque<Asked>,
+    /// The requests that wait. Only a namespace's first holds any ids.
+    waiting: BTreeMap<Namespace, VecDeque<Asked>>,
+    /// The same namespaces, in the order of their turns.
+    turns: VecDeque<Namespace>,
+    /// Those that have a request waiting.
+    sessions: BTreeSet<SessionId>,
     next_page: Micros,
 }
 
 struct Asked {
     session: SessionId,
     request: RequestId,
-    namespace: Namespace,
     slots: SlotSet,
     ids: Vec<Id>,
     pages: usize,
@@ -49,53 +53,65 @@ impl<S: Storage> Replica<S> {
         slots: &SlotSet,
         restart: bool,
     ) -> Outcome {
-        if self.lists.waiting.iter().any(|asked| asked.session == session) {
+        if !self.lists.sessions.insert(session) {
             return Err(Refusal::Overloaded.into());
         }
         if let Some(open) = self.sessions.get(session).filter(|_| restart) {
             open.listed = 0;
         }
         let (slots, ids) = (slots.clone(), Vec::new());
-        self.lists.waiting.push_back(Asked { session, request, namespace, slots, ids, pages: 0 });
+        let queue = self.lists.waiting.entry(namespace).or_insert_with(|| {
+            self.lists.turns.push_back(namespace);
+            VecDeque::new()
+        });
+        queue.push_back(Asked { session, request, slots, ids, pages: 0 });
         Ok(())
     }
 
-    /// Reads a page for the first request, if one is due.
+    /// Reads a page for the next namespace's first request, if one is due.
     pub(super) fn poll_lists(&mut self) {
         while self.lists.next_page <= self.now.steady
-            && let Some(asked) = self.lists.waiting.pop_front()
+            && let Some(namespace) = self.lists.turns.pop_front()
+            && let Some(mut queue) = self.lists.waiting.remove(&namespace)
+            && let Some(mut asked) = queue.pop_front()
         {
-            let (session, request) = (asked.session, asked.request);
-            let outcome = self.list_page(asked);
-            self.conclude(session, request, outcome);
+            let share = PAGES.min(self.tuning.page_records) / (queue.len() + 1);
+            match self.list_page(namespace, &mut asked) {
+                Ok(true) if asked.pages < share && asked.ids.len() < REPLY_IDS => {
+                    queue.push_front(asked);
+                }
+                outcome => {
+                    let Asked { session, request, ids, .. } = asked;
+                    self.lists.sessions.remove(&session);
+                    let reply = |more| Reply::Listed { request, ids, more };
+                    let outcome = outcome.map(|more| self.sessions.reply(session, reply(more)));
+                    self.conclude(session, request, outcome);
+                }
+            }
+            if !queue.is_empty() {
+                self.lists.waiting.insert(namespace, queue);
+                self.lists.turns.push_back(namespace);
+            }
         }
     }
 
-    /// A page counts only if it is read while the replica votes on all of the slots.
-    fn list_page(&mut self, mut asked: Asked) -> Outcome {
+    /// Says whether the feed goes on. A page counts only if it is read while the replica votes on
+    /// all of the slots.
+    fn list_page(&mut self, namespace: Namespace, asked: &mut Asked) -> Outcome<bool> {
         if !self.owned.covers(&asked.slots) {
             return Err(Refusal::Moved.into());
         }
         if !self.state.is_voting() || !self.state.identity.merged.covers(&asked.slots) {
             return Err(Refusal::CatchingUp.into());
         }
-        let Some(open) = self.sessions.get(asked.session) else { return Ok(()) };
+        let open = self.sessions.get(asked.session).ok_or(Refusal::Inapplicable)?;
         self.lists.next_page = self.now.steady + PAGE_INTERVAL;
         let page = self.records.storage.feed(open.listed, self.tuning.page_records)?;
         open.listed = page.next;
         let keys = page.entries.iter().map(|(key, _)| key);
-        let own = keys.filter(|key| key.namespace == asked.namespace).map(|key| key.id);
+        let own = keys.filter(|key| key.namespace == namespace).map(|key| key.id);
         asked.ids.extend(own.filter(|id| asked.slots.contains(slot(id))));
         asked.pages += 1;
-
-        let more = page.next < page.end;
-        let share = PAGES.min(self.tuning.page_records) / (self.lists.waiting.len() + 1);
-        if more && asked.pages < share && asked.ids.len() < REPLY_IDS {
-            self.lists.waiting.push_front(asked);
-        } else {
-            let Asked { session, request, ids, .. } = asked;
-            self.sessions.reply(session, Reply::Listed { request, ids, more });
-        }
-        Ok(())
+        Ok(page.next < page.end)
     }
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use quorate_protocol::batch::Item;
+use quorate_protocol::map::SlotSet;
 use quorate_protocol::proposal::{Ballot, Bid};
 use quorate_protocol::record::{MAX_VALUE, Version};
 use quorate_protocol::replica::{Event, Tuning};
@@ -107,4 +108,17 @@ fn notes_that_nobody_waits_for_keep_no_writer_out() {
         group.run(500 * MILLISECOND);
     }
     assert!(refusals > 0);
+}
+
+#[test]
+fn a_crowd_of_listings_holds_up_no_other_namespace() {
+    let mut group = Group::new();
+    let [crowd, other] = [1, 2].map(|namespace| group.writer(namespace));
+    let mut callers: Vec<Caller> = (0..100).map(|_| crowd.call(&mut group, 0)).collect();
+    callers.push(other.call(&mut group, 0));
+    let list = Request::List { request: 1, slots: SlotSet::from_fn(|_| true), restart: true };
+    callers.iter().for_each(|&caller| group.send(caller, list.clone()));
+    let mut is_served =
+        |caller| group.replies(caller).iter().any(|reply| matches!(reply, Reply::Listed { .. }));
+    assert!(is_served(callers[100]) && !is_served(callers[99]));
 }
