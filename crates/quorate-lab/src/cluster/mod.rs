@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use quorate::dev::{self, Hooks, Launch, NodeInfo};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 
 use self::relay::Relay;
 pub use self::rig::Rig;
@@ -94,8 +94,8 @@ struct Rigging {
     /// A name, or an absolute path.
     attack: String,
     relays: Relays,
-    /// Runs the relays, if there are any.
-    runtime: Option<Runtime>,
+    /// One thread for each relay, so that none waits for another's turn.
+    runtimes: Vec<Runtime>,
     /// The relays take these in turn, as the servers take providers.
     round_trips: Vec<u32>,
 }
@@ -120,7 +120,7 @@ impl Rigging {
             lab: programs.lab.display().to_string(),
             attack,
             relays: Relays::default(),
-            runtime: round_trips.first().map(|_| Runtime::new()).transpose()?,
+            runtimes: Vec::new(),
             round_trips,
         })
     }
@@ -147,7 +147,10 @@ impl Hooks for Rigging {
     }
 
     fn advertise(&mut self, name: &str, listen: SocketAddr) -> anyhow::Result<SocketAddr> {
-        let Some(runtime) = &self.runtime else { return Ok(listen) };
+        if self.round_trips.is_empty() {
+            return Ok(listen);
+        }
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let mut relays = self.relays.lock().expect("never poisoned");
         let rtt = self.round_trips[relays.len() % self.round_trips.len()];
         let front = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
@@ -155,6 +158,7 @@ impl Hooks for Rigging {
         let round_trip = Duration::from_millis(rtt.into());
         let relay = Relay::start(runtime.handle(), front, listen, round_trip)?;
         relays.insert(name.to_owned(), relay);
+        self.runtimes.push(runtime);
         Ok(address)
     }
 }
