@@ -134,6 +134,8 @@ pub struct Tuning {
     pub extra_asks: Option<u8>,
     /// The least wait before it asks the rest.
     pub min_hedge_us: Option<u32>,
+    /// From this round trip on, a read asks every replica at first.
+    pub far_us: Option<u32>,
     /// While a group has a batch in flight, how long the next may be held to grow.
     pub linger_us: Option<u32>,
     /// The least time between turns of a busy client's thread. Zero turns pacing off.
@@ -162,6 +164,7 @@ impl Tuning {
     pub(crate) fn machine(&self) -> machine::Tuning {
         let mut tuning = machine::Tuning::default();
         tuning.extra_asks = self.extra_asks.map_or(tuning.extra_asks, Into::into);
+        tuning.far = self.far_us.map_or(tuning.far, Into::into);
         tuning.min_hedge = self.min_hedge_us.map_or(tuning.min_hedge, Into::into);
         tuning.linger = self.linger_us.map_or(tuning.linger, Into::into);
         tuning.batch_items = self.batch_items.map_or(tuning.batch_items, Into::into).min(MAX_ITEMS);

@@ -90,13 +90,20 @@ pub enum Request {
     /// From a peer that adopts slots: lists the proposals on their superseded bases with ballots
     /// later than `since`, after a key and base.
     Superseded { request: RequestId, since: Micros, after: Option<(Key, Version)> },
+    /// Says whether the session's reads should wait a moment for a write of their key that is on
+    /// its way to the disk. At first they don't. It has no reply.
+    HoldReads(bool),
 }
 
 impl Request {
     /// Its id, if it is of a kind that gets a reply.
     pub fn id(&self) -> Option<RequestId> {
         match *self {
-            Self::Hello { .. } | Self::Map(_) | Self::Learn(_) | Self::Release { .. } => None,
+            Self::Hello { .. }
+            | Self::Map(_)
+            | Self::Learn(_)
+            | Self::Release { .. }
+            | Self::HoldReads(_) => None,
             Self::Read { request, .. }
             | Self::Probe { request, .. }
             | Self::Write { request, .. }

@@ -84,6 +84,10 @@ impl<C: Cipher> Context<C> {
     /// If some of a group's first choice are far slower than the rest, times those passed over, with
     /// a read whose answer is not used. Or one hiccup would leave a slow liar in an honest one's place.
     pub(super) fn time_reserves(&mut self, request: RequestId, id: Id) {
+        // So that a client with few reads does not send each of them to every member.
+        if !request.is_multiple_of(5) {
+            return;
+        }
         let (now, group) = (self.now.steady, self.group_of(&id));
         let Group { links, ranking, .. } = &*self.group(group);
         let is_due = |place: &usize| links[*place].counts() && links[*place].repute.is_stale(now);
@@ -96,8 +100,10 @@ impl<C: Cipher> Context<C> {
     /// Sends `request`, after the credential or ceiling that the replica needs to take it.
     pub(super) fn send(&mut self, group: GroupId, place: usize, request: Request) {
         let now = self.now.steady;
-        let link = &mut self.links.group(now, group, &self.tuning).links[place];
+        let Group { links, ranking, .. } = self.links.group(now, group, &self.tuning);
+        let (link, is_patient) = (&mut links[place], ranking.is_patient);
         let (node, Some(session)) = (link.node, &mut link.session) else { return };
+        let is_news = std::mem::replace(&mut session.holds_reads, is_patient) != is_patient;
         let mut needs_ceiling = false;
         let mut writer: Option<Holder> = None;
         match &request {
@@ -120,6 +126,9 @@ impl<C: Cipher> Context<C> {
             let credential = writer.and_then(|writer| self.verifier.writer(&writer));
             credential.map(|credential| Fact::Writer(Box::new(credential.clone())))
         };
+        if is_news {
+            self.links.outputs.push(Output::Send(node, Request::HoldReads(is_patient)));
+        }
         if let Some(fact) = fact {
             self.links.outputs.push(Output::Send(node, Request::Learn(fact)));
         }

@@ -14,7 +14,7 @@ use crate::allowance::Allowance;
 use crate::credential::Holder;
 use crate::fact::Fact;
 use crate::incarnation::{Incarnations, Standing};
-use crate::map::{GroupId, Map, NodeId};
+use crate::map::{GroupId, Map, NodeId, Phase};
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Refusal, Request};
 
@@ -39,6 +39,8 @@ pub(super) struct Session {
     pub(super) numbers: Arc<[u32]>,
     pub(super) introduced: BTreeSet<Holder>,
     pub(super) ceiling: Micros,
+    /// Whether the replica has been asked to hold reads that race a write.
+    pub(super) holds_reads: bool,
     /// The generation since whose start the replica has taken no older record.
     pub(super) frozen_for: Option<u32>,
     pub(super) allowance: Allowance,
@@ -135,7 +137,8 @@ impl Links {
 
     fn add_group(&mut self, group: GroupId, mut link_to: impl FnMut(NodeId) -> Option<Link>) {
         let mut links = Vec::new();
-        for (place, &node) in self.map.layout.members(group).iter().enumerate() {
+        let members = self.map.layouts().find_map(|layout| layout.groups.get(&group));
+        for (place, &node) in members.into_iter().flatten().enumerate() {
             self.places.insert(node, (group, place));
             links.push(link_to(node).unwrap_or_else(|| {
                 self.outputs.push(Output::Connect(node, self.map.nodes[&node].clone()));
@@ -269,11 +272,18 @@ impl Links {
     pub(super) fn install(&mut self, map: Map) {
         let old_map = std::mem::replace(&mut self.map, map.clone());
         let groups = std::mem::take(&mut self.groups);
-        let dialled: Vec<GroupId> = groups.keys().copied().collect();
+        let mut dialled: BTreeSet<GroupId> = groups.keys().copied().collect();
+        dialled.retain(|group| map.layout.groups.contains_key(group));
+        if let Phase::Copying { next } = &map.phase {
+            // Sessions to the groups that will take over its keys are ready by the switch.
+            let moves = map.layout.slots.iter().zip(&next.slots);
+            let heirs = moves.filter(|(from, _)| dialled.contains(from)).map(|(_, &to)| to);
+            dialled.extend(heirs.collect::<Vec<_>>());
+        }
         let links = groups.into_values().flat_map(|group| group.links);
         let mut old: BTreeMap<NodeId, Link> = links.map(|link| (link.node, link)).collect();
         self.places.clear();
-        for group in dialled.into_iter().filter(|group| map.layout.groups.contains_key(group)) {
+        for group in dialled {
             self.add_group(group, |node| {
                 old.remove(&node).filter(|_| old_map.nodes.get(&node) == map.nodes.get(&node))
             });

@@ -37,6 +37,8 @@ pub(super) struct Ranking {
     pub(super) hedge: Micros,
     /// Whether a second round would cost far more than asking every member in the first.
     pub(super) is_far: bool,
+    /// Whether a second round would take longer than waiting for a commit.
+    pub(super) is_patient: bool,
 }
 
 /// The value that f others exceed. Liars can't move it outside the honest members' range.
@@ -79,15 +81,16 @@ impl Ranking {
         let hedge = tuning.min_hedge + latency + queueing / 2 + distance / 16;
         // Overload also makes answers slow, and must not bring more requests.
         let is_far = distance >= tuning.far && queueing <= 2 * tuning.min_hedge + distance / 4;
+        let is_patient = is_far || typical >= tuning.far.saturating_mul(3);
 
         let bar = best.last().map_or(0, |entry| entry.score);
-        let is_uneven = fastest.is_some_and(|time| bar > time * 3 / 2 + tuning.min_hedge / 6);
+        let is_uneven = fastest.is_some_and(|time| bar > time * 3 / 2 + tuning.min_hedge / 30);
         let is_doubtful = |entry: &&Entry| is_uneven && !is_far && entry.handicap < bar;
         let doubtful = reserves.iter().filter(is_doubtful).map(|entry| entry.place).collect();
         entries.retain(|entry| links[entry.place].counts());
         let trusted = entries.partition_point(|entry| entry.score <= bar.max(hedge));
         let places = entries.iter().map(|entry| entry.place).collect();
-        Self { places, trusted, doubtful, distance, hedge, is_far }
+        Self { places, trusted, doubtful, distance, hedge, is_far, is_patient }
     }
 
     /// The members worth waiting for.

@@ -3,7 +3,7 @@
 //! | File | Its job |
 //! |---|---|
 //! | `sessions`, `requests` | Who is connected, and what each may ask |
-//! | `lookups`, `reads`, `writes`, `list`, `testimony` | Answers, votes, listings and audits |
+//! | `inbound`, `lookups`, `reads`, `writes`, `list`, `testimony` | Answers, votes, listings and audits |
 //! | `acceptor`, `line`, `paxos` | Compare-and-swap |
 //! | `staging`, `records`, `state` | The disk |
 //! | `cold` | Requests that wait for a record to be read |
@@ -22,6 +22,7 @@ mod effort;
 mod facts;
 mod feed;
 mod follower;
+mod inbound;
 mod intake;
 mod line;
 mod list;
@@ -62,6 +63,7 @@ use crate::verifier::Verifier;
 use crate::wire::{Denial, Refusal, Reply, RequestId};
 use acceptor::Acceptor;
 use cold::Cold;
+use inbound::Inbound;
 use lookups::Lookup;
 use peers::Followers;
 use receipts::Receipts;
@@ -107,6 +109,7 @@ pub struct Replica<S> {
     records: Records<S>,
     receipts: Receipts,
     lookups: Vec<Lookup>,
+    inbound: Inbound,
     cold: Cold,
     lists: list::Lists,
     /// The total length of the ciphertexts that it has shown.
@@ -187,6 +190,7 @@ impl<S: Storage> Replica<S> {
             receipts: Receipts::new(storage.feed_end()),
             records: Records::new(storage, seed),
             lookups: Vec::new(),
+            inbound: Inbound::new(seed),
             cold: Cold::default(),
             lists: list::Lists::default(),
             value_bytes: 0,
@@ -288,6 +292,7 @@ impl<S: Storage> Replica<S> {
     /// Acts on a commit that is durable and marked.
     fn landed(&mut self, stage: Stage) {
         self.counters.commits += 1;
+        self.inbound.landed();
         self.acceptor.expire(self.now.steady, self.tuning.proposal_memory);
         self.marked_feed_end = self.flying_feed_end;
         self.receipts.add(self.records.storage.feed_end(), stage.receipts, &stage.commit.records);
@@ -388,6 +393,7 @@ impl<S: Storage> Machine for Replica<S> {
             if self.next_sweep <= now.steady {
                 self.sweep();
             }
+            self.release_reads();
             self.answer_lookups();
             self.fill_orders();
             self.poll_lists();
@@ -401,6 +407,7 @@ impl<S: Storage> Machine for Replica<S> {
                 let commit =
                     self.staging.launch(now.steady, self.rng.next_u64(), &self.next.identity);
                 self.sessions.outputs.push(commit);
+                self.inbound.launched();
             }
             self.deliver_verdicts();
         }
@@ -420,6 +427,7 @@ impl<S: Storage> Machine for Replica<S> {
             self.staging.next_wake(),
             self.cold.next_wake(),
             self.acceptor.next_wake(),
+            self.inbound.next_wake(),
             self.next_supply(),
             self.lists.next_wake(),
         ];

@@ -103,12 +103,19 @@ impl<S: Storage> Replica<S> {
         }
         match request {
             Request::Read { request, id, want } => {
-                self.lookups.push(Lookup {
-                    session,
-                    request,
-                    key: key(id),
-                    question: Question::Read(want),
-                });
+                let read =
+                    Lookup { session, request, key: key(id), question: Question::Read(want) };
+                if self.sessions.get(session).is_some_and(|open| open.holds_reads) {
+                    self.lookups.extend(self.inbound.hold(self.now.steady, read));
+                } else {
+                    self.lookups.push(read);
+                }
+                Ok(())
+            }
+            Request::HoldReads(holds) => {
+                if let Some(open) = self.sessions.get(session) {
+                    open.holds_reads = holds;
+                }
                 Ok(())
             }
             Request::WriteBack { request, record } if record.key.namespace == namespace => {
@@ -124,7 +131,10 @@ impl<S: Storage> Replica<S> {
                 Ok(())
             }
             Request::Write { request, batch } if writes => {
-                self.write(session, request, holder, batch)
+                self.write(session, request, holder, batch.clone())?;
+                let records = batch.items.iter().filter(|item| item.bid.is_none());
+                records.for_each(|item| self.inbound.expect(key(item.id)));
+                Ok(())
             }
             Request::Prepare { request, prepare } if writes => {
                 self.prepare(Suitor { session, request, key: key(prepare.id), prepare })

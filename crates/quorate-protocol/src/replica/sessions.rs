@@ -39,6 +39,8 @@ pub(super) struct Session {
     pub(super) listed: Position,
     /// The count of commits at which the revocations that it has offered are on disk.
     pub(super) saved_at: u64,
+    /// Whether its reads wait for the writes just ahead of them.
+    pub(super) holds_reads: bool,
     pub(super) allowance: Allowance,
     opened: Micros,
     /// The serial number of the last standing that it was sent.
@@ -98,6 +100,7 @@ impl Sessions {
             in_line: 0,
             listed: 0,
             saved_at: 0,
+            holds_reads: false,
             allowance: Allowance::default(),
             opened: now,
             told: 0,

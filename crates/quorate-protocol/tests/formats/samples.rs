@@ -183,6 +183,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("write", Request::Write { request, batch: Arc::new(batch().0) }),
         ("write-back", Request::WriteBack { request, record: Box::new(record()) }),
         ("prepare", Request::Prepare { request, prepare }),
+        ("hold-reads", Request::HoldReads(true)),
         ("release", Request::Release { id, ballot: BALLOT }),
         ("fence", Request::Fence { request, incarnation: incarnation() }),
         ("facts", Request::Facts { request, after, lasting: true }),
