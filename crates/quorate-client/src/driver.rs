@@ -11,6 +11,7 @@ use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use rand::RngExt;
+use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 
 use crate::certificate_log::CertificateLog;
@@ -205,6 +206,7 @@ impl Driver {
         }
         let reputations = self.machine.reputations();
         report.reputations.clone_from(&reputations);
+        report.cpu_time = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
         drop(report);
         for (node, reputation) in reputations {
             if reputation.lies > 0 && self.liars.insert(node) {

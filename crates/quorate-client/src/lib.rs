@@ -41,6 +41,7 @@
 //! ```
 
 pub mod admin;
+pub mod errand;
 pub mod keys;
 pub mod rotation;
 

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use quorate_net::{Traffic, Waker};
 use quorate_protocol::client::{Cause, Counters, Operation, Reputation};
@@ -33,6 +34,7 @@ pub(crate) struct Report {
     pub(crate) reputations: Vec<(NodeId, Reputation)>,
     pub(crate) counters: Counters,
     pub(crate) traffic: Traffic,
+    pub(crate) cpu_time: Duration,
 }
 
 #[derive(Default)]
@@ -56,9 +58,15 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 /// Makes both ends.
 pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
-    let (counters, traffic) = Default::default();
-    let report =
-        Mutex::new(Report { map, rotation: None, reputations: Vec::new(), counters, traffic });
+    let (counters, traffic, cpu_time) = Default::default();
+    let report = Mutex::new(Report {
+        map,
+        rotation: None,
+        reputations: Vec::new(),
+        counters,
+        traffic,
+        cpu_time,
+    });
     let shared = Arc::new(Shared { queue: Mutex::default(), bytes_in_flight: 0.into(), report });
     (Link { shared: shared.clone(), waker, budget }, Inbox(shared))
 }

@@ -8,6 +8,7 @@ mod command;
 mod directed;
 mod disk;
 mod env;
+mod errands;
 mod liars;
 mod lister;
 mod nemesis;
