@@ -4,6 +4,7 @@ use std::fs::{self, Permissions};
 use std::io;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixSocket, UnixStream};
 use tokio_util::either::Either;
@@ -12,6 +13,7 @@ use crate::Listen;
 
 /// Pools open thousands of connections at once.
 const BACKLOG: u32 = 4096;
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 pub(crate) type Stream = Either<TcpStream, UnixStream>;
 
@@ -53,12 +55,35 @@ impl Listener {
         }
     }
 
-    pub(crate) async fn accept(&self) -> io::Result<Stream> {
+    /// The next connection. A failure, such as a lack of descriptors, is logged and waited out.
+    pub(crate) async fn next(&self) -> Stream {
+        loop {
+            match self.accept().await {
+                Ok(stream) => return stream,
+                Err(error) => tracing::warn!(%error, "can't accept a connection"),
+            }
+            tokio::time::sleep(ACCEPT_RETRY).await;
+        }
+    }
+
+    async fn accept(&self) -> io::Result<Stream> {
         Ok(match self {
             Self::Tcp(listener) => Either::Left(listener.accept().await?.0),
             Self::Unix(listener, _) => Either::Right(listener.accept().await?.0),
         })
     }
+}
+
+/// Takes a stream from its runtime. The function that it returns gives it to the one that calls that.
+pub(crate) fn detach(stream: Stream) -> io::Result<impl FnOnce() -> io::Result<Stream>> {
+    let plain = match stream {
+        Either::Left(tcp) => Either::Left(tcp.into_std()?),
+        Either::Right(unix) => Either::Right(unix.into_std()?),
+    };
+    Ok(|| match plain {
+        Either::Left(tcp) => TcpStream::from_std(tcp).map(Either::Left),
+        Either::Right(unix) => UnixStream::from_std(unix).map(Either::Right),
+    })
 }
 
 impl Drop for Listener {

@@ -1,5 +1,6 @@
 //! What the gateway reports over HTTP: its readiness, and its client's view of the cluster.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -11,9 +12,11 @@ use prometheus_client::metrics::TypedMetric;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use quorate_client::{Client, Reason, Reputation};
+use quorate_client::{Client, Counters, Reason, Reputation};
+use quorate_protocol::map::NodeId;
 use tokio_util::sync::CancellationToken;
 
+use crate::clients;
 use crate::limits::Budget;
 
 const PROBE_EVERY: Duration = Duration::from_secs(1);
@@ -76,7 +79,7 @@ impl quorate_net::http::Probe for Probe {
 
 /// The figures that are read when they are scraped.
 pub(crate) struct Readings {
-    pub(crate) client: Client,
+    pub(crate) clients: Vec<Client>,
     pub(crate) budget: Arc<Budget>,
 }
 
@@ -86,26 +89,46 @@ impl fmt::Debug for Readings {
     }
 }
 
+impl Readings {
+    /// The clients' counts together. A latency is that of the first, which never rests.
+    fn reputations(&self) -> BTreeMap<NodeId, Reputation> {
+        let mut all = BTreeMap::new();
+        for (node, more) in self.clients.iter().flat_map(Client::reputations) {
+            let add = |total: &mut Reputation| {
+                total.lies += more.lies;
+                total.dissents += more.dissents;
+                total.delays += more.delays;
+            };
+            all.entry(node).and_modify(add).or_insert(more);
+        }
+        all
+    }
+}
+
 impl Collector for Readings {
     fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
-        let (map, counters) = (self.client.map(), self.client.counters());
+        let map = clients::newest_map(&self.clients);
+        let counters: Vec<Counters> = self.clients.iter().map(Client::counters).collect();
+        let sum = |count: &dyn Fn(&Counters) -> u64| {
+            ConstCounter::new(counters.iter().map(count).sum::<u64>())
+        };
         let gauge = |value: u64| ConstGauge::new(value as f64);
         let help = "Bytes of requests and replies charged to the shared budget";
         single(&mut out, "buffered_bytes", help, gauge(self.budget.used() as u64))?;
         single(&mut out, "map_epoch", "The newest map known", gauge(map.epoch()))?;
         for (name, help, total) in [
-            ("signed_batches", "Batches signed", counters.batches),
-            ("signed_items", "Records and proposals signed", counters.items),
-            ("prepares", "Prepare rounds begun", counters.prepares),
+            ("signed_batches", "Batches signed", sum(&|of| of.batches)),
+            ("signed_items", "Records and proposals signed", sum(&|of| of.items)),
+            ("prepares", "Prepare rounds begun", sum(&|of| of.prepares)),
         ] {
-            single(&mut out, name, help, ConstCounter::new(total))?;
+            single(&mut out, name, help, total)?;
         }
-        let rounds = ["1", "2", "3+"].into_iter().zip(counters.read_rounds.map(ConstCounter::new));
+        let rounds = ["1", "2", "3+"].into_iter().zip((0..3).map(|n| sum(&|of| of.read_rounds[n])));
         labelled(&mut out, "reads", "Quorum reads", "rounds", rounds)?;
 
-        let reputations = self.client.reputations();
+        let reputations = self.reputations();
         let replicas = || {
-            let named = |(id, reputation): &(_, Reputation)| {
+            let named = |(id, reputation): (&NodeId, &Reputation)| {
                 Some((map.nodes.get(id)?.name.as_str(), *reputation))
             };
             reputations.iter().filter_map(named)

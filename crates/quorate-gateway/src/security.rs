@@ -96,7 +96,10 @@ mod tests {
             tls_cert: None,
             tls_key: None,
             metrics: None,
-            threads: 1.try_into().unwrap(),
+            threads: None,
+            client_threads: 1.try_into().unwrap(),
+            peers: Vec::new(),
+            peer_listen: None,
         }
     }
 

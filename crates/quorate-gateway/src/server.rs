@@ -8,28 +8,29 @@ use std::time::Duration;
 
 use anyhow::Context;
 use prometheus_client::registry::Registry;
-use quorate_client::{Client, ClientConfig};
+use quorate_client::ClientConfig;
 use tokio::io::AsyncWriteExt;
-use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::Args;
 use crate::connection::{self, Shared};
+use crate::forward::Router;
 use crate::limits::{Budget, MAX_CONNECTIONS, SHARED_BYTES};
-use crate::listener::{Listener, Stream};
+use crate::listener::{Listener, Stream, detach};
 use crate::metrics::Metrics;
 use crate::probe::{Probe, Readings};
 use crate::security::Security;
+use crate::threads::Threads;
+use crate::{Args, clients};
 
 /// With its default settings redis-py waits five seconds, and then sends the command again. It
 /// must get an error before that, or a stalled write could be applied twice.
 const DEFAULT_TIMEOUT_MS: NonZeroU64 = NonZeroU64::new(4000).unwrap();
 const TLS_HANDSHAKE: Duration = Duration::from_secs(10);
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+const REFUSAL_TIME: Duration = Duration::from_millis(100);
 
 /// Serves until SIGINT or SIGTERM, then finishes the commands in flight and returns.
 ///
@@ -40,31 +41,33 @@ pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
     let mut config = ClientConfig::load(client_config)?;
     config.timeout_ms.get_or_insert(DEFAULT_TIMEOUT_MS);
     quorate_net::raise_file_limit().context("can't raise the limit on open files")?;
-    let runtime = Builder::new_multi_thread()
-        .worker_threads(args.threads.get())
-        .thread_name("gateway")
-        .enable_all()
-        .build()?;
-    runtime.block_on(serve(&config, &args, security))
+    let mut threads = Threads::new(args.threads)?;
+    threads.first().block_on(serve(&config, &args, security, &mut threads))
 }
 
-async fn serve(config: &ClientConfig, args: &Args, security: Security) -> anyhow::Result<()> {
+async fn serve(
+    config: &ClientConfig,
+    args: &Args,
+    security: Security,
+    threads: &mut Threads,
+) -> anyhow::Result<()> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut signalled = async || {
         tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
     };
 
-    let client = Client::from_config(config)?;
+    let clients = clients::open(config, args.client_threads)?;
+    let (client, stopping) = (clients[0].clone(), CancellationToken::new());
     let mut registry = Registry::with_prefix("quorate_gateway");
     let shared = Arc::new(Shared {
-        store: client.clone(),
+        store: Router::start(args, config, clients.clone(), &mut registry, &stopping).await?,
         password: security.password,
         budget: Budget::new(SHARED_BYTES),
         metrics: Metrics::new(&mut registry),
-        stopping: CancellationToken::new(),
+        stopping,
     });
-    let readings = Readings { client: client.clone(), budget: shared.budget.clone() };
+    let readings = Readings { clients, budget: shared.budget.clone() };
     registry.register_collector(Box::new(readings));
 
     let listener = Listener::bind(&args.listen)
@@ -84,7 +87,7 @@ async fn serve(config: &ClientConfig, args: &Args, security: Security) -> anyhow
 
     let connections = TaskTracker::new();
     tokio::select! {
-        () = accept(listener, security.tls, &shared, &connections) => {}
+        () = accept(listener, threads, security.tls, &shared, &connections) => {}
         () = signalled() => {}
     }
 
@@ -104,34 +107,29 @@ async fn serve(config: &ClientConfig, args: &Args, security: Security) -> anyhow
 
 async fn accept(
     listener: Listener,
+    threads: &mut Threads,
     tls: Option<TlsAcceptor>,
-    shared: &Arc<Shared<Client>>,
+    shared: &Arc<Shared<Router>>,
     connections: &TaskTracker,
 ) {
     for id in 1.. {
-        match listener.accept().await {
-            Ok(mut stream) if connections.len() >= MAX_CONNECTIONS => {
-                shared.metrics.refused_connections.inc();
-                if tls.is_none() {
-                    let refusal = stream.write_all(b"-ERR max number of clients reached\r\n");
-                    let _ = timeout(ACCEPT_RETRY, refusal).await;
-                }
+        let mut stream = listener.next().await;
+        if connections.len() >= MAX_CONNECTIONS {
+            shared.metrics.refused_connections.inc();
+            if tls.is_none() {
+                let refusal = stream.write_all(b"-ERR max number of clients reached\r\n");
+                let _ = timeout(REFUSAL_TIME, refusal).await;
             }
-            Ok(stream) => {
-                let (tls, shared) = (tls.clone(), shared.clone());
-                connections.spawn(async move {
-                    shared.metrics.connections.inc();
-                    if let Err(error) = converse(stream, tls, id, &shared).await {
-                        tracing::debug!(connection = id, %error, "connection failed");
-                    }
-                    shared.metrics.connections.dec();
-                });
-            }
-            Err(error) => {
-                tracing::warn!(%error, "can't accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY).await;
-            }
+            continue;
         }
+        let (stream, tls, shared) = (detach(stream), tls.clone(), shared.clone());
+        threads.spawn(connections, async move {
+            shared.metrics.connections.inc();
+            if let Err(error) = async { converse(stream?()?, tls, id, &shared).await }.await {
+                tracing::debug!(connection = id, %error, "connection failed");
+            }
+            shared.metrics.connections.dec();
+        });
     }
 }
 
@@ -139,7 +137,7 @@ async fn converse(
     stream: Stream,
     tls: Option<TlsAcceptor>,
     id: i64,
-    shared: &Shared<Client>,
+    shared: &Shared<Router>,
 ) -> io::Result<()> {
     let Some(tls) = tls else { return connection::serve(stream, id, shared).await };
     let handshake = Box::pin(timeout(TLS_HANDSHAKE, tls.accept(stream)));

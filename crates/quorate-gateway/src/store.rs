@@ -4,24 +4,33 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, TryFutureExt};
+use quorate_client::errand::Draft;
 use quorate_client::{Certificate, Change, Client, Error, Pending, Updated};
 
 use crate::action::{Action, Cell, fold};
 use crate::resp::Reply;
 
+/// The value that an operation found. A put finds nothing.
+pub(crate) type Found = Result<Option<Bytes>, Failure>;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Operation {
+    Get,
+    /// Stores a value, or deletes the key.
+    Put(Option<Bytes>),
+    /// Applies the actions atomically.
+    Update(Arc<[Action]>),
+}
+
 /// The cluster, or in tests a map whose operations end when and how the test chooses.
 pub(crate) trait Store: Clone {
-    /// Gives the value that the operation found. A put finds nothing.
-    type Call: Future<Output = Result<Option<Bytes>, Failure>> + Unpin;
+    type Call: Future<Output = Found> + Unpin;
 
-    fn get(&self, key: &[u8]) -> Self::Call;
-
-    /// Stores a value, or deletes the key.
-    fn put(&self, key: &[u8], value: Option<Bytes>) -> Self::Call;
-
-    /// Applies the actions atomically.
-    fn update(&self, key: &[u8], actions: Vec<Action>) -> Self::Call;
+    fn start(&self, key: &Bytes, operation: Operation) -> Self::Call;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,28 +67,46 @@ impl From<Error> for Failure {
     }
 }
 
-impl Store for Client {
-    type Call = Call;
-
-    fn get(&self, key: &[u8]) -> Call {
-        Call::Get(Client::get(self, key))
+impl Operation {
+    /// Roughly how many bytes it carries.
+    pub(crate) fn size(&self) -> usize {
+        match self {
+            Self::Get => 0,
+            Self::Put(value) => value.as_ref().map_or(0, Bytes::len),
+            Self::Update(_) => borsh::object_length(self).unwrap_or(usize::MAX),
+        }
     }
 
-    fn put(&self, key: &[u8], value: Option<Bytes>) -> Call {
-        Call::Put(match value {
-            Some(value) => Client::put(self, key, value),
-            None => self.delete(key),
-        })
+    pub(crate) fn start(self, client: &Client, key: &[u8]) -> Call {
+        match self {
+            Self::Get => Call::Get(client.get(key)),
+            Self::Put(Some(value)) => Call::Put(client.put(key, value)),
+            Self::Put(None) => Call::Put(client.delete(key)),
+            Self::Update(actions) => Call::Update(client.update(key, function(actions))),
+        }
     }
 
-    fn update(&self, key: &[u8], actions: Vec<Action>) -> Call {
-        Call::Update(Client::update(self, key, move |found| {
-            match fold(found.map(Bytes::copy_from_slice), actions.iter()) {
-                Cell { written: false, .. } => Change::Keep,
-                Cell { value: Some(value), .. } => Change::Set(value.into()),
-                Cell { value: None, .. } => Change::Delete,
-            }
-        }))
+    /// Finishes a write that another gateway was allowed to proceed with.
+    pub(crate) fn finish(
+        self,
+        client: &Client,
+        key: &[u8],
+        draft: Draft,
+    ) -> BoxFuture<'static, Found> {
+        let Self::Update(actions) = self else {
+            return client.finish_put(key, draft).map_ok(|_| None).err_into().boxed();
+        };
+        let update = client.finish_update(key, draft, function(actions));
+        update.map_ok(|updated| updated.previous.map(Bytes::from)).err_into().boxed()
+    }
+}
+
+/// The update that applies `actions`.
+pub(crate) fn function(actions: Arc<[Action]>) -> impl FnMut(Option<&[u8]>) -> Change + Send {
+    move |found| match fold(found.map(Bytes::copy_from_slice), actions.iter()) {
+        Cell { written: false, .. } => Change::Keep,
+        Cell { value: Some(value), .. } => Change::Set(value.into()),
+        Cell { value: None, .. } => Change::Delete,
     }
 }
 
@@ -90,7 +117,7 @@ pub(crate) enum Call {
 }
 
 impl Future for Call {
-    type Output = Result<Option<Bytes>, Failure>;
+    type Output = Found;
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
         let found = match self.get_mut() {

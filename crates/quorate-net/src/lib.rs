@@ -23,3 +23,4 @@ pub use limits::Limits;
 pub use pacer::Pacer;
 pub use poller::Waker;
 pub use socket::raise_file_limit;
+pub use tls::twin_tls;

@@ -16,12 +16,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::action::{Action, fold};
+use crate::action::fold;
 use crate::connection::{self, Shared};
 use crate::limits::{Budget, SHARED_BYTES};
 use crate::metrics::Metrics;
 use crate::resp::{Protocol, Reply};
-use crate::store::{Failure, Store};
+use crate::store::{Failure, Operation, Store};
 
 pub(crate) fn request(words: &[impl AsRef<[u8]>]) -> Vec<u8> {
     let words = words.iter().map(|word| Reply::Bulk(Bytes::copy_from_slice(word.as_ref())));
@@ -52,7 +52,7 @@ struct State {
 struct Memory(Arc<Mutex<State>>);
 
 impl Memory {
-    fn start(
+    fn run(
         &self,
         kind: &'static str,
         key: &[u8],
@@ -82,21 +82,17 @@ impl Memory {
 impl Store for Memory {
     type Call = BoxFuture<'static, Result<Option<Bytes>, Failure>>;
 
-    fn get(&self, key: &[u8]) -> Self::Call {
-        self.start("get", key, |stored| stored.clone())
-    }
-
-    fn put(&self, key: &[u8], value: Option<Bytes>) -> Self::Call {
-        self.start("put", key, |stored| {
-            *stored = value;
-            None
-        })
-    }
-
-    fn update(&self, key: &[u8], actions: Vec<Action>) -> Self::Call {
-        self.start("update", key, move |stored| {
-            std::mem::replace(stored, fold(stored.clone(), actions.iter()).value)
-        })
+    fn start(&self, key: &Bytes, operation: Operation) -> Self::Call {
+        match operation {
+            Operation::Get => self.run("get", key, |stored| stored.clone()),
+            Operation::Put(value) => self.run("put", key, |stored| {
+                *stored = value;
+                None
+            }),
+            Operation::Update(actions) => self.run("update", key, move |stored| {
+                std::mem::replace(stored, fold(stored.clone(), actions.iter()).value)
+            }),
+        }
     }
 }
 

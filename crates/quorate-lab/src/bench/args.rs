@@ -95,6 +95,9 @@ pub struct Args {
     /// Give each operation in flight a gateway connection of its own.
     #[arg(long, conflicts_with = "connections")]
     unpipelined: bool,
+    /// Deal the gateways to the processes, so that each uses only one.
+    #[arg(long)]
+    own_gateway: bool,
     /// Give each process only the keys of one group. Needs the library.
     #[arg(long)]
     by_group: bool,
@@ -276,6 +279,7 @@ impl Args {
             }
             None => Address::Gateway {
                 gateways,
+                dealt: self.own_gateway,
                 pipelines: (!self.unpipelined).then_some(self.connections),
             },
         };

@@ -55,7 +55,7 @@ impl Generator {
         let history = history.transpose().context("can't create the history")?;
         let slots = plan.share(plan.concurrency, process) as usize;
         let mut flights =
-            Flights::new(plan.address.connect(plan.data, slots).await?, process, history);
+            Flights::new(plan.address.connect(plan.data, process, slots).await?, process, history);
         flights.logging = plan.preload != Preload::Only;
         let steps = plan.workload.steps(rand::random())?;
         let own_keys = plan.by_group.then(|| keys_of_group(&plan, process, &*flights.target));

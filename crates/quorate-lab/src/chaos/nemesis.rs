@@ -57,6 +57,8 @@ pub enum Fault {
     Blackout,
     /// Kill a gateway.
     KillGateway,
+    /// Freeze a gateway.
+    PauseGateway,
     /// Kill a client, and start another.
     KillClient,
     /// Run `quorate dev replace`.
@@ -74,7 +76,11 @@ impl Fault {
     fn weight(self) -> usize {
         match self {
             Self::Blackout | Self::Grow => 1,
-            Self::Outage | Self::Replace | Self::KillGateway | Self::Rotate => 2,
+            Self::Outage
+            | Self::Replace
+            | Self::KillGateway
+            | Self::PauseGateway
+            | Self::Rotate => 2,
             Self::Reboot | Self::Wipe | Self::Damage | Self::Rollback | Self::KillClient => 3,
             Self::Kill | Self::Pause | Self::Cut | Self::Lag | Self::PowerCut => 5,
         }
@@ -190,6 +196,15 @@ impl Nemesis {
                 let Some(name) = names.choose(&mut self.rng) else { return Ok(()) };
                 rig.kill(&[name])?;
                 self.afflict(name, Undo::Revive);
+                name.clone()
+            }
+            Fault::PauseGateway => {
+                let mut names: Vec<_> =
+                    (0..manifest.gateways.len()).map(Rig::gateway_name).collect();
+                names.retain(|name| !self.afflicted.contains_key(name));
+                let Some(name) = names.choose(&mut self.rng) else { return Ok(()) };
+                rig.set_paused(name, true)?;
+                self.afflict(name, Undo::Resume);
                 name.clone()
             }
             Fault::KillClient => crowd.replace_one(&mut self.rng)?,

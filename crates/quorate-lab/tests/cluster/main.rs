@@ -6,6 +6,7 @@ mod chaos;
 mod command;
 mod demo;
 mod fixture;
+mod forwarding;
 mod known_faults;
 mod privacy;
 mod recovery;

@@ -25,6 +25,8 @@ pub enum Address {
     /// `pipelines` is the connections to each gateway, or `None` for one to each slot.
     Gateway {
         gateways: Vec<SocketAddr>,
+        /// Whether each process uses only one of them.
+        dealt: bool,
         pipelines: Option<u32>,
     },
     Etcd {
@@ -107,12 +109,19 @@ impl Address {
         }
     }
 
-    pub async fn connect(&self, data: Data, slots: usize) -> anyhow::Result<Box<dyn Target>> {
+    pub async fn connect(
+        &self,
+        data: Data,
+        process: u32,
+        slots: usize,
+    ) -> anyhow::Result<Box<dyn Target>> {
         Ok(match self {
             Self::Library { config, clients } => {
                 Box::new(library::Library::connect(config, *clients, data).await?)
             }
-            Self::Gateway { gateways, pipelines } => {
+            Self::Gateway { gateways, dealt, pipelines } => {
+                let own = process as usize % gateways.len();
+                let gateways = if *dealt { &gateways[own..=own] } else { gateways };
                 Box::new(gateway::Gateways::connect(gateways, *pipelines, slots, data).await?)
             }
             Self::Etcd { members, connections } => {
