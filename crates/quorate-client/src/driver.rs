@@ -1,5 +1,7 @@
 //! The thread that runs a client's state machine on real sessions and clocks.
 
+mod beat;
+
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
@@ -20,6 +22,7 @@ use crate::keys::Access;
 use crate::link::{self, Inbox, Link, Submission};
 use crate::pending::Completion;
 use crate::seal::Sealer;
+use beat::Beat;
 
 /// How stale the published reputations may get.
 const REVIEW_INTERVAL: Micros = 100 * MILLISECOND;
@@ -50,6 +53,7 @@ pub(crate) fn spawn(
         endpoint,
         inbox,
         pacer: Pacer::new(options.tuning.pace()),
+        beat: Beat::new(options.tuning.pace().as_micros() as Micros),
         map_cache_file: options.map_cache_file,
         certificate_log: options.certificate_log.map(CertificateLog::new),
         in_flight: Slab::new(),
@@ -76,11 +80,16 @@ pub(crate) fn client_event(event: quorate_net::Event) -> Option<Event> {
     }
 }
 
+fn time_until(steady: Micros) -> Duration {
+    Duration::from_micros(steady.saturating_sub(Now::read().steady))
+}
+
 struct Driver {
     machine: Machine<Sealer>,
     endpoint: Endpoint,
     inbox: Inbox,
     pacer: Pacer,
+    beat: Beat,
     map_cache_file: Option<PathBuf>,
     certificate_log: Option<CertificateLog>,
     /// Indexed by a token's low half, with each operation's share of the budget.
@@ -99,7 +108,8 @@ impl Driver {
         let (mut submissions, mut outputs) = (Vec::new(), Vec::new());
         loop {
             let now = self.receive()?;
-            let abandoned = self.inbox.take(&mut submissions);
+            let is_due = self.beat.is_due(now.steady);
+            let abandoned = is_due && self.inbox.take(&mut submissions);
             let operations = submissions.len();
             submissions.drain(..).for_each(|submission| self.begin(now, submission));
             self.machine.poll(now, &mut outputs);
@@ -113,16 +123,28 @@ impl Driver {
             if abandoned && self.in_flight.is_empty() {
                 return Ok(());
             }
-            self.pacer.stretch(self.machine.groups_dialled());
-            self.pacer.pause(operations);
+            if is_due {
+                self.beat.sent(now, operations, self.machine.groups_dialled());
+                self.machine.hold_batches(self.beat.next_batch());
+            }
+            self.pause(now, operations);
         }
+    }
+
+    /// Keeps a busy thread's turns apart. This one began at `began`, and took in `operations`.
+    fn pause(&mut self, began: Now, operations: usize) {
+        if let Some(turn) = self.beat.next_turn(began.steady) {
+            return std::thread::sleep(time_until(turn));
+        }
+        self.pacer.stretch(self.machine.groups_dialled());
+        self.pacer.pause(operations);
     }
 
     /// Waits for the network, a submission or a timer. Returns when the wait ended.
     fn receive(&mut self) -> io::Result<Now> {
-        let timeout = if self.inbox.may_sleep() {
-            let wake = self.machine.next_wake().into_iter().chain(self.review_at).min();
-            wake.map(|wake| Duration::from_micros(wake.saturating_sub(Now::read().steady)))
+        // With a beat, `pause` does all the waiting, so that nobody has to wake this thread.
+        let timeout = if self.beat.next().is_none() && self.inbox.may_sleep() {
+            self.machine.next_wake().into_iter().chain(self.review_at).min().map(time_until)
         } else {
             Some(Duration::ZERO)
         };

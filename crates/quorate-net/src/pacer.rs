@@ -65,8 +65,8 @@ impl Pacer {
         self.interval = self.base * factor.clamp(1, MAX_STRETCH) as u32;
     }
 
-    /// Ends a turn, after its flush. `operations` is how many the turn took in: requests that want
-    /// an answer at a replica, and newly submitted operations (not replies) at a client.
+    /// Ends a turn, after its flush. `operations` is how many the turn took in. A replica counts
+    /// each session's as one, and a client counts those newly submitted, not replies.
     pub fn pause(&mut self, operations: usize) {
         let wait = self.end_turn(Instant::now(), operations);
         if !wait.is_zero() {

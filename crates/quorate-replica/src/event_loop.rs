@@ -53,7 +53,7 @@ impl<M: Machine> EventLoop<'_, '_, M> {
 
     fn turn_until(&mut self, pacer: &mut Pacer, stop: &AtomicBool) -> Result<(), Exit> {
         let mut outputs = Vec::new();
-        let (mut next_tick, mut operations) = (0, 0);
+        let (mut next_tick, mut callers) = (0, 0);
         while !stop.load(Ordering::Relaxed) {
             let now = Now::read();
             self.machine.poll(now, &mut outputs);
@@ -65,16 +65,17 @@ impl<M: Machine> EventLoop<'_, '_, M> {
                 next_tick = now.steady + TICK;
                 self.tick(now, pacer)?;
             }
-            pacer.pause(if self.endpoint.is_crowded() { 0 } else { operations });
-            operations = self.take_in(self.machine.next_wake().min(next_tick))?;
+            pacer.pause(if self.endpoint.is_crowded() { 0 } else { callers });
+            callers = self.take_in(self.machine.next_wake().min(next_tick))?;
         }
         Ok(())
     }
 
-    /// Waits until `wake` at most, feeds the machine, and says how many operations that brought.
+    /// Waits until `wake` at most, feeds the machine, and says how many sessions brought
+    /// operations. A pause can gather their packets, but gains nothing on one session's.
     fn take_in(&mut self, wake: Micros) -> Result<usize, Exit> {
         let timeout = Duration::from_micros(wake.saturating_sub(Now::read().steady));
-        let (mut now, mut operations) = (None, 0);
+        let (mut now, mut callers, mut last) = (None, 0, None);
         let mut known = Vec::new();
         let mut handle = |event| {
             known.extend(identified(&event, self.machine.map()));
@@ -85,7 +86,9 @@ impl<M: Machine> EventLoop<'_, '_, M> {
                 quorate_net::Event::Opened(session, key) => Event::Opened(session, key),
                 quorate_net::Event::Closed(session) => Event::Closed(session),
                 quorate_net::Event::Request(session, request) => {
-                    operations += usize::from(is_operation(&request));
+                    if is_operation(&request) && last.replace(session) != Some(session) {
+                        callers += 1;
+                    }
                     Event::Request(session, request)
                 }
                 quorate_net::Event::Connected(peer) => {
@@ -104,7 +107,7 @@ impl<M: Machine> EventLoop<'_, '_, M> {
             handle(Event::Committed(outcome));
         }
         known.into_iter().for_each(|session| self.endpoint.trust(session));
-        Ok(operations)
+        Ok(callers)
     }
 
     fn act(&mut self, output: Output) -> Result<(), Exit> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::context::Context;
 use super::jobs::JobId;
-use super::{Cipher, Tuning};
+use super::{Cipher, Client, Tuning};
 use crate::batch::{Item, MAX_ITEMS};
 use crate::map::GroupId;
 use crate::time::Micros;
@@ -40,15 +40,19 @@ impl Tray {
 #[derive(Default)]
 pub(super) struct Outbox {
     trays: BTreeMap<GroupId, Tray>,
+    /// If set, it takes the place of lingering.
+    beat: Option<Micros>,
 }
 
 impl Outbox {
+    /// When a tray's next batch leaves.
+    fn due(&self, tray: &Tray, tuning: &Tuning) -> Micros {
+        let due = tray.due(tuning, self.trays.len());
+        self.beat.filter(|_| due < Micros::MAX).unwrap_or(due)
+    }
+
     pub(super) fn next_wake(&self, tuning: &Tuning) -> Micros {
-        self.trays
-            .values()
-            .map(|tray| tray.due(tuning, self.trays.len()))
-            .min()
-            .unwrap_or(Micros::MAX)
+        self.trays.values().map(|tray| self.due(tray, tuning)).min().unwrap_or(Micros::MAX)
     }
 
     /// The next batch that is due.
@@ -57,9 +61,8 @@ impl Outbox {
         now: Micros,
         tuning: &Tuning,
     ) -> Option<(GroupId, Vec<(JobId, Item)>)> {
-        let groups = self.trays.len();
-        let (&group, tray) =
-            self.trays.iter_mut().find(|(_, tray)| tray.due(tuning, groups) <= now)?;
+        let (&group, _) = self.trays.iter().find(|(_, tray)| self.due(tray, tuning) <= now)?;
+        let tray = self.trays.get_mut(&group)?;
         let mut bytes = 0;
         let fits = |(_, item): &&(JobId, Item)| {
             let before = bytes;
@@ -88,6 +91,13 @@ impl Outbox {
     /// Empties it, for a new map to sort again.
     pub(super) fn drain(&mut self) -> Vec<(JobId, Item)> {
         std::mem::take(&mut self.trays).into_values().flat_map(|tray| tray.items).collect()
+    }
+}
+
+impl<C: Cipher> Client<C> {
+    /// Holds batches until `beat`, when the driver will send other requests anyway.
+    pub fn hold_batches(&mut self, beat: Option<Micros>) {
+        self.cx.outbox.beat = beat;
     }
 }
 

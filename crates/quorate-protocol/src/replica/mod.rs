@@ -379,7 +379,7 @@ impl<S: Storage> Machine for Replica<S> {
                 self.with_follower(peer, |replica, follower| replica.peer_reply(follower, reply));
             }
             Event::Committed(Ok(())) => {
-                if let Some(stage) = self.staging.land(self.tuning.commit_interval) {
+                if let Some(stage) = self.staging.land(now, self.tuning.commit_interval) {
                     self.landed(stage);
                 }
             }
@@ -399,6 +399,7 @@ impl<S: Storage> Machine for Replica<S> {
             self.poll_lists();
             self.poll_followers();
             self.finish_merges();
+            self.staging.gather(now, self.tuning.commit_interval);
             if self.staging.next_wake() <= now.steady {
                 self.stage_unchecked();
                 if !self.staging.is_disk_full() {

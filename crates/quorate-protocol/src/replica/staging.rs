@@ -12,12 +12,18 @@ use crate::record::{Fingerprint, Hashed, Key, Namespace, Stamp};
 use crate::rotation::Rank;
 use crate::storage::Commit;
 use crate::table::{Table, table};
-use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::time::{MILLISECOND, Micros, Now, SECOND};
 use crate::wire::RequestId;
 
 /// How long a note that nobody waits for may stay in memory.
 const LAZY: Micros = SECOND;
 const FULL_DISK_RETRY: Micros = 200 * MILLISECOND;
+/// The grid's period, in commit intervals.
+const GRID: Micros = 3;
+/// After a commit of this many batches, the next waits for the grid.
+const BUSY_BATCHES: usize = 6;
+/// After a commit of this many records, the next may wait for other clients' batches.
+const BUSY_RECORDS: usize = 8;
 
 pub(super) type Note = (Vec<u8>, Option<Vec<u8>>);
 pub(super) type Held = Arc<Verified<Hashed>>;
@@ -86,6 +92,7 @@ pub(super) struct Staging {
     /// No commit starts before this.
     hold_until: Micros,
     started: Micros,
+    is_busy: bool,
     /// Set while the disk is full: when to try the commit in flight again.
     retry: Option<Micros>,
     seed: u64,
@@ -94,7 +101,16 @@ pub(super) struct Staging {
 impl Staging {
     pub(super) fn new(commits: Commits, seed: u64) -> Self {
         let open = Stage::new(seed);
-        Self { open, flying: None, commits, hold_until: 0, started: 0, retry: None, seed }
+        Self {
+            open,
+            flying: None,
+            commits,
+            hold_until: 0,
+            started: 0,
+            is_busy: false,
+            retry: None,
+            seed,
+        }
     }
 
     fn stages(&self) -> impl Iterator<Item = &Stage> {
@@ -199,16 +215,34 @@ impl Staging {
     }
 
     /// Takes the commit that is now durable. If several requests shared it, the next one is held
-    /// for one to three times `interval` from its start; a lone writer never waits.
-    pub(super) fn land(&mut self, interval: Micros) -> Option<Stage> {
+    /// for up to three times `interval` from its start; a lone writer never waits.
+    ///
+    /// Holds end on a grid of the wall clock. A group's members then show a record at nearly the
+    /// same time, so fewer reads find them apart.
+    pub(super) fn land(&mut self, now: Now, interval: Micros) -> Option<Stage> {
         let (stage, _) = self.flying.take()?;
         self.retry = None;
+        self.is_busy = stage.places.len() >= BUSY_RECORDS;
         let batches =
             stage.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Vote(_))).count();
-        let intervals =
-            if stage.waiters.len() > 1 { (batches as Micros / 3).clamp(1, 3) } else { 0 };
-        self.hold_until = self.started + intervals * interval;
+        let intervals = match stage.waiters.len() {
+            0 | 1 => 0,
+            _ if batches < BUSY_BATCHES => 1,
+            _ => GRID,
+        };
+        let wall = now.wall.saturating_sub(now.steady - self.started);
+        let started = Now { steady: self.started, wall };
+        self.hold_until = started.next_on_grid(intervals * interval, interval);
         Some(stage)
+    }
+
+    /// Busy clients all send their batches in the first interval of the grid. Under load, a commit
+    /// that is due in that interval waits for its end, and so takes them all.
+    pub(super) fn gather(&mut self, now: Now, interval: Micros) {
+        let end = now.next_on_grid(GRID * interval, interval);
+        if self.next_wake() <= now.steady && end <= now.steady + interval && self.is_busy {
+            (self.hold_until, self.is_busy) = (end, false);
+        }
     }
 
     /// Keeps everything staged for a later try, and returns the requests that waited for it.
