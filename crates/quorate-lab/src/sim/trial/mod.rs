@@ -4,6 +4,8 @@
 //! are a rough model, so counts of messages and rounds are true to life and times only nearly so.
 
 mod load;
+#[cfg(test)]
+mod tests;
 mod world;
 
 use std::collections::BTreeMap;

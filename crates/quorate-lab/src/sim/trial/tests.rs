@@ -1,0 +1,44 @@
+use clap::Parser;
+
+use super::*;
+
+const NEAR: &str = "--keys 5000 --rate 3000";
+
+fn trial(flags: &str, attack: &str) -> Tally {
+    let line = format!("trial --duration 2 {flags}");
+    Args::parse_from(line.split(' ')).trial(attack).unwrap()
+}
+
+/// The share of reads that took more than one round.
+fn reread(tally: &Tally) -> f64 {
+    1.0 - tally.read_rounds[0] as f64 / tally.read_rounds.iter().sum::<u64>() as f64
+}
+
+#[test]
+fn from_afar_flapping_liars_cost_no_round_trip() {
+    let tally = trial("--keys 5000 --rate 2000 --rtt 65", "flapping");
+    for (kind, rounds) in [("get", 1), ("put", 2)] {
+        let p95 = tally.quantile(kind, false, 0.95);
+        assert!((rounds * 65 * MILLISECOND..rounds * 70 * MILLISECOND).contains(&p95), "{p95}");
+    }
+}
+
+#[test]
+fn from_afar_a_read_that_races_a_write_takes_one_round() {
+    let tally = trial("--rate 4000 --rtt 20 --keys 20", "none");
+    assert!(reread(&tally) < 0.01, "{:?}", tally.read_rounds);
+}
+
+#[test]
+fn nearby_slow_liars_are_passed_over_and_seven_are_asked() {
+    let (calm, attacked) = (trial(NEAR, "none"), trial(NEAR, "slow"));
+    assert!(attacked.quantile("get", false, 0.99) < 5 * MILLISECOND);
+    assert!(calm.each(calm.requests) < 10.0, "{}", calm.row(2));
+    assert!(attacked.each(attacked.requests) < 1.05 * calm.each(calm.requests));
+}
+
+#[test]
+fn false_votes_seldom_spoil_a_batch_verification() {
+    let (calm, attacked) = (trial(NEAR, "none"), trial(NEAR, "bad-signatures"));
+    assert!(attacked.each(attacked.signatures) < 1.05 * calm.each(calm.signatures));
+}
