@@ -71,6 +71,7 @@ const CATALOG: &[(&str, &dyn Attack)] = &[
     ("inflated-versions", &reads::InflatedVersions),
     ("self-signed", &reads::SelfSigned),
     ("swapped-records", &reads::SwappedRecords),
+    ("withheld-values", &reads::WithheldValues),
     ("bad-signatures", &votes::BadSignatures),
     ("hollow-votes", &votes::HollowVotes),
     ("endless-feed", &feeds::Endless),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quorate_protocol::batch::BatchRoot;
 use quorate_protocol::crypto::Signature;
 use quorate_protocol::merkle::Path;
-use quorate_protocol::record::{Hashed, Proof, Record, Version};
+use quorate_protocol::record::{Fingerprint, Hashed, Proof, Record, Stamp, Version};
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::{Answer, Reply};
 
@@ -136,5 +136,24 @@ impl Attack for SwappedRecords {
 
     fn needs(&self) -> Option<Need> {
         Some(Need::PreviousRecords)
+    }
+}
+
+/// Gives the true fingerprint, promptly, where the value was asked for.
+pub struct WithheldValues;
+
+impl Attack for WithheldValues {
+    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
+        let mut reply = honest.clone();
+        let (Reply::Holds { answer, .. } | Reply::Promised { answer, .. }) = &mut reply else {
+            return None;
+        };
+        let stamp = match answer {
+            Answer::Value { version, ciphertext } => Stamp::of(*version, ciphertext),
+            Answer::Record(record) => record.stamp(),
+            _ => return None,
+        };
+        *answer = Answer::Fingerprint(Fingerprint::of(&stamp.leaf(&scene.question.key()?)));
+        Some(Lie::Instead(reply))
     }
 }

@@ -89,6 +89,8 @@ pub(super) struct Prepare {
     pub(super) sightings: Sightings,
     stances: Vec<Stance>,
     asked_for_value: bool,
+    /// Who was asked for it, until that is found not to have been enough.
+    source: Option<usize>,
     /// When 2f+1 had first replied.
     quorate_at: Option<Micros>,
     /// Whether it may give up its place in line on the word of f members or fewer.
@@ -120,6 +122,7 @@ impl Prepare {
             sightings,
             stances,
             asked_for_value: false,
+            source: None,
             quorate_at: None,
             may_yield,
             passed_at: None,
@@ -317,13 +320,16 @@ impl Prepare {
         for (index, place) in recruits.into_iter().enumerate() {
             let mut prepare = self.request;
             if index == chosen && !std::mem::replace(&mut self.asked_for_value, true) {
-                prepare.want = prepare.want.max(Want::Value);
+                (prepare.want, self.source) = (prepare.want.max(Want::Value), Some(place));
             }
             round.ask(cx, place, Request::Prepare { request: round.request, prepare });
         }
     }
 
     fn ask_for_records(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) {
+        if let Some(place) = self.source.take() {
+            cx.link(round.group, place).repute.was_no_help();
+        }
         for (place, stance) in self.stances.iter_mut().enumerate() {
             if let Stance::Promised { asked_for_record, .. } = stance
                 && !std::mem::replace(asked_for_record, true)

@@ -156,14 +156,13 @@ impl Read {
         if std::mem::replace(&mut round.wide, true) {
             return false;
         }
-        let holders = self.sightings.holders_of_unshown();
-        let best = cx
-            .group(round.group)
-            .ranking
-            .places
-            .iter()
-            .copied()
-            .find(|place| holders.contains(place));
+        let mut holders = self.sightings.holders_of_unshown();
+        // One that was asked for the value, and only named it, is not asked again.
+        for place in holders.extract_if(.., |place| self.asked[*place] >= Want::Value) {
+            cx.link(round.group, place).repute.was_no_help();
+        }
+        let ranking = &cx.group(round.group).ranking.places;
+        let best = ranking.iter().copied().find(|place| holders.contains(place));
         if let Some(place) = best {
             self.ask(cx, round, place, Want::Value);
         }

@@ -10,6 +10,8 @@ const MAX_PENALTY: Micros = 60 * SECOND;
 const GIVE_UP: Micros = SECOND;
 /// The least time between two requests that serve only to time a replica.
 const RETIME_GAP: Micros = 25 * MILLISECOND;
+/// The share of a spoiled read that a straggling answer counts as.
+const STRAGGLE: f64 = 0.25;
 /// How long a replica's votes are passed over after a false one. It doubles with each.
 const FIRST_BAN: Micros = 50 * MILLISECOND;
 const LONGEST_BAN: Micros = 30 * SECOND;
@@ -63,6 +65,11 @@ impl Repute {
     pub(super) fn was_late(&mut self) {
         self.totals.delays += 1;
         self.was_no_help();
+    }
+
+    /// It answered well after the others, though perhaps before a hedge.
+    pub(super) fn straggled(&mut self) {
+        self.spoiled += STRAGGLE;
     }
 
     pub(super) fn dissented(&mut self) {

@@ -42,6 +42,9 @@ pub(super) struct Round {
     /// Whether it has asked for more than its first question.
     has_followed_up: bool,
     began: Micros,
+    /// How many of its first choice have replied, and how long past its own distance each may take.
+    heard: usize,
+    leeway: Micros,
     /// When to stop waiting for the last f of its first choice. Set once the others have answered.
     hedge_at: Option<Micros>,
     /// When it first found the group without a quorum.
@@ -66,6 +69,8 @@ impl Round {
             width: if members.ranking.is_far { members.links.len() } else { narrow },
             has_followed_up: false,
             began,
+            heard: 0,
+            leeway: Micros::MAX,
             hedge_at: None,
             blocked_since: None,
             timeouts: 0,
@@ -78,8 +83,11 @@ impl Round {
         let group = cx.group(self.group);
         let mut emptied = Vec::new();
         if std::mem::replace(&mut self.serial, group.serial) != group.serial {
-            for (place, (seat, link)) in self.seats.iter_mut().zip(&group.links).enumerate() {
+            for (place, (seat, link)) in self.seats.iter_mut().zip(&mut group.links).enumerate() {
                 if seat.era != link.era {
+                    if seat.asked {
+                        link.repute.was_no_help();
+                    }
                     *seat = Seat { era: link.era, ..Seat::default() };
                     emptied.push(place);
                 } else if seat.refusal == Some(Refusal::CatchingUp) {
@@ -106,6 +114,27 @@ impl Round {
         }
         let ranking = cx.group(self.group).ranking.places.iter().copied();
         ranking.filter(|&place| self.seats[place].is_free()).take(vacancies).collect()
+    }
+
+    /// Call it before [`Round::replied`], in a round that members answer at once. The first f+1 set
+    /// the pace. Timing one request at a time would miss a member that is slow on a few.
+    pub(super) fn time_reply(&mut self, cx: &mut Context<impl Cipher>, place: usize) {
+        let Seat { outstanding, replies, .. } = self.seats[place];
+        if self.wide || self.has_followed_up || (outstanding, replies) != (1, 0) {
+            return;
+        }
+        self.heard += 1;
+        let (waited, slack) = (cx.now.steady - self.began, cx.tuning.min_hedge / 4);
+        let sets_pace = self.heard == cx.faults() + 1;
+        if sets_pace || waited > self.leeway {
+            let repute = &mut cx.link(self.group, place).repute;
+            let queued = waited.saturating_sub(repute.floor());
+            if sets_pace {
+                self.leeway = 2 * queued + slack;
+            } else if queued > self.leeway {
+                repute.straggled();
+            }
+        }
     }
 
     /// Notes a reply. Returns false if the member has sent far more than it was asked for.

@@ -57,6 +57,9 @@ impl Task {
         {
             return prepare.notice(cx, place, *notice);
         }
+        if matches!(self.question, Question::Read(_) | Question::Probe(_)) {
+            self.round.time_reply(cx, place);
+        }
         if !self.round.replied(place) {
             return;
         }

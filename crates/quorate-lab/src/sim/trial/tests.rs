@@ -42,3 +42,9 @@ fn false_votes_seldom_spoil_a_batch_verification() {
     let (calm, attacked) = (trial(NEAR, "none"), trial(NEAR, "bad-signatures"));
     assert!(attacked.each(attacked.signatures) < 1.05 * calm.each(calm.signatures));
 }
+
+#[test]
+fn liars_that_keep_values_back_are_soon_not_asked_for_them() {
+    let tally = trial("--keys 5000 --rate 2000 --rtt 20", "withheld-values");
+    assert!(reread(&tally) < 0.02, "{:?}", tally.read_rounds);
+}
