@@ -9,6 +9,7 @@ use std::collections::{BinaryHeap, HashMap};
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 
+use ahash::RandomState;
 use quorate_protocol::listing::Witnesses;
 use quorate_protocol::record::Id;
 
@@ -20,7 +21,7 @@ type Mention = (Id, Witnesses);
 type Sorted = Box<dyn Iterator<Item = io::Result<Mention>>>;
 
 pub(crate) struct Roll {
-    recent: HashMap<Id, Witnesses>,
+    recent: HashMap<Id, Witnesses, RandomState>,
     capacity: usize,
     /// Their ranks never rise.
     runs: Vec<Run>,
@@ -60,7 +61,13 @@ impl Run {
 
 impl Roll {
     pub(crate) fn new(capacity: usize) -> Self {
-        Self { recent: HashMap::new(), capacity, runs: Vec::new() }
+        // Liars pick ids, so the hasher's keys are secret.
+        let [a, b, c, d] = rand::random();
+        Self {
+            recent: HashMap::with_hasher(RandomState::with_seeds(a, b, c, d)),
+            capacity,
+            runs: Vec::new(),
+        }
     }
 
     pub(crate) fn add(&mut self, witness: Witnesses, ids: &[Id]) -> io::Result<()> {

@@ -27,8 +27,8 @@ use crate::window::{MAX_BYTES, Window};
 const DEFAULT_MAX_IDS: usize = 900_000;
 /// How many ids, and an eighth, a member may list beyond what an honest one is known to have.
 const SLACK: u64 = 1 << 16;
-/// How far a rotation runs ahead of a key that is still waiting its turn among other updates.
-const CARRY_AHEAD: usize = 1 << 18;
+/// What a finished read weighs beyond its value.
+const OVERHEAD: usize = 64;
 
 /// A key and its value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -125,6 +125,8 @@ struct Group {
     /// The reads of the next ids.
     running: FuturesUnordered<Running>,
     finished: BTreeMap<u64, Result<Plaintext, Error>>,
+    /// Their weight.
+    held: usize,
 }
 
 /// What a group gives next.
@@ -187,6 +189,7 @@ impl Scan {
             window: Window::new(),
             running: FuturesUnordered::new(),
             finished: BTreeMap::new(),
+            held: 0,
         })
     }
 
@@ -204,6 +207,7 @@ impl Scan {
                     let entry = entry.inspect_err(|_| {
                         group.running.clear();
                         group.finished.clear();
+                        group.held = 0;
                     })?;
                     (group.last, group.done) = (group.ids.pop_front(), group.done + 1);
                     if entry.is_some() {
@@ -234,6 +238,10 @@ fn entry(client: &Client, id: Id, read: Plaintext, carries: bool) -> Result<Opti
     Ok(value.map(|value| Entry { name: name.to_vec(), value: value.to_vec() }))
 }
 
+fn weight(read: &Result<Plaintext, Error>) -> usize {
+    OVERHEAD + read.as_ref().ok().and_then(Option::as_ref).map_or(0, Vec::len)
+}
+
 impl Group {
     /// Takes what the lister has ready, until it has `count` ids.
     fn take_ids(&mut self, count: usize, context: &mut Context<'_>) -> Result<(), Reason> {
@@ -259,12 +267,12 @@ impl Group {
     ) -> Poll<Step> {
         loop {
             if let Some(read) = self.finished.remove(&self.done) {
+                self.held -= weight(&read);
                 return Poll::Ready(Step::Read(self.ids[0], read));
             }
             let window = (MAX_BYTES / (*largest).max(1)).clamp(1, self.window.size());
-            // A rotation keeps no values, so only its unfinished reads count against the window.
-            let ahead =
-                if carries { CARRY_AHEAD.min(self.finished.len() + window) } else { window };
+            // It runs ahead of a slow read, or of a key that waits its turn among other updates.
+            let ahead = if self.held < MAX_BYTES { self.finished.len() + window } else { 0 };
             if let Err(reason) = self.take_ids(ahead, context) {
                 return Poll::Ready(Step::Unlisted(reason));
             }
@@ -289,6 +297,7 @@ impl Group {
             if let Some(plaintext) = plaintext.filter(|_| carries) {
                 *plaintext = Vec::new();
             }
+            self.held += weight(&read);
             self.finished.insert(number, read);
         }
     }
