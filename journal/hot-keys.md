@@ -1,0 +1,91 @@
+# Thousands of separate clients on one key
+
+Figures are from `bench/hot-keys` on one 32-core machine, with f = 3, three `mixed` liars, and 12,000 operations a second on
+other keys, unless they say otherwise. Each is from one run.
+
+## Increments: one round a turn
+
+### The problem
+
+5,000 clients got about 200 turns a second, against 386 for one writer alone, and 4,000 failed at their 5 s timeout.
+A turn lasted from a promise to the winner's durable store: two round trips and two fsyncs, each of which also waited
+for a paced loop and a group commit.
+
+### Options
+
+| Option | A turn | Verdict |
+|---|---|---|
+| End the turn at the durable store | 2 round trips, 2 fsyncs | What there was |
+| End it when the store arrives, and show the record as a hint | 2 round trips, 1 fsync | Simpler to argue, but gains nothing at a distance. On paper only |
+| **End it at the durable accept, and say so in the next promise** | 1 round trip, 1 fsync | Chosen |
+| End it when the accept arrives | 1 round trip | The next proposal would have to be conditional on a digest, and every outcome with it. On paper only |
+
+2f+1 promises that each say "I accepted this" are the winner's own evidence, delivered to somebody else. So Paxos does not
+change. What is new is that a base may be stored nowhere yet. Three things follow, and each was easy to miss:
+
+- Showing a proposal is not accepting it, since a merge brings in proposals too. The claim is a separate field.
+- A comparison that fails on such a base can't fall back on a read. If the winner died, the read returns the older value, the
+  comparison passes, and the next prepare finds the proposal again, for ever. It stores the base instead.
+- Clients that each die after their accept would grow a chain that no frame can hold. It is capped at 256 KiB.
+
+With no other load, 5,000 increments ran at 785 a second, and 838 with no liars.
+
+### The first measurement showed no gain
+
+It gave 219 a second. One cause was the benchmark's allocator: see [many sessions](many-sessions.md). With that gone, one run
+still took 10.9 s for its first half and 2.9 s for its second, and one with three `silent` liars, on a busy machine, had not
+ended after a minute.
+
+In a burst, one honest replica may give its turn to a late ballot before it has read the earlier ones. It then refuses
+all of those, while the others keep them in line. With f silent they have no quorum. But each learned so only in its own
+turn, after 20 ms of grace for the silent ones. The schedule `crowd-out-of-order` reproduces it: none of 40 updates had ended
+after 300 ms. Now a waiter that any replica has passed takes a new ballot after one grace, all at the same time, and all
+40 end. A liar can use that to send an update to the back of the line, so it happens at most twice in a row.
+
+### The timeout
+
+No hand-over gets 5,000 turns into 5 s at a distance.
+
+| Option | Why not |
+|---|---|
+| A longer default | Every outage would take as long to report |
+| The client reads the key to see whether it changes | That shows that somebody advances, not that this client does. And thousands would ask at one moment |
+| Replicas report the ballot being served, and the client takes the (f+1)th highest | Liars can raise that by steps, between two honest values that stand still |
+| **Replicas tell waiters that the line moves, a few at each turn. f+1 renew a default timeout** | Chosen |
+
+An honest notice follows a turn of an older ballot, and there are only so many of those. A timeout that the caller set is
+never renewed, and ten minutes bound the rest.
+
+The first version told each turn a share of the line's present length, rounded down. A line that shrinks then outruns its
+notices, and a test's last waiter failed after 8 s. The pace now comes from the greatest length in each tour.
+
+A line that lasts over 10 s met one more limit, on paper. Other keys' dropped proposals raised the namespace's floor past
+every waiting ballot. A key in use now keeps its own floor and horizon.
+
+### A pursuit that one replica has forgotten
+
+One honest "forgotten" and f silent liars leave 2f promises, and the update waited for its deadline. Replicas now remember
+the successor beside a superseded proposal, and f+1 that name it settle the pursuit. That also spares a pursuer its wait in a long
+line. The schedule is `pursuit-without-a-quorum`.
+
+If a put overtook the instance there is no successor, and the hole stays. It can't be closed: the client can't tell the
+silent f from honest ones that accepted its proposal along with the replica that forgot. Giving up early was rejected,
+since f liars that say "forgotten" could then fail any pursuit whose honest replicas are slow.
+
+## Reads of the hot key
+
+During 5,000 puts, 121 to 277 reads took three rounds or more. There were two causes.
+
+1. A write-back that was merely slow made the read ask for more, which could not help. Once 2f+1 are known not to exceed
+   the record written back, the read now only waits. Sending that record again to a replica that refused is not counted as a round.
+2. With a liar or a laggard among the first 2f+1, fewer than 2f+1 answers can be ordered. By the second round the
+   others have moved on. Only asking everyone for the whole record rules that out.
+
+| Option | Verdict |
+|---|---|
+| Always ask everyone for the record | Ten records for each read, in place of one |
+| Replicas send the whole record for longer than 10 ms | Every popular key pays, and it does nothing about the liar |
+| Ask everyone after any write-back | On a Zipf load, an estimated third of all reads would qualify |
+| **Ask everyone for 250 ms after a write-back that saw two whole records** | Chosen. Two fresh records mean two writes in 10 ms |
+
+A client's first collision on a key can still take three rounds.
