@@ -358,3 +358,39 @@ fn strangers_that_greet_cannot_crowd_out_a_real_caller() {
     assert_eq!(pair.client.reason(), None);
     assert!(pair.server.saw(|event| matches!(event, Event::Closed(id) if *id == stranger)));
 }
+
+#[test]
+fn a_busy_caller_goes_ahead_of_a_crowd_and_the_crowd_is_served_too() {
+    const CROWD: u32 = 20;
+    let mut pair = Pair::new(Limits { crowd_per_turn: 2, ..Limits::default() });
+    let requests = |side: &Side| -> Vec<SessionId> {
+        let sender = |event: &Event| match event {
+            Event::Request(session, _) => Some(*session),
+            _ => None,
+        };
+        side.events.iter().filter_map(sender).collect()
+    };
+    let busy = pair.open();
+    let crowd = || (100..100 + CROWD).map(NodeId);
+    crowd().for_each(|id| pair.client.endpoint.connect(id, &node(pair.address, &key(1))));
+    pair.until(|pair| pair.client.events.len() == CROWD as usize);
+    crowd().for_each(|id| pair.client.endpoint.send(id, &HELLO));
+    pair.until(|pair| requests(&pair.server).len() == CROWD as usize);
+    // New callers count as busy for a moment.
+    std::thread::sleep(Duration::from_millis(300));
+    (0..1000).for_each(|_| pair.client.endpoint.send(NODE, &HELLO));
+    pair.until(|pair| requests(&pair.server).len() == CROWD as usize + 1000);
+    pair.server.events.clear();
+    pair.client.events.clear();
+
+    crowd().chain([NODE]).for_each(|id| pair.client.endpoint.send(id, &HELLO));
+    pair.until(|pair| requests(&pair.server).len() > CROWD as usize);
+    let order = requests(&pair.server);
+    assert_ne!(order.last(), Some(&busy), "it sent last, and was served last");
+
+    let done = Reply::Done { request: 1 };
+    order.iter().for_each(|&session| pair.server.endpoint.reply(session, &done));
+    pair.server.endpoint.flush();
+    assert!(pair.server.endpoint.is_crowded());
+    pair.until(|pair| pair.client.events.len() > CROWD as usize);
+}

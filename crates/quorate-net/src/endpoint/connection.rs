@@ -43,8 +43,19 @@ impl Connection {
     /// Joins a queue for its turn, unless it is in one.
     pub(super) fn line_up(&mut self, id: u64, now: Instant, ready: &mut Ready) {
         if !std::mem::replace(&mut self.in_ready, true) {
-            ready.push(id, self.node.is_some() || self.usage.is_regular(now));
+            ready.push(id, self.is_regular(now));
         }
+    }
+
+    /// The same, for its output.
+    pub(super) fn await_flush(&mut self, id: u64, now: Instant, dirty: &mut Ready) {
+        if !std::mem::replace(&mut self.in_dirty, true) {
+            dirty.push(id, self.is_regular(now));
+        }
+    }
+
+    fn is_regular(&self, now: Instant) -> bool {
+        self.node.is_some() || self.usage.is_regular(now)
     }
 
     pub(super) fn flush(&mut self, shared: &mut Shared) -> Result<(), Failure> {

@@ -76,7 +76,9 @@ pub struct Endpoint {
     /// Connections with input to serve.
     ready: Ready,
     /// Connections with output to flush.
-    dirty: Vec<u64>,
+    dirty: Ready,
+    /// When the last wait ended.
+    woke: Instant,
     /// Endings to report, at the end of the current poll or in the next.
     ended: Vec<Event>,
     buffered: usize,
@@ -105,7 +107,8 @@ impl Endpoint {
             deadlines: BTreeSet::new(),
             strangers: BTreeSet::new(),
             ready: Ready::default(),
-            dirty: Vec::new(),
+            dirty: Ready::default(),
+            woke: Instant::now(),
             ended: Vec::new(),
             buffered: 0,
         })
@@ -151,7 +154,7 @@ impl Endpoint {
             (connection.phase, connection.deadline) = (Phase::Closing, Instant::now() + LINGER);
             self.deadlines.insert((connection.deadline, session));
             self.ended.push(Event::Closed(session));
-            enlist(&mut self.dirty, &mut connection.in_dirty, session);
+            connection.await_flush(session, self.woke, &mut self.dirty);
         }
     }
 
@@ -165,9 +168,14 @@ impl Endpoint {
         self.buffered = 0;
     }
 
-    /// Sends what is queued. What a socket can't take yet goes out during later polls.
+    /// Sends what is queued. What a socket can't take yet goes out during later polls, and
+    /// most of what is queued for a large crowd in later flushes.
     pub fn flush(&mut self) {
-        while let Some(id) = self.dirty.pop() {
+        // Twice what a turn takes in, so that the backlog can't grow.
+        let mut slice = 0..2 * self.limits.crowd_per_turn;
+        while let Some(id) = (self.dirty.regulars.pop_front())
+            .or_else(|| slice.next().and_then(|_| self.dirty.crowd.pop_front()))
+        {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.in_dirty = false;
             let result = connection.flush(&mut self.shared);
@@ -182,7 +190,7 @@ impl Endpoint {
         mut handler: impl FnMut(Event),
     ) -> io::Result<()> {
         let now = Instant::now();
-        let busy = !self.ready.is_empty() || !self.ended.is_empty();
+        let busy = !self.ready.is_empty() || !self.dirty.crowd.is_empty() || !self.ended.is_empty();
         let wakes = [
             busy.then_some(now),
             timeout.map(|timeout| now + timeout.min(LONGEST_WAIT)),
@@ -199,6 +207,7 @@ impl Endpoint {
             }
         })?;
 
+        self.woke = Instant::now();
         // Each queue has its own budget, so that neither can starve the other.
         let crowd = self.ready.crowd.len().min(self.limits.crowd_per_turn);
         self.serve_queue(|ready| &mut ready.regulars, usize::MAX, &mut handler);
@@ -216,9 +225,9 @@ impl Endpoint {
         Ok(())
     }
 
-    /// Whether the last poll left some of the crowd waiting. A driver should then not pause.
+    /// Whether some of the crowd have been left waiting. A driver should then not pause.
     pub fn is_crowded(&self) -> bool {
-        !self.ready.crowd.is_empty()
+        !self.ready.crowd.is_empty() || !self.dirty.crowd.is_empty()
     }
 
     /// Serves at most so many of those that are in a queue now.
@@ -228,18 +237,18 @@ impl Endpoint {
         most: usize,
         handler: &mut impl FnMut(Event),
     ) {
-        let (now, mut requests) = (Instant::now(), 0);
+        let mut requests = 0;
         for _ in 0..queue(&mut self.ready).len().min(most) {
             if requests < self.limits.total_requests_per_turn
                 && let Some(id) = queue(&mut self.ready).pop_front()
             {
-                requests += self.serve(id, now, handler);
+                requests += self.serve(id, handler);
             }
         }
     }
 
     /// Gives a connection its share of a turn, and says how many requests that brought.
-    fn serve(&mut self, id: u64, now: Instant, handler: &mut impl FnMut(Event)) -> usize {
+    fn serve(&mut self, id: u64, handler: &mut impl FnMut(Event)) -> usize {
         let Some(connection) = self.connections.get_mut(&id) else { return 0 };
         connection.in_ready = false;
         let (before, mut requests) = (connection.phase, 0);
@@ -248,7 +257,7 @@ impl Endpoint {
             handler(event);
         };
         let result = connection.serve(id, &mut self.shared, &self.limits, &mut handler);
-        connection.usage.add(now, requests);
+        connection.usage.add(self.woke, requests);
         if before != Phase::Open && connection.phase == Phase::Open {
             self.deadlines.remove(&(connection.deadline, id));
         }
@@ -285,7 +294,7 @@ impl Endpoint {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if matches!(connection.phase, Phase::Greeting | Phase::Open) {
             connection.stream.queue(&mut self.shared, message);
-            enlist(&mut self.dirty, &mut connection.in_dirty, id);
+            connection.await_flush(id, self.woke, &mut self.dirty);
             self.settle(id, Ok(()));
         }
     }
@@ -303,7 +312,7 @@ impl Endpoint {
         connection.counted = connection.stream.buffered();
         self.buffered += connection.counted;
         if connection.wants_to_read(&self.limits) {
-            connection.line_up(id, Instant::now(), &mut self.ready);
+            connection.line_up(id, self.woke, &mut self.ready);
         }
         while self.buffered > self.limits.max_buffered
             && let Some((&largest, _)) = self
@@ -334,11 +343,5 @@ impl Endpoint {
             (None, Phase::Greeting | Phase::Open) => self.ended.push(Event::Closed(id)),
             (None, Phase::Handshake | Phase::Closing) => {}
         }
-    }
-}
-
-fn enlist(list: &mut Vec<u64>, listed: &mut bool, id: u64) {
-    if !std::mem::replace(listed, true) {
-        list.push(id);
     }
 }

@@ -1,4 +1,4 @@
-//! The order in which connections with input are served.
+//! The order in which connections are read and written.
 //!
 //! Thousands of sessions may each send one request at the same moment. In one queue, a gateway that
 //! carries thousands of requests a second would wait behind all of them for each of its turns. So
