@@ -97,7 +97,8 @@ struct Driver {
     /// A token's high half, so that a reused index makes a new token.
     submitted: u32,
     ended: Vec<(Completion, Result<Success, Failure>)>,
-    /// Set by any activity, so that an idle client has no timer.
+    /// Set by any activity, so that an idle client has no timer. A busy one needs none either,
+    /// since its rounds wake it.
     review_at: Option<Micros>,
     /// Those already logged.
     liars: BTreeSet<NodeId>,
@@ -144,7 +145,12 @@ impl Driver {
     fn receive(&mut self) -> io::Result<Now> {
         // With a beat, `pause` does all the waiting, so that nobody has to wake this thread.
         let timeout = if self.beat.next().is_none() && self.inbox.may_sleep() {
-            self.machine.next_wake().into_iter().chain(self.review_at).min().map(time_until)
+            self.machine
+                .next_wake()
+                .into_iter()
+                .chain(self.review_at.filter(|_| self.in_flight.is_empty()))
+                .min()
+                .map(time_until)
         } else {
             Some(Duration::ZERO)
         };

@@ -1,5 +1,6 @@
 //! A writer's batch, from its arrival to the vote for it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::staging::Waiter;
@@ -24,6 +25,15 @@ pub(super) struct Unchecked {
     stamps: Vec<Stamp>,
     tree: Tree,
     bytes: usize,
+}
+
+impl Unchecked {
+    /// Its key and stamp, if it is a single put.
+    fn lone_put(&self) -> Option<(Key, Stamp)> {
+        let ([item], &[stamp]) = (&self.batch.items[..], &self.stamps[..]) else { return None };
+        let key = Key { namespace: self.writer.namespace, id: item.id };
+        (item.bid.is_none() && item.version.step == 0).then_some((key, stamp))
+    }
 }
 
 /// A vote to cast once a commit is durable.
@@ -85,22 +95,58 @@ impl<S: Storage> Replica<S> {
 
     /// Checks the waiting batches' signatures together, and stages the valid ones.
     pub(super) fn stage_unchecked(&mut self) {
-        let batches = std::mem::take(&mut self.unchecked);
+        let mut batches = std::mem::take(&mut self.unchecked);
         self.unchecked_bytes = 0;
+        let mut highest = BTreeMap::new();
+        for (key, stamp) in batches.iter().filter_map(Unchecked::lone_put) {
+            let known = highest.entry(key).or_insert(stamp);
+            *known = stamp.max(*known);
+        }
+        let is_outranked = |batch: &mut Unchecked| {
+            batch.lone_put().is_some_and(|(key, stamp)| stamp < highest[&key])
+        };
+        let mut outranked: Vec<_> = batches.extract_if(.., is_outranked).collect();
+        self.check_and_stage(batches);
+
+        // Of a crowd's puts of one key, only the highest is stored. A vote for a lower one says
+        // "this or higher", which is true whoever signed it.
+        let is_covered = |batch: &mut Unchecked| {
+            batch.lone_put().is_some_and(|(key, stamp)| self.will_hold(&key, &stamp))
+        };
+        for covered in outranked.extract_if(.., is_covered).collect::<Vec<_>>() {
+            // With no stamps, nothing of it is staged.
+            self.settle(Unchecked { stamps: Vec::new(), ..covered }, true);
+        }
+        self.check_and_stage(outranked);
+    }
+
+    /// Whether it holds `stamp` or higher once everything staged is durable.
+    fn will_hold(&self, key: &Key, stamp: &Stamp) -> bool {
+        match self.staging.stamp(key) {
+            Some(staged) => staged >= stamp,
+            None => matches!(self.records.is_below(key, stamp), Ok(false)),
+        }
+    }
+
+    fn check_and_stage(&mut self, batches: Vec<Unchecked>) {
         let signed = |Unchecked { writer, batch, tree, .. }: &Unchecked| {
             self.verifier.signed_root(writer.key, tree.root(), batch.signature)
         };
         let roots: Vec<_> = batches.iter().map(signed).collect();
         let verdicts = self.verifier.check(&roots, &mut self.rng);
         for (unchecked, valid) in batches.into_iter().zip(verdicts) {
-            let Unchecked { session, request, bytes, .. } = unchecked;
-            let outcome =
-                if valid { self.stage_batch(unchecked) } else { Err(Denial::Violation.into()) };
-            if outcome.is_err() {
-                self.credit(session, bytes);
-            }
-            self.conclude(session, request, outcome);
+            self.settle(unchecked, valid);
         }
+    }
+
+    fn settle(&mut self, unchecked: Unchecked, valid: bool) {
+        let Unchecked { session, request, bytes, .. } = unchecked;
+        let outcome =
+            if valid { self.stage_batch(unchecked) } else { Err(Denial::Violation.into()) };
+        if outcome.is_err() {
+            self.credit(session, bytes);
+        }
+        self.conclude(session, request, outcome);
     }
 
     /// Notes that `bytes` of a session's writes no longer wait.

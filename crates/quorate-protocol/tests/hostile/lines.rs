@@ -1,9 +1,13 @@
-//! Waiting in a key's line: what moves an update's deadline, and what does not.
+//! Crowds on one key: what moves the deadline of an update in line, and which puts are checked.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
+use quorate_protocol::batch::Item;
 use quorate_protocol::client::{Cause, Event, Operation, Output};
 use quorate_protocol::proposal::Ballot;
+use quorate_protocol::record::{Key, Version};
+use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Notice, Prepare, Reply, Request, Want};
 
@@ -86,4 +90,35 @@ fn a_callers_latest_deadline_holds_in_a_line_that_moves() {
 fn a_liars_notices_move_no_deadline() {
     let ended = wait_in_line(5 * SECOND..=30 * SECOND, 1);
     assert!(matches!(ended, (Err(Cause::Deadline { .. }), 5)), "{ended:?}");
+}
+
+/// Sends one member a put of one key at each counter, from a session each, and spoils the signature
+/// of `forged`. Returns who got a vote, and the counter that the member then holds.
+fn put_together(counters: [u64; 3], forged: u64) -> ([bool; 3], u64) {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let callers = counters.map(|counter| {
+        let version = Version { generation: 1, counter, tag: 0, step: 0 };
+        let item = Item { id: id(1), version, bid: None, ciphertext: vec![1].into() };
+        let (caller, mut write) = (writer.call(&mut group, 0), writer.write(item));
+        if let (true, Request::Write { batch, .. }) = (counter == forged, &mut write) {
+            Arc::make_mut(batch).signature.0[40] ^= 1;
+        }
+        group.send(caller, write);
+        caller
+    });
+    let is_vote = |reply: &Reply| matches!(reply, Reply::Written { .. });
+    let voted = callers.map(|caller| group.replies(caller).iter().any(is_vote));
+    let held = group.disks[0].record(&Key { namespace: writer.namespace, id: id(1) });
+    (voted, held.unwrap().unwrap().version.counter)
+}
+
+#[test]
+fn a_forged_put_stands_in_for_no_lower_one() {
+    assert_eq!(put_together([1, 3, 2], 3), ([true, false, true], 2));
+}
+
+#[test]
+fn a_put_that_is_outranked_gets_its_vote_unchecked_and_is_not_stored() {
+    assert_eq!(put_together([1, 3, 2], 2), ([true; 3], 3));
 }
