@@ -204,7 +204,7 @@ impl Client {
         self.shared.link.report().map.clone()
     }
 
-    /// What it thinks of each replica that it has dialled, as of at most 100 ms ago.
+    /// What it thinks of each replica that it has dialled, as of a fraction of a second ago.
     pub fn reputations(&self) -> Vec<(NodeId, Reputation)> {
         self.shared.link.report().reputations.clone()
     }
@@ -219,7 +219,7 @@ impl Client {
         self.shared.link.report().traffic
     }
 
-    /// The CPU time that its thread has used, as of at most 100 ms ago.
+    /// The CPU time that its thread has used, as of a fraction of a second ago.
     pub fn cpu_time(&self) -> Duration {
         self.shared.link.report().cpu_time
     }
