@@ -58,7 +58,9 @@ async fn serve(
     };
 
     let clients = clients::open(config, args.client_threads)?;
-    let (client, stopping) = (clients[0].clone(), CancellationToken::new());
+    // The probe reads from every group, which a forwarding gateway leaves to its last client.
+    let client = clients[if args.peers.is_empty() { 0 } else { clients.len() - 1 }].clone();
+    let stopping = CancellationToken::new();
     let mut registry = Registry::with_prefix("quorate_gateway");
     let shared = Arc::new(Shared {
         store: Router::start(args, config, clients.clone(), &mut registry, &stopping).await?,

@@ -79,7 +79,7 @@ impl Router {
         addresses.dedup();
         let (peers, inboxes): (Vec<_>, Vec<_>) = addresses.into_iter().map(Peer::new).unzip();
         let (forwarded, taken_back, links) = Default::default();
-        let (routes, instance) = (Routes::new(peers.len()), rand::random());
+        let (routes, instance) = (Routes::new(clients.len(), peers.len()), rand::random());
         let mesh = Arc::new(Mesh {
             clients,
             timeout: config.options().timeout,

@@ -32,6 +32,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(25);
 const DIAL_TIME: Duration = Duration::from_secs(5);
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const LAST_REDIAL: Duration = Duration::from_secs(1);
+/// After this long an agent is tried again without a test, since the key may be at fault.
+const PROBATION: Duration = Duration::from_secs(30);
 
 type Hop = hop::Hop<TlsStream<TcpStream>, ToOrigin>;
 
@@ -86,7 +88,9 @@ pub(super) async fn keep_linked(
 ) {
     let peer = &mesh.peers[index];
     let (mut pause, mut stuck, mut last_cause) = (Duration::ZERO, None, String::new());
+    let mut given_up = Instant::now();
     loop {
+        stuck.take_if(|_| given_up.elapsed() > PROBATION);
         let dialled = tokio::select! {
             dialled = async {
                 sleep(pause).await;
@@ -113,6 +117,7 @@ pub(super) async fn keep_linked(
                 mesh.links.dec();
                 peer.is_up.store(false, Ordering::Relaxed);
                 (stuck, pause) = (link.take_back_all(&peer.address), Duration::ZERO);
+                given_up = Instant::now();
                 last_cause.clear();
                 error
             }

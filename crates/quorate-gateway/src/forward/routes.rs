@@ -32,6 +32,7 @@ struct Slot {
 }
 
 pub(super) struct Routes {
+    clients: usize,
     gateways: usize,
     /// This gateway's place among them, once it has dialled itself.
     pub(super) own: OnceLock<usize>,
@@ -43,10 +44,11 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    pub(super) fn new(gateways: usize) -> Self {
+    pub(super) fn new(clients: usize, gateways: usize) -> Self {
         let slot = |_| Slot { agents: [NOBODY.into(), NOBODY.into()], client: 0.into() };
         let slots = (0..SLOTS).map(slot).collect();
         Self {
+            clients,
             gateways,
             own: OnceLock::new(),
             slots,
@@ -94,15 +96,18 @@ impl Routes {
             forwards |= agents != [None; 2];
             if agents[0].is_none() { &mut kept } else { &mut others }.push((rank, slot));
         }
-        // Equal shares that split as few groups as can be.
-        for mut slots in [kept, others] {
+        // Equal shares that split as few groups as can be. A client that has dialled several groups
+        // paces itself for them, so other gateways' slots fall back on clients from the far end.
+        for (mut slots, is_kept) in [(kept, true), (others, false)] {
             slots.sort_by_key(|(rank, _)| *rank);
             for (index, (_, slot)) in slots.iter().enumerate() {
-                slot.client.store((index * working / slots.len()) as u16, Relaxed);
+                let share = index * working / slots.len();
+                let client = if is_kept { share } else { self.clients - 1 - share };
+                slot.client.store(client as u16, Relaxed);
             }
         }
         self.forwards.store(forwards, Relaxed);
-        self.is_single.store(working == 1, Relaxed);
+        self.is_single.store(working == 1 && !forwards, Relaxed);
     }
 }
 
@@ -148,6 +153,19 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn the_first_clients_share_a_gateways_own_groups_and_no_others() {
+        let groups = (0..4).map(|group| (group, Vec::new())).collect();
+        let layout = Layout { groups, slots: (0..SLOTS).map(|slot| slot as u16 % 4).collect() };
+        let routes = Routes::new(4, 2);
+        routes.own.set(1).unwrap();
+        routes.draw(&layout, 2, 0);
+        for (slot, group) in routes.slots.iter().zip(layout.slots) {
+            let expected = [(0, 3), (NOBODY, 0), (0, 2), (NOBODY, 1)][usize::from(group)];
+            assert_eq!((slot.agents[0].load(Relaxed), slot.client.load(Relaxed)), expected);
+        }
+    }
 
     #[test]
     fn every_gateway_has_a_share_and_a_slot_has_one_proposer() {
