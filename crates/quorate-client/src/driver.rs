@@ -26,6 +26,8 @@ use beat::Beat;
 
 /// How stale the published reputations may get.
 const REVIEW_INTERVAL: Micros = 100 * MILLISECOND;
+/// Requests are encoded after so many operations, while they are still in the processor's cache.
+const ENCODED_TOGETHER: usize = 16;
 
 pub(crate) fn spawn(
     map: Map,
@@ -109,18 +111,26 @@ impl Driver {
         let (mut submissions, mut outputs) = (Vec::new(), Vec::new());
         loop {
             let now = self.receive()?;
+            if self.beat.next().is_some() {
+                // Finished reads need not wait for a beat's worth of new ones to be sent.
+                self.machine.take_outputs(&mut outputs);
+                self.carry_out(&mut outputs);
+                self.deliver(now);
+            }
             let is_due = self.beat.is_due(now.steady);
             let abandoned = is_due && self.inbox.take(&mut submissions);
             let operations = submissions.len();
-            submissions.drain(..).for_each(|submission| self.begin(now, submission));
+            for (count, submission) in (1..).zip(submissions.drain(..)) {
+                self.begin(now, submission);
+                if count % ENCODED_TOGETHER == 0 {
+                    self.machine.take_outputs(&mut outputs);
+                    self.carry_out(&mut outputs);
+                }
+            }
             self.machine.poll(now, &mut outputs);
             self.carry_out(&mut outputs);
-            self.publish(now);
-            self.log_certificates(now);
-            // Last, so that a caller who wakes finds the budget and the report up to date.
-            for (completion, result) in self.ended.drain(..) {
-                _ = completion.send(result);
-            }
+            self.endpoint.flush();
+            self.deliver(now);
             if abandoned && self.in_flight.is_empty() {
                 return Ok(());
             }
@@ -129,6 +139,15 @@ impl Driver {
                 self.machine.hold_batches(self.beat.next_batch());
             }
             self.pause(now, operations);
+        }
+    }
+
+    fn deliver(&mut self, now: Now) {
+        self.publish(now);
+        self.log_certificates(now);
+        // Last, so that a caller who wakes finds the budget and the report up to date.
+        for (completion, result) in self.ended.drain(..) {
+            _ = completion.send(result);
         }
     }
 
@@ -187,7 +206,6 @@ impl Driver {
                 }
             }
         }
-        self.endpoint.flush();
         if released > 0 {
             self.inbox.release(released);
         }

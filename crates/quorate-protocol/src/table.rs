@@ -1,7 +1,7 @@
 //! Hash tables that replay under a seed, yet can't be flooded by a peer that picks the keys.
 
 use std::collections::{HashMap, HashSet};
-use std::hash::Hash;
+use std::hash::{BuildHasherDefault, Hash, Hasher};
 
 use ahash::RandomState;
 
@@ -15,6 +15,29 @@ fn hasher(seed: u64) -> RandomState {
 
 pub(crate) fn table<K, V>(seed: u64) -> Table<K, V> {
     HashMap::with_hasher(hasher(seed))
+}
+
+/// A table whose keys its owner counts up. Those made together lie together, so a burst of replies
+/// walks memory in order. No peer may choose a key that is inserted.
+pub(crate) type SerialTable<V> = HashMap<u64, V, BuildHasherDefault<Serial>>;
+
+#[derive(Default)]
+pub(crate) struct Serial(u64);
+
+impl Hasher for Serial {
+    fn write(&mut self, _: &[u8]) {
+        unreachable!("the keys are numbers");
+    }
+
+    /// The table picks a bucket by the low bits, and tells neighbours apart by the top seven. The
+    /// gaps end a search for a key that has gone.
+    fn write_u64(&mut self, serial: u64) {
+        self.0 = serial.wrapping_add(serial / 4) ^ serial << 57;
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
+    }
 }
 
 /// A set that remembers at least its `capacity` newest members, and at most twice as many.

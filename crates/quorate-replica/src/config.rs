@@ -37,7 +37,7 @@ pub struct Tuning {
     /// up to four times. Zero turns pacing off.
     pub pacing_interval_us: u64,
     /// Under load, the least time from the start of one commit to the start of the next. It is
-    /// doubled or tripled while many batches share each commit.
+    /// tripled while many batches share each commit. Holds end on a grid of the wall clock.
     pub commit_interval_us: u64,
     /// How often it pulls a feed whose end it has reached.
     pub pull_interval_us: u64,

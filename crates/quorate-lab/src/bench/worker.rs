@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
-use super::args::Plan;
+use super::args::{Pace, Plan};
 use super::generator::{Generator, Window};
 use super::log::Log;
 use super::target::Address;
@@ -30,8 +30,11 @@ impl Worker {
     pub fn spawn(plan: &Plan, process: u32) -> anyhow::Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("bench-worker").stdin(Stdio::piped()).stdout(Stdio::piped());
-        if matches!(plan.address, Address::Library { clients: 2.., .. }) {
-            // Each client has a thread, and the allocator would clear megabytes for each.
+        if matches!(plan.address, Address::Library { clients: 2.., .. })
+            || matches!(plan.pace, Pace::Open(_))
+        {
+            // A virtual machine can take 5 ms over a fresh huge page. The growing log would add that
+            // to an open loop's latency, and each of many clients' threads would take several.
             command.env("MIMALLOC_ALLOW_THP", "0");
         }
         let mut worker = Self(command.spawn().context("can't start a client process")?);

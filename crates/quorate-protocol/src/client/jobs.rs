@@ -4,7 +4,7 @@ use super::prepare::{Prepared, Rebuff};
 use super::{Cause, Draft, Failure, Output, Success, Token};
 use crate::certificate::Certificate;
 use crate::record::Id;
-use crate::table::{Table, table};
+use crate::table::SerialTable;
 use crate::time::Micros;
 
 /// Never reused, so a round whose job has ended reports to nobody.
@@ -56,7 +56,7 @@ pub(super) enum News {
 }
 
 pub(super) struct Jobs {
-    open: Table<JobId, Job>,
+    open: SerialTable<Job>,
     last: JobId,
     /// No operation's deadline is earlier.
     pub(super) next_deadline: Micros,
@@ -68,9 +68,16 @@ pub(super) struct Jobs {
 }
 
 impl Jobs {
-    pub(super) fn new(seed: u64) -> Self {
+    pub(super) fn new() -> Self {
         let (news, advancing, done) = Default::default();
-        Self { open: table(seed), last: 0, next_deadline: Micros::MAX, news, advancing, done }
+        Self {
+            open: SerialTable::default(),
+            last: 0,
+            next_deadline: Micros::MAX,
+            news,
+            advancing,
+            done,
+        }
     }
 
     pub(super) fn count(&self) -> usize {

@@ -41,7 +41,7 @@ pub use errand::{Draft, Errand};
 use crate::credential::Role;
 use crate::map::{GroupId, Map, MapError, NodeId, SignedMap};
 use crate::record::Id;
-use crate::table::{Table, table};
+use crate::table::{SerialTable, Table, table};
 use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
 use crate::wire::{Reply, Request, RequestId};
@@ -72,7 +72,7 @@ enum Progress {
 /// Runs operations against the replicas.
 pub struct Client<C> {
     cx: Context<C>,
-    tasks: Table<RequestId, Task>,
+    tasks: SerialTable<Task>,
     last_request: RequestId,
     /// No task's time to wake is earlier.
     next_timeout: Micros,
@@ -101,7 +101,7 @@ impl<C: Cipher> Client<C> {
             generations: Default::default(),
             uncarried: Vec::new(),
             links: Links::new(map),
-            jobs: Jobs::new(seed),
+            jobs: Jobs::new(),
             outbox: outbox::Outbox::default(),
             ballots: Ballots::new(rng.next_u64() >> 1),
             counters: Counters::default(),
@@ -109,7 +109,7 @@ impl<C: Cipher> Client<C> {
         };
         Self {
             cx,
-            tasks: table(seed),
+            tasks: SerialTable::default(),
             last_request: 0,
             next_timeout: Micros::MAX,
             unsent_reads: table(seed),
@@ -221,6 +221,12 @@ impl<C: Cipher> Client<C> {
             self.start(group, |cx, round| Question::Write(Box::new(Write::new(cx, round, items))));
         }
         self.unsent_reads.clear();
+        self.take_outputs(outputs);
+    }
+
+    /// Appends the outputs so far, ahead of [`Client::poll`]. A get that is submitted before the
+    /// next poll may share a request among them, so none may leave until then.
+    pub fn take_outputs(&mut self, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.cx.links.outputs);
         outputs.append(&mut self.cx.jobs.done);
     }

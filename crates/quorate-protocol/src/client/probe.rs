@@ -1,6 +1,7 @@
 //! The first round of a put, which finds a version above everything saved.
 
 use rand::Rng;
+use smallvec::SmallVec;
 
 use super::context::Context;
 use super::jobs::{JobId, News};
@@ -18,13 +19,13 @@ pub(super) struct Probe {
     pub(super) plaintext: Vec<u8>,
     proposed: Height,
     /// A member's place, and its header unless that is lower than proposed.
-    answers: Vec<(usize, Option<Header>)>,
+    answers: SmallVec<[(usize, Option<Header>); 7]>,
 }
 
 impl Probe {
     pub(super) fn new(cx: &Context<impl Cipher>, job: JobId, key: Key, plaintext: Vec<u8>) -> Self {
         let proposed = Height { generation: cx.cipher.generation(), counter: cx.now.wall.max(1) };
-        Self { job, key, plaintext, proposed, answers: Vec::with_capacity(cx.quorum()) }
+        Self { job, key, plaintext, proposed, answers: SmallVec::new() }
     }
 
     pub(super) fn forget(&mut self, place: usize) {

@@ -1,5 +1,7 @@
 //! get: one round when replicas agree, and a write-back when they don't.
 
+use smallvec::{SmallVec, smallvec};
+
 use super::context::Context;
 use super::jobs::{JobId, News};
 use super::round::Round;
@@ -21,7 +23,7 @@ pub(super) struct Read {
     pub(super) jobs: Vec<JobId>,
     pub(super) sightings: Sightings,
     /// The most that each member has been asked for or has shown.
-    asked: Vec<Want>,
+    asked: SmallVec<[Want; 16]>,
     /// The places that records have been written back to, and their stamps.
     written: Vec<(usize, Stamp)>,
     /// How many members showed a whole record unasked, as they do just after a write.
@@ -46,7 +48,7 @@ impl Read {
         Self {
             jobs,
             sightings: Sightings::new(cx, id, round.group),
-            asked: vec![Want::Fingerprint; round.seats.len()],
+            asked: smallvec![Want::Fingerprint; round.seats.len()],
             written: Vec::new(),
             volunteered: 0,
             rounds: 1,

@@ -1,5 +1,7 @@
 //! One question to one group: who has been asked, who has answered, and when to stop waiting.
 
+use smallvec::SmallVec;
+
 use super::context::Context;
 use super::ranking::Ranking;
 use super::{Cause, Cipher, Obstacle};
@@ -33,7 +35,7 @@ pub(super) struct Round {
     pub(super) request: RequestId,
     pub(super) group: GroupId,
     /// One for each member, in the map's order.
-    pub(super) seats: Vec<Seat>,
+    pub(super) seats: SmallVec<[Seat; 10]>,
     pub(super) wake: Micros,
     /// Whether it has stopped relying on a first choice, and asks every member.
     pub(super) wide: bool,

@@ -12,6 +12,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use super::context::Context;
 use super::{Cause, Cipher};
@@ -32,9 +33,9 @@ struct Candidate {
 pub(super) struct Sightings {
     pub(super) key: Key,
     group: GroupId,
-    candidates: Vec<Candidate>,
+    candidates: SmallVec<[Candidate; 1]>,
     /// A member's place and a candidate's index, sorted by place and then by arrival.
-    answers: Vec<(usize, usize)>,
+    answers: SmallVec<[(usize, usize); 7]>,
     generations: Generations,
     /// The members that may have taken an old record after they had denied holding it.
     thawed: Vec<usize>,
@@ -43,8 +44,7 @@ pub(super) struct Sightings {
 impl Sightings {
     pub(super) fn new(cx: &Context<impl Cipher>, id: Id, group: GroupId) -> Self {
         let (key, generations) = (cx.key_of(id), cx.generations);
-        let (candidates, answers, thawed) =
-            (Vec::with_capacity(1), Vec::with_capacity(cx.quorum()), Vec::new());
+        let (candidates, answers, thawed) = Default::default();
         Self { key, group, candidates, answers, generations, thawed }
     }
 
@@ -117,7 +117,7 @@ impl Sightings {
     }
 
     pub(super) fn forget(&mut self, place: usize) {
-        self.answers.retain(|&(other, _)| other != place);
+        self.answers.retain(|(other, _)| *other != place);
     }
 
     /// The members that gave a candidate for which `matches` holds.

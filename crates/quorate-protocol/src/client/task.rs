@@ -10,6 +10,7 @@ use super::write::Write;
 use super::{Cipher, Progress};
 use crate::wire::Reply;
 
+#[expect(clippy::large_enum_variant, reason = "most are reads, and a box would cost a cache miss")]
 pub(super) enum Question {
     Read(Read),
     Probe(Probe),
