@@ -8,7 +8,11 @@
 //! Store each decree durably before delivering it, and never sign two from the same one.
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 
+use futures_util::stream::SelectAll;
+use futures_util::{Stream, StreamExt};
 use hmac::{Hmac, KeyInit, Mac};
 use quorate_protocol::client::Operation;
 use quorate_protocol::crypto::{PublicKey, Signed, encode};
@@ -22,6 +26,9 @@ use crate::keys::{Owner, Role};
 use crate::pending::Finish;
 use crate::share::{self, DataKeys};
 use crate::{Client, Error, OpenError, Options, Scan, ScanPosition};
+
+/// A group carries keys about as fast as one core of the owner's machine can ask it to.
+const GROUPS_AT_ONCE: usize = 4;
 
 /// Why an owner can't sign a decree.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -140,14 +147,45 @@ impl Rotator {
         }
     }
 
-    /// A scan that carries each key into the current generation, deleted ones too. It gives one
-    /// empty entry for each. A position holds only within one generation.
-    pub fn carry(&self, position: ScanPosition) -> Scan {
-        self.0.scan_from(position).carrying()
+    /// Carries each key into the current generation, deleted ones too. A position holds only within
+    /// one generation.
+    pub fn carry(&self, position: ScanPosition) -> Carry {
+        let map = self.0.map();
+        let groups: Vec<_> = map.layout.groups.keys().collect();
+        let parts = groups.len().min(GROUPS_AT_ONCE);
+        let part_of =
+            |slot| groups.partition_point(|&&group| group < map.layout.slots[slot]) % parts;
+        let scan = |part| self.0.scan_from(position.part(|slot| part_of(slot) == part)).carrying();
+        Carry((0..parts).map(scan).collect())
     }
 
     /// The newest map that it knows.
     pub fn map(&self) -> Map {
         self.0.map()
+    }
+}
+
+/// The stream of [`Rotator::carry`]: scans of several groups at once. It gives an item for each key,
+/// and works only while polled. An error does not end it: polled again, it tries again.
+#[must_use = "nothing is carried unless it is polled"]
+pub struct Carry(SelectAll<Scan>);
+
+impl Carry {
+    /// Every key before this position has been carried.
+    pub fn position(&self) -> ScanPosition {
+        ScanPosition::join(&self.0.iter().map(Scan::position).collect::<Vec<_>>())
+    }
+
+    /// Blocks this thread for the next key.
+    pub fn wait_next(&mut self) -> Option<Result<(), Error>> {
+        futures_executor::block_on(self.next())
+    }
+}
+
+impl Stream for Carry {
+    type Item = Result<(), Error>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.0.poll_next_unpin(context).map_ok(drop)
     }
 }

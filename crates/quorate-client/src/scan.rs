@@ -61,6 +61,17 @@ impl ScanPosition {
         1.0 - self.remaining.count() as f64 / SLOTS as f64
     }
 
+    /// What is left of the slots that `is_picked` picks. An unfinished slot begins again.
+    pub(crate) fn part(&self, is_picked: impl Fn(usize) -> bool) -> Self {
+        let remaining = SlotSet::from_fn(|slot| self.remaining.contains(slot) && is_picked(slot));
+        Self { remaining, after: None }
+    }
+
+    /// What is left of any of `parts`. An unfinished slot begins again.
+    pub(crate) fn join(parts: &[Self]) -> Self {
+        Self::default().part(|slot| parts.iter().any(|part| part.remaining.contains(slot)))
+    }
+
     /// The position once those of `slots` that are below `end` are finished.
     fn past(&self, slots: &SlotSet, end: usize, after: Option<Id>) -> Self {
         let is_left = |slot| self.remaining.contains(slot) && !(slot < end && slots.contains(slot));

@@ -215,6 +215,30 @@ fn a_rotation_runs_ahead_of_a_busy_key_but_its_position_does_not() {
     assert_eq!(std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap).count(), KEYS);
 }
 
+#[test]
+fn a_rotation_of_several_groups_resumes_and_loses_nothing() {
+    let cluster = TestCluster::start(5);
+    let contents = fill(&cluster.client(), 3000);
+    let reader = cluster.owner.issue(Role::Reader, None);
+    let open = |decree| {
+        let options = Options { timeout: PATIENCE, ..Options::default() };
+        let rotator = Rotator::open(&cluster.owner, cluster.map.clone(), options, Some(decree));
+        rotator.inspect(|rotator| _ = rotator.sync().unwrap()).unwrap()
+    };
+    let begun = cluster.owner.begin_rotation(None, &[reader.key.public()]).unwrap();
+    let mut carry = open(&begun).carry(ScanPosition::default());
+    (0..1000).for_each(|_| carry.wait_next().unwrap().unwrap());
+    let position = carry.position();
+    drop(carry);
+    assert!((0.2..0.5).contains(&position.progress()), "{}", position.progress());
+
+    let mut carry = open(&begun).carry(position);
+    let carried = std::iter::from_fn(|| carry.wait_next()).map(Result::unwrap).count();
+    assert!((2000..2100).contains(&carried) && carry.position().progress() == 1.0, "{carried}");
+    open(&cluster.owner.complete_rotation(&begun).unwrap());
+    assert!(all(cluster.client_with(&reader).scan()) == contents);
+}
+
 /// Adds a group, and sees the change through.
 fn grow(cluster: &mut TestCluster) {
     for index in 4..8 {
