@@ -12,7 +12,7 @@ const SHARE: Micros = 7;
 /// How long after a client's request it counts as serving clients.
 const LIVE_FOR: Micros = 100 * MILLISECOND;
 /// How much of its share it may save up, so that a late turn loses none.
-const SAVED: Micros = 2 * MILLISECOND;
+const SAVED: Micros = 8 * MILLISECOND;
 /// What each live write adds to the share. That pays for listing the write to two groups and handing
 /// it to one, so followers gain on the writers however fast those are.
 const PER_WRITE: Micros = 10;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use super::effort;
 use super::feed::MAX_FACTS;
 use super::intake::GRACE;
-use super::peers::{Follower, Pass, Step, span};
+use super::peers::{Follower, Pass, Step};
 use super::state::Name;
 use super::{Output, Replica};
 use crate::fact::{Fact, Topic};
@@ -297,10 +297,8 @@ impl<S: Storage> Replica<S> {
         follower.facts_listed = follower.facts_listed.or(follower.facts_offered);
         // Receipts follow the store by a moment, so a merge reads the feed itself.
         follower.brief &= !self.is_merging();
-        // A peer that is slow to give its pages must still outrun the writers, if a merge needs it.
-        let is_needed = follower.is_trailing && self.is_merging();
-        let trip = if is_needed { follower.round_trip } else { follower.least_trip };
-        let scope = if follower.brief { Scope::Receipts } else { Scope::Records(span(trip)) };
+        let scope =
+            if follower.brief { Scope::Receipts } else { Scope::Records(self.span(follower)) };
         let cursor = follower.cursor();
         self.ask(follower, Step::Pulling, |request| Request::Pull { request, cursor, scope });
     }

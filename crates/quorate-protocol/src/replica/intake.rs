@@ -13,7 +13,7 @@ use super::Replica;
 use super::cold::{READ_AHEAD, Stall};
 use super::effort;
 use super::follower::PENALTY;
-use super::peers::{Follower, Step, span};
+use super::peers::{Follower, Step};
 use super::records::Need;
 use crate::map::{Layout, NodeId, slot};
 use crate::record::{Fingerprint, Key, Record};
@@ -113,7 +113,7 @@ impl<S: Storage> Replica<S> {
         } else if intake.rest > 0 && !self.is_pressed() {
             follower.wake = now + std::mem::take(&mut intake.rest).min(PENALTY);
         } else {
-            let room = MAX_FETCH / usize::from(MAX_SPAN) * usize::from(span(follower.least_trip));
+            let room = MAX_FETCH / usize::from(MAX_SPAN) * usize::from(self.span(follower));
             let is_stuck = self.sift(follower, &mut intake, room)?;
             let is_sifted = intake.unread.is_empty() && (is_stuck || intake.left.is_empty());
             if intake.claimed.len() >= room || (is_sifted && !intake.claimed.is_empty()) {

@@ -28,12 +28,6 @@ const BACKLOG: u64 = 4096;
 /// How long a peer that was slow, or forged a record, is the last to be asked.
 const DISTRUST: Micros = 10 * SECOND;
 
-/// How many times the least to ask for at once, from a peer this far away. A long reply holds up
-/// live requests, which matters less where they take long anyway.
-pub(super) fn span(round_trip: Micros) -> u8 {
-    (round_trip / (4 * MILLISECOND)).clamp(1, MAX_SPAN.into()) as u8
-}
-
 /// Where a pass stands.
 pub(super) enum Step {
     Idle,
@@ -87,7 +81,7 @@ pub(super) struct Follower {
     pub(super) not_before: Micros,
     /// The last round trip, the shortest, and the longest of late.
     pub(super) round_trip: Micros,
-    pub(super) least_trip: Micros,
+    least_trip: Micros,
     long_trip: Micros,
     pub(super) bookmark: Bookmark,
     /// Where it has got to, while the bookmark stays before an old record that it passed over. A
@@ -328,6 +322,15 @@ impl<S: Storage> Replica<S> {
             self.facts.get(&Topic::Incarnation(follower.peer)),
             Some(Fact::Incarnation(known)) if known.body.number == follower.incarnation
         )
+    }
+
+    /// How many times the least to ask for at once. A long reply holds up live requests, which matters
+    /// less where they take long anyway. A group that is being copied is slow on purpose, so there
+    /// only its distance counts.
+    pub(super) fn span(&self, follower: &Follower) -> u8 {
+        let is_copying = !self.sources.is_empty() && !self.is_merging();
+        let trip = if is_copying { follower.least_trip } else { follower.round_trip };
+        (trip / (4 * MILLISECOND)).clamp(1, MAX_SPAN.into()) as u8
     }
 
     /// Follows its own group, and the groups that it takes slots from.
