@@ -17,14 +17,16 @@ const SAVED: Micros = 8 * MILLISECOND;
 /// it to one, so followers gain on the writers however fast those are.
 const PER_WRITE: Micros = 10;
 
-/// Of listing so many entries of a feed, or of looking them up.
-pub(super) fn of_entries(count: usize) -> Micros {
+/// Of looking up so many keys.
+pub(super) fn of_lookups(count: usize) -> Micros {
     count.div_ceil(4) as Micros
 }
 
-/// How many entries that much effort covers.
-pub(super) fn entries_in(effort: Micros) -> usize {
-    4 * effort as usize
+/// How many entries of a feed, or receipts, are listed in a microsecond.
+pub(super) const LISTED_PER_MICRO: usize = 12;
+
+pub(super) fn of_listing(count: usize) -> Micros {
+    count.div_ceil(LISTED_PER_MICRO) as Micros
 }
 
 /// Of reading and sending a record with this long a ciphertext, or of checking and staging it.

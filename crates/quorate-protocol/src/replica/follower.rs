@@ -305,7 +305,7 @@ impl<S: Storage> Replica<S> {
 
     /// Passes a page of receipts, or asks for the records of the batches that it has not seen.
     fn review_receipts(&mut self, follower: &mut Follower, mut page: Box<Page>, is_patient: bool) {
-        self.followers.spend(effort::of_entries(page.fingerprints.len() / 4));
+        self.followers.spend(effort::of_listing(page.fingerprints.len()));
         page.fingerprints.retain(|receipt| !self.followers.seen_batches.contains(receipt));
         if page.fingerprints.is_empty() {
             self.begin_intake(follower, *page, false);
@@ -343,7 +343,8 @@ impl<S: Storage> Replica<S> {
         }
         (follower.finished, follower.brief) = (follower.pass.take(), true);
         // What a new owner has not copied by the switch, it must fetch while the keys wait.
-        let interval = if self.is_pressed() { RETRY } else { Micros::MAX };
+        let is_source = self.sources.iter().any(|members| members.contains(&follower.peer));
+        let interval = if is_source || self.is_merging() { RETRY } else { Micros::MAX };
         follower.abandon(now + interval.min(self.tuning.pull_interval));
     }
 }

@@ -24,7 +24,7 @@ use crate::wire::{MAX_FETCH, MAX_SPAN, Page, Request};
 /// How long to let a write that a peer lists arrive from its client.
 pub(super) const GRACE: Micros = 50 * MILLISECOND;
 /// Between looks at whether other followers have brought what was left to them.
-const LOOK_GAP: Micros = 2 * MILLISECOND;
+const LOOK_GAP: Micros = MILLISECOND;
 /// For each needless fetch of a record that was not the one listed. An honest peer causes one only
 /// when a key is overwritten in between, and a false feed is slowed to a trickle.
 const MISLISTED: Micros = 2 * MILLISECOND;
@@ -62,7 +62,7 @@ pub(super) struct Intake {
 
 impl<S: Storage> Replica<S> {
     /// Whether a merge, or a change of the map, may be waiting for its followers.
-    pub(super) fn is_pressed(&self) -> bool {
+    fn is_pressed(&self) -> bool {
         self.is_merging() || !self.sources.is_empty()
     }
 
@@ -145,7 +145,6 @@ impl<S: Storage> Replica<S> {
         room: usize,
     ) -> Result<bool, Damaged> {
         while intake.claimed.len() < room && self.followers.effort_left > 0 {
-            self.followers.spend(effort::of_entries(CHUNK));
             let is_last_look = intake.unread.is_empty();
             let list = if is_last_look { &mut intake.left } else { &mut intake.unread };
             let is_kept = |(key, _): &Entry| self.kept.contains(slot(&key.id));
@@ -153,6 +152,7 @@ impl<S: Storage> Replica<S> {
                 break;
             }
             let chunk: Vec<_> = list.drain(..CHUNK.min(list.len())).filter(is_kept).collect();
+            self.followers.spend(effort::of_lookups(chunk.len().max(CHUNK / 4)));
             let keys: Vec<_> = chunk.iter().map(|(key, _)| *key).collect();
             self.records.storage.prefetch(&keys);
             if is_last_look {

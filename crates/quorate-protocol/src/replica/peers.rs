@@ -373,8 +373,8 @@ impl<S: Storage> Replica<S> {
         let now = self.now.steady;
         // Clients read elsewhere while it is behind, and ask nothing of one that merges.
         self.followers.effort_left = match (self.is_merging(), self.followers.behind) {
-            (true, _) => 8 * SLICE,
-            (false, true) => 3 * SLICE,
+            (true, _) => 12 * SLICE,
+            (false, true) => 6 * SLICE,
             (false, false) => SLICE,
         };
         let due = self.followers.iter().filter(|f| f.wake <= now).map(|f| (f.wake, f.peer));

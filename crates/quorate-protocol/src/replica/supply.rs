@@ -150,7 +150,7 @@ impl<S: Storage> Replica<S> {
                     Scope::Records(span) => (*span).clamp(1, MAX_SPAN),
                     Scope::Receipts => match self.receipts.since(from, limit) {
                         Some((receipts, reach)) if has_receipts => {
-                            *spent += effort::of_entries(receipts.len() / 8);
+                            *spent += effort::of_listing(receipts.len());
                             let end = self.receipts.end().max(self.marked_feed_end);
                             let listed = (Vec::new(), receipts);
                             return Ok(Some(page(self.page(
@@ -163,12 +163,12 @@ impl<S: Storage> Replica<S> {
                         _ => 1,
                     },
                     Scope::Missed(missed) => {
-                        *spent += effort::of_entries(limit / 8 + missed.len());
+                        *spent += effort::of_listing(limit) + effort::of_lookups(missed.len());
                         let most = usize::from(MAX_SPAN) * limit;
                         let entries = self.receipts.behind((from, limit), missed, most);
                         let entries =
                             entries.filter(|_| has_receipts).ok_or(Refusal::Inapplicable)?;
-                        *spent += effort::of_entries(entries.len() / 8);
+                        *spent += effort::of_listing(entries.len());
                         return Ok(Some(page(self.page(
                             entries.into_iter().unzip(),
                             from,
@@ -182,10 +182,10 @@ impl<S: Storage> Replica<S> {
                 Ok(None)
             }
             Work::List(Listing { from, so_far, left }) => {
-                let step = effort::entries_in(slice).min(*left);
+                let step = (*left).min(slice as usize * effort::LISTED_PER_MICRO);
                 let FeedPage { entries, next, end } =
                     self.records.storage.feed(so_far.next, step)?;
-                *spent += effort::of_entries(step.min(next.saturating_sub(so_far.next) as usize));
+                *spent += effort::of_listing(step.min(next.saturating_sub(so_far.next) as usize));
                 so_far.entries.extend(entries);
                 (so_far.next, *left) = (next, *left - step);
                 if *left > 0 && next < end {
@@ -259,7 +259,7 @@ impl<S: Storage> Replica<S> {
         fetch.covered += 1;
         fetch.stall.advance();
         let Some(record) = record else {
-            return Ok(effort::of_entries(1));
+            return Ok(effort::of_lookups(1));
         };
         // Damage may have taken the writer's credential, which a merge brings back.
         self.verifier.writer(&record.writer()).ok_or(Refusal::CatchingUp)?;
