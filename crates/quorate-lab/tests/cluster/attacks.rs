@@ -122,6 +122,28 @@ fn lying_feeds_keep_no_replica_from_catching_up() {
     }
 }
 
+/// The merge needs one of the three. An endless feed is left out: it can't be told from a long one.
+#[test]
+fn a_rebooted_replica_rejoins_past_three_lying_feeds() {
+    for attack in
+        ["false-feed", "omitting-feed", "slow-feed", "stonewall-fetches", "forged-fetches"]
+    {
+        eprintln!("attack {attack}");
+        let mut cluster = Fixture::with_liars(3, 3, attack);
+        let (node, mut round) = (cluster.honest_nodes().remove(0), 0);
+        cluster.eventually("the liars lie", |cluster| {
+            cluster.kill(&[&node.name]).unwrap();
+            put_all(&cluster.client(), 0..200, round);
+            disks::empty(&node.runtime_dir).unwrap();
+            cluster.revive(&node.name).unwrap();
+            cluster.wait_until_voting(PATIENCE).unwrap();
+            expect_all(&cluster.client(), 0..200, Some(round));
+            round += 1;
+            cluster.lies().contains_key(attack)
+        });
+    }
+}
+
 /// Reboots an honest replica once the liars attack their peers, and returns its name.
 fn reboot_among_stonewallers(liars: usize, timing: &str) -> (Fixture, String) {
     let script = tempfile::Builder::new().suffix(".toml").tempfile().unwrap();
