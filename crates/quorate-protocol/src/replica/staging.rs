@@ -17,6 +17,9 @@ use crate::wire::RequestId;
 
 /// How long a note that nobody waits for may stay in memory.
 const LAZY: Micros = SECOND;
+/// How long records from peers wait for others to share a commit with, and how many bytes suffice.
+const REPAIR_LINGER: Micros = 25 * MILLISECOND;
+const REPAIR_BYTES: usize = 512 << 10;
 const FULL_DISK_RETRY: Micros = 200 * MILLISECOND;
 /// The grid's period, in commit intervals.
 const GRID: Micros = 3;
@@ -145,8 +148,8 @@ impl Staging {
         self.open.due = 0;
     }
 
-    /// Adds a record that is higher than any other of its key.
-    pub(super) fn record(&mut self, record: Held) {
+    /// Adds a record that is higher than any other of its key. Whoever needs it soon must wait for it.
+    pub(super) fn record(&mut self, now: Micros, record: Held) {
         let Stage { commit, places, bytes, .. } = &mut self.open;
         *bytes += record.record.ciphertext.len() + size_of::<Hashed>();
         let place = *places.entry(record.record.key).or_insert(commit.records.len());
@@ -154,7 +157,8 @@ impl Staging {
             Some(lower) => *lower = record,
             None => commit.records.push(record),
         }
-        self.hurry();
+        self.open.due =
+            if *bytes < REPAIR_BYTES { self.open.due.min(now + REPAIR_LINGER) } else { 0 };
     }
 
     pub(super) fn receipt(&mut self, receipt: Fingerprint) {

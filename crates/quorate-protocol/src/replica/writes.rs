@@ -219,7 +219,7 @@ impl<S: Storage> Replica<S> {
         };
         if is_highest {
             self.remember_writer(record.record.writer());
-            self.staging.record(Arc::new(record));
+            self.staging.record(self.now.steady, Arc::new(record));
         }
         Ok(is_highest)
     }
