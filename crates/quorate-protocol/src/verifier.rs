@@ -208,6 +208,19 @@ impl Verifier {
             && self.signed(key.namespace, bid.leaf(key, &Stamp::of(*version, ciphertext)), proof)
     }
 
+    /// Checks proposals' signatures together, so that [`Verifier::proposal`] finds them checked.
+    pub(crate) fn expect_proposals<'a>(
+        &mut self,
+        proposals: impl Iterator<Item = &'a Proposal>,
+        rng: &mut impl CryptoRng,
+    ) {
+        let root = |Proposal { key, bid, version, ciphertext, proof }: &Proposal| {
+            self.proven_root(key.namespace, bid.leaf(key, &Stamp::of(*version, ciphertext)), proof)
+        };
+        let roots: Vec<_> = proposals.filter_map(root).collect();
+        self.check(&roots, rng);
+    }
+
     /// Whether `fact` proves itself.
     pub fn fact(&mut self, map: &Map, fact: &Fact) -> bool {
         let cluster = self.cluster;

@@ -95,6 +95,8 @@ impl<S: Storage> Replica<S> {
         if (gaps.is_none() && proposals.is_empty()) || proposals.len() > MAX_FACTS {
             return Ok(false);
         }
+        let news = proposals.iter().filter(|proposal| !self.acceptor.has_superseded(proposal));
+        self.verifier.expect_proposals(news, &mut self.rng);
         for proposal in proposals {
             let place = Some((proposal.key, proposal.bid.base));
             if place <= after || !self.learn(Fact::Proposal(Box::new(proposal)))? {
