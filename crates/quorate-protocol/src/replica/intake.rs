@@ -288,14 +288,19 @@ impl<S: Storage> Replica<S> {
             }
         }
         let Some(records) = self.verifier.records(records, &mut self.rng) else { return Ok(false) };
+        let mut news = 0;
         for (record, listed) in records.into_iter().zip(listed) {
             let is_as_listed = record.fingerprint == listed;
             if self.stage(record)? {
-                self.counters.repaired += 1;
+                news += 1;
             } else {
                 // A peer that lists old records costs little.
                 intake.rest += if is_as_listed { MISLISTED / 8 } else { MISLISTED };
             }
+        }
+        if news > 0 {
+            let commit = self.counters.commits + self.staging.commits_owed();
+            *self.followers.unlanded.entry(commit).or_default() += news;
         }
         Ok(true)
     }

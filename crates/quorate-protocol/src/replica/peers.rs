@@ -207,6 +207,8 @@ pub(super) struct Followers {
     distrusted: VecDeque<(NodeId, Micros)>,
     /// What is left of this turn's slice.
     pub(super) effort_left: Micros,
+    /// How many records from peers each coming commit will make durable.
+    pub(super) unlanded: BTreeMap<u64, u64>,
     unsure_until: Micros,
     /// Numbers requests, and orders fences and passes.
     pub(super) clock: u64,
@@ -235,6 +237,7 @@ impl Followers {
             claims: table(seed),
             distrusted: VecDeque::new(),
             effort_left: 0,
+            unlanded: BTreeMap::new(),
             unsure_until: now + SECOND,
             clock: 0,
             ticket,
@@ -371,6 +374,8 @@ impl<S: Storage> Replica<S> {
     /// Moves the followers whose time has come, longest waiting first, for one slice.
     pub(super) fn poll_followers(&mut self) {
         let now = self.now.steady;
+        let landed = self.followers.unlanded.extract_if(..=self.counters.commits, |_, _| true);
+        self.counters.repaired += landed.map(|(_, records)| records).sum::<u64>();
         // Clients read elsewhere while it is behind, and ask nothing of one that merges.
         self.followers.effort_left = match (self.is_merging(), self.followers.behind) {
             (true, _) => 12 * SLICE,
