@@ -69,6 +69,7 @@ impl<S: Storage> Replica<S> {
     /// Begins on a page that lists records, or whose receipts have all been seen.
     pub(super) fn begin_intake(&mut self, follower: &mut Follower, mut page: Page, is_new: bool) {
         let now = self.now.steady;
+        follower.lag = page.remaining.saturating_add(page.keys.len() as u64);
         let listed = std::mem::take(&mut page.keys).into_iter();
         let unread = listed.zip(std::mem::take(&mut page.fingerprints)).collect();
         let shyness = if self.followers.is_distrusted(follower.peer, now) {

@@ -97,7 +97,8 @@ pub(super) struct Follower {
     pub(super) is_trailing: bool,
     /// Whether it has much to fetch, if that is known.
     backlog: Option<bool>,
-    lag: u64,
+    /// How much of its feed is left, with the page in hand.
+    pub(super) lag: u64,
     /// When the lag was at its peak, and what it was.
     peak: (Micros, u64),
     pub(super) lies: u64,
@@ -308,10 +309,11 @@ impl Followers {
     }
 
     pub(super) fn report(&self) -> Vec<FeedStatus> {
+        let unlanded = self.unlanded.values().sum();
         let report = |&Follower { peer, connected, lag, lies, .. }| FeedStatus {
             peer,
             connected,
-            lag,
+            lag: lag.max(unlanded),
             lies,
         };
         self.iter().map(report).collect()
