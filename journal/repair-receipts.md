@@ -37,5 +37,20 @@ Leaving out moved records is safe only for a follower that has *reached the feed
 way may have skipped a record because it had been moved ahead, and relies on meeting it there. So a follower asks for
 receipts only after a page has reached the end, and stops as soon as it takes a page that does not. Merges never use them.
 
-A replica that misses one batch still pulls that stretch from all nine peers in full. Once f+1 peers have shown the same
-receipt and been pulled, the rest could be skipped. That is not built.
+## A missed batch
+
+At first, a follower that missed one batch listed that half second of all nine feeds in full. Liars that drop writes did so all the
+time, and their CPU counts.
+
+| Option | Verdict |
+|---|---|
+| Skip a receipt once f+1 peers have been pulled for it | Not built. An honest peer lists only the records that were news to it, so that needs its own argument |
+| Tell from the Merkle paths that a batch is whole | Not built. It fails for a batch with a proposal or an overwritten record |
+| List the feed between the commit's positions | Wrong: compaction may have moved a record out of there |
+| **Keep the keys of the last 131,072 records by commit, and list the commits that have a missed receipt** | Chosen |
+
+It trusts no peer for another, and costs one sequential write a record. In the test `a_missed_batch_is_all_that_is_listed`, each peer lists
+the 50 records missed, of 3,950 written.
+
+A record that comes alone, by repair or a write-back, now gets the receipt of its batch. With that, nothing needed the set of
+records seen lately, which a profile had put at 5% of all CPU, and it is gone.
