@@ -1,13 +1,16 @@
 //! Writes many entries, with a bounded number in flight.
 
 use std::collections::{HashSet, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quorate_protocol::certificate::Certificate;
 
 use crate::lanes::Lanes;
 use crate::window::{MAX_BYTES, Window};
 use crate::{Client, Entry, Error, Pending};
+
+/// Longer than a scan's, since puts must queue in order to share fsyncs.
+const DELAY: Duration = Duration::from_millis(10);
 
 /// Puts many keys, about as fast as the cluster takes them. Its methods block this thread.
 ///
@@ -49,7 +52,7 @@ impl Loader {
         Self {
             client: client.clone(),
             lanes: Lanes::to_all_groups(client),
-            window: Window::new(),
+            window: Window::new(DELAY),
             running: VecDeque::new(),
             names: HashSet::new(),
             bytes: 0,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_channel::mpsc::Receiver;
@@ -27,6 +27,8 @@ use crate::window::{MAX_BYTES, Window};
 const DEFAULT_MAX_IDS: usize = 900_000;
 /// How many ids, and an eighth, a member may list beyond what an honest one is known to have.
 const SLACK: u64 = 1 << 16;
+/// How long its reads may wait in queues.
+const DELAY: Duration = Duration::from_millis(3);
 /// What a finished read weighs beyond its value.
 const OVERHEAD: usize = 64;
 
@@ -197,7 +199,7 @@ impl Scan {
             last: None,
             done: 0,
             lanes: Lanes::to_one_group(&self.client),
-            window: Window::new(),
+            window: Window::new(DELAY),
             running: FuturesUnordered::new(),
             finished: BTreeMap::new(),
             held: 0,

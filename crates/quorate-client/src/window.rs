@@ -6,15 +6,15 @@
 
 use std::time::{Duration, Instant};
 
-/// Operations may take this much longer than the fastest did, and a quarter of that one's time.
-const DELAY: Duration = Duration::from_millis(3);
-/// And so many more may be in flight, however slow the cluster is.
+/// So many more may be in flight, however slow the cluster is.
 const MIN_OPERATIONS: usize = 256;
 const MAX_OPERATIONS: usize = 1 << 15;
 /// The operations in flight aim at this many bytes, judging by the largest recent value.
 pub(crate) const MAX_BYTES: usize = 16 << 20;
 
 pub(crate) struct Window {
+    /// Operations may take this much longer than the fastest did, and a quarter of that one's time.
+    delay: Duration,
     size: usize,
     /// The least time that an operation has taken.
     fastest: Duration,
@@ -24,8 +24,14 @@ pub(crate) struct Window {
 }
 
 impl Window {
-    pub(crate) fn new() -> Self {
-        Self { size: MIN_OPERATIONS, fastest: Duration::MAX, began: Instant::now(), ended: 0 }
+    pub(crate) fn new(delay: Duration) -> Self {
+        Self {
+            delay,
+            size: MIN_OPERATIONS,
+            fastest: Duration::MAX,
+            began: Instant::now(),
+            ended: 0,
+        }
     }
 
     pub(crate) fn size(&self) -> usize {
@@ -38,7 +44,7 @@ impl Window {
         self.ended += 1;
         if self.ended >= self.size {
             let (round, allowed) =
-                ((now - self.began).max(self.fastest), self.fastest * 5 / 4 + DELAY);
+                ((now - self.began).max(self.fastest), self.fastest * 5 / 4 + self.delay);
             let growth = allowed.div_duration_f64(round).min(2.0);
             self.size =
                 ((self.ended as f64 * growth) as usize + MIN_OPERATIONS).min(MAX_OPERATIONS);
@@ -53,7 +59,7 @@ mod tests {
 
     /// The size that it settles at, if the cluster is so far away and serves so many a millisecond.
     fn settled(round_trip_ms: u64, rate: usize) -> usize {
-        let mut window = Window::new();
+        let mut window = Window::new(Duration::from_millis(3));
         let (mut now, round_trip) = (window.began, Duration::from_millis(round_trip_ms));
         window.ended(now, now + round_trip);
         for _ in 0..200 {
