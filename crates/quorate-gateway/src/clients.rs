@@ -5,14 +5,18 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use quorate_client::{Client, ClientConfig, OpenError};
+use quorate_client::{Client, ClientConfig, Counters, OpenError};
 use quorate_protocol::map::Map;
 
-/// Another client is put to work once one has been this busy.
-const STRAINED: f64 = 0.85;
-/// One is rested once the others would be less busy than this, for [`CALM_REVIEWS`] in a row.
-const EASY: f64 = 0.6;
-const CALM_REVIEWS: u32 = 20;
+/// Another client is tried once those at work have been this busy, for [`STRAINED_REVIEWS`] in a row.
+const STRAINED: f64 = 0.93;
+const STRAINED_REVIEWS: u32 = 4;
+/// A busy thread may still keep up, in larger batches, and a full machine has no core for another.
+/// So the newest stays only while it adds this share of what each did before.
+const GAIN: f64 = 0.3;
+const GAINLESS_REVIEWS: u32 = 2;
+/// After one has left, none is tried for this many reviews.
+const REST: u32 = 60;
 
 /// A client at rest has a sleeping thread, and dials nobody until it is first used.
 pub(crate) fn open(config: &ClientConfig, most: NonZeroUsize) -> Result<Vec<Client>, OpenError> {
@@ -23,31 +27,63 @@ pub(crate) fn newest_map(clients: &[Client]) -> Map {
     clients.iter().map(Client::map).max_by_key(|map| map.epoch()).expect("there is a client")
 }
 
+/// The CPU time and the rounds of all clients so far.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Totals {
+    cpu: Duration,
+    work: u64,
+}
+
+impl Totals {
+    pub(crate) fn of(clients: &[Client]) -> Self {
+        let work = |of: Counters| of.read_rounds.iter().sum::<u64>() + of.items;
+        let cpu = clients.iter().map(Client::cpu_time).sum();
+        Self { cpu, work: clients.iter().map(Client::counters).map(work).sum() }
+    }
+}
+
 /// Decides how many clients are at work.
+#[derive(Default)]
 pub(crate) struct Roster {
-    pub(crate) working: usize,
-    /// Each thread's CPU time at the last review.
-    spent: Vec<Duration>,
-    calm_reviews: u32,
+    most: usize,
+    /// The work a second that strained one client, then two, up to one fewer than are at work.
+    ceilings: Vec<f64>,
+    last: Totals,
+    /// Counts of reviews.
+    strained: u32,
+    gainless: u32,
+    resting: u32,
 }
 
 impl Roster {
-    pub(crate) fn new(clients: usize) -> Self {
-        Self { working: 1, spent: vec![Duration::ZERO; clients], calm_reviews: 0 }
+    pub(crate) fn new(most: usize) -> Self {
+        Self { most, ..Self::default() }
     }
 
-    /// Takes each thread's CPU time so far, and the time since the last review.
-    pub(crate) fn review(&mut self, spent: impl Iterator<Item = Duration>, period: Duration) {
-        let loads = self.spent.iter_mut().zip(spent).map(|(before, now)| {
-            now.saturating_sub(std::mem::replace(before, now)).div_duration_f64(period)
-        });
-        let total: f64 = loads.sum();
-        let is_calm = total < EASY * (self.working - 1) as f64;
-        self.calm_reviews = if is_calm { self.calm_reviews + 1 } else { 0 };
-        if total > STRAINED * self.working as f64 {
-            self.working = self.spent.len().min(self.working + 1);
-        } else if self.calm_reviews >= CALM_REVIEWS {
-            (self.working, self.calm_reviews) = (self.working - 1, 0);
+    pub(crate) fn working(&self) -> usize {
+        self.ceilings.len() + 1
+    }
+
+    /// Takes the totals, and the time since the last review.
+    pub(crate) fn review(&mut self, totals: Totals, period: Duration) {
+        let before = std::mem::replace(&mut self.last, totals);
+        let load = totals.cpu.saturating_sub(before.cpu).div_duration_f64(period);
+        let rate = totals.work.saturating_sub(before.work) as f64 / period.as_secs_f64();
+        let others = self.ceilings.len() as f64;
+        let is_gainless =
+            self.ceilings.last().is_some_and(|old| rate < old * (1.0 + GAIN / others));
+        self.gainless = if is_gainless { self.gainless + 1 } else { 0 };
+        self.strained = if load > STRAINED * (others + 1.0) { self.strained + 1 } else { 0 };
+        self.resting = self.resting.saturating_sub(1);
+        if self.gainless >= GAINLESS_REVIEWS {
+            self.ceilings.pop();
+            (self.strained, self.gainless, self.resting) = (0, 0, REST);
+        } else if self.strained >= STRAINED_REVIEWS
+            && self.resting == 0
+            && self.working() < self.most
+        {
+            self.ceilings.push(rate);
+            self.strained = 0;
         }
     }
 }
@@ -56,21 +92,28 @@ impl Roster {
 mod tests {
     use super::*;
 
-    #[test]
-    fn clients_join_under_strain_and_rest_after_a_calm() {
-        let (mut roster, mut spent) = (Roster::new(3), Duration::ZERO);
-        let mut working_after = |reviews, cores: f64| {
-            for _ in 0..reviews {
-                spent += Duration::from_secs_f64(cores.min(roster.working as f64) / 3.0);
-                roster.review([spent; 3].into_iter(), Duration::from_secs(1));
-            }
-            roster.working
+    /// Runs reviews in which every client is fully busy, and can do 100 of the `demand`. Returns how
+    /// many were at work after each.
+    fn run(roster: &mut Roster, reviews: usize, demand: u64) -> Vec<usize> {
+        let review = |_| {
+            let (Totals { cpu, work }, working) = (roster.last, roster.working() as u64);
+            let totals = Totals {
+                cpu: cpu + Duration::from_secs(working),
+                work: work + demand.min(100 * working),
+            };
+            roster.review(totals, Duration::from_secs(1));
+            roster.working()
         };
-        assert_eq!(working_after(50, 0.8), 1);
-        assert_eq!(working_after(50, 1.3), 2);
-        assert_eq!(working_after(50, 9.0), 3);
-        assert_eq!(working_after(CALM_REVIEWS - 1, 0.1), 3);
-        assert_eq!(working_after(50, 0.8), 2);
-        assert_eq!(working_after(50, 0.0), 1);
+        (0..reviews).map(review).collect()
+    }
+
+    #[test]
+    fn a_client_stays_at_work_only_while_it_gets_more_done() {
+        let mut roster = Roster::new(3);
+        let extra = run(&mut roster, 600, 90).into_iter().filter(|working| *working > 1).count();
+        assert!((1..=20).contains(&extra), "{extra} reviews of trials");
+        assert_eq!(run(&mut roster, 200, 1000)[100..], [3; 100]);
+        assert_eq!(run(&mut roster, 20, 180)[2..], [2; 18]);
+        assert_eq!(run(&mut roster, 20, 0)[2..], [1; 18]);
     }
 }

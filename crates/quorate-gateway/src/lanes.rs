@@ -3,17 +3,14 @@
 //! A key has one operation in flight at most. The steps that wait behind it have all been sent and
 //! none has been answered, so they may take effect at one instant, and go as one operation.
 
-use std::hash::BuildHasher;
+use std::collections::hash_map::Entry;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use foldhash::fast::RandomState;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use hashbrown::hash_table::{Entry, HashTable};
-use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::action::{Action, Cell, fold};
@@ -27,23 +24,12 @@ pub(crate) type Outcome = Result<Reply, Failure>;
 
 type Steps = SmallVec<[(StepId, Action); 1]>;
 
-/// A key that has steps.
-struct Lane {
-    key: Bytes,
-    hash: u64,
-    /// Those that the operation in flight serves, and those behind it.
-    riding: Steps,
-    waiting: Steps,
-}
-
 pub(crate) struct Lanes<S: Store> {
     store: S,
-    lanes: Slab<Lane>,
-    /// Finds a key's place in `lanes`. A key is hashed once, and not compared again when it leaves.
-    places: HashTable<usize>,
-    hasher: RandomState,
-    /// Lanes with waiting steps and nothing in flight.
-    idle: Vec<usize>,
+    /// The waiting steps of each key that is in `idle` or `running`.
+    waiting: HashMap<Bytes, Steps>,
+    /// Keys with waiting steps and nothing in flight.
+    idle: Vec<Bytes>,
     running: FuturesUnordered<Run<S::Call>>,
     /// Keys with a write that may yet take effect, and the last step that failed for it. A later
     /// step could be overtaken by that write, so it is refused.
@@ -52,8 +38,8 @@ pub(crate) struct Lanes<S: Store> {
 
 impl<S: Store> Lanes<S> {
     pub(crate) fn new(store: S) -> Self {
-        let (lanes, places, hasher, idle, running, fences) = Default::default();
-        Self { store, lanes, places, hasher, idle, running, fences }
+        let (waiting, fences) = Default::default();
+        Self { store, waiting, idle: Vec::new(), running: FuturesUnordered::new(), fences }
     }
 
     /// Queues a step, unless its key is fenced.
@@ -61,15 +47,11 @@ impl<S: Store> Lanes<S> {
         if self.fences.contains_key(key) {
             return Err(fenced());
         }
-        let (hash, lanes) = (self.hasher.hash_one(&key[..]), &mut self.lanes);
-        let is_it = |place: &usize| lanes[*place].hash == hash && lanes[*place].key == key;
-        match self.places.entry(hash, is_it, |place| lanes[*place].hash) {
-            Entry::Occupied(place) => lanes[*place.get()].waiting.push((id, action)),
-            Entry::Vacant(entry) => {
-                let (riding, waiting) = (Steps::new(), Steps::from_buf([(id, action)]));
-                let place = lanes.insert(Lane { key: key.clone(), hash, riding, waiting });
-                entry.insert(place);
-                self.idle.push(place);
+        match self.waiting.entry(key.clone()) {
+            Entry::Occupied(lane) => lane.into_mut().push((id, action)),
+            Entry::Vacant(lane) => {
+                lane.insert(Steps::from_buf([(id, action)]));
+                self.idle.push(key.clone());
             }
         }
         Ok(())
@@ -78,55 +60,56 @@ impl<S: Store> Lanes<S> {
     /// Starts what can start, and reports each step that has ended. `done` is also told whether
     /// the step could write.
     pub(crate) fn poll(&mut self, cx: &mut Context, mut done: impl FnMut(StepId, bool, Outcome)) {
-        while let Some(place) = self.idle.pop() {
-            self.start(place);
+        while let Some(key) = self.idle.pop() {
+            self.start(key);
         }
-        while let Poll::Ready(Some((place, result))) = self.running.poll_next_unpin(cx) {
-            let (lane, mut cell) = (&mut self.lanes[place], result.map(Cell::new));
-            let is_unknown = matches!(cell, Err(Failure { outcome_unknown: true, .. }));
-            if let Some((last, _)) = lane.riding.last().filter(|_| is_unknown) {
-                self.fences.insert(Bytes::copy_from_slice(&lane.key), *last);
-            }
-            for (id, action) in lane.riding.drain(..) {
+        while let Poll::Ready(Some((key, steps, result))) = self.running.poll_next_unpin(cx) {
+            let mut cell = result.map(Cell::new);
+            for (id, action) in &steps {
                 let outcome = match &mut cell {
-                    Ok(cell) => Ok(cell.apply(&action)),
+                    Ok(cell) => Ok(cell.apply(action)),
                     Err(failure) if action.is_read() => Err(failure.for_read()),
                     Err(failure) => Err(failure.clone()),
                 };
-                done(id, !action.is_read(), outcome);
+                done(*id, !action.is_read(), outcome);
             }
-            if is_unknown {
-                lane.waiting.drain(..).for_each(|(id, _)| done(id, false, Err(fenced())));
+            if let (Err(Failure { outcome_unknown: true, .. }), Some((last, _))) =
+                (&cell, steps.last())
+            {
+                for (id, _) in self.waiting.remove(&key).unwrap_or_default() {
+                    done(id, false, Err(fenced()));
+                }
+                self.fences.insert(Bytes::copy_from_slice(&key), *last);
+            } else {
+                self.start(key);
             }
-            self.start(place);
         }
     }
 
-    /// Starts the cheapest operation that serves the lane's first waiting step, with all the steps
-    /// that can ride on it. With none waiting, the lane ends.
-    fn start(&mut self, place: usize) {
-        let Lane { key, hash, riding, waiting } = &mut self.lanes[place];
-        if waiting.is_empty() {
-            _ = self.places.find_entry(*hash, |other| *other == place).map(|entry| entry.remove());
-            self.lanes.remove(place);
+    /// Starts the cheapest operation that serves the key's first waiting step, with all the steps
+    /// that can ride on it.
+    fn start(&mut self, key: Bytes) {
+        let Some(waiting) = self.waiting.get_mut(&key).filter(|steps| !steps.is_empty()) else {
+            self.waiting.remove(&key);
             return;
-        }
+        };
         // Reads go without the writes behind them, since those may then need no consensus.
         let reads = waiting.iter().take_while(|(_, action)| action.is_read()).count();
-        if reads == 0 || reads == waiting.len() {
-            std::mem::swap(riding, waiting);
+        let steps = if reads == 0 || reads == waiting.len() {
+            std::mem::take(waiting)
         } else {
-            riding.extend(waiting.drain(..reads));
-        }
-        let actions = riding.iter().map(|(_, action)| action);
+            waiting.drain(..reads).collect()
+        };
+        let actions = steps.iter().map(|(_, action)| action);
         let operation = if reads > 0 {
             Operation::Get
-        } else if riding[0].1.is_blind() {
+        } else if steps[0].1.is_blind() {
             Operation::Put(fold(None, actions).value)
         } else {
             Operation::Update(actions.cloned().collect())
         };
-        self.running.push(Run { place, call: self.store.start(key, operation) });
+        let call = self.store.start(&key, operation);
+        self.running.push(Run { key, steps, call });
     }
 
     pub(crate) fn fences(&self) -> usize {
@@ -142,8 +125,7 @@ impl<S: Store> Lanes<S> {
 
     /// Gives back the memory that a deep pipeline left.
     pub(crate) fn shrink_to(&mut self, keys: usize) {
-        self.places.shrink_to(keys, |place| self.lanes[*place].hash);
-        self.lanes.shrink_to_fit();
+        self.waiting.shrink_to(keys);
         self.idle.shrink_to(keys);
         self.fences.shrink_to(0);
     }
@@ -153,16 +135,18 @@ fn fenced() -> Failure {
     Failure::not_applied("an earlier write to this key in the pipeline may yet take effect")
 }
 
-/// An operation in flight, and the place of its lane.
+/// An operation in flight, and the steps that it serves.
 struct Run<C> {
-    place: usize,
+    key: Bytes,
+    steps: Steps,
     call: C,
 }
 
 impl<C: Future + Unpin> Future for Run<C> {
-    type Output = (usize, C::Output);
+    type Output = (Bytes, Steps, C::Output);
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
-        Pin::new(&mut self.call).poll(cx).map(|result| (self.place, result))
+        let result = ready!(Pin::new(&mut self.call).poll(cx));
+        Poll::Ready((std::mem::take(&mut self.key), std::mem::take(&mut self.steps), result))
     }
 }

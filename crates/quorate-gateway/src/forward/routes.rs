@@ -7,12 +7,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::gauge::Gauge;
-use quorate_client::Client;
 use quorate_protocol::map::{Layout, SLOTS, slot};
 use quorate_protocol::record::Id;
 
 use super::Mesh;
-use crate::clients::{self, Roster};
+use crate::clients::{self, Roster, Totals};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// The threads report their CPU time ten times a second, so their load is judged more seldom.
@@ -135,14 +134,14 @@ pub(super) async fn keep_drawn(mesh: Arc<Mesh>, working: Gauge) {
         (Roster::new(mesh.clients.len()), Instant::now(), None);
     loop {
         if reviewed.elapsed() >= ROSTER_EVERY {
-            roster.review(mesh.clients.iter().map(Client::cpu_time), reviewed.elapsed());
+            roster.review(Totals::of(&mesh.clients), reviewed.elapsed());
             reviewed = Instant::now();
         }
         let map = clients::newest_map(&mesh.clients);
-        let basis = Some((map.epoch(), mesh.routes.own.get().copied(), roster.working));
+        let basis = Some((map.epoch(), mesh.routes.own.get().copied(), roster.working()));
         if std::mem::replace(&mut drawn, basis) != basis {
-            mesh.routes.draw(&map.layout, roster.working, mesh.instance as usize);
-            working.set(roster.working as i64);
+            mesh.routes.draw(&map.layout, roster.working(), mesh.instance as usize);
+            working.set(roster.working() as i64);
         }
         tokio::time::sleep(REVIEW_EVERY).await;
     }
