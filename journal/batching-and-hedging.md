@@ -33,6 +33,8 @@ Long timers were the first choice, for their CPU. They cost a small closed-loop 
 to it. Short ones can't carry the peak. What differs is fan-out: a turn costs a packet for each peer. So the defaults are
 the short timers, stretched by the number of groups at a client and of clients at a replica, up to the long ones.
 
+Heavily loaded clients now go further, and send on a [beat](beat.md).
+
 The peak is bound by packets and wake-ups. At a quarter of its rate the 56 processes already use 24 cores. In a profile at
 180,000 a second the kernel was 37% of the replicas' event loops and 27% of the clients', and Ed25519 7% and 11%. No other
 entry passed 6%, and the largest were first touches of memory.

@@ -52,6 +52,9 @@ requests a second to 30,475, 33,748 and 30,846. The pacer now treats its first 1
 by 30% and batches stay under eight, it rests for 1,024 intervals. The same callers then made 51,553, 45,006 and 46,141 a
 second, against 49,749, 44,610 and 47,779 unpaced. A larger closed loop is still paced, and trades throughput for CPU.
 
+A replica now counts each session's burst as one operation. A pause gathers packets, and one session's are gathered already
+(see the [beat](beat.md)).
+
 ## Idle sessions
 
 An idle connection keeps no buffer of ours, only rustls's state. Both ends of 8,000 idle sessions took 136,544 KiB, or

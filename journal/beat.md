@@ -1,0 +1,88 @@
+# A beat for requests, and a grid for commits
+
+## Problem
+
+Inside the latency budget an operation cost three times what it did at saturation. At 60,000 operations a second, from two
+clients to one group, the kernel counted 60,000 to 90,000 packets, 107,000 to 153,000 context switches and 6,700 to 8,000 disk
+flushes a second. Each client signed a batch every millisecond, and each batch cost 17 signature checks and most of a commit
+at ten replicas. A commit took about 130 µs of its disk thread alone.
+
+Replicas also committed on their own phases, so for about a commit interval they disagreed about every record written.
+
+All figures are single runs of 2 or 3 s, on 8 of 32 virtual cores, with three `mixed` liars, five gets to one put on Zipf
+keys, and 100,000 to 500,000 keys. The host's speed moved by a third within minutes, so **compare only rows of one table**.
+
+## Design
+
+- From 24 operations a millisecond, a client sends new operations once a millisecond, and reads replies twice. A client of
+  several groups has a beat of 2 ms, and half the threshold. Its thread sleeps between turns, so nobody pays to wake it.
+- Its signed batches leave on a 3 ms grid of the wall clock.
+- A busy replica lets the first millisecond of that grid pass, and then takes every client's batch in one commit. Its other
+  holds end on the grid too, so a group's members show a record together.
+- A replica paces by sessions served, not by operations. It used to sleep after a single client's burst, for nothing.
+- The first 16 beats are a trial, as in the [pacer](event-loop.md#pacing). If the rate falls by a fifth, the callers are waiting
+  for their answers, and the client goes without a beat for half a second.
+
+No answer depends on any of this. **The grid's gain needs wall clocks that agree to well under a millisecond**, and a one-way
+delay under that too. One machine has both for free. Providers far apart won't, and that was not measured. A client that is
+off the grid still signs a third as many batches, but they may each get a commit.
+
+## What was tried
+
+| At 60,000 a second | Per CPU-second | Packets a second | Flushes a second | p50 ms: get, put |
+|---|---|---|---|---|
+| Before | 11,187 | 90,684 | 8,046 | 1.2, 3.2 |
+| A beat for everything, batches included, and commits on a grid | 10,967 | 62,179 | 6,386 | 2.9, 5.7 |
+
+That first version gained nothing. The guess had been that packets were the cost, and it removed a third of them. But there
+was still a batch for each client and beat, and about as many commits. Hence the slower grid for batches:
+
+| At 60,000 a second | Per CPU-second | Packets a second | Flushes a second | p50 ms: get, put |
+|---|---|---|---|---|
+| Before | 10,307 | 60,060 | 6,732 | 2.2, 5.3 |
+| **Batches and commits on a 3 ms grid** | 13,048 | 39,556 | 2,524 | 2.4, 6.3 |
+
+Those two builds also differ by work on compaction and repair. With the host calm, a later one gave:
+
+| Offered a second | Per CPU-second | p99 ms: get, put | Budget (5, 10) |
+|---|---|---|---|
+| 60,000 | 16,899 | 3.1, 9.8 | Met |
+| 90,000 | 22,543 | 3.3, 8.3 | Met |
+| 120,000, five minutes later | 23,000 | 6.2, 12 | Missed |
+| 150,000, likewise | 24,442 | 15, 73 | Missed |
+
+With fixed timers, at 120,000 a second and near saturation:
+
+| Beat, commit interval (ms) | Per CPU-second | Reads with a second round |
+|---|---|---|
+| As before | 17,392 | 26% |
+| 1, 2 | 18,394 | 9.5% |
+| 2, 3 | 19,325 | 6.4% |
+| 2, 3, with commits off the grid | 20,308 | 7.6% |
+| 3, 3 | 21,794 | 5.0% |
+
+So most of the fall in second rounds comes with the beat, and the grid's own share is within the noise. Longer beats are
+cheaper still, but a get that waits 2 ms to leave has little of its 5 ms left.
+
+Shorter scheduler slices (300 µs, by `sched_setattr`) for the event loops, disk threads and clients made no steady difference
+to CPU or p99 in six pairs of runs, and would have needed the project's only unsafe code.
+
+## The peak is still missed
+
+40 replicas and 16 clients on 32 cores, with the wallet mix on 500,000 keys:
+
+| Offered a second | Build | Per CPU-second | Packets a second | p50 and p99 ms: get | put |
+|---|---|---|---|---|---|
+| 120,000 | Before | 4,948 | 905,780 | 3.7, 11 | 10, 21 |
+| | After | 4,821 | 896,846 | 4.0, 10 | 11, 18 |
+| 240,000 | Before | 9,272 | 729,639 | 7.2, 51 | 17, 78 |
+| | After | 9,198 | 678,963 | 5.7, 39 | 15, 52 |
+
+Every run took about 26 cores, with beats of up to 3 ms and commits of up to 4. Turns lengthen until the work fits, so a saving
+shows as lower latency and not as idle cores. There are 640 sessions, and a client has only two operations a millisecond for
+each group. In a profile of the whole machine at 120,000 a second, a packet cost about 14 µs: 8 to send, which on loopback includes
+the receiver's TCP, 2 to read, and 2 to 4 in TLS and waking. Packets took about 9 cores and Ed25519 over 3. The 32 cores also do only
+23 times one core's SHA-512, so each is slower when all are busy.
+
+To fit the budget, packets would have to fall to about a third. Timers can't do that within 5 ms. Clients that each serve one
+group can: see [routing](routing.md).
