@@ -61,7 +61,8 @@ With fixed timers, at 120,000 a second and near saturation:
 | 2, 3, with commits off the grid | 20,308 | 7.6% |
 | 3, 3 | 21,794 | 5.0% |
 
-So most of the fall in second rounds comes with the beat, and the grid's own share is within the noise. Longer beats are
+The first row ran straight after loading, which counts against it. On a second machine it had 10%, and the others 5 to 7%, with
+one at 13%. So second rounds fall with the beat, and the grid's own share of that is within the noise. Longer beats are
 cheaper still, but a get that waits 2 ms to leave has little of its 5 ms left.
 
 Shorter scheduler slices (300 µs, by `sched_setattr`) for the event loops, disk threads and clients made no steady difference

@@ -1,12 +1,12 @@
-# Four times etcd, not five
+# The cost of an operation, beside etcd
 
-The aim was 5x etcd's operations per CPU-second on five gets to one put, and 2x on puts. The result is 3.5 to 4.0x and
-1.3 to 1.6x through the library (docs/performance.md). This is where the rest goes.
+The aim was 5x etcd's operations per CPU-second on five gets to one put, and 2x on puts. The first result was 3.5 to 4.0x
+and 1.3 to 1.6x through the library, and docs/performance.md has the latest. This is where the rest goes.
 
 ## The yardstick moved
 
 The estimate before any code put etcd at 231 µs an operation, so 5x meant 46 µs. With a lean gRPC client, 8,192 requests in
-flight and an idle machine, the same build of etcd takes 107 to 114 µs, so 5x means 21 to 23. Quorate takes 29 to 31.
+flight and an idle machine, the same build of etcd takes 107 to 114 µs, so 5x means 21 to 23. Quorate took 29 to 31.
 
 For a while it looked met. On a machine busy with compilers etcd did 5,236 operations a CPU-second, and Quorate, minutes
 later on a calmer one, 28,490. Figures from different loads can't be divided. Both now run back to back on an idle machine.
@@ -26,7 +26,7 @@ Short runs, one each, on 8 cores with a million keys and three liars, under chan
 
 The 12,702 was from the first 4 s after loading, before compaction had work to do. Sustained, it is about 10,000.
 
-## What is left
+## What was left
 
 A profile of sustained uniform puts, as shares of all 8 cores:
 
@@ -42,14 +42,48 @@ Signatures, the expected cost, are small at these batch sizes. Most time goes on
 cores and one cache, and each touches an index cell, a set and the page cache for every write. A put is done ten times
 over, against etcd's three.
 
-Not tried, in order of promise:
+That profile led to [cheaper repair](repair-receipts.md), [less compaction](compaction.md) and
+[reads that don't block](cold-reads.md). Inside the latency budget the ratio was only 1.2x, because an fsync, a signature and
+a packet were each shared by a handful of operations. That led to the [beat](beat.md).
 
-1. A replica that has missed a batch lists that stretch of all nine feeds in full. Listing only the batches that it missed
-   would remove most of what liars cost.
-2. Letting garbage reach the disk budget (about 900 B a key against 782 now) should halve compaction.
-3. A compare-and-swap reads its base twice at every replica, for the version alone. Sending the base's digest would let
-   the index answer. That matters most once the data is larger than memory.
-4. Reads of the log block the event loop. They are started together when the cache is cold, but that is unmeasured.
+## The profile is now flat
 
-Inside the latency budget the ratio is only 1.2x, because batches are small. An fsync, a signature and a packet are then
-each shared by a handful of operations.
+Five gets to one put on uniform keys, saturating 8 cores, before the last step below. Shares of busy time:
+
+| Share | Where |
+|---|---|
+| 38% | Seven honest event loops: a sixth is `pread` of values, a seventh the store's own code, 9% the allocator, 4% Ed25519 |
+| 23% | The liars' loops and the load generator |
+| 23% | The clients' threads, mostly cache misses in the state of 2,048 rounds each |
+| 11% | Writing commits |
+| 4% | Compaction |
+
+No function of ours passed 3%. What was tried on it, in single runs of 2 or 3 s with 200,000 keys:
+
+| Tried | Operations per CPU-second, without and with | Kept |
+|---|---|---|
+| Rounds stored in the order of their ids, with their answers inline, and requests encoded 16 operations at a time | 33,347 and 37,081; 38,282 and 38,094. The client's share fell from 7.6 to 6.7 µs | Yes |
+| jemalloc, with huge pages | 27,711; 26,956. On a second machine 26,253; 23,515 | No |
+| glibc's allocator, with huge pages | 27,711; 23,323 | No |
+| mimalloc never giving memory back | 27,711; 27,580 | No |
+| No huge pages | 24,373; 21,215 | Only in an open loop's generator |
+
+The guess behind the other allocators was that mimalloc's 6% is cache misses, since it walks a whole page of free blocks before
+it reuses one. Those that reuse the last block first did no better.
+
+`panic = "abort"` was not tried: one connection's panic would end a whole gateway.
+
+## Stalls from huge pages
+
+A profile at 120,000 a second showed a client's thread clearing pages for over 100 ms on end. On this virtual machine, touching a
+fresh 2 MiB page takes **5 ms**, against 76 µs once the host has backed it. mimalloc asks for huge pages, so any growth of a heap
+stops its thread for a get's whole budget. The backlog then needs more memory, and the stall feeds itself.
+
+Without huge pages, p99 at 60,000 a second fell from 9.2 to 5.3 ms for gets and from 15 to 10 for puts, in one pair of runs. But
+a saturated cluster lost 13%. Servers keep them, since their heaps mostly stop growing. The generator's log never does, so in an open
+loop its processes go without. `MIMALLOC_ALLOW_THP=0` turns them off for a server.
+
+## The host moves too
+
+One build gave 32,448 operations a CPU-second on one day, and 25,000 to 26,000 on another. Another went from 27,131 to 37,081
+in nine minutes. Only runs that alternate can be divided.
