@@ -171,6 +171,11 @@ impl Group {
     /// Restarts a member on an empty disk.
     pub fn wipe(&mut self, member: usize) {
         self.disks[member] = Memory::default();
+        self.reboot(member);
+    }
+
+    /// Restarts a member without its marker, so that it must merge.
+    pub fn reboot(&mut self, member: usize) {
         self.replicas[member] = self.start(member);
         self.in_flight.retain(|_, (to, _)| *to != member);
         for peer in (0..4).filter(|&peer| peer != member) {

@@ -10,3 +10,4 @@ mod namespaces;
 mod operator;
 mod repair;
 mod revocations;
+mod rotations;

@@ -1,0 +1,52 @@
+//! A rotation of the data key, against a replica that had missed a write.
+
+use std::sync::Arc;
+
+use quorate_protocol::batch::Item;
+use quorate_protocol::crypto::Signed;
+use quorate_protocol::fact::Fact;
+use quorate_protocol::record::{Key, Version};
+use quorate_protocol::rotation::{Decree, Member, Rotation};
+use quorate_protocol::storage::Storage;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::Request;
+
+use crate::group::{Group, Writer, id, key};
+
+fn second_generation(group: &Group, writer: &Writer) -> Request {
+    let members = vec![Member { key: writer.key.public(), generation: 2, share: "".into() }];
+    let rotation = Rotation {
+        namespace: writer.namespace,
+        generation: 2,
+        complete: false,
+        serial: 0,
+        members,
+    };
+    let rotation = Signed::new(&group.map.cluster, &key(101), rotation);
+    let decree = Decree(Arc::new((writer.credential.admission.clone(), rotation)));
+    Request::Learn(Fact::Rotation(decree))
+}
+
+#[test]
+fn a_merge_goes_back_for_an_old_record_that_repair_passed_over() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let callers = [0, 1, 2, 3].map(|member| writer.call(&mut group, member));
+    for &caller in &callers[1..] {
+        let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+        let item = Item { id: id(1), version, bid: None, ciphertext: "old".into() };
+        group.send(caller, writer.write(item));
+    }
+    group.run(5 * MILLISECOND);
+    for caller in callers {
+        group.send(caller, second_generation(&group, &writer));
+    }
+    let record = Key { namespace: writer.namespace, id: id(1) };
+    let holds = |group: &Group| group.disks[0].record(&record).unwrap().is_some();
+    group.run(10 * SECOND);
+    assert!(!holds(&group), "a closed replica takes no old record");
+
+    group.reboot(0);
+    group.run(10 * SECOND);
+    assert!(group.is_voting(0) && holds(&group));
+}
