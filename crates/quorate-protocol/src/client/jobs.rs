@@ -40,7 +40,11 @@ pub(super) enum Job {
         party: Party,
     },
     /// One step of a key's updates.
-    Step(Id),
+    Step {
+        id: Id,
+        /// How often to double its wait for the last members.
+        doublings: u32,
+    },
 }
 
 /// How a round ended.
@@ -101,6 +105,14 @@ impl Jobs {
         matches!(self.open.get(&job), Some(Job::Operation { .. }))
     }
 
+    /// How long a step waits for the last members, where `grace` is the usual.
+    pub(super) fn stretch(&self, job: JobId, grace: Micros) -> Micros {
+        match self.open.get(&job) {
+            Some(Job::Step { doublings, .. }) => grace << doublings,
+            _ => grace,
+        }
+    }
+
     pub(super) fn cancel(&mut self, job: JobId) {
         self.open.remove(&job);
     }
@@ -122,7 +134,7 @@ impl Jobs {
     pub(super) fn party(&self, job: JobId) -> Option<Party> {
         match self.open.get(&job)? {
             Job::Operation { party, .. } => Some(*party),
-            Job::Step(_) => None,
+            Job::Step { .. } => None,
         }
     }
 
@@ -169,7 +181,7 @@ impl Jobs {
         let (token, outcome_unknown) = match self.open.remove(&job) {
             Some(Job::Operation { party: Party::Parked, .. }) | None => return,
             Some(Job::Operation { token, may_apply, .. }) => (token, may_apply),
-            Some(Job::Step(id)) => return self.news.push((id, news)),
+            Some(Job::Step { id, .. }) => return self.news.push((id, news)),
         };
         let result = match news {
             News::Read(found) => Ok(Success { found, ..Success::default() }),
@@ -192,7 +204,7 @@ impl Jobs {
                 Job::Operation { deadline, .. } => {
                     self.next_deadline = self.next_deadline.min(deadline)
                 }
-                Job::Step(_) => {}
+                Job::Step { .. } => {}
             }
         }
         overdue

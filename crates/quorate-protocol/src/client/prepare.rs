@@ -381,6 +381,7 @@ impl Prepare {
         let now = cx.now.steady;
         let since = *self.quorate_at.get_or_insert(now);
         let (hedge, grace) = (cx.hedge(round.group), Rebuff::grace(cx, round.group));
+        let grace = cx.jobs.stretch(self.job, grace);
         // Those that are still to come have had a round trip already.
         let hedge = hedge.saturating_sub(cx.group(round.group).ranking.distance);
         if promises >= cx.quorum() && (since + hedge <= now || !round.is_hopeful(cx)) {

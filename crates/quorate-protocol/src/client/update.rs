@@ -24,6 +24,8 @@ use crate::wire::{self, Pursuit, Want};
 
 /// How often in a row liars can send an update to the back of its line.
 const MAX_YIELDS: u32 = 2;
+/// Enough for the ballots to pass the floor of a replica that has just restarted.
+const QUICK_REBUFFS: u32 = 6;
 
 struct Rider {
     job: JobId,
@@ -133,7 +135,9 @@ impl Updates {
     }
 
     fn begin_step(&mut self, cx: &mut Context<impl Cipher>) -> JobId {
-        *self.step.insert(cx.jobs.open(Job::Step(self.id)))
+        // With a fixed wait, a liar's rebuffs would beat a slow honest member every time.
+        let doublings = self.overruns.max(self.rebuffs.saturating_sub(QUICK_REBUFFS)).min(8);
+        *self.step.insert(cx.jobs.open(Job::Step { id: self.id, doublings }))
     }
 
     fn release(&mut self, cx: &mut Context<impl Cipher>) {

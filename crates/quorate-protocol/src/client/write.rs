@@ -195,10 +195,13 @@ impl Write {
             });
             let outbid: Vec<Ballot> = outbid.collect();
             let accepted = replied - outbid.len();
+            let grace = Rebuff::grace(cx, round.group);
+            let until = self.quorate_at.map(|since| since + cx.jobs.stretch(job, grace));
+            let impatient = until.is_some_and(|until| until <= cx.now.steady);
             let news = if accepted >= cx.quorum() {
                 News::Chosen
             } else if let Some(rebuff) =
-                Rebuff::weigh(cx, accepted, outbid, self.impatient || !round.is_waiting())
+                Rebuff::weigh(cx, accepted, outbid, impatient || !round.is_waiting())
             {
                 News::Outbid(rebuff)
             } else {
