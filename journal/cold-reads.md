@@ -38,9 +38,24 @@ no room for versions (28 B). It has fingerprints, and a fingerprint covers the v
 - Remembering versions by key would need care whenever a record is replaced or swept, and a stale entry could make a replica skip a write.
 - Remembering them by fingerprint needs none: the pair is true for ever, and the index says which fingerprint is current.
 
-That saves the second read. For the first, the proposer sends its base's stamp ahead of the accept, and the replica hashes it into
-such a pair. It needs no trust, since a false stamp gives a fingerprint that the index doesn't hold. It is a message of its own, so
-that the signed batch keeps its form.
+That saves the second read. The cache holds the key too: review showed that a writer could otherwise aim one search at all of another
+namespace's fingerprints. The first read remains, off the loop. To drop it, the proposer could send its base's stamp ahead of the accept, for the replica
+to hash into such a pair. That needs no trust, since a false stamp gives a fingerprint that the index doesn't hold. It is not built.
+
+## What it gained
+
+`bench/capacity` at 10 million keys, with all three voting replicas capped at 781 MiB over 3 to 4 GB of log. One run of each build on an idle
+machine. The builds differ in other ways too. Gets of absent keys, which need no disk, ran alongside at 2,000 a second.
+
+| Gets | Blocking: p50, p99, absent keys' p99 (ms) | Set aside |
+|---|---|---|
+| One at a time | 0.30, 0.50, 0.64 | 0.37, 0.59, 0.66 |
+| 5,000 a second | 0.54, 1.09, 1.10 | 0.52, 1.09, 0.90 |
+| 20,000 a second | 0.74, 1.30, 1.27 | 0.77, 1.26, 0.98 |
+| Closed loop, about 90,000 a second for both | 11, 18, 16 | 10, 31, 68 |
+
+Little, on this disk, which answers in about 0.1 ms. A lone get pays 0.07 ms for the timer, and the closed loop's tail is worse, for a reason that
+was not found. The gain should be on disks that take milliseconds, or that stall. That is simulated, and not measured.
 
 ## What still blocks
 

@@ -95,6 +95,7 @@ fn start_segment(state: &State, has_spare: bool) -> Result<Arc<Segment>, CommitE
     state.directory.sync()?;
 
     let segment = Arc::new(Segment::new(name, place, file));
+    segment.expect_random_reads();
     segment.extend(&nothing, bytes.len() as u64);
     state.segments.write().push(segment.clone());
     Ok(segment)

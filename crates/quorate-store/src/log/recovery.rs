@@ -22,6 +22,8 @@ use crate::directory::{self, Directory};
 
 /// Each loading thread holds one segment's summary, of up to 12 MB, or rarely its frames.
 const MAX_THREADS: usize = 8;
+/// While one thread waits for the disk, another has work for its core.
+const THREADS_PER_CORE: usize = 2;
 /// How much of a segment one unreadable sector takes with it.
 const READ_STEP: u64 = 256 << 10;
 
@@ -77,18 +79,21 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<State> {
     let (next, suspect) = (AtomicUsize::new(0), directory.is_flagged());
     let load = || -> io::Result<()> {
         while let Some(segment) = order.get(next.fetch_add(1, Relaxed)) {
+            let mut stored = None;
             if segment.place != order[order.len() - 1].place {
                 let length = ledger.sealed.get(&segment.name.number).copied();
-                read_sealed(&state, segment, length, suspect)?;
+                stored = read_sealed(&state, segment, length, suspect)?;
             }
-            if let Err(damage) = index(&state, segment) {
+            if let Err(damage) = index(&state, segment, stored) {
                 directory.raise_flag()?;
                 return Err(io::Error::other(damage));
             }
+            segment.expect_random_reads();
         }
         Ok(())
     };
-    let threads = thread::available_parallelism()?.get().min(MAX_THREADS).min(order.len());
+    let cores = thread::available_parallelism()?.get();
+    let threads = (cores * THREADS_PER_CORE).min(MAX_THREADS).min(order.len());
     thread::scope(|scope| {
         let loaders: Vec<_> = (0..threads).map(|_| scope.spawn(load)).collect();
         loaders.into_iter().try_for_each(|loader| loader.join().expect("loading doesn't panic"))
@@ -100,10 +105,10 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<State> {
     Ok(state)
 }
 
-fn index(state: &State, segment: &Segment) -> Result<(), Damaged> {
-    for page in segment.pages() {
-        state.admit(segment, &segment.entries(page)?, |old, new| old > new);
-    }
+/// Puts a segment's records in the index. Its entries are `stored`, if those have just been read.
+fn index(state: &State, segment: &Segment, stored: Option<Vec<Entry>>) -> Result<(), Damaged> {
+    let entries = stored.map_or_else(|| segment.entries(0..segment.count()), Ok)?;
+    state.admit(segment, &entries, |old, new| old > new);
     Ok(())
 }
 
@@ -165,13 +170,13 @@ fn read_newest(directory: &Directory, order: &mut Vec<Arc<Segment>>) -> io::Resu
 }
 
 /// Finds a sealed segment's entries, in its summary or else in its frames, which should end at
-/// `length`. If the store is `suspect`, checks every block too.
+/// `length`. If the store is `suspect`, checks every block too. Returns a sound summary's entries.
 fn read_sealed(
     state: &State,
     segment: &Segment,
     length: Option<u64>,
     suspect: bool,
-) -> io::Result<()> {
+) -> io::Result<Option<Vec<Entry>>> {
     let (directory, feed_end) = (&*state.directory, state.feed_end());
     let trailer = segment.trailer();
     if trailer.as_ref().is_some_and(|trailer| trailer.feed_end > feed_end) {
@@ -184,7 +189,7 @@ fn read_sealed(
     if let Some((mut entries, trailer)) = stored {
         if !suspect || !drop_damaged(segment, &trailer, &mut entries) {
             segment.adopt(&trailer);
-            return Ok(());
+            return Ok(Some(entries));
         }
         lose(directory, segment, "some records are unreadable")?;
         segment.extend(&Summary { entries, bounds: trailer.bounds }, trailer.length);
@@ -199,7 +204,7 @@ fn read_sealed(
     if segment.summarize(|| feed_end).is_ok() {
         segment.forget_recent();
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Turns the entries of unreadable blocks into holes, and says whether there were any.

@@ -76,8 +76,6 @@ pub struct Segment {
 
 impl Segment {
     pub fn new(name: Name, place: usize, file: File) -> Self {
-        // Each read asks for just what it needs. This is only a hint.
-        _ = fadvise(&file, 0, None, Advice::Random);
         Self {
             name,
             place,
@@ -89,6 +87,11 @@ impl Segment {
             bounds: Mutex::default(),
             recent: Mutex::new(Some(Vec::new())),
         }
+    }
+
+    /// Turns the kernel's read-ahead off, which only loading gains from. It is only a hint.
+    pub fn expect_random_reads(&self) {
+        _ = fadvise(&self.file, 0, None, Advice::Random);
     }
 
     pub fn length(&self) -> u64 {
