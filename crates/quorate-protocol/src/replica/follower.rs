@@ -224,8 +224,7 @@ impl<S: Storage> Replica<S> {
             follower.abandon(0);
         }
         if self.staging.is_disk_full() || self.staging.bytes() > self.tuning.max_staged_bytes / 4 {
-            // What fills the room may be notes that nothing else would hurry to the disk.
-            self.staging.hurry();
+            self.staging.make_room();
             // The other followers wait for the disk too, which is not their peers' fault.
             if let Step::Taking(intake) = &mut follower.step {
                 intake.idle_since = None;

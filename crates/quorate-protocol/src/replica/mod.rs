@@ -271,9 +271,8 @@ impl<S: Storage> Replica<S> {
         match outcome {
             Ok(()) => {}
             Err(Setback::Refused(why)) => {
-                // What fills the room may be notes that nothing else would hurry to the disk.
-                if why == Refusal::Overloaded && self.staging.bytes() > 0 {
-                    self.staging.hurry();
+                if why == Refusal::Overloaded {
+                    self.staging.make_room();
                 }
                 self.sessions.refuse(session, request, why);
             }

@@ -148,6 +148,14 @@ impl Staging {
         self.open.due = 0;
     }
 
+    /// Call it when something is turned away for lack of room. What fills the room may be notes,
+    /// which nothing else would hurry to the disk.
+    pub(super) fn make_room(&mut self) {
+        if self.bytes() > 0 {
+            self.hurry();
+        }
+    }
+
     /// Adds a record that is higher than any other of its key. Whoever needs it soon must wait for it.
     pub(super) fn record(&mut self, now: Micros, record: Held) {
         let Stage { commit, places, bytes, .. } = &mut self.open;
