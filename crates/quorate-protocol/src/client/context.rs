@@ -81,8 +81,8 @@ impl<C: Cipher> Context<C> {
         self.group(group).ranking.hedge
     }
 
-    /// If some of a group's first choice are far slower than the rest, times those passed over, with
-    /// a read whose answer is not used. Or one hiccup would leave a slow liar in an honest one's place.
+    /// Times the members that are passed over, with a read whose answer is not used. Or one hiccup
+    /// would leave a slow liar in an honest one's place.
     pub(super) fn time_reserves(&mut self, request: RequestId, id: Id) {
         // So that a client with few reads does not send each of them to every member.
         if !request.is_multiple_of(5) {
@@ -90,7 +90,9 @@ impl<C: Cipher> Context<C> {
         }
         let (now, group) = (self.now.steady, self.group_of(&id));
         let Group { links, ranking, .. } = &*self.group(group);
-        let is_due = |place: &usize| links[*place].counts() && links[*place].repute.is_stale(now);
+        let is_due = |place: &usize| {
+            links[*place].counts() && links[*place].repute.is_stale(now, ranking.retime_gap)
+        };
         let due: Vec<usize> = ranking.doubtful.iter().copied().filter(is_due).collect();
         for place in due {
             self.send(group, place, Request::Read { request, id, want: Want::Fingerprint });
@@ -101,9 +103,9 @@ impl<C: Cipher> Context<C> {
     pub(super) fn send(&mut self, group: GroupId, place: usize, request: Request) {
         let now = self.now.steady;
         let Group { links, ranking, .. } = self.links.group(now, group, &self.tuning);
-        let (link, is_patient) = (&mut links[place], ranking.is_patient);
+        let (link, is_far) = (&mut links[place], ranking.is_far);
         let (node, Some(session)) = (link.node, &mut link.session) else { return };
-        let is_news = std::mem::replace(&mut session.holds_reads, is_patient) != is_patient;
+        let is_news = std::mem::replace(&mut session.holds_reads, is_far) != is_far;
         let mut needs_ceiling = false;
         let mut writer: Option<Holder> = None;
         match &request {
@@ -127,7 +129,7 @@ impl<C: Cipher> Context<C> {
             credential.map(|credential| Fact::Writer(Box::new(credential.clone())))
         };
         if is_news {
-            self.links.outputs.push(Output::Send(node, Request::HoldReads(is_patient)));
+            self.links.outputs.push(Output::Send(node, Request::HoldReads(is_far)));
         }
         if let Some(fact) = fact {
             self.links.outputs.push(Output::Send(node, Request::Learn(fact)));

@@ -2,13 +2,14 @@
 
 use super::Tuning;
 use super::links::Link;
+use super::repute::RETIME_GAP;
 use crate::map::Map;
 use crate::time::{MILLISECOND, Micros};
 
 /// Puts a replica that is catching up behind those that are not, and ahead of silent ones.
 const CATCHING_UP: Micros = 250 * MILLISECOND;
-/// A replica that spoils this share of reads decides p99 by itself.
-const TAIL: f64 = 0.01;
+/// Liars that each spoil this share of reads are close to deciding p99.
+const TAIL: f64 = 0.002;
 /// A spoiled read counts as this many round trips.
 const SPOILED: f64 = 8.0;
 /// Faults are taken as a share of at least this many reads.
@@ -29,16 +30,15 @@ pub(super) struct Ranking {
     pub(super) places: Vec<usize>,
     /// How many of those are likely to be of help before a hedge.
     trusted: usize,
-    /// Those passed over for their latency alone, while it keeps a slow member in the first choice.
+    /// Those passed over for their latency alone, and how often to time them again.
     pub(super) doubtful: Vec<usize>,
+    pub(super) retime_gap: Micros,
     /// The round trip to the nearest 2f+1, without any queueing.
     pub(super) distance: Micros,
     /// How long to wait before asking more members.
     pub(super) hedge: Micros,
     /// Whether a second round would cost far more than asking every member in the first.
     pub(super) is_far: bool,
-    /// Whether a second round would take longer than waiting for a commit.
-    pub(super) is_patient: bool,
 }
 
 /// The value that f others exceed. Liars can't move it outside the honest members' range.
@@ -54,14 +54,16 @@ impl Ranking {
         let typical = past_liars(links.iter().map(|link| link.repute.totals.latency), map);
         // Faults are a share of the whole group's reads, so they fade while a member is passed over.
         let reads = links.iter().map(|link| link.repute.asked).fold(CREDIT, f64::max);
-        // Overload and contended keys spoil reads at all members alike.
-        let usual = past_liars(links.iter().map(|link| link.repute.spoiled), map);
+        // Overload and contended keys spoil reads at all members alike, for each that is asked.
+        let rates = links.iter().map(|link| link.repute.spoiled / link.repute.asked.max(CREDIT));
+        let usual = past_liars(rates, map);
         let entry = |(place, link): (usize, &Link)| {
             // One that is still storing a new map will count in a moment. Without it, a silent
             // liar's latency would pass for the group's, and rounds would wait seconds for it.
             let standing = (link.standing())
                 .filter(|own| link.counts() || own.is_voting() && own.epoch < map.epoch())?;
-            let excess = ((link.repute.spoiled - usual) / reads).clamp(0.0, 1.0);
+            let excess =
+                ((link.repute.spoiled - usual * link.repute.asked) / reads).clamp(0.0, 1.0);
             let unreliable = (excess / TAIL).min(1.0) * (tuning.min_hedge / 2 + distance) as f64
                 + excess * SPOILED * (tuning.min_hedge + typical) as f64;
             let lagging = if standing.behind || standing.adopting { CATCHING_UP } else { 0 };
@@ -81,16 +83,16 @@ impl Ranking {
         let hedge = tuning.min_hedge + latency + queueing / 2 + distance / 16;
         // Overload also makes answers slow, and must not bring more requests.
         let is_far = distance >= tuning.far && queueing <= 2 * tuning.min_hedge + distance / 4;
-        let is_patient = is_far || typical >= tuning.far.saturating_mul(3);
 
         let bar = best.last().map_or(0, |entry| entry.score);
         let is_uneven = fastest.is_some_and(|time| bar > time * 3 / 2 + tuning.min_hedge / 30);
-        let is_doubtful = |entry: &&Entry| is_uneven && !is_far && entry.handicap < bar;
+        let retime_gap = if is_uneven { RETIME_GAP } else { 50 * RETIME_GAP };
+        let is_doubtful = |entry: &&Entry| !is_far && entry.handicap < bar;
         let doubtful = reserves.iter().filter(is_doubtful).map(|entry| entry.place).collect();
         entries.retain(|entry| links[entry.place].counts());
         let trusted = entries.partition_point(|entry| entry.score <= bar.max(hedge));
         let places = entries.iter().map(|entry| entry.place).collect();
-        Self { places, trusted, doubtful, distance, hedge, is_far, is_patient }
+        Self { places, trusted, doubtful, distance, hedge, is_far, retime_gap }
     }
 
     /// The members worth waiting for.

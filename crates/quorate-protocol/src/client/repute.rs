@@ -9,9 +9,12 @@ const MAX_PENALTY: Micros = 60 * SECOND;
 /// A timed request that has had no answer for this long is given up, and counts as taking this long.
 const GIVE_UP: Micros = SECOND;
 /// The least time between two requests that serve only to time a replica.
-const RETIME_GAP: Micros = 25 * MILLISECOND;
+pub(super) const RETIME_GAP: Micros = 10 * MILLISECOND;
 /// The share of a spoiled read that a straggling answer counts as.
 const STRAGGLE: f64 = 0.25;
+/// Delays count at most this often, over any millisecond. One hiccup of an honest replica may hold
+/// up thousands of reads, and liars would be allowed as many before it was preferred again.
+const MARK_GAP: Micros = 100;
 /// How long a replica's votes are passed over after a false one. It doubles with each.
 const FIRST_BAN: Micros = 50 * MILLISECOND;
 const LONGEST_BAN: Micros = 30 * SECOND;
@@ -30,6 +33,7 @@ pub(super) struct Repute {
     timed: Option<(RequestId, Micros)>,
     /// When a timed request was last answered.
     sampled: Micros,
+    last_mark: Micros,
     ban: Micros,
     banned_until: Micros,
     aged: Micros,
@@ -47,14 +51,15 @@ impl Repute {
     pub(super) fn answered(&mut self, now: Micros, request: RequestId) {
         if let Some((_, sent)) = self.timed.take_if(|(timed, _)| *timed == request) {
             let (old, sample) = (self.totals.latency, now - sent);
-            self.totals.latency = if old == 0 { sample } else { (3 * old + sample) / 4 };
+            let is_over = sample < old && self.sampled + RETIME_GAP <= sent;
+            self.totals.latency = if old == 0 || is_over { sample } else { (3 * old + sample) / 4 };
             (self.sampled, self.floor) = (now, Some(self.floor.unwrap_or(sample).min(sample)));
         }
     }
 
     /// Whether a new timing is due.
-    pub(super) fn is_stale(&self, now: Micros) -> bool {
-        self.sampled + RETIME_GAP <= now && self.timed.is_none_or(|(_, sent)| sent + GIVE_UP < now)
+    pub(super) fn is_stale(&self, now: Micros, gap: Micros) -> bool {
+        self.sampled + gap <= now && self.timed.is_none_or(|(_, sent)| sent + GIVE_UP < now)
     }
 
     pub(super) fn session_ended(&mut self) {
@@ -62,14 +67,21 @@ impl Repute {
     }
 
     /// It had not answered in its usual time, when most had.
-    pub(super) fn was_late(&mut self) {
+    pub(super) fn was_late(&mut self, now: Micros) {
         self.totals.delays += 1;
-        self.was_no_help();
+        self.held_up(now, 1.0);
     }
 
     /// It answered well after the others, though perhaps before a hedge.
-    pub(super) fn straggled(&mut self) {
-        self.spoiled += STRAGGLE;
+    pub(super) fn straggled(&mut self, now: Micros) {
+        self.held_up(now, STRAGGLE);
+    }
+
+    fn held_up(&mut self, now: Micros, weight: f64) {
+        let mark = self.last_mark.max(now.saturating_sub(MILLISECOND)) + MARK_GAP;
+        if mark <= now {
+            (self.last_mark, self.spoiled) = (mark, self.spoiled + weight);
+        }
     }
 
     pub(super) fn dissented(&mut self) {

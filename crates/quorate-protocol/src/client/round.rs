@@ -134,7 +134,7 @@ impl Round {
             if sets_pace {
                 self.leeway = 2 * queued + slack;
             } else if queued > self.leeway {
-                repute.straggled();
+                repute.straggled(self.began + waited);
             }
         }
     }
@@ -198,7 +198,7 @@ impl Round {
             let repute = &mut cx.link(self.group, place).repute;
             // A distant member is not late.
             if waited > repute.floor() {
-                repute.was_late();
+                repute.was_late(now);
             }
         }
         true
