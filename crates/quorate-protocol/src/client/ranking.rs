@@ -33,7 +33,7 @@ pub(super) struct Ranking {
     /// Those passed over for their latency alone, and how often to time them again.
     pub(super) doubtful: Vec<usize>,
     pub(super) retime_gap: Micros,
-    /// The round trip to the nearest 2f+1, without any queueing.
+    /// The round trip to the nearest 2f+1, without any queueing. It is 0 unless they are far.
     pub(super) distance: Micros,
     /// How long to wait before asking more members.
     pub(super) hedge: Micros,
@@ -80,9 +80,11 @@ impl Ranking {
             best.iter().map(|entry| links[entry.place].repute.queueing()).collect();
         queues.sort_unstable();
         let queueing = queues.get(map.faults()).copied().unwrap_or(0);
-        let hedge = tuning.min_hedge + latency + queueing / 2 + distance / 16;
         // Overload also makes answers slow, and must not bring more requests.
-        let is_far = distance >= tuning.far && queueing <= 2 * tuning.min_hedge + distance / 4;
+        let is_far = distance >= tuning.far && queueing <= 2 * tuning.min_hedge + distance / 8;
+        let distance = if is_far { distance } else { 0 };
+        let spread = if is_far { queueing / 2 + distance / 16 } else { latency / 2 };
+        let hedge = tuning.min_hedge + latency + spread;
 
         let bar = best.last().map_or(0, |entry| entry.score);
         let is_uneven = fastest.is_some_and(|time| bar > time * 3 / 2 + tuning.min_hedge / 30);

@@ -15,6 +15,8 @@ const STRAGGLE: f64 = 0.25;
 /// Delays count at most this often, over any millisecond. One hiccup of an honest replica may hold
 /// up thousands of reads, and liars would be allowed as many before it was preferred again.
 const MARK_GAP: Micros = 100;
+/// With fewer timings, a long queue can't be told from a long way.
+const ENOUGH_SAMPLES: u8 = 6;
 /// How long a replica's votes are passed over after a false one. It doubles with each.
 const FIRST_BAN: Micros = 50 * MILLISECOND;
 const LONGEST_BAN: Micros = 30 * SECOND;
@@ -24,6 +26,7 @@ pub(super) struct Repute {
     pub(super) totals: Reputation,
     /// Its fastest answer in this session, which stands for its distance.
     floor: Option<Micros>,
+    samples: u8,
     /// For proven lies.
     penalty: Micros,
     /// The reads and probes that it was asked lately, and those that it held up or got wrong.
@@ -51,7 +54,8 @@ impl Repute {
     pub(super) fn answered(&mut self, now: Micros, request: RequestId) {
         if let Some((_, sent)) = self.timed.take_if(|(timed, _)| *timed == request) {
             let (old, sample) = (self.totals.latency, now - sent);
-            let is_over = sample < old && self.sampled + RETIME_GAP <= sent;
+            self.samples = self.samples.saturating_add(1);
+            let is_over = sample < old / 2 && self.sampled + RETIME_GAP <= sent;
             self.totals.latency = if old == 0 || is_over { sample } else { (3 * old + sample) / 4 };
             (self.sampled, self.floor) = (now, Some(self.floor.unwrap_or(sample).min(sample)));
         }
@@ -63,7 +67,7 @@ impl Repute {
     }
 
     pub(super) fn session_ended(&mut self) {
-        (self.timed, self.floor) = (None, None);
+        (self.timed, self.floor, self.samples) = (None, None, 0);
     }
 
     /// It had not answered in its usual time, when most had.
@@ -132,9 +136,10 @@ impl Repute {
         self.floor.unwrap_or(0)
     }
 
-    /// How much of its latency is not distance.
+    /// How much of its latency is not known to be distance.
     pub(super) fn queueing(&self) -> Micros {
-        self.totals.latency.saturating_sub(self.floor())
+        let distance = if self.samples >= ENOUGH_SAMPLES { self.floor() } else { 0 };
+        self.totals.latency.saturating_sub(distance)
     }
 
     pub(super) fn penalty(&self) -> Micros {

@@ -186,10 +186,11 @@ impl Round {
             return false;
         }
         let (now, waited) = (cx.now.steady, cx.now.steady - self.began);
-        let Ranking { hedge, distance, .. } = cx.group(self.group).ranking;
+        let Ranking { hedge, distance, is_far, .. } = cx.group(self.group).ranking;
         let usual = (self.began + hedge).max(now + waited.saturating_sub(distance));
         let hedge_at = *self.hedge_at.get_or_insert(usual);
-        if now < hedge_at && self.is_hopeful(cx) {
+        // From afar it has asked some that it expects nothing of.
+        if now < hedge_at && (!is_far || self.is_hopeful(cx)) {
             self.wake = hedge_at;
             return false;
         }
