@@ -50,7 +50,7 @@ One group, 80,000 a second:
 | 10 | 0.78/39 | 7.1 | 3.6% |
 
 With three liars the extra replicas *are* the liars, so asking them buys little. Seven stays, and `extra_asks` keeps the
-others.
+others. That is on loopback: [from afar](choosing-replicas.md), a client asks all ten.
 
 ## Hedges that made overload worse
 
