@@ -76,6 +76,13 @@ The wallet mix at 60,000 operations a second, with three `mixed` liars, one run 
 | Grow, slices, on a starved host | 400,000 | 29.7 | 5.1, 45 | 13, 93 | 987 |
 | Drain, slices, on a starved host | 400,000 | 13.4 | 44, 57 | 79, 106 | 688 |
 | Grow, with shared commits | 250,000 | 7.4 | 9.0, 20 | 13, 36 | 215 |
+| Replace, as it is now | 250,000 | 2.8 | 5.0, 5.3 | 9.0, 9.5 | 55 |
+| Grow, as it is now | 250,000 | 3.7 | 8.4, 27 | 13, 52 | 209 |
+| Drain, as it is now | 250,000 | 3.7 | 8.6, 22 | 14, 38 | 163 |
 
-In the last of those, each second's p99 over all operations was 11 to 24 ms before, 14 to 25 ms during the copy, and 120 ms in the second of
-the switch. So in a change of a few seconds the pause sets p99. Twenty servers share one disk here, and a get that writes back waits for it.
+In the last grow, each second's p99 over all operations was 9 to 24 ms before, and then 41, 14, 13 and 63 ms. The first second starts ten
+processes and the last has the switch, so in a change this short those two set p99. In the drain the seconds between were 25 ms, against 14
+before. Twenty servers share one disk here, and a get that writes back waits for it.
+
+The pause was guessed to be mostly the recall, which checked a second's proposals one signature at a time. It now checks them together, and
+the grow's pause went from 215 to 209 ms, which is no change that one run can show. The pause has not been profiled.
