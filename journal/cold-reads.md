@@ -39,8 +39,9 @@ no room for versions (28 B). It has fingerprints, and a fingerprint covers the v
 - Remembering them by fingerprint needs none: the pair is true for ever, and the index says which fingerprint is current.
 
 That saves the second read. The cache holds the key too: review showed that a writer could otherwise aim one search at all of another
-namespace's fingerprints. The first read remains, off the loop. To drop it, the proposer could send its base's stamp ahead of the accept, for the replica
-to hash into such a pair. That needs no trust, since a false stamp gives a fingerprint that the index doesn't hold. It is not built.
+namespace's fingerprints. For the first read, the proposer sends its base's stamp ahead of the accept, and the replica hashes it into such a pair. That
+needs no trust, since a false stamp gives a fingerprint that the index doesn't hold. It is a message of its own, so that the signed batch keeps its form.
+A test shows that such an update reads no record. Its effect on speed was not measured.
 
 ## What it gained
 

@@ -93,6 +93,9 @@ pub enum Request {
     /// Says whether the session's reads should wait a moment for a write of their key that is on
     /// its way to the disk. At first they don't. It has no reply.
     HoldReads(bool),
+    /// Names the record that the next accept on this key builds on, so that a replica which holds
+    /// it need not read it for its version. It has no reply.
+    Base { id: Id, stamp: Stamp },
 }
 
 impl Request {
@@ -103,6 +106,7 @@ impl Request {
             | Self::Map(_)
             | Self::Learn(_)
             | Self::Release { .. }
+            | Self::Base { .. }
             | Self::HoldReads(_) => None,
             Self::Read { request, .. }
             | Self::Probe { request, .. }

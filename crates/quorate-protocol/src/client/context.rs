@@ -139,9 +139,14 @@ impl<C: Cipher> Context<C> {
 
     /// Gives up a ballot's turn, or its place in line, at every member.
     pub(super) fn release(&mut self, id: Id, ballot: Ballot) {
+        self.tell_all(id, &Request::Release { id, ballot });
+    }
+
+    /// Sends a request that has no reply to every member that votes on `id`.
+    pub(super) fn tell_all(&mut self, id: Id, request: &Request) {
         let group = self.group_of(&id);
         for place in self.group(group).ranking.places.clone() {
-            self.send(group, place, Request::Release { id, ballot });
+            self.send(group, place, request.clone());
         }
     }
 

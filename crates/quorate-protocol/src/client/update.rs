@@ -251,9 +251,20 @@ impl Updates {
                     return next;
                 }
                 let record = (base.stamp.version, base.ciphertext.clone());
-                let Base { instance: base, plaintext, is_saved, is_proposal, unfinished, .. } =
-                    *base;
-                match (self.evaluate(cx, plaintext), unfinished) {
+                let Base {
+                    stamp,
+                    instance: base,
+                    plaintext,
+                    is_saved,
+                    is_proposal,
+                    unfinished,
+                    ..
+                } = *base;
+                let written = self.evaluate(cx, plaintext);
+                if written.is_some() && stamp != Stamp::ABSENT {
+                    cx.tell_all(self.id, &wire::Request::Base { id: self.id, stamp });
+                }
+                match (written, unfinished) {
                     (None, _) if is_saved => self.succeed(cx, None),
                     // A comparison that fails is a read, and must leave its value saved like one.
                     (None, _) if is_proposal => self.store_again(cx, base, record),

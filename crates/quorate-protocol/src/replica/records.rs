@@ -79,6 +79,12 @@ impl<S: Storage> Records<S> {
         }
     }
 
+    /// Notes a record that a writer expects this replica to hold. A false one is never looked up.
+    pub(super) fn learn(&mut self, key: &Key, stamp: &Stamp) {
+        let fingerprint = Fingerprint::of(&stamp.leaf(key));
+        self.versions[place(&fingerprint)] = Some((fingerprint, *key, stamp.version));
+    }
+
     /// The version of the record on disk, if the index is enough to tell.
     fn known_version(&self, key: &Key) -> Result<Option<Version>, Damaged> {
         let Some(current) = self.storage.fingerprint(key)? else {

@@ -139,6 +139,10 @@ impl<S: Storage> Replica<S> {
             Request::Prepare { request, prepare } if writes => {
                 self.prepare(Suitor { session, request, key: key(prepare.id), prepare })
             }
+            Request::Base { id, stamp } if writes => {
+                self.records.learn(&key(id), &stamp);
+                Ok(())
+            }
             Request::Release { id, ballot } if writes => {
                 self.acceptor.release(&key(id), &ballot);
                 Ok(())

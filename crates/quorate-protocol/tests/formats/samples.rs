@@ -184,6 +184,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("write-back", Request::WriteBack { request, record: Box::new(record()) }),
         ("prepare", Request::Prepare { request, prepare }),
         ("hold-reads", Request::HoldReads(true)),
+        ("base", Request::Base { id, stamp: record().stamp() }),
         ("release", Request::Release { id, ballot: BALLOT }),
         ("fence", Request::Fence { request, incarnation: incarnation() }),
         ("facts", Request::Facts { request, after, lasting: true }),

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
 use quorate_protocol::batch::{Batch, Item};
@@ -27,6 +28,8 @@ struct Contents {
     /// Each key's last place in the log.
     places: BTreeMap<Key, usize>,
     notes: BTreeMap<Vec<u8>, Vec<u8>>,
+    is_stalled: bool,
+    waits: usize,
 }
 
 #[derive(Clone, Default)]
@@ -48,6 +51,21 @@ impl Memory {
         }
     }
 
+    /// While it is stalled, no record is in memory or comes there.
+    pub fn stall(&self, is_stalled: bool) {
+        self.0.borrow_mut().is_stalled = is_stalled;
+    }
+
+    /// How many reads have waited for it while it was stalled.
+    pub fn waits(&self) -> usize {
+        self.0.borrow().waits
+    }
+
+    fn find(&self, key: &Key) -> Option<Record> {
+        let contents = self.0.borrow();
+        contents.places.get(key).map(|&place| contents.log[place].0.clone())
+    }
+
     pub fn note_bytes(&self) -> usize {
         self.0.borrow().notes.values().map(Vec::len).sum()
     }
@@ -60,8 +78,16 @@ impl Storage for Memory {
     }
 
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
-        let contents = self.0.borrow();
-        Ok(contents.places.get(key).map(|&place| contents.log[place].0.clone()))
+        let (record, mut contents) = (self.find(key), self.0.borrow_mut());
+        contents.waits += usize::from(contents.is_stalled && record.is_some());
+        Ok(record)
+    }
+
+    fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
+        Ok(match self.find(key) {
+            Some(_) if self.0.borrow().is_stalled => Poll::Pending,
+            record => Poll::Ready(record),
+        })
     }
 
     fn is_surely_below(&self, _: &Key, _: Height) -> bool {

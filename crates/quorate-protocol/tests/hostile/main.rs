@@ -3,6 +3,7 @@
 
 mod backlog;
 mod catch_up;
+mod cold;
 mod floods;
 mod group;
 mod lines;
