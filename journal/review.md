@@ -80,6 +80,28 @@ weaker test: its journal commits unrelated names together, which hides a missing
 The last two were not known to be missing. The directed schedules take 3.4 s on one thread, and ran for each mutant in
 turn. They now run for several mutants at once.
 
+### The changes for speed
+
+Each change that followed was read as it landed, for a wrong answer, a lost or doubled write, a queue with no bound and
+a weakened test. None was found to break a promise. These took an argument:
+
+| Change | The question | Why it holds |
+|---|---|---|
+| Errands | Can an origin and its agent both apply a write, across a second draft, a refusal or a rotation? | Only the agent ever proposes a draft that nobody has accepted, and only with every origin's word. Any failure to finish one is reported as unknown |
+| A vote for an outranked put, unchecked | Can it save a put in a closed generation? | Its generation is still checked, and the record that covers it was verified |
+| A read waits on its write-back alone | What if a rotation makes replicas refuse that? | Learning a rotation restarts every round |
+| Requests are encoded before the poll | Can a get share a read that has already left? | No byte leaves before the flush, which follows the poll |
+| A writer names an update's base | Can it plant a false version? | An entry counts only for its own key, and while the index holds its fingerprint |
+
+Found on the way:
+
+- The store's spare segment mishandled a full disk, and its read without waiting mishandled the end of a file.
+- Remembered versions were looked up by fingerprint alone, which allowed a search across namespaces. They now name the key.
+- One mutant's broken form was a statement, so for a while no mutant could be built. `cargo test` does not notice that.
+  Its rule was caught only at seed 5283, and now has a test of its own.
+- `bench/live-change` no longer prints the p99 of hot keys, which its JSON still has. The grid that aligns batches with
+  commits needs wall clocks that agree within a commit interval, as they do on one machine.
+
 ## Left as limits
 
 These are in [the threat model](../docs/threat-model.md).
