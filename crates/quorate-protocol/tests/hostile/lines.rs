@@ -1,5 +1,6 @@
 //! Crowds on one key: what moves the deadline of an update in line, and which puts are checked.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use quorate_protocol::proposal::Ballot;
 use quorate_protocol::record::{Key, Version};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{Micros, SECOND};
-use quorate_protocol::wire::{Notice, Prepare, Reply, Request, Want};
+use quorate_protocol::wire::{Notice, Prepare, Reply, Request, RequestId, Want};
 
 use crate::group::{self, Group, id};
 
@@ -20,7 +21,7 @@ const TURN: Micros = SECOND / 10;
 /// and member 0 makes up more. Returns how the update ended, and in which second.
 fn wait_in_line(timeouts: RangeInclusive<Micros>, tellers: usize) -> (Result<(), Cause>, Micros) {
     let mut group = Group::new();
-    let (writer, began) = (group.writer(1), group.now);
+    let writer = group.writer(1);
     for member in 0..4 {
         let rival = writer.call(&mut group, member);
         for request in 0..8 * SECOND / TURN {
@@ -30,6 +31,20 @@ fn wait_in_line(timeouts: RangeInclusive<Micros>, tellers: usize) -> (Result<(),
             group.send(rival, Request::Prepare { request, prepare });
         }
     }
+    update(group, timeouts, |_, member, waiting, replies| {
+        replies.retain(|reply| member < tellers || !matches!(reply, Reply::Notice { .. }));
+        let made_up = waiting.filter(|_| member == 0);
+        replies.extend(made_up.map(|request| Reply::Notice { request, notice: Notice::Moving }));
+    })
+}
+
+/// Runs an update. `tamper` is given the time, a member, the prepare under way, and its replies.
+fn update(
+    mut group: Group,
+    timeouts: RangeInclusive<Micros>,
+    mut tamper: impl FnMut(Micros, usize, Option<RequestId>, &mut Vec<Reply>),
+) -> (Result<(), Cause>, Micros) {
+    let (writer, began) = (group.writer(1), group.now);
     let mut client = group::client(&group);
     let mut callers = Vec::new();
     for member in 0..4 {
@@ -61,10 +76,7 @@ fn wait_in_line(timeouts: RangeInclusive<Micros>, tellers: usize) -> (Result<(),
         }
         for (member, &caller) in callers.iter().enumerate() {
             let mut replies = group.replies(caller);
-            replies.retain(|reply| member < tellers || !matches!(reply, Reply::Notice { .. }));
-            let made_up = waiting.filter(|_| member == 0);
-            replies
-                .extend(made_up.map(|request| Reply::Notice { request, notice: Notice::Moving }));
+            tamper(group.now, member, waiting, &mut replies);
             for reply in replies {
                 client.handle(group.clock(), Event::Reply(group.node(member), reply));
             }
@@ -90,6 +102,29 @@ fn a_callers_latest_deadline_holds_in_a_line_that_moves() {
 fn a_liars_notices_move_no_deadline() {
     let ended = wait_in_line(5 * SECOND..=30 * SECOND, 1);
     assert!(matches!(ended, (Err(Cause::Deadline { .. }), 5)), "{ended:?}");
+}
+
+#[test]
+fn an_update_outwaits_a_slow_member_while_a_liar_refuses_every_ballot() {
+    let (promised, mut held) = (Ballot::highest_at(Micros::MAX), VecDeque::new());
+    let ended = update(Group::new(), 30 * SECOND..=30 * SECOND, |now, member, _, replies| {
+        for reply in replies.iter_mut().filter(|_| member == 0) {
+            match reply {
+                &mut Reply::Promised { request, .. } => {
+                    *reply = Reply::Outbid { request, promised }
+                }
+                Reply::Written { outbid, .. } => *outbid = vec![(0, promised)],
+                _ => {}
+            }
+        }
+        if member == 1 {
+            held.extend(replies.drain(..).map(|reply| (now + SECOND / 2, reply)));
+            while let Some((_, reply)) = held.pop_front_if(|(due, _)| *due <= now) {
+                replies.push(reply);
+            }
+        }
+    });
+    assert_eq!(ended.0, Ok(()));
 }
 
 /// Sends one member a put of one key at each counter, from a session each, and spoils the signature

@@ -96,14 +96,3 @@ pub fn crowd_out_of_order(world: &mut World) {
     let waiting = world.users.iter().filter(|user| !user.is_idle()).count();
     world.expect(waiting == 0, &format!("{waiting} updates still wait"));
 }
-
-/// A liar refuses every ballot at once, and C is heard only five times a second.
-pub fn slow_member_and_a_liar(world: &mut World) {
-    world.turn_liar(L, "false-outbid");
-    world.begin(0, Update, 0);
-    for _ in 0..40 {
-        world.talk(0, &[A, B, L]);
-        world.exchange(0, &[C]);
-    }
-    world.expect(world.users[0].is_idle(), "the update never waited for C");
-}
