@@ -46,7 +46,8 @@ impl Attack for FalseOutbid {
         Some(Lie::Instead(match *honest {
             Reply::Promised { request, .. } => Reply::Outbid { request, promised },
             Reply::Written { request, ref path, signature, .. } => {
-                let outbid = (0..4).map(|index| (index, promised)).collect();
+                // A client ignores an answer that lists more items than its batch has.
+                let outbid = (0..scene.pick(&[1, 4])).map(|index| (index, promised)).collect();
                 Reply::Written { request, path: path.clone(), signature, outbid }
             }
             _ => return None,
