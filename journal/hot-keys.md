@@ -89,3 +89,29 @@ During 5,000 puts, 121 to 277 reads took three rounds or more. There were two ca
 | **Ask everyone for 250 ms after a write-back that saw two whole records** | Chosen. Two fresh records mean two writes in 10 ms |
 
 A client's first collision on a key can still take three rounds.
+
+## A slow honest member and a liar
+
+Seed 7012405 found a lone proposer that retried for 45 s. One honest replica took 131 ms over each request, because its record
+was cold, and a liar refused every ballot. The client gave the last members a fixed grace, here 108 ms, so it gave up just before
+each answer that it needed. The first guess, that the line held the prepare, was wrong: accepts were as late.
+
+The grace now doubles with each failed accept, and with each doubtful prepare after the sixth. The first six stay quick, since
+they are how ballots pass the floor of a replica that has just restarted. On the failing build with that change alone, the seed's
+update ends after 1.1 s.
+
+The first schedule written for this passed without the fix. `false-outbid` refused four items of every batch, and a client drops
+an answer that lists more items than it sent. So that liar had never attacked a lone accept.
+
+## Results
+
+The writers had 18 cores and everything else 14. Other work on the event loop landed between these runs.
+
+| Build | Liars | One writer alone, a second | 5,000 separate clients | Hot reads over two rounds: puts, increments |
+|---|---|---|---|---|
+| At the start, on shared cores | `mixed` | 386 | 200 a second, and 4,000 failed | 121 to 277, 7 to 13 |
+| Hand-over, on 20 and 12 cores | `mixed` | 389 | All, at 377 a second | 1, 2 |
+| The same, on 16 and 16 | `silent` | 337 | All, at 334 a second | 0, 0 |
+| Later | `mixed` | 546 | All, at 669 a second | 0, 0 |
+
+Of ten other bursts of puts, seven had no read over two rounds, and the rest had 1, 6 and 6.
