@@ -31,3 +31,5 @@ The prepare's fsync is gone (see promises-without-fsync.md). Two other cuts were
 - *Skip the prepare when the client wrote the base itself.* Its promise could carry over, as in Multi-Paxos. But the
   prepare is also the read that shows no newer put was saved. Without it, the accept would have to be conditional, and a
   half-accepted proposal on a stale base could be finished by somebody else and take effect in the past.
+
+Under contention, one update's store overlaps the next one's accept: see [hot keys](hot-keys.md).
