@@ -2,36 +2,61 @@
 
 ## Problem
 
-A backup that silently lacks a key is worse than none. The storage trait has no ordered index,
-so the only way to enumerate a store is its change feed, which is in order of writing.
+A backup that silently lacks a key is worse than none. The only way to enumerate a store is its change feed, which is in
+order of writing: the index holds secret hashes and no keys.
+
+The first version kept a million ids from each member in memory, and gave up the highest slots when a list outgrew that. Each
+further million cost another pass over every feed. At 500 million keys that is about 480 passes, by arithmetic. Nothing that
+size was run.
 
 ## Options
 
-These were compared on paper; only the last was built.
+Only the last two were built. The others were compared on paper.
 
 | Option | Why not, or why |
 |---|---|
 | One replica's list | A liar omits what it likes |
 | Ids that f+1 of 2f+1 lists share | A saved key may be on just one honest replica among those that answer |
 | Read every id as it arrives | Needs a set of all ids seen to avoid repeats, and can't resume |
-| A sorted index at each replica, merged like sorted runs | One pass and constant client memory, but every write would pay for an index that only backups use |
-| The union of 2f+1 feeds, a range of slots at a time | Costs writes nothing. Chosen |
+| A sorted index at each replica | One pass and constant client memory, but every write would pay for it, and 16 more bytes a key break the 40 B budget |
+| The replica sorts its feed on demand | Any reader could fill a server's disk |
+| The union of 2f+1 feeds, a range of slots at a time | Quadratic. Removed |
+| One pass, sorted on the client's disk | Linear but for the merges, and costs writes nothing. Chosen |
 
-The price is one pass over the feeds for each million ids of a group. If namespaces of hundreds of millions of keys
-need routine backups, the sorted index, or spilling lists to the client's disk, is the next thing to try.
+The client notes who listed each id in one bit a member. Members list the same ids at about the same time, so a table in front of
+the files removes most repeats. Files are merged as sorted runs. Splitting them by slot would be simpler, but a liar could
+put all its false ids in one slot, which then would not fit in memory.
 
-## What liars can still do, and the bound on each
+## Dropping false ids without reading them
 
-- **Pad a list.** A false id can't be told from a key that only one honest lister has, so it must be read. Each member's
-  list is capped, and the client prefers the shortest 2f+1 lists, waiting a while if one is far above the median.
-- **Shrink the range.** A list over the cap gives up its highest slots. The first idea was to cut at an exact id, which wastes
-  nothing, but a liar could then pack a million ids at the start of the range and make each pass advance by almost nothing. Cutting at slots
-  bounds the passes at 4,096.
-- **Never finish.** Nobody waits for it unless the quorum needs it. While more than f members are still sending, one is
-  honest, so the pass goes on. After that the rest get eight times as long again.
+The first version picked the 2f+1 shortest lists and read their union. A liar's list of the right length, all false, was picked,
+and cost a read for each id. The bits allow a better rule with the same proof: leave out an id if *any* 2f+1 finished lists lack
+it. Once the honest lists are all in, no false id is read, so the pass waits a quarter longer for stragglers.
 
-The replica keeps each session's place in the feed, so a client can't name a position: it learns nothing of the feed's
-offsets, and can't make the store read from the middle of a record.
+## Bounding the disk
+
+With no cap on a list, a liar could fill the disk. The shortest of the f+1 longest lists is no longer than an honest one, so
+nobody is asked for more while it is an eighth and 65,536 ids beyond that. Ids sent before a restart count too, or a liar would
+restart for ever. Two things were wrong in the first draft, and both were found by reasoning:
+
+- An honest list can be about f+1 times that length, when its peers are behind. So once f or fewer are still sending and there is no
+  quorum, the bound grows with time, up to nine times.
+- The deadline for the last f members began whenever f or fewer were sending. Honest members that are held back don't send,
+  so a long pass with one server down could have failed after 40 s. It now counts from the last growth of that f+1-th list.
+
+## Keeping out of the way
+
+A replica used to serve pages as fast as they were asked for, one to a round trip. That is too fast on loopback, and at 65 ms gives
+31,000 ids a second, which writes could outrun for ever. It now reads a page a millisecond and puts up to 16 in a reply. It
+keeps each session's place in the feed, so a client can't name a position, or make the store read from the middle of a record.
+
+Merging files can take seconds, and a replica drops a session that is left unread for five. So one thread talks and another sorts.
+
+## Evidence
+
+The simulator lists throughout three seeds in ten. 4,000 seeds finished 7,043 passes, met 1,456 new maps in the middle of one, and
+left out 5,838 ids that a quorum lacked, with no saved key missed. Seeds caught four of the six mutants, the slowest at seed 302.
+Unit tests catch the other two, which were not tried against seeds. [Bulk speed](bulk-speed.md) has the timings.
 
 ## Backups
 

@@ -70,6 +70,13 @@ forgetting one in a list of those to drop would leave a thief in.
   merge resumed from there, and ended without a saved record. The simulator found it in 2 of 8,000
   seeds. Now the cursor on disk stays before the first such record until the rotation is complete.
 
+The unknown outcome was looked at again, on paper, and stays. A tag that named the whole old stamp
+would settle an update only if its own record or a rival's was carried, and not a successor of either,
+and the first put of the new generation erases the tag. Replicas would have to keep the old
+generation's proposals, and answer for a generation that they have closed.
+
+[Bulk speed](bulk-speed.md) covers what a rotation costs.
+
 ## Evidence
 
 `quorate-lab sim --rotate --seeds 0..20000` passed, with 26,276 rotations completed. In those storms,
