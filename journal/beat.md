@@ -20,7 +20,7 @@ keys, and 100,000 to 500,000 keys. The host's speed moved by a third within minu
 - A busy replica lets the first millisecond of that grid pass, and then takes every client's batch in one commit. Its other
   holds end on the grid too, so a group's members show a record together.
 - A replica paces by sessions served, not by operations. It used to sleep after a single client's burst, for nothing.
-- The first 16 beats are a trial, as in the [pacer](event-loop.md#pacing). If the rate falls by a fifth, the callers are waiting
+- The first 64 beats are a trial, as in the [pacer](event-loop.md#pacing). If the rate falls by 12%, the callers are waiting
   for their answers, and the client goes without a beat for half a second.
 
 No answer depends on any of this. **The grid's gain needs wall clocks that agree to well under a millisecond**, and a one-way
@@ -64,6 +64,10 @@ With fixed timers, at 120,000 a second and near saturation:
 The first row ran straight after loading, which counts against it. On a second machine it had 10%, and the others 5 to 7%, with
 one at 13%. So second rounds fall with the beat, and the grid's own share of that is within the noise. Longer beats are
 cheaper still, but a get that waits 2 ms to leave has little of its 5 ms left.
+
+The trial first lasted 16 beats, and allowed a fall of a fifth. One client with 64 callers passed it, and then sank from
+43,725 operations a second to 30,817. With 256 it sank from 94,975 to 78,267. The likely cause is that callers pile up behind
+the slower writes only over several commits, so the trial is now longer and stricter. Puts alone, from 16 and 64 callers, lost nothing.
 
 Shorter scheduler slices (300 µs, by `sched_setattr`) for the event loops, disk threads and clients made no steady difference
 to CPU or p99 in six pairs of runs, and would have needed the project's only unsafe code.

@@ -66,6 +66,7 @@ No function of ours passed 3%. What was tried on it, in single runs of 2 or 3 s 
 | jemalloc, with huge pages | 27,711; 26,956. On a second machine 26,253; 23,515 | No |
 | glibc's allocator, with huge pages | 27,711; 23,323 | No |
 | mimalloc never giving memory back | 27,711; 27,580 | No |
+| Fat LTO and one codegen unit | 27,711; 28,911. On puts 9,061; 7,513. Both gaps are within the noise | No: it lengthens every release build |
 | No huge pages | 24,373; 21,215 | Only in an open loop's generator |
 
 The guess behind the other allocators was that mimalloc's 6% is cache misses, since it walks a whole page of free blocks before

@@ -19,9 +19,13 @@ const PACES_A_TURN: Micros = 2;
 const WINDOW: Micros = 16;
 /// Beats begin once each would gather this many operations.
 const WORTHWHILE: f64 = 24.0;
-/// Callers that wait for their answers are only slowed. Beats are given up if their first window
-/// keeps less than this share of the rate, and not tried again for `REST` windows.
-const KEPT_SHARE: f64 = 0.8;
+/// They end once each gathers fewer than this many.
+const THIN: f64 = 19.0;
+/// Callers that wait for their answers are only slowed, which shows once many wait for writes. Beats
+/// are given up if their first `TRIAL` windows keep less than this share of the rate, and not tried
+/// again for `REST` windows.
+const KEPT_SHARE: f64 = 0.88;
+const TRIAL: Micros = 4;
 const REST: Micros = 32;
 /// The trial is repeated after this many windows, since the callers may have changed.
 const RETRIAL: u32 = 128;
@@ -29,7 +33,7 @@ const RETRIAL: u32 = 128;
 #[derive(Clone, Copy)]
 enum Mode {
     Free,
-    /// The first window of beats, and the rate before it.
+    /// The first windows of beats, and the rate before them.
     Trying(f64),
     /// How many windows it has lasted.
     Kept(u32),
@@ -85,7 +89,11 @@ impl Beat {
     /// Notes a turn in which this many new operations left, for a client of this many groups.
     pub(super) fn sent(&mut self, now: Now, operations: usize, groups: usize) {
         let length = self.pace * PACES * groups.clamp(1, 2) as Micros;
-        let windows = if matches!(self.mode, Mode::Resting) { REST } else { 1 };
+        let windows = match self.mode {
+            Mode::Resting => REST,
+            Mode::Trying(_) => TRIAL,
+            Mode::Free | Mode::Kept(_) => 1,
+        };
         self.operations += operations;
         let elapsed = now.steady - self.window_start;
         if elapsed > windows * WINDOW * length {
@@ -107,9 +115,7 @@ impl Beat {
             Mode::Trying(before) if rate < before * KEPT_SHARE => Mode::Resting,
             Mode::Free | Mode::Resting if rate >= WORTHWHILE => Mode::Trying(rate),
             Mode::Trying(_) => Mode::Kept(0),
-            Mode::Kept(age) if age < RETRIAL && rate >= WORTHWHILE * KEPT_SHARE => {
-                Mode::Kept(age + 1)
-            }
+            Mode::Kept(age) if age < RETRIAL && rate >= THIN => Mode::Kept(age + 1),
             _ => Mode::Free,
         }
     }
@@ -145,9 +151,20 @@ mod tests {
     #[test]
     fn callers_that_wait_for_their_answers_are_seldom_slowed() {
         let (mut beat, mut now) = (Beat::new(250), 0);
-        assert!(share(&mut beat, &mut now, 500, |_| 32) < 5);
+        assert!(share(&mut beat, &mut now, 500, |_| 32) < 13);
         assert!(share(&mut beat, &mut now, 200, |wait| wait / 20) > 90);
-        assert!(share(&mut beat, &mut now, 500, |_| 32) < 25, "after a load that kept it");
+        assert!(share(&mut beat, &mut now, 500, |_| 32) < 32, "after a load that kept it");
+    }
+
+    #[test]
+    fn a_rate_that_sinks_after_the_first_beats_fails_the_trial() {
+        let (mut beat, mut steady, mut beats) = (Beat::new(250), 0, 0);
+        while steady < 200_000 {
+            beats += u32::from(beat.next().is_some());
+            steady = beat.next().unwrap_or(steady + 1_000);
+            beat.sent(Now { steady, wall: steady }, if beats < 20 { 44 } else { 30 }, 1);
+        }
+        assert!(beats > 0 && beat.next().is_none());
     }
 
     #[test]
