@@ -29,7 +29,7 @@ by calculation.
 
 ## Figures
 
-`bench/hour-away`, one run each, under 50,000 gets and 10,000 puts a second. The first row of each pair is from the earlier
+`bench/hour-away`, one run each, under 50,000 gets and 10,000 puts a second. The rows marked "unlimited" are from the earlier
 docs. Other parts of the system changed between the rows too, so compare each p99 with its own "before".
 
 | Return | Missed | Seconds | Get p99 ms: before, during | Put p99 ms | Bytes over the records' |
@@ -42,8 +42,13 @@ docs. Other parts of the system changed between the rows too, so compare each p9
 | Marker, slices, on a starved host | 100,000 | 2.9 | 21, 11 | 39, 22 | 1.62 |
 | Reboot with three `false-feed` liars, unlimited | 1,000,000 | Never | 4.5, 5.2 | 8.4, 9.6 | 1.78 |
 | The same, slices | 1,000,000 | 17.2 | 1.8, 3.5 | 6.5, 7.4 | 1.18 |
+| Marker, as it is now | 100,000 | 2.2 | 28, 2.3 | 33, 6.9 | 1.61 |
+| Reboot with three `forged-fetches` liars, as it is now | 400,000 | 5.4 | 6.0, 17 | 15, 23 | 1.22 |
+| Empty disk, as it is now | 200,000 | 3.3 | 1.4, 4.2 | 6.3, 9.0 | 1.12 |
 
 Small backlogs look dear because the replica also misses the live writes of the benchmark's own baseline run.
+
+Peak memory less the index was 73 and 105 MiB for 100,000 missed writes, 101 for 500,000 and 700,000, and 102 and 109 for a million.
 
 So the target for gets, 20%, is still missed. In the fourth row, reads that took a second round rose from 0.27% to 0.70%, which is
 enough to move p99. Why they rose was not found.

@@ -54,3 +54,7 @@ the 50 records missed, of 3,950 written.
 
 A record that comes alone, by repair or a write-back, now gets the receipt of its batch. With that, nothing needed the set of
 records seen lately, which a profile had put at 5% of all CPU, and it is gone.
+
+Afterwards, with five gets to one put on 300,000 Zipf keys, in a closed loop on 8 cores, two alternating pairs of 5 s runs gave 28,200 and
+28,955 operations per CPU-second with no liars, and 28,776 and 26,387 with three `mixed` ones: 1.02 and 0.91 times. An earlier measurement, of
+another build and set-up, gave 0.79. Other changes came in between, so the gain is not this one's alone.
