@@ -70,3 +70,38 @@ Two changes were tried, in three alternating runs of 100,000 operations at 20,00
   28, 27 and 34 without; over four pipelined connections, 10 to 11 either way. It was removed.
 - Going back to the start of an empty input buffer, instead of moving on through its 16 KiB. It saved no CPU.
   Peak memory with 2,000 connections was 96 to 112 MB, against 111 to 126 MB before, so it stayed.
+
+## The gap to the library
+
+Beside etcd, gateways did 22,000 operations per CPU-second on Zipf keys, and the library 35,000. The hop was blamed. But
+split by role, at 2,048 in flight on 8 cores, the hop was the smaller part: the replicas spent 46 µs an operation behind gateways
+and 33 behind the library. Replies leave a connection in order, so many of the operations "in flight" are finished and
+waiting, and the replicas get smaller batches. At 8,192 in flight the replicas spent 28 µs either way.
+
+One run of 3 s each at `f3fd2d9`, on 8 cores of an idle machine, with three liars, two gateways and 100,000 keys:
+
+| Load | In flight | Library, per CPU-second | Gateways |
+|---|---|---|---|
+| 5 gets to 1 put, Zipf | 8,192 | 36,936 | 31,259 |
+| | 2,048 | 27,058 | 23,851 |
+| 5 gets to 1 put, uniform | 8,192 | 32,052 | 29,287 |
+| Wallet mix | 2,048 | 19,451 (swap p99 64 ms) | 18,737 (46 ms) |
+
+The gateway and its caller together spend 2 to 4 µs an operation more than the library's process does. The serving thread's
+profile is flat: no function takes over 5% of it.
+
+- Keeping lanes in a slab, with one hash and one clone of each key, was built and removed. The thread took 2.3 and 2.4 µs an
+  operation before, and 2.5 and 2.8 after, in a turn that was slower throughout.
+- Pausing that thread was tried again: 1.8 and 2.5 µs without, 1.9 and 2.9 with.
+- Letting a key's reads overlap was not built. It needs each read's version, to keep them from going backward.
+
+## Threads
+
+**For connections.** An unpipelined command costs its thread about 26 µs, mostly in the kernel, so one thread stops near 40,000
+a second. With 5,000 such connections to two gateways on 32 cores, one thread each gave 74,824 ops/s (get p99 262 ms), and a thread
+for each 256 connections, up to 8, gave 241,444 (98 ms), in one 2 s run each. Each thread has a runtime of its own, and they fill
+one by one, so a few pipelined connections still share one.
+
+**For the replicas.** The first rule added a client when the others were 85% busy. But a driver's batches shrink to fill its time,
+so it is busy at loads that it could double. On 8 full cores gateways then spent 13 µs an operation instead of 10 on uniform keys,
+and 26 instead of 15 on the wallet mix. Now a new client is a trial, and stays only while more gets done.
