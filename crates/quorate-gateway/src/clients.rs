@@ -9,8 +9,8 @@ use quorate_client::{Client, ClientConfig, Counters, OpenError};
 use quorate_protocol::map::Map;
 
 /// Another client is tried once those at work have been this busy, for [`STRAINED_REVIEWS`] in a row.
-const STRAINED: f64 = 0.93;
-const STRAINED_REVIEWS: u32 = 4;
+const STRAINED: f64 = 0.85;
+const STRAINED_REVIEWS: u32 = 2;
 /// A busy thread may still keep up, in larger batches, and a full machine has no core for another.
 /// So the newest stays only while it adds this share of what each did before.
 const GAIN: f64 = 0.3;

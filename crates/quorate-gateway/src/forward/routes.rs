@@ -15,7 +15,7 @@ use crate::clients::{self, Roster, Totals};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// The threads report their CPU time ten times a second, so their load is judged more seldom.
-const ROSTER_EVERY: Duration = Duration::from_millis(500);
+const ROSTER_EVERY: Duration = Duration::from_secs(1);
 const NOBODY: u16 = u16::MAX;
 
 pub(super) struct Route {
