@@ -113,5 +113,7 @@ The writers had 18 cores and everything else 14. Other work on the event loop la
 | Hand-over, on 20 and 12 cores | `mixed` | 389 | All, at 377 a second | 1, 2 |
 | The same, on 16 and 16 | `silent` | 337 | All, at 334 a second | 0, 0 |
 | Later | `mixed` | 546 | All, at 669 a second | 0, 0 |
+| The last, on a disk that stalled | `mixed` | 439 | All, at 490 a second | 1, 0 |
 
-Of ten other bursts of puts, seven had no read over two rounds, and the rest had 1, 6 and 6.
+Of ten other bursts of puts, seven had no read over two rounds, and the rest had 1, 6 and 6. In the last run, 27 reads
+took a third round while 50 processes incremented. The cause was not traced.

@@ -39,6 +39,7 @@ request, 30 to 50 µs in all, because no two requests share a packet. So what ca
 | Writes in slices too, two runs, compared with two of the above | Apart | 471, 494 | 12 to 16, 17 to 25 |
 | Only the highest put checked, and fewer timers in the client, three runs | Apart | 232 to 319 | 5.3 to 7.4, 10 to 15 |
 | The same | Shared | 492 | 32, 40 |
+| The last build, on a disk that stalled (put p99 was 32 with no burst) | Apart | 467 | 10, 20 |
 | A slice of 8, three runs | Apart | 283 to 340 | 5.2 to 7.8, 11 to 23 |
 
 A slice of 8 gained nothing that these runs can show, so it stays at 16.
