@@ -18,16 +18,18 @@ Real, with three `mixed` liars. Each row includes those above it, and other work
 | Held reads, and a thread for each relay | 3.0, 7.2, 12 | 6.6, 10, 18 | | |
 | No transparent huge pages | 3.1, 7.4, 12 | 4.4, 8.8, 15 | 23, 45, 85 | |
 | The marks below | 2.7, 6.5, 10 | 3.5, 7.8, 12 | 24, 49, 79 | 68, 137, 213 |
+| The same build, with default settings | 2.7, 6.6, 10 | 5.8, 39, 49 | 23, 45, 73 | 72, 141, 217 |
 
-The last two rows had `MIMALLOC_ALLOW_THP=0` for every process, which is [not the servers' default](versus-etcd.md). With providers
-2, 20, 40 and 65 ms away, the last build had a p99 of 67, 134 and 207.
+The two rows before the last had `MIMALLOC_ALLOW_THP=0` for every process, which is [not the servers' default](versus-etcd.md). With providers
+2, 20, 40 and 65 ms away, the last build had a p99 of 67, 134 and 207, and by default 67, 134 and 202. The 39 ms for puts was not
+explained; gets were spared, which suggests the shared disk.
 
 - **The relay was the first fault.** Tokio's timer rounds up to a millisecond, which added 2 to 3 ms to each round trip. What is
   left, the relay's two hops and the store's own work together, is about 1 ms at p50.
 - **Asking all did nothing for `mixed`**, whose liars are caught early and then not asked. The guess that hedges made that
   tail was wrong. It was about 5 ms over p50 at every distance, which should have pointed to a stall. A fresh huge page takes
   that long to fault on this machine.
-- Swaps still miss by 3 or 4 ms at 20 and 65 ms. The likely cause, not isolated, is that over one in a hundred waits for
+- Swaps miss by 3 to 7 ms at 65 ms, and in one run of two at 20. The likely cause, not isolated, is that over one in a hundred waits for
   another swap of its key.
 
 ## What asking all is for
@@ -107,6 +109,12 @@ The target of 0.85 and 1.5 is missed. The first three attacks all come to the sa
 work of ten. The servers used 10 to 12 cores, so their loops were probably the limit, and each of the seven then serves every read
 where it served 70%. In a trial `slow` drew 1% more requests than no liars, and no more signature checks, but twice the second
 rounds: with no spare answers, one replica that has yet to commit a write forces a write-back.
+
+## During a change
+
+A client now dials a slot's future owners while they copy. That was not measured by itself, and did not make the tail flat. In one run
+of `bench/live-change` at 20,000 a second, a get's p99 rose from 1.8 to 5.1 while a server was replaced, and from 1.2 to 7.1 while a
+group was added.
 
 ## What clients spend
 
