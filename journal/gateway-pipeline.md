@@ -105,3 +105,7 @@ one by one, so a few pipelined connections still share one.
 **For the replicas.** The first rule added a client when the others were 85% busy. But a driver's batches shrink to fill its time,
 so it is busy at loads that it could double. On 8 full cores gateways then spent 13 µs an operation instead of 10 on uniform keys,
 and 26 instead of 15 on the wallet mix. Now a new client is a trial, and stays only while more gets done.
+
+The first trial rule never fired: it wanted four half-seconds in a row at 93%, from a CPU time that is reported only ten times a
+second. Judged over whole seconds, one gateway in front of two groups went from one client to three within six seconds, and did
+238,292 ops/s against 117,886 with `--client-threads 1`. That is one 2 s run each, on a machine that had other load.
