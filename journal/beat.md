@@ -69,6 +69,9 @@ The trial first lasted 16 beats, and allowed a fall of a fifth. One client with 
 43,725 operations a second to 30,817. With 256 it sank from 94,975 to 78,267. The likely cause is that callers pile up behind
 the slower writes only over several commits, so the trial is now longer and stricter. Puts alone, from 16 and 64 callers, lost nothing.
 
+In one more pair of runs, on a slower host, 64 callers made 31,226 without beats and 30,497 with. But **256 callers made 80,687 and
+59,275**, and each operation cost 23% more. That loss is not explained. `pace_us = 0` turns the beat off.
+
 Shorter scheduler slices (300 µs, by `sched_setattr`) for the event loops, disk threads and clients made no steady difference
 to CPU or p99 in six pairs of runs, and would have needed the project's only unsafe code.
 
