@@ -20,6 +20,10 @@ use super::cells::Cells;
 const SHARDS: usize = 1 << 12;
 /// How many lookups [`Index::visit`] overlaps.
 const OVERLAP: usize = 16;
+/// The same for a [`Loader`], which needs only one lock for them.
+const LOAD_OVERLAP: usize = 128;
+/// Enough for one shard's part of a full segment, which is 64 records on average.
+const LOAD_ROOM: usize = 96;
 
 /// How many bytes one unit of a record's weight stands for.
 pub const WEIGHT_UNIT: u32 = 16;
@@ -85,6 +89,10 @@ struct Cell {
 const _: () = assert!(size_of::<Cell>() == 32);
 
 impl Cell {
+    fn new(digest: Digest, fingerprint: Fingerprint, location: Location) -> Self {
+        Self { high: digest.high, low: digest.low, fingerprint: fingerprint.0, location }
+    }
+
     /// Sorts after every key, so it ends a search.
     const EMPTY: Self =
         Self { high: u64::MAX, low: u32::MAX, fingerprint: [0; 12], location: Location(0) };
@@ -109,10 +117,24 @@ impl Shard {
         ((u128::from(high) * self.homes as u128) >> 64) as usize
     }
 
+    /// Brings the start of each cell's search into the processor's cache, which holds two cells a
+    /// line. The inner loop is tight, so that the processor runs far ahead in it.
+    fn fetch(&self, wanted: &[Cell]) {
+        let cells = &*self.cells;
+        for step in [0, 2, 4] {
+            let nearby = wanted.iter().filter_map(|cell| cells.get(self.home(cell.high) + step));
+            black_box(nearby.fold(0, |touched, cell| touched ^ cell.high));
+        }
+    }
+
     /// Where the key is, or where it belongs.
     fn find(&self, digest: Digest) -> Result<usize, usize> {
-        let wanted = (digest.high, digest.low);
-        let mut at = self.home(digest.high);
+        self.search(digest.high, digest.low)
+    }
+
+    fn search(&self, high: u64, low: u32) -> Result<usize, usize> {
+        let wanted = (high, low);
+        let mut at = self.home(high);
         while let Some(cell) = self.cells.get(at) {
             if (cell.high, cell.low) >= wanted {
                 let found = (cell.high, cell.low) == wanted && !cell.is_empty();
@@ -121,6 +143,19 @@ impl Shard {
             at += 1;
         }
         Err(at)
+    }
+
+    /// Stores `cell`, unless `keep` prefers its key's old location. Returns the one that lost.
+    #[inline]
+    fn offer(&mut self, cell: Cell, keep: impl Fn(Location) -> bool) -> Option<Location> {
+        match self.search(cell.high, cell.low) {
+            Ok(at) if keep(self.cells[at].location) => Some(cell.location),
+            Ok(at) => Some(std::mem::replace(&mut self.cells[at], cell).location),
+            Err(at) => {
+                self.insert_at(at, cell);
+                None
+            }
+        }
     }
 
     fn insert_at(&mut self, at: usize, cell: Cell) {
@@ -186,17 +221,14 @@ pub struct Index {
 }
 
 impl Index {
-    /// An index with room for `keys`. After loading it, call [`Index::settle`].
-    pub fn new(keys: u64) -> Self {
-        let shard = |_| {
-            let mut shard = Shard::default();
-            shard.resize(keys as usize / SHARDS);
-            Mutex::new(shard)
-        };
+    /// After loading it, call [`Index::settle`].
+    pub fn new() -> Self {
         let hasher = SipHasher13::new_with_key(&rand::random());
-        Self { hasher, shards: (0..SHARDS).map(shard).collect(), keys: AtomicU64::new(0) }
+        let shards = (0..SHARDS).map(|_| Mutex::default()).collect();
+        Self { hasher, shards, keys: AtomicU64::new(0) }
     }
 
+    #[inline]
     pub fn digest(&self, key: &Key) -> Digest {
         let mut bytes = [0; 24];
         bytes[..8].copy_from_slice(&key.namespace.0);
@@ -241,26 +273,16 @@ impl Index {
         Some((Fingerprint(cell.fingerprint), cell.location))
     }
 
-    /// Sets the key's record, unless `keep` says to keep the one that it has. Returns the location
-    /// that lost, if there were two. The caller reports new keys to [`Index::count`].
+    /// Sets the key's record, and returns the location that it had.
+    /// The caller reports new keys to [`Index::count`].
     pub fn offer(
         &self,
         digest: Digest,
         fingerprint: Fingerprint,
         location: Location,
-        keep: impl Fn(Location) -> bool,
     ) -> Option<Location> {
-        let cell =
-            Cell { high: digest.high, low: digest.low, fingerprint: fingerprint.0, location };
-        let mut shard = self.shards[digest.shard as usize].lock();
-        match shard.find(digest) {
-            Ok(at) if keep(shard.cells[at].location) => Some(location),
-            Ok(at) => Some(std::mem::replace(&mut shard.cells[at], cell).location),
-            Err(at) => {
-                shard.insert_at(at, cell);
-                None
-            }
-        }
+        let cell = Cell::new(digest, fingerprint, location);
+        self.shards[digest.shard as usize].lock().offer(cell, |_| false)
     }
 
     /// Removes the key if its record is at `location`, and says whether it was.
@@ -291,6 +313,57 @@ impl Index {
     pub fn bytes(&self) -> u64 {
         let cells: usize = self.shards.iter().map(|shard| shard.lock().cells.len()).sum();
         (cells * size_of::<Cell>() + size_of_val(&*self.shards)) as u64
+    }
+}
+
+/// Fills an index at start-up. It sorts many records by shard, and then takes each shard's lock once
+/// and overlaps the waits for its memory. Several may work at once.
+pub struct Loader<'a> {
+    index: &'a Index,
+    /// How many keys a shard is expected to end with.
+    share: usize,
+    waiting: Vec<Vec<Cell>>,
+}
+
+impl<'a> Loader<'a> {
+    /// For an index that will have about this many `keys`.
+    pub fn new(index: &'a Index, keys: u64) -> Self {
+        let share = keys as usize / SHARDS;
+        let waiting = (0..SHARDS).map(|_| Vec::with_capacity(share.min(LOAD_ROOM))).collect();
+        Self { index, share, waiting }
+    }
+
+    pub fn push(&mut self, key: &Key, fingerprint: Fingerprint, location: Location) {
+        let digest = self.index.digest(key);
+        self.waiting[digest.shard as usize].push(Cell::new(digest, fingerprint, location));
+    }
+
+    /// Puts what was pushed in the index. Of a key's locations the greatest stays, and the others
+    /// are returned.
+    pub fn flush(&mut self) -> Vec<Location> {
+        let (mut losers, mut offered) = (Vec::new(), 0);
+        // Loaders would follow each other from lock to lock, so a busy shard is left until last.
+        for wait in [false, true] {
+            for (shard, cells) in self.index.shards.iter().zip(&mut self.waiting) {
+                if cells.is_empty() || (!wait && shard.is_locked()) {
+                    continue;
+                }
+                let mut shard = shard.lock();
+                // Sized on first use, so that the loaders share the work of getting its memory.
+                if shard.homes < self.share {
+                    shard.resize(self.share);
+                }
+                for cells in cells.chunks(LOAD_OVERLAP) {
+                    shard.fetch(cells);
+                    let offer = |&cell: &Cell| shard.offer(cell, |old| old > cell.location);
+                    losers.extend(cells.iter().filter_map(offer));
+                }
+                offered += cells.len();
+                cells.clear();
+            }
+        }
+        self.index.count((offered - losers.len()) as u64);
+        losers
     }
 }
 
@@ -338,11 +411,42 @@ mod tests {
         }
 
     #[test]
+    fn loaders_keep_each_keys_greatest_location_and_return_the_others() {
+        const KEYS: u32 = 50_000;
+        let key = |n| Key { namespace: Namespace([1; 8]), id: Id(u128::from(n).to_le_bytes()) };
+        let at = |place, n| Location::new(place, n, 0, 1);
+        for expected in [0, KEYS, 10 * KEYS] {
+            let index = Index::new();
+            let load = |places: [usize; 2]| {
+                let mut loader = Loader::new(&index, expected.into());
+                let losers = places.map(|place| {
+                    let fingerprint = Fingerprint([place as u8; 12]);
+                    (0..KEYS).for_each(|n| loader.push(&key(n), fingerprint, at(place, n)));
+                    loader.flush()
+                });
+                losers.concat()
+            };
+            let mut losers = std::thread::scope(|scope| {
+                let loaders = [[0, 4], [5, 1], [3, 2]].map(|two| scope.spawn(move || load(two)));
+                loaders.map(|loader| loader.join().unwrap()).concat()
+            });
+            index.settle();
+            losers.sort();
+            let older = (0..5).flat_map(|place| (0..KEYS).map(move |n| at(place, n)));
+            assert!(losers.into_iter().eq(older));
+            assert!(
+                (0..KEYS).all(|n| index.get(&key(n)) == Some((Fingerprint([5; 12]), at(5, n))))
+            );
+            assert_eq!(index.keys(), KEYS.into());
+        }
+    }
+
+    #[test]
     fn a_key_takes_at_most_40_bytes() {
-        let index = Index::new(0);
+        let index = Index::new();
         for n in 1..=3_000_000_u128 {
             let key = Key { namespace: Namespace([1; 8]), id: Id(n.to_le_bytes()) };
-            index.offer(index.digest(&key), Fingerprint([0; 12]), Location(1), |_| false);
+            index.offer(index.digest(&key), Fingerprint([0; 12]), Location(1));
             if n >= 1_000_000 && n % 100_000 == 0 {
                 assert!(u128::from(index.bytes()) <= 40 * n, "{} at {n}", index.bytes());
             }

@@ -14,14 +14,15 @@ use quorate_protocol::storage::{Damaged, Storage};
 use super::appender::SPARE;
 use super::frame::{self, Meta, Scan};
 use super::heights::Heights;
-use super::index::Index;
+use super::index::{Index, Loader};
 use super::segment::{self, Name, Segment};
 use super::state::{self, Notes, Segments, State};
 use super::summary::{Bounds, Entry, Summary, Trailer};
 use crate::directory::{self, Directory};
 
-/// Each loading thread holds one segment's summary, of up to 12 MB, or rarely its frames.
-const MAX_THREADS: usize = 8;
+/// Each loading thread holds one segment's summary in three forms, of up to 12 MB each, or rarely
+/// its frames.
+const MAX_THREADS: usize = 6;
 /// While one thread waits for the disk, another has work for its core.
 const THREADS_PER_CORE: usize = 2;
 /// How much of a segment one unreadable sector takes with it.
@@ -71,20 +72,22 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<State> {
         showing: ().into(),
         end: order.last().map_or(0, |newest| newest.end()).into(),
         segments: segments.into(),
-        index: Index::new(ledger.keys),
+        index: Index::new(),
         notes: ledger.notes.into(),
         directory: directory.clone(),
         heights: Heights::default(),
     };
     let (next, suspect) = (AtomicUsize::new(0), directory.is_flagged());
     let load = || -> io::Result<()> {
-        while let Some(segment) = order.get(next.fetch_add(1, Relaxed)) {
+        let mut loader = Loader::new(&state.index, ledger.keys);
+        // Newest first, so that a superseded record mostly belongs to the segment in hand.
+        while let Some(segment) = order.iter().nth_back(next.fetch_add(1, Relaxed)) {
             let mut stored = None;
             if segment.place != order[order.len() - 1].place {
                 let length = ledger.sealed.get(&segment.name.number).copied();
                 stored = read_sealed(&state, segment, length, suspect)?;
             }
-            if let Err(damage) = index(&state, segment, stored) {
+            if let Err(damage) = index(&state, &mut loader, segment, stored) {
                 directory.raise_flag()?;
                 return Err(io::Error::other(damage));
             }
@@ -106,9 +109,19 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<State> {
 }
 
 /// Puts a segment's records in the index. Its entries are `stored`, if those have just been read.
-fn index(state: &State, segment: &Segment, stored: Option<Vec<Entry>>) -> Result<(), Damaged> {
+fn index(
+    state: &State,
+    loader: &mut Loader,
+    segment: &Segment,
+    stored: Option<Vec<Entry>>,
+) -> Result<(), Damaged> {
     let entries = stored.map_or_else(|| segment.entries(0..segment.count()), Ok)?;
-    state.admit(segment, &entries, |old, new| old > new);
+    segment.live.lock().extend(&entries);
+    for (ordinal, entry) in entries.iter().enumerate().filter(|(_, entry)| !entry.is_hole()) {
+        loader.push(&entry.key, entry.fingerprint, segment.location(ordinal, entry));
+    }
+    drop(entries);
+    state.release(loader.flush());
     Ok(())
 }
 

@@ -90,7 +90,7 @@ impl State {
     pub fn show(&self, segment: &Segment, added: &Summary, length: u64) {
         let _showing = self.showing.lock();
         segment.extend(added, length);
-        self.admit(segment, &added.entries, |_, _| false);
+        self.admit(segment, &added.entries);
         self.end.store(segment.end(), Release);
     }
 
@@ -100,13 +100,8 @@ impl State {
         self.feed_end()
     }
 
-    /// Makes the segment's next `entries` current, unless `keep` prefers the old location to the new.
-    pub fn admit(
-        &self,
-        segment: &Segment,
-        entries: &[Entry],
-        keep: impl Fn(Location, Location) -> bool,
-    ) {
+    /// Makes the segment's next `entries` current.
+    fn admit(&self, segment: &Segment, entries: &[Entry]) {
         let segments = self.segments.read();
         let first = segment.live.lock().extend(entries);
         let (mut ordinal, mut new_keys) = (first, 0);
@@ -116,12 +111,22 @@ impl State {
             if entry.is_hole() {
                 return;
             }
-            match self.index.offer(digest, entry.fingerprint, new, |old| keep(old, new)) {
+            match self.index.offer(digest, entry.fingerprint, new) {
                 Some(loser) => segments.at(loser).live.lock().release(loser),
                 None => new_keys += 1,
             }
         });
         self.index.count(new_keys);
+    }
+
+    /// Notes that the records at `locations` are superseded.
+    pub fn release(&self, mut locations: Vec<Location>) {
+        let segments = self.segments.read();
+        locations.sort_unstable_by_key(|location| location.place());
+        for run in locations.chunk_by(|a, b| a.place() == b.place()) {
+            let mut live = segments.at(run[0]).live.lock();
+            run.iter().for_each(|&location| live.release(location));
+        }
     }
 
     /// Drops a record, if it is current.

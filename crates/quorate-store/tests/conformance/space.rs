@@ -10,13 +10,12 @@ use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use crate::author::Author;
 use crate::harness::{Image, Model, as_child, child_dir, eventually, open, options, puts};
 
-/// Runs in a child that has a small file system of its own, which needs user namespaces.
-pub fn a_full_disk_refuses_commits_and_recovers(engine: Engine) {
+/// Runs `test` in a child that has a small file system of its own, which needs user namespaces.
+fn on_a_small_disk(size: &str, test: impl FnOnce(&Path)) {
     if let Some(dir) = child_dir() {
-        return fill_and_free(&dir, engine);
+        return test(&dir);
     }
     let dir = tempfile::tempdir().unwrap();
-    let size = if engine == Engine::Log { "size=4m" } else { "size=1g" };
     let in_small_disk = || {
         let mut command = Command::new("unshare");
         let script = r#"mount -t tmpfs -o "$1" tmpfs "$2" && shift 2 && exec "$@""#;
@@ -30,6 +29,11 @@ pub fn a_full_disk_refuses_commits_and_recovers(engine: Engine) {
     command.arg(std::env::current_exe().unwrap());
     let output = as_child(&mut command, dir.path()).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+}
+
+pub fn a_full_disk_refuses_commits_and_recovers(engine: Engine) {
+    let size = if engine == Engine::Log { "size=4m" } else { "size=1g" };
+    on_a_small_disk(size, |disk| fill_and_free(disk, engine));
 }
 
 fn fill_and_free(disk: &Path, engine: Engine) {
@@ -67,6 +71,34 @@ fn fill_and_free(disk: &Path, engine: Engine) {
         model.commit(&mut store, &refused);
         model.check(&store.reader);
     }
+}
+
+#[test]
+fn the_spare_makes_way_on_a_full_disk() {
+    on_a_small_disk("size=1m", |disk| {
+        let (dir, mut author) = (disk.join("store"), Author::default());
+        let (mut store, mut model) = (open(&dir, Engine::Log), Model::default());
+        let spare = dir.join("segment.spare");
+        let segments = || Vec::from_iter(Image::of(&dir).data_files().map(|file| file.0.clone()));
+        model.commit(&mut store, &puts(&mut author, 0..20, 500));
+        model.commit(&mut store, &puts(&mut author, 0..20, 500));
+        eventually(|| spare.exists());
+        let before = segments();
+        fs::write(disk.join("ballast"), vec![0; 1 << 20]).unwrap_err();
+
+        // It needs one more page. The rename comes just before the writer is told of the spare.
+        let commit = puts(&mut author, 20..30, 400);
+        eventually(|| store.writer.commit(&commit, || Ok(())).is_ok());
+        model.apply(&commit);
+        assert!(!spare.exists());
+        assert_eq!(segments(), before, "the spare became a segment instead");
+        model.check(&store.reader);
+
+        drop(store);
+        let store = open(&dir, Engine::Log);
+        assert!(!store.damaged);
+        model.check(&store.reader);
+    });
 }
 
 #[test]
