@@ -135,6 +135,7 @@ impl Driver {
                 return Ok(());
             }
             if is_due {
+                self.beat.observe(self.machine.queueing());
                 self.beat.sent(now, operations, self.machine.groups_dialled());
                 self.machine.hold_batches(self.beat.next_batch());
             }

@@ -6,6 +6,9 @@
 //!
 //! A signed batch costs more: 17 signature checks and a share of ten commits. Batches leave on a
 //! slower grid of the wall clock, so that those of all clients arrive just before the same commit.
+//!
+//! Where packets are what queues, more of them only make it worse. So all of this slows down while
+//! a queue stands, and each packet then carries more.
 
 use quorate_protocol::time::{Micros, Now};
 
@@ -29,6 +32,10 @@ const TRIAL: Micros = 4;
 const REST: Micros = 32;
 /// The trial is repeated after this many windows, since the callers may have changed.
 const RETRIAL: u32 = 128;
+/// The pace slows, by a step a window, until a standing queue lasts about this many paces.
+const PACES_A_QUEUE: Micros = 8;
+/// It slows to this many times the configured pace at most.
+const MAX_SLOWDOWN: Micros = 8;
 
 #[derive(Clone, Copy)]
 enum Mode {
@@ -41,7 +48,11 @@ enum Mode {
 }
 
 pub(super) struct Beat {
+    /// The configured pace, and the multiple of it that is in force.
+    base: Micros,
     pace: Micros,
+    /// The least queueing in this window, so that a passing stall slows nothing.
+    standing_queue: Micros,
     phase: Micros,
     mode: Mode,
     next: Option<Micros>,
@@ -55,7 +66,9 @@ impl Beat {
     pub(super) fn new(pace: Micros) -> Self {
         let phase = rand::random::<u16>().into();
         Self {
+            base: pace,
             pace,
+            standing_queue: Micros::MAX,
             phase,
             mode: Mode::Free,
             next: None,
@@ -86,10 +99,17 @@ impl Beat {
         Some(if turn + self.pace < beat { turn } else { beat })
     }
 
+    /// Notes how long requests now wait in queues.
+    pub(super) fn observe(&mut self, queueing: Micros) {
+        self.standing_queue = self.standing_queue.min(queueing);
+    }
+
     /// Notes a turn in which this many new operations left, for a client of this many groups.
     pub(super) fn sent(&mut self, now: Now, operations: usize, groups: usize) {
         let length = self.pace * PACES * groups.clamp(1, 2) as Micros;
+        let is_queueing = self.wanted_pace() > self.base;
         let windows = match self.mode {
+            Mode::Resting if is_queueing => 1,
             Mode::Resting => REST,
             Mode::Trying(_) => TRIAL,
             Mode::Free | Mode::Kept(_) => 1,
@@ -98,7 +118,9 @@ impl Beat {
         let elapsed = now.steady - self.window_start;
         if elapsed > windows * WINDOW * length {
             self.mode = self.judge(self.operations as f64 * length as f64 / elapsed as f64);
+            self.pace = self.wanted_pace().clamp(self.pace - self.base, self.pace + self.base);
             (self.window_start, self.operations) = (now.steady, 0);
+            self.standing_queue = Micros::MAX;
         }
         if self.next_batch <= now.steady {
             self.next_batch = now.next_on_grid(self.pace * PACES_A_BATCH, 0);
@@ -109,9 +131,16 @@ impl Beat {
         self.next = matches!(self.mode, Mode::Trying(_) | Mode::Kept(_)).then_some(next);
     }
 
+    fn wanted_pace(&self) -> Micros {
+        let steps = self.standing_queue.checked_div(PACES_A_QUEUE * self.base).unwrap_or(0);
+        self.base * steps.clamp(1, MAX_SLOWDOWN)
+    }
+
     /// `rate` is the window's operations a beat.
     fn judge(&self, rate: f64) -> Mode {
         match self.mode {
+            // The queue sets the rate, so a trial would show nothing.
+            _ if self.pace > self.base && rate >= THIN => Mode::Kept(0),
             Mode::Trying(before) if rate < before * KEPT_SHARE => Mode::Resting,
             Mode::Free | Mode::Resting if rate >= WORTHWHILE => Mode::Trying(rate),
             Mode::Trying(_) => Mode::Kept(0),
@@ -135,6 +164,7 @@ mod tests {
             let wait = beat.next().map_or(gap, |next| next - *now);
             held += if beat.is_due(*now) { 0 } else { wait };
             *now += wait;
+            beat.observe(0);
             beat.sent(Now { steady: *now, wall: *now }, load(wait) as usize, 1);
         }
         held * 10 / SECOND
@@ -162,6 +192,7 @@ mod tests {
         while steady < 200_000 {
             beats += u32::from(beat.next().is_some());
             steady = beat.next().unwrap_or(steady + 1_000);
+            beat.observe(0);
             beat.sent(Now { steady, wall: steady }, if beats < 20 { 44 } else { 30 }, 1);
         }
         assert!(beats > 0 && beat.next().is_none());
@@ -172,12 +203,36 @@ mod tests {
         let wall_times = [0, 1_234].map(|began| {
             let (mut beat, mut steady) = (Beat::new(250), 0);
             while steady + began < SECOND + 500 {
+                beat.observe(0);
                 beat.sent(Now { steady, wall: steady + began }, 50, 1);
                 steady = beat.next().unwrap_or(steady + 1_000);
             }
             beat.next_batch().unwrap() + began
         });
         assert_eq!(wall_times, [1_002_000; 2]);
+    }
+
+    /// Runs two seconds of 10,000 operations a second, and returns the longest beat of the second.
+    fn longest_beat(beat: &mut Beat, now: &mut Micros, queueing: fn(Micros) -> Micros) -> Micros {
+        let (end, mut longest) = (*now + 2 * SECOND, 0);
+        while *now < end {
+            let wait = beat.next().map(|next| next - *now);
+            longest = longest.max(wait.filter(|_| *now + SECOND > end).unwrap_or(0));
+            *now += wait.unwrap_or(200);
+            beat.observe(queueing(*now));
+            beat.sent(Now { steady: *now, wall: *now }, wait.unwrap_or(200) as usize / 100, 1);
+        }
+        longest
+    }
+
+    #[test]
+    fn a_standing_queue_slows_the_beat_and_a_passing_one_does_not() {
+        let (mut beat, mut now) = (Beat::new(250), 0);
+        let stalls = |now| if now % 100_000 < 10_000 { 50_000 } else { 0 };
+        assert_eq!(longest_beat(&mut beat, &mut now, stalls), 0);
+        assert_eq!(longest_beat(&mut beat, &mut now, |_| 8_000), 4_000);
+        assert_eq!(longest_beat(&mut beat, &mut now, |_| SECOND), 8_000, "bounded");
+        assert_eq!(longest_beat(&mut beat, &mut now, |_| 0), 0, "once the queue has gone");
     }
 
     #[test]

@@ -19,6 +19,8 @@ use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Refusal, Request};
 
 const RANK_EVERY: Micros = 2 * MILLISECOND;
+/// A group counts as in use for this long after it was last ranked.
+const IN_USE: Micros = 50 * MILLISECOND;
 
 pub(super) struct Link {
     pub(super) node: NodeId,
@@ -296,6 +298,12 @@ impl Links {
 
     pub(super) fn groups_dialled(&self) -> usize {
         self.groups.len()
+    }
+
+    pub(super) fn queueing(&self, now: Micros) -> Micros {
+        let is_in_use = |group: &&Group| group.ranked.is_some_and(|ranked| now < ranked + IN_USE);
+        let in_use = self.groups.values().filter(is_in_use);
+        in_use.map(|group| group.ranking.queueing).min().unwrap_or(0)
     }
 
     pub(super) fn reputations(&self) -> Vec<(NodeId, Reputation)> {

@@ -249,6 +249,11 @@ impl<C: Cipher> Client<C> {
         self.cx.links.groups_dialled()
     }
 
+    /// How long requests wait in queues, at the least busy of the groups in use.
+    pub fn queueing(&self) -> Micros {
+        self.cx.links.queueing(self.cx.now.steady)
+    }
+
     /// What it thinks of each replica that it has dialled.
     pub fn reputations(&self) -> Vec<(NodeId, Reputation)> {
         self.cx.links.reputations()

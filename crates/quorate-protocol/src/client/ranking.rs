@@ -35,6 +35,9 @@ pub(super) struct Ranking {
     pub(super) retime_gap: Micros,
     /// The round trip to the nearest 2f+1, without any queueing. It is 0 unless they are far.
     pub(super) distance: Micros,
+    /// How much longer than at best an answer now takes. Liars can't move it outside the honest
+    /// members' range.
+    pub(super) queueing: Micros,
     /// How long to wait before asking more members.
     pub(super) hedge: Micros,
     /// Whether a second round would cost far more than asking every member in the first.
@@ -94,7 +97,7 @@ impl Ranking {
         entries.retain(|entry| links[entry.place].counts());
         let trusted = entries.partition_point(|entry| entry.score <= bar.max(hedge));
         let places = entries.iter().map(|entry| entry.place).collect();
-        Self { places, trusted, doubtful, distance, hedge, is_far, retime_gap }
+        Self { places, trusted, doubtful, distance, queueing, hedge, is_far, retime_gap }
     }
 
     /// The members worth waiting for.
