@@ -260,12 +260,13 @@ impl Generator {
 fn keys_of_group(plan: &Plan, process: u32, target: &dyn Target) -> anyhow::Result<Vec<u32>> {
     let map = target.map().context("the store has no groups")?;
     let groups: Vec<_> = map.layout.groups.keys().copied().collect();
+    let (machine, machines) = plan.shard;
     ensure!(
-        (plan.processes as usize).is_multiple_of(groups.len()),
-        "--by-group needs --processes to be a multiple of the {} groups",
+        ((machines * plan.processes) as usize).is_multiple_of(groups.len()),
+        "--by-group needs --processes, over all shards, to be a multiple of the {} groups",
         groups.len()
     );
-    let group = groups[process as usize % groups.len()];
+    let group = groups[(machine * plan.processes + process) as usize % groups.len()];
     let is_own = |&index: &u32| {
         target.id(plan.data.key(index)).is_some_and(|id| map.layout.group_of(&id) == group)
     };
