@@ -27,7 +27,7 @@ use crate::storage::Position;
 use crate::time::Micros;
 
 /// The TLS application protocol, which names this format's version.
-pub const ALPN: &[u8] = b"quorate/1";
+pub const ALPN: &[u8] = b"quorate/2";
 
 /// The longest message, in bytes.
 pub const MAX_FRAME: usize = 8 << 20;
