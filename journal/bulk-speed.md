@@ -53,9 +53,41 @@ flat: a prepare that reads the disk, a proposal written and deleted, a record, a
 | A window sized by delay, in place of 1,024 queued | The live p99 of a typical second fell from 70 to 130 ms to about 25. The runs' p99 did not reliably fall |
 | Four groups at once | Tested, not timed |
 
-The last run had four seconds in which live operations took up to 2.5 s. Its one client process averaged 0.87 cores, and two reads in
-five took more than a round, so that client may have saturated. This was not followed up. The next things to try are carrying with less
-work at the replicas, and a limit on the rotation's rate.
+The last run had four seconds in which live operations took up to 2.5 s, and two reads in five took more than a round.
+
+## Making a rotation yield
+
+The window was meant to queue for 3 ms, but it also kept 256 spare operations in flight, however slow the cluster was. For reads that
+is under a millisecond of work. For carries it is 10 ms at every replica, and more as they slow down: 55 ms in the unit test's model, at
+5,000 keys a second. So the replicas were always saturated, and live traffic waited in the same queues.
+
+These are five rotations in a row of 80,000 keys, on one cluster of an otherwise idle machine, beside 20,000 live operations a second.
+
+| Order | Spare carries | Keys a second | Live p99 ms: get, put, swap | Reads with a second round | Unknown outcomes |
+|---|---|---|---|---|---|
+| 1 | 256 | 24,000 | 61, 71, 55 | 19% | 0 |
+| 4 | 256 | 30,000 | 5.3, 14, 31 | 5% | 0 |
+| 2 | **32** | 14,000 | 2.1, 9.2, 18 | 3% | 2 |
+| 5 | **32** | 12,500 | 4.4, 7.8, 17 | 3% | 0 |
+| 3 | 8 | 9,300 | 2.6, 6.2, 13 | 2% | 0 |
+
+The first row was also the cluster's first rotation, straight after loading, which counts against it. 32 was chosen because 8 cost
+another third of the rate for little. With it, `bench/bulk` on 200,000 keys gave 5.0, 9.9 and 18 ms, and no second's p99 was over 15.
+
+The price is half the rate, **on an idle cluster too**: 11,800 keys a second, from 26,000 in another sitting. Three rounds with commits
+usually take longer than the fastest carry did, and the window takes that for a queue. It may do the same with jitter over a long round
+trip, which was not measured. Replicas could tell a job whether anybody else is waiting, and then it could take an idle group whole.
+
+The spell of 2.5 s did not come back on an idle machine, with either window, so its cause is not proven. What is known:
+
+- With the old window on an overloaded machine, live gets had a p99 of 233 and 639 ms in two runs, against 26 with no rotation in the
+  first. About 30% of reads took a second round. Slow commits leave replicas disagreeing for longer, and the write-backs add more work.
+  A slow spell of the host under a saturating rotation would look like that.
+- The live client's 0.87 cores had suggested that it was saturated. That is no evidence: it takes 0.8 to 0.9 in the good runs too.
+- Gets were as slow as swaps, and they use neither the acceptor's lines nor its table of proposals.
+- The failed swaps seen here on the idle machine were the documented unknown outcome of a write that the close catches.
+
+The benchmark also stopped watching live traffic after 10 s, as the figures above did. It now watches the whole step.
 
 ## A benchmark that flattered
 

@@ -199,7 +199,7 @@ impl Scan {
             last: None,
             done: 0,
             lanes: Lanes::to_one_group(&self.client),
-            window: Window::new(DELAY),
+            window: if self.carries { Window::of_carries(DELAY) } else { Window::new(DELAY) },
             running: FuturesUnordered::new(),
             finished: BTreeMap::new(),
             held: 0,

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 /// So many more may be in flight, however slow the cluster is.
 const MIN_OPERATIONS: usize = 256;
+/// The same for carries, each of which costs a replica up to eight puts' work.
+const MIN_CARRIES: usize = 32;
 const MAX_OPERATIONS: usize = 1 << 15;
 /// The operations in flight aim at this many bytes, judging by the largest recent value.
 pub(crate) const MAX_BYTES: usize = 16 << 20;
@@ -15,6 +17,8 @@ pub(crate) const MAX_BYTES: usize = 16 << 20;
 pub(crate) struct Window {
     /// Operations may take this much longer than the fastest did, and a quarter of that one's time.
     delay: Duration,
+    /// How many more than that it keeps in flight.
+    spare: usize,
     size: usize,
     /// The least time that an operation has taken.
     fastest: Duration,
@@ -25,13 +29,16 @@ pub(crate) struct Window {
 
 impl Window {
     pub(crate) fn new(delay: Duration) -> Self {
-        Self {
-            delay,
-            size: MIN_OPERATIONS,
-            fastest: Duration::MAX,
-            began: Instant::now(),
-            ended: 0,
-        }
+        Self::with_spare(delay, MIN_OPERATIONS)
+    }
+
+    /// For a rotation.
+    pub(crate) fn of_carries(delay: Duration) -> Self {
+        Self::with_spare(delay, MIN_CARRIES)
+    }
+
+    fn with_spare(delay: Duration, spare: usize) -> Self {
+        Self { delay, spare, size: spare, fastest: Duration::MAX, began: Instant::now(), ended: 0 }
     }
 
     pub(crate) fn size(&self) -> usize {
@@ -46,8 +53,7 @@ impl Window {
             let (round, allowed) =
                 ((now - self.began).max(self.fastest), self.fastest * 5 / 4 + self.delay);
             let growth = allowed.div_duration_f64(round).min(2.0);
-            self.size =
-                ((self.ended as f64 * growth) as usize + MIN_OPERATIONS).min(MAX_OPERATIONS);
+            self.size = ((self.ended as f64 * growth) as usize + self.spare).min(MAX_OPERATIONS);
             (self.began, self.ended) = (now, 0);
         }
     }
@@ -57,9 +63,14 @@ impl Window {
 mod tests {
     use super::*;
 
+    const DELAY: Duration = Duration::from_millis(3);
+
     /// The size that it settles at, if the cluster is so far away and serves so many a millisecond.
     fn settled(round_trip_ms: u64, rate: usize) -> usize {
-        let mut window = Window::new(Duration::from_millis(3));
+        settle(Window::new(DELAY), round_trip_ms, rate)
+    }
+
+    fn settle(mut window: Window, round_trip_ms: u64, rate: usize) -> usize {
         let (mut now, round_trip) = (window.began, Duration::from_millis(round_trip_ms));
         window.ended(now, now + round_trip);
         for _ in 0..200 {
@@ -76,5 +87,16 @@ mod tests {
         assert!(settled(100, 100).abs_diff(12_800 + MIN_OPERATIONS) < 100);
         assert!(settled(4, 10).abs_diff(80 + MIN_OPERATIONS) < 20);
         assert_eq!(settled(1000, 1000), MAX_OPERATIONS);
+    }
+
+    #[test]
+    fn a_rotation_keeps_its_queue_short_when_live_traffic_leaves_it_little() {
+        for rate in [5, 10, 25] {
+            let size = settle(Window::of_carries(DELAY), 4, rate);
+            assert!(size >= 4 * rate, "{size} don't fill the round trip at {rate} a millisecond");
+            let queued_ms = size / rate - 4;
+            assert!(queued_ms <= 10, "{queued_ms} ms of queue at {rate} a millisecond");
+        }
+        assert!(settle(Window::of_carries(DELAY), 100, 25) >= 2500);
     }
 }
