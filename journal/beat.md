@@ -20,8 +20,8 @@ keys, and 100,000 to 500,000 keys. The host's speed moved by a third within minu
 - A busy replica lets the first millisecond of that grid pass, and then takes every client's batch in one commit. Its other
   holds end on the grid too, so a group's members show a record together.
 - A replica paces by sessions served, not by operations. It used to sleep after a single client's burst, for nothing.
-- The first 64 beats are a trial, as in the [pacer](event-loop.md#pacing). If the rate falls by 12%, the callers are waiting
-  for their answers, and the client goes without a beat for half a second.
+- A client measures its rate before it beats, and goes on comparing. If the rate falls by 5%, the callers are waiting for their
+  answers, and the client goes without a beat for half a second. See [below](#callers-that-wait).
 
 No answer depends on any of this. **The grid's gain needs wall clocks that agree to well under a millisecond**, and a one-way
 delay under that too. One machine has both for free. Providers far apart won't, and that was not measured. A client that is
@@ -67,13 +67,28 @@ cheaper still, but a get that waits 2 ms to leave has little of its 5 ms left.
 
 The trial first lasted 16 beats, and allowed a fall of a fifth. One client with 64 callers passed it, and then sank from
 43,725 operations a second to 30,817. With 256 it sank from 94,975 to 78,267. The likely cause is that callers pile up behind
-the slower writes only over several commits, so the trial is now longer and stricter. Puts alone, from 16 and 64 callers, lost nothing.
+the slower writes only over several commits, so the trial became 64 beats and 12%. Puts alone, from 16 and 64 callers, lost nothing.
 
 In one more pair of runs, on a slower host, 64 callers made 31,226 without beats and 30,497 with. But **256 callers made 80,687 and
-59,275**, and each operation cost 23% more. That loss is not explained. `pace_us = 0` turns the beat off.
+59,275**, and each operation cost 23% more. The next section explains that.
 
 Shorter scheduler slices (300 µs, by `sched_setattr`) for the event loops, disk threads and clients made no steady difference
 to CPU or p99 in six pairs of runs, and would have needed the project's only unsafe code.
+
+## Callers that wait
+
+A log of each 16 ms window, on a loaded host, showed the trial passing wrongly. With 256 callers a window's rate ranged from 16 to
+80 operations a millisecond, and the rate "before" was one such window. Trials passed against 27, 37, 26 and 53, in a run whose mean
+was 50. The guess had been callers still piled up after beats. The log showed start-up and plain noise instead. A wrong pass then
+held for two seconds, and a right failure for half of one, so the client beat nearly all the time. An offered load of 40 mostly
+stayed within 10% in the same log, so steadiness tells the two apart better than one comparison does.
+
+- The rate before is now a mean of 4 windows, after one that is dropped, or of the whole rest.
+- The comparison never ends. A smoothed rate 5% below starts a rest, and one 10% above starts a new measurement.
+- 1,024 callers held a queue of 3 to 6 ms by themselves, which slowed the beat with no comparison at all. Slowing now begins at 8 ms,
+  and then goes on as before. It also begins at once during a rest, which used to delay it by up to half a second.
+
+Doubling the rest after each failure was dropped: it kept an offered load that followed waiting callers off the beat for seconds.
 
 ## The peak is still missed
 

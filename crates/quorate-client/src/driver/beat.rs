@@ -22,29 +22,46 @@ const PACES_A_TURN: Micros = 2;
 const WINDOW: Micros = 16;
 /// Beats begin once each would gather this many operations.
 const WORTHWHILE: f64 = 24.0;
-/// They end once each gathers fewer than this many.
+/// Under a queue, they end once each gathers fewer than this many.
 const THIN: f64 = 19.0;
-/// Callers that wait for their answers are only slowed, which shows once many wait for writes. Beats
-/// are given up if their first `TRIAL` windows keep less than this share of the rate, and not tried
-/// again for `REST` windows.
-const KEPT_SHARE: f64 = 0.88;
-const TRIAL: Micros = 4;
-const REST: Micros = 32;
-/// The trial is repeated after this many windows, since the callers may have changed.
-const RETRIAL: u32 = 128;
+/// The rate without beats is measured over this many windows, since one is too noisy.
+const MEASURED: u32 = 4;
+/// The rate with beats is smoothed over about this many.
+const SMOOTHED: f64 = 12.0;
+/// Beats don't change an offered load's rate, but they slow callers that wait for their answers.
+/// So they are given up whenever they keep less than this share of the measured rate.
+const KEPT_SHARE: f64 = 0.95;
+/// The rate is then measured over this many windows, so that trying again costs little.
+const REST: u32 = 32;
+/// Beats outlast a queue by this many windows, since they may be what drained it.
+const AFTER_QUEUE: u32 = 32;
+/// The measurement is repeated once the rate is this many times higher, or after `RETRIAL` windows.
+const OUTGROWN: f64 = 1.1;
+const RETRIAL: u32 = 384;
 /// The pace slows, by a step a window, until a standing queue lasts about this many paces.
 const PACES_A_QUEUE: Micros = 8;
+/// It begins to slow only for a queue of this many paces, as waiting callers hold a short one.
+const PACES_A_LONG_QUEUE: Micros = 32;
 /// It slows to this many times the configured pace at most.
 const MAX_SLOWDOWN: Micros = 8;
 
 #[derive(Clone, Copy)]
 enum Mode {
     Free,
-    /// The first windows of beats, and the rate before them.
-    Trying(f64),
-    /// How many windows it has lasted.
-    Kept(u32),
-    Resting,
+    /// No beats for this many windows, of which `age` have passed, with this sum of rates.
+    Measuring {
+        windows: u32,
+        age: u32,
+        sum: f64,
+    },
+    /// Beats for `age` windows so far, with the rate before them and the smoothed rate since.
+    Beating {
+        age: u32,
+        before: f64,
+        since: f64,
+    },
+    /// Beats because a queue stood, this many windows ago.
+    Queued(u32),
 }
 
 pub(super) struct Beat {
@@ -107,16 +124,9 @@ impl Beat {
     /// Notes a turn in which this many new operations left, for a client of this many groups.
     pub(super) fn sent(&mut self, now: Now, operations: usize, groups: usize) {
         let length = self.pace * PACES * groups.clamp(1, 2) as Micros;
-        let is_queueing = self.wanted_pace() > self.base;
-        let windows = match self.mode {
-            Mode::Resting if is_queueing => 1,
-            Mode::Resting => REST,
-            Mode::Trying(_) => TRIAL,
-            Mode::Free | Mode::Kept(_) => 1,
-        };
         self.operations += operations;
         let elapsed = now.steady - self.window_start;
-        if elapsed > windows * WINDOW * length {
+        if elapsed > WINDOW * length {
             self.mode = self.judge(self.operations as f64 * length as f64 / elapsed as f64);
             self.pace = self.wanted_pace().clamp(self.pace - self.base, self.pace + self.base);
             (self.window_start, self.operations) = (now.steady, 0);
@@ -128,24 +138,45 @@ impl Beat {
         // Clients of many groups keep their own phases, or every server would be woken at once.
         let phase = if groups > 1 { self.phase } else { 0 };
         let next = now.next_on_grid(length, phase);
-        self.next = matches!(self.mode, Mode::Trying(_) | Mode::Kept(_)).then_some(next);
+        self.next = matches!(self.mode, Mode::Beating { .. } | Mode::Queued(_)).then_some(next);
     }
 
     fn wanted_pace(&self) -> Micros {
+        let is_slowing = self.pace > self.base || matches!(self.mode, Mode::Queued(_));
+        if !is_slowing && self.standing_queue < PACES_A_LONG_QUEUE * self.base {
+            return self.base;
+        }
         let steps = self.standing_queue.checked_div(PACES_A_QUEUE * self.base).unwrap_or(0);
         self.base * steps.clamp(1, MAX_SLOWDOWN)
     }
 
     /// `rate` is the window's operations a beat.
     fn judge(&self, rate: f64) -> Mode {
+        let measure = |windows| Mode::Measuring { windows, age: 0, sum: 0.0 };
         match self.mode {
-            // The queue sets the rate, so a trial would show nothing.
-            _ if self.pace > self.base && rate >= THIN => Mode::Kept(0),
-            Mode::Trying(before) if rate < before * KEPT_SHARE => Mode::Resting,
-            Mode::Free | Mode::Resting if rate >= WORTHWHILE => Mode::Trying(rate),
-            Mode::Trying(_) => Mode::Kept(0),
-            Mode::Kept(age) if age < RETRIAL && rate >= THIN => Mode::Kept(age + 1),
-            _ => Mode::Free,
+            // The queue sets the rate, so a comparison would show nothing.
+            _ if self.pace > self.base && rate >= THIN => Mode::Queued(0),
+            Mode::Queued(age) if age < AFTER_QUEUE && rate >= THIN => Mode::Queued(age + 1),
+            // This window isn't counted: the load began in it, or was recovering from beats.
+            Mode::Free if rate >= WORTHWHILE => measure(MEASURED),
+            Mode::Free | Mode::Queued(_) => Mode::Free,
+            Mode::Measuring { windows, age, sum } if age + 1 < windows => {
+                Mode::Measuring { windows, age: age + 1, sum: sum + rate }
+            }
+            Mode::Measuring { windows, sum, .. } => match (sum + rate) / f64::from(windows) {
+                ..WORTHWHILE => Mode::Free,
+                before => Mode::Beating { age: 0, before, since: before },
+            },
+            Mode::Beating { age, before, since } => {
+                let since = since + (rate - since) / SMOOTHED;
+                if since < before * KEPT_SHARE {
+                    measure(REST)
+                } else if since > before * OUTGROWN || age == RETRIAL {
+                    Mode::Free
+                } else {
+                    Mode::Beating { age: age + 1, before, since }
+                }
+            }
         }
     }
 }
@@ -198,6 +229,51 @@ mod tests {
         assert!(beats > 0 && beat.next().is_none());
     }
 
+    /// Runs twenty seconds, and returns the operations a millisecond. `rate` gives those at each
+    /// moment, with a beat or without.
+    fn mean_rate(mut rate: impl FnMut(Micros, bool) -> Micros) -> Micros {
+        let (mut beat, mut steady, mut total) = (Beat::new(250), 0, 0);
+        while steady < 20 * SECOND {
+            steady += 1_000;
+            let operations = rate(steady, beat.next().is_some());
+            total += operations;
+            beat.observe(0);
+            beat.sent(Now { steady, wall: steady }, operations as usize, 1);
+        }
+        total / 20_000
+    }
+
+    #[test]
+    fn callers_that_take_a_while_to_recover_from_beats_keep_their_rate() {
+        let mut last_beat = 0;
+        let rate = mean_rate(|now, has_beat| {
+            last_beat = if has_beat { now } else { last_beat };
+            if now < last_beat + 15_000 { 75 } else { 100 }
+        });
+        assert!(rate >= 97, "{rate}");
+    }
+
+    #[test]
+    fn callers_that_start_slowly_keep_their_rate() {
+        let rate = mean_rate(|now, has_beat| match (now, has_beat) {
+            (..200_000, _) => 40,
+            (_, true) => 75,
+            (_, false) => 100,
+        });
+        assert!(rate >= 97, "{rate}");
+    }
+
+    #[test]
+    fn a_queue_slows_the_beat_at_once_during_a_rest() {
+        let (mut beat, mut now) = (Beat::new(250), 0);
+        share(&mut beat, &mut now, 500, |_| 32);
+        for steady in (now..now + 100_000).step_by(1_000) {
+            beat.observe(8_000);
+            beat.sent(Now { steady, wall: steady }, 64, 1);
+        }
+        assert!(beat.next().is_some() && beat.pace > beat.base);
+    }
+
     #[test]
     fn clients_that_began_apart_send_their_batches_together() {
         let wall_times = [0, 1_234].map(|began| {
@@ -230,7 +306,9 @@ mod tests {
         let (mut beat, mut now) = (Beat::new(250), 0);
         let stalls = |now| if now % 100_000 < 10_000 { 50_000 } else { 0 };
         assert_eq!(longest_beat(&mut beat, &mut now, stalls), 0);
+        assert_eq!(longest_beat(&mut beat, &mut now, |_| 6_000), 0, "too short to begin");
         assert_eq!(longest_beat(&mut beat, &mut now, |_| 8_000), 4_000);
+        assert_eq!(longest_beat(&mut beat, &mut now, |_| 6_000), 3_000, "but it goes on");
         assert_eq!(longest_beat(&mut beat, &mut now, |_| SECOND), 8_000, "bounded");
         assert_eq!(longest_beat(&mut beat, &mut now, |_| 0), 0, "once the queue has gone");
     }
