@@ -85,6 +85,8 @@ stayed within 10% in the same log, so steadiness tells the two apart better than
 
 - The rate before is now a mean of 4 windows, after one that is dropped, or of the whole rest.
 - The comparison never ends. A smoothed rate 5% below starts a rest, and one 10% above starts a new measurement.
+- A first pass holds for only 12 windows, and a second for 640. Without that, 256 callers passed once at start-up in two runs of two, and
+  made 85,031 and 81,986 a second against 100,646 and 93,566 with no beat.
 - 1,024 callers held a queue of 3 to 6 ms by themselves, which slowed the beat with no comparison at all. Slowing now begins at 8 ms,
   and then goes on as before. It also begins at once during a rest, which used to delay it by up to half a second.
 

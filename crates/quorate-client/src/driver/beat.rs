@@ -37,7 +37,9 @@ const REST: u32 = 32;
 const AFTER_QUEUE: u32 = 32;
 /// The measurement is repeated once the rate is this many times higher, or after `RETRIAL` windows.
 const OUTGROWN: f64 = 1.1;
-const RETRIAL: u32 = 384;
+const RETRIAL: u32 = 640;
+/// A first pass may be luck, so it holds for only this many.
+const FIRST_RETRIAL: u32 = 12;
 /// The pace slows, by a step a window, until a standing queue lasts about this many paces.
 const PACES_A_QUEUE: Micros = 8;
 /// It begins to slow only for a queue of this many paces, as waiting callers hold a short one.
@@ -72,6 +74,8 @@ pub(super) struct Beat {
     standing_queue: Micros,
     phase: Micros,
     mode: Mode,
+    /// Whether the last beats ran until their retrial.
+    has_passed: bool,
     next: Option<Micros>,
     next_batch: Micros,
     window_start: Micros,
@@ -88,6 +92,7 @@ impl Beat {
             standing_queue: Micros::MAX,
             phase,
             mode: Mode::Free,
+            has_passed: false,
             next: None,
             next_batch: 0,
             window_start: 0,
@@ -151,7 +156,7 @@ impl Beat {
     }
 
     /// `rate` is the window's operations a beat.
-    fn judge(&self, rate: f64) -> Mode {
+    fn judge(&mut self, rate: f64) -> Mode {
         let measure = |windows| Mode::Measuring { windows, age: 0, sum: 0.0 };
         match self.mode {
             // The queue sets the rate, so a comparison would show nothing.
@@ -169,9 +174,12 @@ impl Beat {
             },
             Mode::Beating { age, before, since } => {
                 let since = since + (rate - since) / SMOOTHED;
+                let retrial = if self.has_passed { RETRIAL } else { FIRST_RETRIAL };
                 if since < before * KEPT_SHARE {
+                    self.has_passed = false;
                     measure(REST)
-                } else if since > before * OUTGROWN || age == RETRIAL {
+                } else if since > before * OUTGROWN || age == retrial {
+                    self.has_passed = age == retrial;
                     Mode::Free
                 } else {
                     Mode::Beating { age: age + 1, before, since }
@@ -255,12 +263,14 @@ mod tests {
 
     #[test]
     fn callers_that_start_slowly_keep_their_rate() {
-        let rate = mean_rate(|now, has_beat| match (now, has_beat) {
-            (..200_000, _) => 40,
-            (_, true) => 75,
-            (_, false) => 100,
-        });
-        assert!(rate >= 97, "{rate}");
+        for at_first in [40, 75] {
+            let rate = mean_rate(|now, has_beat| match (now, has_beat) {
+                (..150_000, _) => at_first,
+                (_, true) => 75,
+                (_, false) => 100,
+            });
+            assert!(rate >= 97, "{rate} after {at_first}");
+        }
     }
 
     #[test]
