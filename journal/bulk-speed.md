@@ -87,6 +87,9 @@ The spell of 2.5 s did not come back on an idle machine, with either window, so 
 - Gets were as slow as swaps, and they use neither the acceptor's lines nor its table of proposals.
 - The failed swaps seen here on the idle machine were the documented unknown outcome of a write that the close catches.
 
+With 32, and other work on all the machine's cores, two runs still gave gets a p99 of 73 and 38 ms. One had five such unknown
+outcomes. Both were a cluster's first rotation, and no first rotation with 32 was timed beside live traffic on an idle machine.
+
 The benchmark also stopped watching live traffic after 10 s, as the figures above did. It now watches the whole step.
 
 ## A benchmark that flattered
