@@ -90,6 +90,17 @@ stayed within 10% in the same log, so steadiness tells the two apart better than
 - 1,024 callers held a queue of 3 to 6 ms by themselves, which slowed the beat with no comparison at all. Slowing now begins at 8 ms,
   and then goes on as before. It also begins at once during a rest, which used to delay it by up to half a second.
 
+These runs of 2 s, with one client and 50,000 keys, have all of that **but the second pass, which has only its unit test**:
+
+| Callers | No beat | Beat | Windows with a beat |
+|---|---|---|---|
+| 64 | 40,606 and 48,797 | 41,983 and 48,129 | 10% |
+| 256 | 100,646 and 93,566 | 85,031 and 81,986 (77,300 before) | 95% and 90% |
+| 1,024 | 150,187 and 177,363 | 128,427 and 158,691 | 44% and 16% |
+
+The loss at 1,024 is as large as the spread between runs, and is unsettled. Offered loads of 60,000 and 90,000 had a beat in 95% and 94% of
+windows. An earlier draft made 97,522 and 106,833 with 256 callers, against 91,319 before, and 108,971 and 119,234 with `pace_us = 0`.
+
 Doubling the rest after each failure was dropped: it kept an offered load that followed waiting callers off the beat for seconds.
 
 ## The peak is still missed
