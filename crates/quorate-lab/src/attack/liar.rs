@@ -316,8 +316,14 @@ impl<M: Machine> Liar<M> {
                 self.outbox.send_in(id, None, Output::Reply(id, reply));
             }
         }
+        let is_denial = matches!(made_up, Some(Reply::Denied(_)));
         for reply in made_up.into_iter().chain(honest) {
             self.outbox.send_in(id, due, Output::Reply(id, reply));
+        }
+        // A denied client listens again only in a new session, and later lies must reach it.
+        if is_denial {
+            self.sessions.remove(&id);
+            self.outbox.send_in(id, due, Output::Close(id));
         }
     }
 
