@@ -70,5 +70,4 @@ second, and the disk's peak from 344 to 424 B a key. The builds differ in other 
 More garbage means more summaries to load. That restart went from 2.1 to 3.1 s on two cores, and one at 100 million keys took 46 s, against a target
 of 30. Part of it was a mistake: read-ahead, turned off for the sake of cold reads, was off during loading too. Turning it off afterwards, decoding
 each summary once, and running two threads a core took a restart at 4 million keys from 2.0 to 1.5 s (medians of 3, idle machine). The rest is user
-time, about 270 ns for each entry, current or not. A summary is written once, when most of its records are still current. Saving each segment's
-bitmap now and then would let start-up skip the others, which are 45% at 100 million keys. That was not tried.
+time, about 270 ns for each entry, current or not. [A later change](restart.md) brought the restart within its target.
