@@ -24,7 +24,7 @@ keys, and 100,000 to 500,000 keys. The host's speed moved by a third within minu
   answers, and the client goes without a beat for half a second. See [below](#callers-that-wait).
 
 No answer depends on any of this. **The grid's gain needs wall clocks that agree to well under a millisecond**, and a one-way
-delay under that too. One machine has both for free. Providers far apart won't, and that was not measured. A client that is
+delay under that too. One machine has both for free. Providers far apart won't. A client that is
 off the grid still signs a third as many batches, but they may each get a commit.
 
 ## What was tried
@@ -102,6 +102,8 @@ The loss at 1,024 is as large as the spread between runs, and is unsettled. Offe
 windows. An earlier draft made 97,522 and 106,833 with 256 callers, against 91,319 before, and 108,971 and 119,234 with `pace_us = 0`.
 
 Doubling the rest after each failure was dropped: it kept an offered load that followed waiting callers off the beat for seconds.
+
+On separate machines a fixed beat was too fast, and it now [slows under a queue](standing-queues.md).
 
 ## The peak is still missed
 
