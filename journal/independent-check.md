@@ -17,7 +17,8 @@ history with a fault in it. [Promises](../docs/promises.md) has the command and 
 
 ## What it found
 
-No wrong answer, lost write, bad certificate or plaintext, in any of five runs of the whole check. The first had
+No wrong answer, lost write, bad certificate or plaintext, in any of seven runs of the whole check, or
+[on separate machines](#separate-machines). The first had
 5.1 million operations, the second 11.5 million, [the third](#the-repeat) 21.3 million, [the fourth](#the-fourth-run)
 20.5 million, and [the fifth](#the-fifth-run) 24.7 million.
 Three more runs of 60 s, at f = 1 with a fault every 300 ms and 11 `rotate` faults each, were clean too.
@@ -102,6 +103,59 @@ timing, workload and seed were unchanged, and no stage was rerun.
 
 The errors are the wallet traffic's. The figures for other work are rough: one 10 s sample came out negative. Recovery in
 `power-cuts` took 6.0 s, against 0.1 s in the last two runs and 90 s allowed. The cause was not looked into.
+
+## The sixth and seventh runs
+
+These came after forwarding, waiting in line, cold reads and the new repair. The script was unchanged, and both runs caught
+the first two stages. The sixth passed while builds took most of the machine, so the seventh was made for a fuller load.
+
+| Commit | Stage | Operations checked | A second | Errors | Recovered in | Other work |
+|---|---|---|---|---|---|---|
+| `bcf5d64` | `storm` | 2,969,622 | 27,000 | 75,486 | 4.2 s | A load average of 50 to 110 |
+| | `power-cuts` | 3,811,310 | 36,000 | 30,487 | 48.1 s, all of it a rotation | The same |
+| `6d97a5b` | `storm` | 15,614,613 | 154,000 | 95,182 | 5.9 s | Under 1 core |
+| | `power-cuts` | 6,799,449 | 138,000 | 14,668 | 0.4 s | 1 to 2 cores |
+
+## Separate machines
+
+[Promises](../docs/promises.md#on-separate-machines) has the set-up and the results. All recorded clients ran on one machine, so
+that they shared a clock. The replicas were started by hand, with `quorate serve` and `quorate-lab replica`. The load was
+`quorate-lab chaos-client` and `bench --history`. A throwaway program called the lab's checker, its planted faults, its check of
+certificates and its search for plaintext. The search knows only the chaos clients' names and values.
+
+| Gap | Choice |
+|---|---|
+| A loss of power that loses nothing would prove nothing | First the same cluster ran under `eatmydata`. All three records were rejected: the chaos clients', and the wallet traffic's by library and by gateway |
+| `bench` reads back only 1,000 keys | Twelve seconds of uniform reads followed, and were checked together with its record. All 200,000 keys had a read after their last write |
+| A group that had stalled for good would pass | Every gap between saved writes of over 0.7 s was listed, and matched to a fault |
+
+**A false alarm.** Gateways' clients recorded saved writes in the midst of outages of more than f replicas. In five such outages,
+3,855 operations were answered, and all had begun before the outage. Presumably their replies had waited in a pipeline behind a
+command that later timed out. No operation both began and was answered inside one, by gateway or by library.
+
+**Three honest replicas out stopped writes altogether**, for up to 10 s, though each liar tells only one kind of lie at a time. Every
+quorum then needs all three liars, so the promises allow it. Which lies did it was not looked into.
+
+Whenever the replicas' logs were searched, in the first two runs with fsync, only the liars had been accused of sending invalid data.
+
+### Liars that nobody heard
+
+In the first run with fsync, one honest replica's loss of power stopped writes for 2 s. The errors named all three liars as denying
+the credential, though `mixed` never has two run the same attack at once.
+
+An honest replica hangs up after a denial, and the client dials again. The `false-denials` liar kept the connection, and the client
+never says hello twice on one. So within one cycle of `mixed`, 16.5 s, a client had dropped each liar until that connection ended.
+The store was right, but the test was weaker than it looked: long runs under `mixed` before `e3d3b82`, benchmarks too, mostly had three
+silent members. Kills and cuts of connections let the liars be heard again, which is why `chaos` still counted lies.
+
+| Run | Lies a second under `mixed` | With every attack but that one |
+|---|---|---|
+| A storm on one machine | 14,000 | 29,000 |
+| On separate machines, with different faults | 12,000 | 22,000 |
+
+All four passed. Since `e3d3b82` the liar hangs up. It tells the same lie, and the others now reach the client too: with the same
+clients throughout, one liar's count of forged values was 9,622, 20,352 and 34,751 after three successive cycles, and that run had 26,000 lies a second. No test fails without
+that change, and no attack now denies a client and keeps its connection.
 
 ## Tests that had been changed after they failed
 
