@@ -169,6 +169,8 @@ impl Listing {
         let member = self.members.get_mut(&node)?;
         match event {
             Event::Connected(_) => {
+                // What was meant for the last session must not go before this one's hello.
+                self.requests.retain(|(to, _)| *to != node);
                 let credential = Some(Box::new(self.pass.credential.clone()));
                 self.requests.push((node, Request::Hello { credential, epoch: self.map.epoch() }));
                 let offer = self.pass.rotation.clone().map(Fact::Rotation).map(Request::Learn);

@@ -236,3 +236,15 @@ fn a_pass_goes_on_for_as_long_as_honest_lists_grow() {
     stage.page(3, [], false);
     assert_eq!(stage.listed().len(), 200);
 }
+
+#[test]
+fn a_session_that_replaces_another_between_polls_gets_one_hello() {
+    let (mut stage, mut requests) = (Stage::new(), Vec::new());
+    let node = stage.node(0);
+    let closed = Event::Disconnected(node, "closed".into());
+    for event in [Event::Connected(node), closed, Event::Connected(node)] {
+        assert!(stage.listing.handle(0, event).is_none());
+    }
+    assert!(stage.listing.poll(0, &mut requests).is_none());
+    assert!(matches!(requests[..], [(to, Request::Hello { .. })] if to == node), "{requests:?}");
+}
