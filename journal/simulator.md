@@ -62,6 +62,24 @@ directed schedule and a mutant.
 The last two came from a run of a million seeds, which found nothing else. Each passed once its own fix was put on the build
 that had failed. The second was first taken for a repeat of the first, until a replay with that fix still failed.
 
+### A duel on a cold key
+
+A later million seeds found six with one cause: 1039133, 1135270 and 1494882 with a liar, and 1539951, 1699795 and 1735608
+without. A prepare asks one member for the value. If that record is cold, the prepare waits for it, here 131 ms, before it joins
+the line. A rival's newer ballot asks another member for the value, so it gets into this line first, and is late in the other.
+With f members of no help, neither has a quorum, and both retry in step for ever. The growing grace can't help, since each
+gets a true refusal and not silence.
+
+| Option | Verdict |
+|---|---|
+| Join the line before the record is loaded | Cures the cold record only. On paper |
+| After some failures, ask for no value until the promises are in | The same, and a pursuit needs its records. On paper |
+| **After six failed ballots, release the ballot and pause for a random time** | Chosen. It also covers two clients that are each far from a different member |
+
+The pause's range doubles from one grace up to a second. It comes before the next ballot is drawn, or that would be stale.
+Every failure counts, since a liar and the cold member make f+1, which resets the count of doubtful ones. Nothing is drawn
+before the sixth failure, so a run is unchanged until a client has lost six ballots. The cure is a matter of chance, as in any Paxos.
+
 ## Found and left
 
 - **Seeds 4740, 46980.** One honest "forgotten" and f silent liars leave a pursuit with no quorum and no f+1, so it

@@ -43,6 +43,14 @@ fn seeds_pass_and_reach_the_rare_paths() {
     }
 }
 
+/// In each, a cold record makes rivals' prepares late at different members.
+#[test]
+fn rivals_do_not_outbid_each_other_for_ever() {
+    for seed in [1039133, 1135270, 1494882, 1539951, 1699795, 1735608] {
+        assert_eq!(run_all(seed..seed + 1, Options::default(), 1, 1).failures, []);
+    }
+}
+
 #[test]
 fn a_seed_replays_identically() {
     let runs = || (0..40).map(|seed| run(seed, Options::default())).collect::<Vec<Run>>();

@@ -49,7 +49,7 @@ use contended::Contended;
 use context::{Ballots, Context};
 use jobs::{Job, JobId, Jobs, News, Party, Patience};
 use links::{Links, Session};
-use prepare::Prepare;
+use prepare::{Prepare, Retreat};
 use probe::Probe;
 use read::Read;
 use round::Round;
@@ -312,9 +312,9 @@ impl<C: Cipher> Client<C> {
         self.start(self.cx.group_of(&id), |_, _| Question::Probe(probe));
     }
 
-    fn start_prepare(&mut self, job: JobId, request: crate::wire::Prepare, may_yield: bool) {
+    fn start_prepare(&mut self, job: JobId, request: crate::wire::Prepare, retreat: Retreat) {
         self.start(self.cx.group_of(&request.id), |cx, round| {
-            Question::Prepare(Box::new(Prepare::new(cx, job, request, may_yield, round)))
+            Question::Prepare(Box::new(Prepare::new(cx, job, request, retreat, round)))
         });
     }
 
@@ -438,9 +438,7 @@ impl<C: Cipher> Client<C> {
     fn take_step(&mut self, id: Id, next: Next) {
         match next {
             Next::Wait => {}
-            Next::Prepare { job, request, may_yield } => {
-                self.start_prepare(job, request, may_yield)
-            }
+            Next::Prepare { job, request, retreat } => self.start_prepare(job, request, retreat),
             Next::Read(job) => self.read(job, id),
             Next::Idle => drop(self.updates.remove(&id)),
         }
@@ -482,7 +480,7 @@ impl<C: Cipher> Client<C> {
                 }
                 Question::Prepare(prepare) if !self.cx.jobs.is_open(prepare.job) => {}
                 Question::Prepare(prepare) => {
-                    self.start_prepare(prepare.job, prepare.request, prepare.may_yield)
+                    self.start_prepare(prepare.job, prepare.request, prepare.retreat)
                 }
                 Question::Write(write) => items.extend(write.into_items()),
             }

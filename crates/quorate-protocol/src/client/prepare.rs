@@ -44,6 +44,7 @@ pub(super) enum Prepared {
 }
 
 /// Why a ballot failed.
+#[derive(Clone, Copy)]
 pub(super) struct Rebuff {
     /// An honest replica has promised this much.
     pub(super) proven: Micros,
@@ -75,6 +76,15 @@ impl Rebuff {
     }
 }
 
+/// How a prepare gives way to others.
+#[derive(Clone, Copy)]
+pub(super) struct Retreat {
+    /// Whether it may give up its place in line on the word of f members or fewer.
+    pub(super) may_yield: bool,
+    /// How long to stay out of the line if its ballot fails.
+    pub(super) pause: Micros,
+}
+
 enum Stance {
     Unknown,
     Promised { proposals: Vec<Proposal>, accepted: Option<Bid>, asked_for_record: bool },
@@ -93,8 +103,9 @@ pub(super) struct Prepare {
     source: Option<usize>,
     /// When 2f+1 had first replied.
     quorate_at: Option<Micros>,
-    /// Whether it may give up its place in line on the word of f members or fewer.
-    pub(super) may_yield: bool,
+    pub(super) retreat: Retreat,
+    /// Why its ballot failed, and when to report that.
+    failure: Option<(Rebuff, Micros)>,
     /// When a member was first found to have passed its ballot.
     passed_at: Option<Micros>,
     /// How far its ballot was ahead of the clock.
@@ -110,7 +121,7 @@ impl Prepare {
         cx: &Context<impl Cipher>,
         job: JobId,
         request: wire::Prepare,
-        may_yield: bool,
+        retreat: Retreat,
         round: &mut Round,
     ) -> Self {
         round.wide = true;
@@ -124,7 +135,8 @@ impl Prepare {
             asked_for_value: false,
             source: None,
             quorate_at: None,
-            may_yield,
+            retreat,
+            failure: None,
             passed_at: None,
             lead: request.ballot.time.saturating_sub(cx.now.wall),
             moving: BTreeSet::new(),
@@ -348,7 +360,7 @@ impl Prepare {
         round: &mut Round,
         outbid: &[Ballot],
     ) -> Option<Rebuff> {
-        if !self.may_yield
+        if !self.retreat.may_yield
             || outbid.iter().all(|ballot| ballot.time >= cx.now.wall.saturating_add(self.lead))
         {
             return None;
@@ -398,8 +410,21 @@ impl Prepare {
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Progress {
+        if let Some((rebuff, due)) = self.failure {
+            if cx.now.steady < due {
+                round.wake = round.wake.min(due);
+                return Progress::Waiting;
+            }
+            cx.jobs.report(self.job, News::Outbid(rebuff));
+            return Progress::Finished;
+        }
         self.recruit(cx, round);
         let Some(news) = self.decide(cx, round) else { return Progress::Waiting };
+        if let (News::Outbid(rebuff), pause @ 1..) = (&news, self.retreat.pause) {
+            cx.release(self.request.id, self.request.ballot);
+            self.failure = Some((*rebuff, cx.now.steady + pause));
+            return self.advance(cx, round);
+        }
         cx.jobs.report(self.job, news);
         Progress::Finished
     }

@@ -9,23 +9,25 @@ mod errands;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rand::Rng;
 
 use super::carry::Stranded;
 use super::context::Context;
 use super::jobs::{Job, JobId, News};
-use super::prepare::{Base, Prepared, Rebuff, Successor};
+use super::prepare::{Base, Prepared, Rebuff, Retreat, Successor};
 use super::{Cause, Cipher, Success, UpdateFn};
 use crate::batch::Item;
 use crate::certificate::Certificate;
 use crate::proposal::{Ballot, Bid};
 use crate::record::{Id, Stamp, Version};
-use crate::time::{MILLISECOND, Micros};
+use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::wire::{self, Pursuit, Want};
 
 /// How often in a row liars can send an update to the back of its line.
 const MAX_YIELDS: u32 = 2;
 /// Enough for the ballots to pass the floor of a replica that has just restarted.
 const QUICK_REBUFFS: u32 = 6;
+const LONGEST_PAUSE: Micros = SECOND;
 
 struct Rider {
     job: JobId,
@@ -64,7 +66,7 @@ pub(super) enum Next {
     Prepare {
         job: JobId,
         request: wire::Prepare,
-        may_yield: bool,
+        retreat: Retreat,
     },
     Read(JobId),
     /// No update of the key is left.
@@ -88,6 +90,8 @@ pub(super) struct Updates {
     rebuffs: u32,
     /// Turns in a row that were lost while accepting.
     overruns: u32,
+    /// Ballots that failed, for any reason, since an update last succeeded.
+    losses: u32,
 }
 
 impl Updates {
@@ -105,6 +109,7 @@ impl Updates {
             ballot: None,
             rebuffs: 0,
             overruns: 0,
+            losses: 0,
         }
     }
 
@@ -176,7 +181,16 @@ impl Updates {
         let want = if pursuit.is_some() { Want::Record } else { Want::Fingerprint };
         let turn = turn.try_into().unwrap_or(u32::MAX);
         let request = wire::Prepare { id: self.id, ballot, want, turn, pursuit };
-        Next::Prepare { job: self.begin_step(cx), request, may_yield: self.rebuffs < MAX_YIELDS }
+        let retreat = Retreat { may_yield: self.rebuffs < MAX_YIELDS, pause: self.draw_pause(cx) };
+        Next::Prepare { job: self.begin_step(cx), request, retreat }
+    }
+
+    /// Rivals whose prepares each reach a different member late can outbid each other for ever,
+    /// since a line orders only those that are in it. A random pause lets one of them through.
+    fn draw_pause(&self, cx: &mut Context<impl Cipher>) -> Micros {
+        let Some(doublings) = self.losses.checked_sub(QUICK_REBUFFS) else { return 0 };
+        let longest = Rebuff::grace(cx, cx.group_of(&self.id)) << doublings.min(8);
+        cx.rng.next_u64() % longest.min(LONGEST_PAUSE)
     }
 
     /// Applies the riders' functions in order. Returns the result if any of them wrote.
@@ -203,7 +217,7 @@ impl Updates {
                 Success { found, certificate: certificate.clone().filter(|_| wrote), draft: None },
             );
         }
-        (self.rebuffs, self.overruns) = (0, 0);
+        (self.rebuffs, self.overruns, self.losses) = (0, 0, 0);
         self.prepare(cx, 0)
     }
 
@@ -337,6 +351,7 @@ impl Updates {
     /// Takes f+1 members' word for a promise. Fewer may be lying, so it moves toward their claim in
     /// steps that double, and no liar can run the ballots out.
     fn outbid(&mut self, cx: &mut Context<impl Cipher>, rebuff: Rebuff) -> Next {
+        self.losses += 1;
         self.overruns += u32::from(self.carried.is_some());
         // Riders that wrote nothing need not learn how their instance ended.
         self.own.take_if(|_| self.riders.iter().all(|rider| !rider.wrote));
