@@ -80,6 +80,10 @@ The pause's range doubles from one grace up to a second. It comes before the nex
 Every failure counts, since a liar and the cold member make f+1, which resets the count of doubtful ones. Nothing is drawn
 before the sixth failure, so a run is unchanged until a client has lost six ballots. The cure is a matter of chance, as in any Paxos.
 
+To rule out a mere shift of the schedule, a trial build began to pause only after 100 failures. Each of the six runs was then
+identical to its failing one for over 13 s of the duel, and ended within a second of the first difference.
+The schedule `duel-on-a-cold-key` sets up the same duel.
+
 ## Found and left
 
 - **Seeds 4740, 46980.** One honest "forgotten" and f silent liars leave a pursuit with no quorum and no f+1, so it
