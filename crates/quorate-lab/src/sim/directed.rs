@@ -33,6 +33,7 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("pursuit-on-an-idle-key", turns::pursuit_on_an_idle_key),
     on_four("pursuit-without-a-quorum", turns::pursuit_without_a_quorum),
     on_four("crowd-out-of-order", turns::crowd_out_of_order),
+    on_four("duel-on-a-cold-key", turns::duel_on_a_cold_key),
     on_four("false-successor", turns::false_successor),
     on_four("accepted-by-too-few", turns::accepted_by_too_few),
     on_four("accept-dies-with-its-commit", turns::accept_dies_with_its_commit),

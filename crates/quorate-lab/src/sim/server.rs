@@ -146,7 +146,9 @@ impl World {
         }
         let damaged = server.store.image.borrow_mut().reopen(&mut self.env.rng);
         server.store.shortcuts = self.env.chance(0.5);
-        server.store.cache = (!self.plan.directed && self.env.chance(0.5)).then(Default::default);
+        if !self.plan.directed {
+            server.store.cache = self.env.chance(0.5).then(Default::default);
+        }
         let (key, map, seed) = (server.key.clone(), server.map.clone(), self.env.rng.random());
         let config = Config { key, map, seed, tuning: self.plan.replica };
         let disk = Disk { marker: server.marker, damaged };

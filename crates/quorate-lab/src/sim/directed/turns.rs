@@ -3,7 +3,7 @@
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use super::{A, ALL, B, C, D, L};
-use crate::sim::user::Kind::{Get, Swap, Update};
+use crate::sim::user::Kind::{Get, Put, Swap, Update};
 use crate::sim::world::World;
 
 /// A and a liar say that they accepted a proposal, which then loses.
@@ -95,4 +95,30 @@ pub fn crowd_out_of_order(world: &mut World) {
     world.run_for(300 * MILLISECOND);
     let waiting = world.users.iter().filter(|user| !user.is_idle()).count();
     world.expect(waiting == 0, &format!("{waiting} updates still wait"));
+}
+
+/// Each prepare waits for the disk at the member that is to give the value, and a rival's later one
+/// passes it there. With D down, that leaves every ballot one promise short.
+pub fn duel_on_a_cold_key(world: &mut World) {
+    // The simulated cache never has such a key.
+    world.keys[1].id.0[15] = 0;
+    ALL.iter().for_each(|&server| world.server(server).store.cache = Some(Default::default()));
+    world.kill(ALL);
+    world.plan.short_turns = false;
+    world.restart_server(D, 20 * SECOND);
+    world.perform(0, Put, 1, ALL);
+    // The two proposers come to prefer different members.
+    for (user, nearest) in [(0, A), (1, B)] {
+        for _ in 0..20 {
+            world.begin(user, Get, 0);
+            world.exchange(user, &[nearest]);
+            world.talk(user, ALL);
+        }
+    }
+    for user in [0, 1] {
+        world.begin(user, Update, 1);
+        world.run_for(60 * MILLISECOND);
+    }
+    world.run_for(10 * SECOND);
+    world.expect(world.users.iter().all(|user| user.is_idle()), "the proposers still duel");
 }
