@@ -2,7 +2,7 @@
 
 The tag `baseline` (`dcf97990640eac1789b62be1a1708aecf687a1cc`) is the first version that served the wallet mix end to
 end. It stores records in RocksDB. This compares it with `d273017`, which has the log store and the later work on
-batching, hedging and repair.
+batching, hedging and repair, and [then with `a3a62e7`](#the-later-build).
 
 ## Method
 
@@ -52,3 +52,36 @@ gateways, and 4.2 times for puts. The ranges are far apart. These runs don't say
 
 One figure did not improve. A swap's p99 through the gateways was 177 to 305 ms, against 214 to 432 ms: the ranges
 overlap, and the median rose from 222 to 250 ms. The cause was not profiled.
+
+## The later build
+
+The same method and loads, on a fresh machine of the same kind, whose cores waited under 0.1 s a run for the host's. `baseline` was
+run again, in turn with `a3a62e7`. No run was dropped, and none had an error or a wrong answer.
+
+| Load | Build | Run | ops/s | Per CPU-second | Get p99 | Put p99 | Swap p99 | Lies told |
+|---|---|---|---|---|---|---|---|---|
+| Wallet, library | `baseline` | 1 | 47,661 | 6,186 | 86, 116 | 172, 161 | 236, 315 | 68,778 |
+| | | 2 | 46,471 | 6,072 | 75, 109 | 150, 155 | 293, 453 | 34,336 |
+| | | 3 | 46,050 | 5,990 | 77, 122 | 153, 139 | 268, 393 | 48,769 |
+| | `a3a62e7` | 1 | 155,131 | 23,137 | 18, 20 | 31, 31 | 52, 94 | 225,660 |
+| | | 2 | 159,838 | 23,762 | 18, 20 | 30, 30 | 50, 94 | 226,791 |
+| | | 3 | 141,210 | 20,610 | 19, 22 | 34, 33 | 59, 106 | 208,741 |
+| Wallet, gateways | `baseline` | 1 | 41,812 | 5,544 | 141, 142 | 181, 190 | 230, 242 | 46,063 |
+| | | 2 | 40,945 | 5,557 | 90, 90 | 184, 184 | 332, 317 | 52,940 |
+| | | 3 | 39,925 | 5,405 | 112, 112 | 254, 272 | 261, 264 | 69,571 |
+| | `a3a62e7` | 1 | 119,330 | 17,618 | 27, 27 | 38, 40 | 114, 115 | 199,507 |
+| | | 2 | 128,581 | 19,007 | 25, 25 | 36, 37 | 122, 123 | 200,842 |
+| | | 3 | 115,520 | 16,795 | 27, 27 | 37, 39 | 127, 128 | 193,964 |
+| Uniform puts, library | `baseline` | 1 | 15,583 | 1,979 | | 242 | | 12,326 |
+| | | 2 | 15,674 | 1,996 | | 232 | | 8,707 |
+| | | 3 | 13,603 | 1,745 | | 276 | | 11,515 |
+| | `a3a62e7` | 1 | 73,792 | 10,597 | | 49 | | 11,251 |
+| | | 2 | 83,110 | 11,575 | | 41 | | 12,506 |
+| | | 3 | 79,410 | 11,080 | | 41 | | 6,705 |
+
+By medians, operations per CPU-second are 3.8 times `baseline`'s through the library, 3.2 times through the gateways, and 5.6 times
+for puts. A swap's p99 through the gateways is now clearly lower, at 122 ms against 261.
+
+The library's ratio on the wallet mix did not rise from `d273017`'s 3.9: both builds ran about a sixth faster on this machine than
+the pair before. The liars differ too. In this build, one that has sent a false denial hangs up and is heard again, where a client used
+to drop it for good.

@@ -1,7 +1,9 @@
 # The cost of an operation, beside etcd
 
 The aim was 5x etcd's operations per CPU-second on five gets to one put, and 2x on puts. The first result was 3.5 to 4.0x
-and 1.3 to 1.6x through the library, and docs/performance.md has the latest. This is where the rest goes.
+and 1.3 to 1.6x through the library, with 2,048 operations in flight. [The latest](../docs/performance.md#beside-etcd) is 4.1 to 4.7x
+and 2.3 to 2.7x with 8,192 in flight, and 3.1 to 3.9x and 1.5 to 2.2x with 2,048. So the ratio gained from deeper queues, and on
+puts from a slower etcd too, which made 5,100 to 5,900 a CPU-second against 6,300 to 7,800 at first. This is where the rest goes.
 
 ## The yardstick moved
 
