@@ -84,5 +84,10 @@ gateways, and the goal was 85%. Two things explain why the estimate was off:
 - On one machine each of 16 groups gets an eighth of one group's load, and a replica's batches follow its own load. Its cost
   went from 26 µs to 49 even with one client for the group. Separate machines, each with a full load, should lose less.
 
+[On separate machines](../docs/separate-machines.md#more-groups) they did at 16 groups: 64% of linear, against 30% for direct clients. But at 100
+groups forwarding kept 21%, and at 153 it kept 10%, while clients that each used one group kept 98%. Forwarding only moves the all-to-all
+traffic, from client and replica to gateway and gateway. Past some tens of groups the application has to be partitioned, or the hop needs a second
+level, which is untried. At four groups over four sites it halved the servers' load, and more than doubled a get's latency.
+
 Pausing the serving thread between turns, to fill the hop's packets, was tried at 300 to 1,000 µs. At 4 groups it gave 14,676
 against 13,725, and at 16 groups 11,291 against 11,690, and 11,887 and 11,930 against 16,447. It was removed.

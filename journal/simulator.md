@@ -84,6 +84,12 @@ To rule out a mere shift of the schedule, a trial build began to pause only afte
 identical to its failing one for over 13 s of the duel, and ended within a second of the first difference.
 The schedule `duel-on-a-cold-key` sets up the same duel.
 
+## A second hello
+
+The same million found two `Unframed` failures, at seeds 1076260 and 1289497. A listing queued a hello, lost that session and opened another
+before its next poll, so the new session got two, and an honest replica denied the reader. The client and the follower already dropped what was
+meant for an old session. The listing, written later, did not. With both fixes, the same seeds ran clean.
+
 ## Found and left
 
 - **Seeds 4740, 46980.** One honest "forgotten" and f silent liars leave a pursuit with no quorum and no f+1, so it
