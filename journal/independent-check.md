@@ -17,7 +17,7 @@ history with a fault in it. [Promises](../docs/promises.md) has the command and 
 
 ## What it found
 
-No wrong answer, lost write, bad certificate or plaintext, in any of seven runs of the whole check, or
+No wrong answer, lost write, bad certificate or plaintext, in any of eight runs of the whole check, or
 [on separate machines](#separate-machines). The first had
 5.1 million operations, the second 11.5 million, [the third](#the-repeat) 21.3 million, [the fourth](#the-fourth-run)
 20.5 million, and [the fifth](#the-fifth-run) 24.7 million.
@@ -115,6 +115,18 @@ the first two stages. The sixth passed while builds took most of the machine, so
 | | `power-cuts` | 3,811,310 | 36,000 | 30,487 | 48.1 s, all of it a rotation | The same |
 | `6d97a5b` | `storm` | 15,614,613 | 154,000 | 95,182 | 5.9 s | Under 1 core |
 | | `power-cuts` | 6,799,449 | 138,000 | 14,668 | 0.4 s | 1 to 2 cores |
+
+## The eighth run
+
+This one covers the liar that hangs up, and the pause after lost ballots. The script was unchanged, it ran once, and it caught the first two stages.
+
+| Commit | Stage | Operations checked | A second | Errors | Recovered in | Other work |
+|---|---|---|---|---|---|---|
+| `7700f50` | `storm` | 22,583,906 | 183,000 | 79,421 | 29.0 s | None seen |
+| | `power-cuts` | 6,714,148 | 137,000 | 16,618 | 0.1 s | About 4 cores, in one sample near the end |
+
+Recovery in `storm` took 29.0 s, against 5.9 s in the seventh run. The cause is not known: a stage that passes keeps no replica's log.
+The load ran on meanwhile, for 119 s in all, so its count and rate can't be compared with the seventh run's.
 
 ## Separate machines
 
