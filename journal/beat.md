@@ -124,3 +124,20 @@ the receiver's TCP, 2 to read, and 2 to 4 in TLS and waking. Packets took about 
 
 To fit the budget, packets would have to fall to about a third. Timers can't do that within 5 ms. Clients that each serve one
 group can: see [routing](routing.md).
+
+## A longer tail at the peak
+
+`2b38dd2` had a get p99 of 19 to 47 ms at the peak, and the build with all of the changes above had 422 and 520. These runs followed, within
+four minutes, on a million keys, 4 s each. Every one made 8,700 to 9,100 operations a CPU-second.
+
+| Build | Liars | Get p50 ms | Get p99 ms | Errors |
+|---|---|---|---|---|
+| `7700f50` | Three `mixed` | 14, 22, 13 | 117, 549, failed | 0; 1,219; 9,164 |
+| The same, with clients that never [slow down](standing-queues.md), run in turn with it | Three `mixed` | 14, 18, 24 | 120, 206, 602 | 0; 0; 6,058 |
+| `7700f50` | None | 11, 12 | 104, 256 | 0 |
+| About `bcf5d64`, before the liars' false denials were mended | Three `mixed` | 19, 18 | 877, 218 | 0 |
+| `2b38dd2` | Three `mixed` | 14, 14 | 98, 78 | 0 |
+
+The host explains a part: the old build's tail had itself doubled or tripled. The rest is a real loss, on a machine that is full. The first two
+guesses, the slowdown and the liars that are now heard, were both wrong. The cause was not found. Bisecting between `2b38dd2` and `bcf5d64` is the
+next step; the beat, serving busy sessions first, and the ranking of replicas all changed there.
