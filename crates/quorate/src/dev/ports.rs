@@ -31,15 +31,21 @@ pub(super) fn check_free(port: u16) -> anyhow::Result<()> {
 
 /// The first of `count` free ports in a row.
 pub(super) fn pick_base(count: u16) -> anyhow::Result<u16> {
-    let bases = QUIET.end.saturating_sub(count).saturating_sub(QUIET.start);
     let candidate = |_| {
         let turn = take_turn(count.saturating_add(HEADROOM)).unwrap_or_else(|_| rand::random());
-        Some(QUIET.start + turn.checked_rem(bases.into())? as u16)
+        base_at(turn, count)
     };
     (0..100)
         .filter_map(candidate)
         .find(|&base| (base..base + count).all(|port| check_free(port).is_ok()))
         .with_context(|| format!("can't find {count} free ports in a row"))
+}
+
+/// Where a turn falls, if `count` ports fit there. The place must not depend on `count`, or clusters
+/// of different sizes would overlap once the counter has wrapped.
+fn base_at(turn: u64, count: u16) -> Option<u16> {
+    let base = QUIET.start + (turn % QUIET.len() as u64) as u16;
+    (count <= QUIET.end - base).then_some(base)
 }
 
 /// Advances a counter that this user's clusters share. A port looks free while its server is
@@ -59,4 +65,12 @@ fn take_turn(width: u16) -> io::Result<u64> {
 /// The first free port above `port`.
 pub(super) fn next_free(port: u16) -> anyhow::Result<u16> {
     (port..=u16::MAX).skip(1).find(|&port| check_free(port).is_ok()).context("no port is free")
+}
+
+#[test]
+fn clusters_of_different_sizes_keep_apart_after_the_counter_wraps() {
+    let turn = 9 * QUIET.len() as u64;
+    assert_eq!(base_at(turn, 20), Some(QUIET.start));
+    assert_eq!(base_at(turn + 52, 4), Some(QUIET.start + 52));
+    assert_eq!(base_at(turn - 1, 4), None);
 }
