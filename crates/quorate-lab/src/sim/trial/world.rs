@@ -342,6 +342,7 @@ impl<'a> World<'a> {
                 }
                 client::Output::Send(node, request) => {
                     self.tally.requests += 1;
+                    self.tally.bases += u64::from(matches!(request, Request::Base { .. }));
                     self.tally.bytes += 4 + encode(&request).len() as u64;
                     let event = Event::Request(host as u64, request);
                     self.sent.push((self.host_of(node), Input::Replica(event)));
