@@ -13,6 +13,7 @@ use quorate_protocol::replica::{self, Disk, Event, Machine, Output, Replica};
 use quorate_protocol::rotation::FIRST_GENERATION;
 use quorate_protocol::storage::Commit;
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
+use quorate_protocol::wire::Request;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
