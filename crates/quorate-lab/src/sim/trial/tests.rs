@@ -33,10 +33,11 @@ fn from_afar_a_read_that_races_a_write_takes_one_round() {
 fn nearby_slow_liars_are_passed_over_and_seven_are_asked() {
     let (calm, attacked) = (trial(NEAR, "none"), trial(NEAR, "slow"));
     assert!(attacked.quantile("get", false, 0.99) < 5 * MILLISECOND);
-    assert!(calm.each(calm.requests - calm.bases) < 10.0, "{}", calm.row(2));
+    let asks = |tally: &Tally| tally.each(tally.requests - tally.bases);
+    assert!(asks(&calm) < 10.0, "{}", calm.row(2));
     // One operation in 18 is an update, which names its base to ten members.
     assert!(calm.each(calm.bases) < 0.65, "{}", calm.row(2));
-    assert!(attacked.each(attacked.requests) < 1.05 * calm.each(calm.requests));
+    assert!(asks(&attacked) < 1.05 * asks(&calm));
 }
 
 #[test]
