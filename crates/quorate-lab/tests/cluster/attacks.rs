@@ -55,6 +55,12 @@ fn exercise([first, second]: &[Client; 2], round: u32) {
     expect_all(first, KEYS..KEYS + 4, None);
 }
 
+fn script(steps: &str) -> tempfile::NamedTempFile {
+    let file = tempfile::Builder::new().suffix(".toml").tempfile().unwrap();
+    std::fs::write(&file, steps).unwrap();
+    file
+}
+
 /// Exercises the cluster until `kinds` kinds of lie have been told.
 fn withstand(faults: u8, attack: &str, kinds: usize) {
     eprintln!("attack {attack}");
@@ -84,10 +90,25 @@ fn three_colluding_liars_of_ten_mislead_no_client() {
     withstand(3, "mixed", 12);
 }
 
+/// A client ignores a connection on which it was denied, so a liar that kept it would be a silent one.
+#[test]
+fn a_client_that_was_falsely_denied_hears_the_next_lie() {
+    let script = script("[[step]]\nattack = 'false-denials'\npeers = false");
+    let mut cluster = Fixture::with_liars(1, 1, script.path().to_str().unwrap());
+    let client = cluster.client();
+    let denials = |cluster: &Fixture| cluster.lies().get("false-denials").copied();
+    for _ in 0..4 {
+        let before = denials(&cluster);
+        cluster.eventually("the same client is denied again", |cluster| {
+            put_all(&client, 0..1, 0);
+            denials(cluster) > before
+        });
+    }
+}
+
 #[test]
 fn a_hiccup_does_not_leave_a_client_with_a_slow_liar() {
-    let script = tempfile::Builder::new().suffix(".toml").tempfile().unwrap();
-    std::fs::write(&script, "[[step]]\nattack = 'slow'\ndelay_ms = 300").unwrap();
+    let script = script("[[step]]\nattack = 'slow'\ndelay_ms = 300");
     let mut cluster = Fixture::with_liars(1, 1, script.path().to_str().unwrap());
     let (client, paused) = (cluster.client(), cluster.honest_nodes().remove(0).name);
     let lookups = |cluster: &mut Fixture| cluster.statuses(PATIENCE)[&paused].1.counters.lookups;
@@ -146,10 +167,9 @@ fn a_rebooted_replica_rejoins_past_three_lying_feeds() {
 
 /// Reboots an honest replica once the liars attack their peers, and returns its name.
 fn reboot_among_stonewallers(liars: usize, timing: &str) -> (Fixture, String) {
-    let script = tempfile::Builder::new().suffix(".toml").tempfile().unwrap();
     let steps =
         format!("[[step]]\nattack = 'slow-feed'\n[[step]]\nattack = 'stonewall-merges'\n{timing}");
-    std::fs::write(&script, steps).unwrap();
+    let script = script(&steps);
     let mut cluster = Fixture::with_liars(3, liars, script.path().to_str().unwrap());
     put_all(&cluster.client(), 0..KEYS, 0);
     cluster.eventually("every liar attacks its peers", |cluster| {
