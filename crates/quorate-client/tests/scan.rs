@@ -15,42 +15,25 @@ use quorate_protocol::map::Map;
 use quorate_protocol::placement;
 use quorate_protocol::record::Id;
 use quorate_protocol::replica::{Event, Machine, Output};
-use quorate_protocol::status::Status;
-use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Reply, Request};
 use quorate_replica::Replica;
-use support::{PATIENCE, Server, TestCluster};
+use support::{Meddled, Meddler, PATIENCE, Server, TestCluster};
 
 type Contents = BTreeMap<Vec<u8>, Vec<u8>>;
 type Lie = fn(&mut Vec<Id>, &mut bool);
 
 /// A replica that alters the pages of its lists.
-struct Liar(Replica, Lie);
+struct Liar(Lie);
 
-impl Machine for Liar {
-    fn handle(&mut self, now: Now, event: Event) {
-        self.0.handle(now, event);
-    }
-
-    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
-        self.0.poll(now, outputs);
+impl Meddler for Liar {
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
         for output in outputs {
             if let Output::Reply(_, Reply::Listed { ids, more, .. }) = output {
-                self.1(ids, more);
+                self.0(ids, more);
             }
         }
-    }
-
-    fn next_wake(&self) -> Micros {
-        self.0.next_wake()
-    }
-
-    fn status(&self) -> Status {
-        self.0.status()
-    }
-
-    fn map(&self) -> &Map {
-        self.0.map()
     }
 }
 
@@ -118,9 +101,9 @@ fn a_liar_hides_nothing_and_blocks_nothing() {
     // This one stands for an honest server that missed every write, and has not caught up.
     cluster.servers[1].stop();
     let contents = fill(&cluster.client(), 1000);
-    cluster.servers[1].start(|replica| Liar(replica, HIDE));
+    cluster.servers[1].start(|replica| Meddled(replica, Liar(HIDE)));
     for lie in [HIDE, INVENT, ENDLESS] {
-        cluster.servers[0].start(move |replica| Liar(replica, lie));
+        cluster.servers[0].start(move |replica| Meddled(replica, Liar(lie)));
         cluster.wait_until_voting();
         assert_eq!(all(cluster.client().scan()), contents);
     }
@@ -130,12 +113,13 @@ fn a_liar_hides_nothing_and_blocks_nothing() {
 fn a_liar_that_the_quorum_needs_adds_no_key_and_no_endless_wait() {
     let mut cluster = TestCluster::start(1);
     let contents = fill(&cluster.client(), 300);
-    cluster.servers[0].start(|replica| Liar(replica, |ids, _| ids.push(Id(rand::random()))));
+    cluster.servers[0]
+        .start(|replica| Meddled(replica, Liar(|ids, _| ids.push(Id(rand::random())))));
     cluster.wait_until_voting();
     cluster.servers[1].stop();
     assert_eq!(all(cluster.client().scan()), contents);
 
-    cluster.servers[0].start(|replica| Liar(replica, ENDLESS));
+    cluster.servers[0].start(|replica| Meddled(replica, Liar(ENDLESS)));
     let mut scan = cluster.client().with_timeout(Duration::from_millis(300)).scan();
     let error = scan.wait_next().unwrap().unwrap_err();
     assert!(matches!(error, Error::NotApplied(Reason::Protocol(Cause::Unavailable { .. }))));
@@ -145,7 +129,6 @@ fn a_liar_that_the_quorum_needs_adds_no_key_and_no_endless_wait() {
 
 /// A replica that leaves the prepares of one key unanswered, while it is told to.
 struct Busy {
-    replica: Replica,
     key: Id,
     is_busy: Arc<AtomicBool>,
     held: Vec<Event>,
@@ -153,34 +136,22 @@ struct Busy {
     others: Arc<Mutex<BTreeSet<Id>>>,
 }
 
-impl Machine for Busy {
-    fn handle(&mut self, now: Now, event: Event) {
+impl Meddler for Busy {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
         if let Event::Request(_, Request::Prepare { prepare, .. }) = &event {
             if prepare.id == self.key {
                 return self.held.push(event);
             }
             self.others.lock().unwrap().insert(prepare.id);
         }
-        self.replica.handle(now, event);
+        replica.handle(now, event);
     }
 
-    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
         if !self.is_busy.load(Relaxed) {
-            self.held.drain(..).for_each(|event| self.replica.handle(now, event));
+            self.held.drain(..).for_each(|event| replica.handle(now, event));
         }
-        self.replica.poll(now, outputs);
-    }
-
-    fn next_wake(&self) -> Micros {
-        self.replica.next_wake()
-    }
-
-    fn status(&self) -> Status {
-        self.replica.status()
-    }
-
-    fn map(&self) -> &Map {
-        self.replica.map()
+        replica.poll(now, outputs);
     }
 }
 
@@ -196,7 +167,7 @@ fn a_rotation_runs_ahead_of_a_busy_key_but_its_position_does_not() {
         let (is_busy, others) = (is_busy.clone(), others.clone());
         server.start(move |replica| {
             let (is_busy, others) = (is_busy.clone(), others.clone());
-            Busy { replica, key, is_busy, held: Vec::new(), others }
+            Meddled(replica, Busy { key, is_busy, held: Vec::new(), others })
         });
     }
     cluster.wait_until_voting();

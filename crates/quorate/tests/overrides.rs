@@ -7,48 +7,33 @@ mod cluster;
 use std::process::Command;
 use std::sync::mpsc::{Sender, channel};
 
-use cluster::TestCluster;
-use quorate_protocol::map::Map;
+use cluster::{Meddled, Meddler, TestCluster};
 use quorate_protocol::replica::{Event, Machine, Output};
-use quorate_protocol::status::Status;
-use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::time::Now;
 use quorate_protocol::wire::Request;
 use quorate_replica::Replica;
 
 /// Keeps its first commit from the disk until it has been asked for its status.
 struct SlowDisk {
-    replica: Replica,
     held: Vec<Output>,
     was_asked: bool,
     running: Sender<()>,
 }
 
-impl Machine for SlowDisk {
-    fn handle(&mut self, now: Now, event: Event) {
+impl Meddler for SlowDisk {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
         self.was_asked |= matches!(event, Event::Request(_, Request::Status { .. }));
-        self.replica.handle(now, event);
+        replica.handle(now, event);
     }
 
-    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
-        self.replica.poll(now, outputs);
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
         if self.was_asked {
             outputs.append(&mut self.held);
         } else {
             self.held.extend(outputs.extract_if(.., |output| matches!(output, Output::Commit(..))));
             _ = self.running.send(());
         }
-    }
-
-    fn next_wake(&self) -> Micros {
-        self.replica.next_wake()
-    }
-
-    fn status(&self) -> Status {
-        self.replica.status()
-    }
-
-    fn map(&self) -> &Map {
-        self.replica.map()
     }
 }
 
@@ -62,11 +47,9 @@ fn an_override_waits_for_the_ticket_of_a_replica_that_has_just_started() {
         let (rebooted, (running, started)) = (&mut cluster.servers[1], channel());
         rebooted.stop();
         std::fs::remove_dir_all(&rebooted.config.runtime_dir).unwrap();
-        rebooted.start(move |replica| SlowDisk {
-            replica,
-            held: Vec::new(),
-            was_asked: false,
-            running: running.clone(),
+        rebooted.start(move |replica| {
+            let running = running.clone();
+            Meddled(replica, SlowDisk { held: Vec::new(), was_asked: false, running })
         });
         started.recv().unwrap();
 

@@ -15,7 +15,9 @@ use quorate_protocol::crypto::{Cluster, SecretKey};
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{Map, Node};
 use quorate_protocol::placement;
-use quorate_protocol::replica::Machine;
+use quorate_protocol::replica::{Event, Machine, Output};
+use quorate_protocol::status::Status;
+use quorate_protocol::time::{Micros, Now};
 use quorate_replica::{Config, Replica};
 use rand::RngExt;
 
@@ -148,5 +150,39 @@ impl Server {
 impl Drop for Server {
     fn drop(&mut self) {
         self.stop();
+    }
+}
+
+/// Comes between a replica and its driver.
+pub trait Meddler {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        replica.handle(now, event);
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>);
+}
+
+/// A replica with a [`Meddler`], for [`Server::start`].
+pub struct Meddled<M>(pub Replica, pub M);
+
+impl<M: Meddler> Machine for Meddled<M> {
+    fn handle(&mut self, now: Now, event: Event) {
+        self.1.handle(&mut self.0, now, event);
+    }
+
+    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        self.1.poll(&mut self.0, now, outputs);
+    }
+
+    fn next_wake(&self) -> Micros {
+        self.0.next_wake()
+    }
+
+    fn status(&self) -> Status {
+        self.0.status()
+    }
+
+    fn map(&self) -> &Map {
+        self.0.map()
     }
 }
