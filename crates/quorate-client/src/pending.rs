@@ -43,18 +43,28 @@ impl Updated {
 pub(crate) struct Finish<T> {
     name: Name,
     veto: Option<Veto>,
-    convert: fn(&[u8], Success) -> Result<T, Reason>,
+    /// The error if the client's thread dies.
+    orphaned: fn(Reason) -> Error,
+    convert: Convert<T>,
+}
+
+type Convert<T> = fn(&[u8], Success) -> Result<T, Reason>;
+
+impl<T> Finish<T> {
+    fn write(name: &[u8], veto: Option<Veto>, convert: Convert<T>) -> Self {
+        Self { name: Name::from_slice(name), veto, orphaned: Error::OutcomeUnknown, convert }
+    }
 }
 
 impl Finish<Option<Vec<u8>>> {
     pub(crate) fn get(name: &[u8]) -> Self {
         let convert = |name: &[u8], success: Success| envelope::into_value(name, success.found);
-        Self { name: Name::from_slice(name), veto: None, convert }
+        Self { name: Name::from_slice(name), veto: None, orphaned: Error::NotApplied, convert }
     }
 
     /// Leaves the envelope on, for a reader that knows no name.
     pub(crate) fn plaintext() -> Self {
-        Self { name: Name::new(), veto: None, convert: |_, success| Ok(success.found) }
+        Self { convert: |_, success| Ok(success.found), ..Self::get(b"") }
     }
 }
 
@@ -63,7 +73,7 @@ impl Finish<Certificate> {
         let convert = |_: &[u8], success: Success| {
             Ok(success.certificate.expect("a put succeeds only with a certificate"))
         };
-        Self { name: Name::new(), veto: None, convert }
+        Self::write(b"", None, convert)
     }
 }
 
@@ -72,7 +82,7 @@ impl Finish<Updated> {
         let convert = |name: &[u8], Success { found, certificate, .. }| {
             Ok(Updated { previous: envelope::into_value(name, found)?, certificate })
         };
-        Self { name: Name::from_slice(name), veto, convert }
+        Self::write(name, veto, convert)
     }
 }
 
@@ -82,7 +92,7 @@ impl Finish<Progress> {
             Some(draft) => Ok(Progress::Drafted(draft)),
             None => envelope::into_value(name, found).map(Progress::Done),
         };
-        Self { name: Name::from_slice(name), veto, convert }
+        Self::write(name, veto, convert)
     }
 }
 
@@ -123,9 +133,21 @@ impl<T> Future for Pending<T> {
             State::Running(receiver, finish) => (receiver, finish),
         };
         let ended = ready!(Pin::new(receiver).poll(context));
-        let success = ended.map_err(|_| Error::OutcomeUnknown(Reason::Stopped))??;
+        let success = ended.map_err(|_| (finish.orphaned)(Reason::Stopped))??;
         let veto = finish.veto.take().and_then(|veto| veto.lock().expect("never poisoned").take());
         let output = veto.map_or_else(|| (finish.convert)(&finish.name, success), Err);
         Poll::Ready(output.map_err(Error::NotApplied))
     }
+}
+
+#[test]
+fn when_the_thread_dies_only_a_write_has_an_unknown_outcome() {
+    fn orphan<T>(finish: Finish<T>) -> Option<Error> {
+        let (completion, pending) = Pending::new(finish);
+        drop(completion);
+        pending.wait().err()
+    }
+    assert_eq!(orphan(Finish::get(b"k")), Some(Error::NotApplied(Reason::Stopped)));
+    assert_eq!(orphan(Finish::put()), Some(Error::OutcomeUnknown(Reason::Stopped)));
+    assert_eq!(orphan(Finish::update(b"k", None)), Some(Error::OutcomeUnknown(Reason::Stopped)));
 }
