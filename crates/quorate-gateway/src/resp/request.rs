@@ -127,6 +127,9 @@ impl Parser {
                             count if count > MAX_WORDS => {
                                 return Ok(Some(Parsed::Refused(Excess::Words(count))));
                             }
+                            _ if size > room => {
+                                return Ok(Some(Parsed::Refused(Excess::Request(room))));
+                            }
                             _ => return Ok(Some(Parsed::Request(size))),
                         }
                     }
@@ -299,6 +302,7 @@ mod tests {
         assert_eq!(whole(b"*2\r\n$1048577\r\n"), [Ok(Err(Excess::Word(MAX_VALUE + 1)))]);
         assert_eq!(whole(b"*16386\r\n"), [Ok(Err(Excess::Words(MAX_WORDS + 1)))]);
         assert_eq!(events(b"*1\r\n$100\r\n", 1, 99), [Ok(Err(Excess::Request(99)))]);
+        assert_eq!(events(b"a b c d\nPING\n", 1, 99), [Ok(Err(Excess::Request(99))), ping()]);
     }
 
     #[test]
