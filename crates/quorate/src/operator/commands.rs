@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use quorate_client::ClientConfig;
 use quorate_client::admin::Admin;
 use quorate_client::keys::Access;
@@ -12,6 +12,7 @@ use quorate_protocol::placement;
 
 use super::change::DRAFT;
 use super::preview::describe;
+use super::server_list::check_server;
 use super::{Change, Home, Ledger, Outcome, Pace, ServerList, Signer, ledger, overrides};
 use crate::cli::Global;
 use crate::exit::Exit;
@@ -140,7 +141,11 @@ fn sign(home: &Home, path: &Path) -> anyhow::Result<()> {
              take {} to the other machine, and apply again",
             home.map_file().display(),
         );
-        // The machine that wrote the draft has no key, so it is not trusted to skip a phase.
+        // The machine that wrote the draft has no key, so it is not trusted to skip a phase, nor to
+        // put control characters in what the operator is about to read.
+        for (_, node) in draft.nodes.iter().filter(|(id, node)| map.nodes.get(id) != Some(node)) {
+            check_server(node).map_err(|rule| anyhow!("the draft has a bad server: {rule}"))?;
+        }
         let placed = placement::target(&draft);
         let listed = draft.nodes.iter().filter(|(id, _)| placed.group_with(**id).is_some());
         let listed: Vec<_> = listed.map(|(_, node)| node.clone()).collect();

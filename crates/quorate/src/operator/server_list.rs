@@ -89,13 +89,33 @@ impl ServerList {
     }
 }
 
-fn checked<'de, D: Deserializer<'de>>(
-    input: D,
-    is_valid: fn(&str) -> bool,
-    rule: &str,
-) -> Result<String, D::Error> {
-    let text = String::deserialize(input)?.trim().to_owned();
-    if is_valid(&text) { Ok(text) } else { Err(D::Error::custom(rule)) }
+/// What a field must satisfy, and how to say so.
+struct Rule(fn(&str) -> bool, &'static str);
+
+const NAME: Rule = Rule(
+    |text| is_word(text) && text.len() <= 64,
+    "a name is 1 to 64 letters, digits, dots, hyphens and underscores",
+);
+const PROVIDER: Rule = Rule(
+    |text| (1..=64).contains(&text.len()) && !text.contains(char::is_control),
+    "a provider is 1 to 64 bytes of printable text",
+);
+const ADDRESS: Rule = Rule(is_address, "an address is HOST:PORT, with an IPv6 host in brackets");
+
+impl Rule {
+    fn check(&self, text: &str) -> Result<(), &'static str> {
+        if self.0(text) { Ok(()) } else { Err(self.1) }
+    }
+
+    fn read<'de, D: Deserializer<'de>>(&self, input: D) -> Result<String, D::Error> {
+        let text = String::deserialize(input)?.trim().to_owned();
+        self.check(&text).map(|()| text).map_err(D::Error::custom)
+    }
+}
+
+/// Holds a server that came from elsewhere to the rules of the list.
+pub(super) fn check_server(node: &Node) -> Result<(), &'static str> {
+    NAME.check(&node.name).and(PROVIDER.check(&node.provider)).and(ADDRESS.check(&node.address))
 }
 
 fn is_word(text: &str) -> bool {
@@ -103,26 +123,25 @@ fn is_word(text: &str) -> bool {
         && text.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c))
 }
 
+fn is_address(text: &str) -> bool {
+    text.rsplit_once(':').is_some_and(|(host, port)| {
+        let bracketed = host.strip_prefix('[').and_then(|host| host.strip_suffix(']'));
+        let is_host = is_word(host) && host.len() <= 253;
+        port.parse::<NonZeroU16>().is_ok()
+            && bracketed.map_or(is_host, |ip| ip.parse::<Ipv6Addr>().is_ok())
+    })
+}
+
 fn name<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
-    let rule = "a name is 1 to 64 letters, digits, dots, hyphens and underscores";
-    checked(input, |text| is_word(text) && text.len() <= 64, rule)
+    NAME.read(input)
 }
 
 fn provider<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
-    let is_valid = |text: &str| (1..=64).contains(&text.len()) && !text.contains(char::is_control);
-    checked(input, is_valid, "a provider is 1 to 64 bytes of printable text")
+    PROVIDER.read(input)
 }
 
 fn address<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
-    let is_valid = |text: &str| {
-        text.rsplit_once(':').is_some_and(|(host, port)| {
-            let bracketed = host.strip_prefix('[').and_then(|host| host.strip_suffix(']'));
-            let is_host = is_word(host) && host.len() <= 253;
-            port.parse::<NonZeroU16>().is_ok()
-                && bracketed.map_or(is_host, |ip| ip.parse::<Ipv6Addr>().is_ok())
-        })
-    };
-    checked(input, is_valid, "an address is HOST:PORT, with an IPv6 host in brackets")
+    ADDRESS.read(input)
 }
 
 fn key<'de, D: Deserializer<'de>>(input: D) -> Result<PublicKey, D::Error> {

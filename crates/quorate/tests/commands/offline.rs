@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use quorate_protocol::map::{MapBody, Phase};
+use quorate_protocol::map::{MapBody, Node, Phase};
 use quorate_protocol::placement;
 use tempfile::TempDir;
 
@@ -97,4 +97,23 @@ fn signing_refuses_a_second_map_for_an_epoch_and_a_skipped_phase() {
     sign(&keep(1)).fails(2, "the last map signed here is of epoch 2");
     quorate_files::write_map(&dir.path().join("cluster.map"), &map).unwrap();
     sign(&keep(1)).fails(2, "the last map signed here is of epoch 2");
+}
+
+/// The operator judges a draft by what `sign` prints, and the draft's machine is not trusted.
+#[test]
+fn signing_refuses_a_draft_whose_text_could_rewrite_the_terminal() {
+    let (dir, _) = directory(1, 4, 4);
+    run(dir.path(), "cluster create").ok();
+    let map = quorate_files::read_map(&dir.path().join("cluster.map")).unwrap();
+    let fields: [fn(&mut Node) -> &mut String; 3] =
+        [|node| &mut node.name, |node| &mut node.provider, |node| &mut node.address];
+    for field in fields {
+        let mut servers = placement::servers(&map);
+        field(&mut servers[0]).insert_str(0, "\x1b[2J\n");
+        let draft = placement::revise(&map, &servers).unwrap().unwrap();
+        quorate_files::write_public(&dir.path().join("draft"), "map-draft", &draft).unwrap();
+        let ran = run(dir.path(), "cluster sign draft");
+        ran.fails(2, "the draft has a bad server");
+        assert!(ran.stdout.is_empty() && !ran.stderr.contains('\x1b'), "{ran:?}");
+    }
 }
