@@ -80,11 +80,13 @@ impl ClientConfig {
 
     /// The settings that are not files to read.
     pub fn options(&self) -> Options {
+        // The cache is replaced by a rename, which would destroy a device such as `/dev/null`.
+        let is_replaceable = |path: &PathBuf| path.is_file() || !path.exists();
         Options {
             timeout: self.timeout_ms.map_or(DEFAULT_TIMEOUT, |ms| Duration::from_millis(ms.get())),
             waits_in_line: self.timeout_ms.is_none(),
             tuning: self.tuning,
-            map_cache_file: self.map_cache_file.clone(),
+            map_cache_file: self.map_cache_file.clone().filter(is_replaceable),
             certificate_log: self.certificate_log.clone(),
         }
     }

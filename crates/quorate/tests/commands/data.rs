@@ -1,6 +1,8 @@
 //! Reads, writes, certificates and credentials.
 
 use std::fs;
+use std::os::unix::fs::{FileTypeExt, symlink};
+use std::os::unix::net::UnixListener;
 
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::map::SignedMap;
@@ -66,6 +68,39 @@ fn a_certificate_is_checked_offline_against_any_map_of_its_cluster() {
     fs::copy(dev.path("cluster/operator/servers.toml"), dev.path("other/servers.toml")).unwrap();
     dev.run("cluster create --dir other --key cluster/operator/operator.key").ok();
     assert!(dev.run("verify first --map other/cluster.map").exits(1).contains("another cluster"));
+}
+
+/// As root, replacing `/dev/null` or `/dev/stdout` would succeed.
+#[test]
+fn output_files_replace_no_device_or_link_to_one() {
+    let dev = Dev::start("--gateways 0");
+    let (socket, link) = (dev.path("socket"), dev.path("link"));
+    drop(UnixListener::bind(&socket).unwrap());
+    fs::write(dev.path("empty"), "").unwrap();
+    symlink("empty", &link).unwrap();
+    for path in ["socket", "link"] {
+        dev.run(&format!("put k v --certificate {path}")).fails(4, "is saved");
+    }
+    assert!(link.is_symlink());
+    for _ in 0..2 {
+        dev.run("put k v --certificate empty").ok();
+    }
+
+    let config = "map_file = 'cluster/operator/maps/000001.map'\nmap_cache_file = 'socket'\n\
+                  credential_file = 'cluster/client/dev.credential'";
+    fs::write(dev.path("old.toml"), config).unwrap();
+    dev.run("dev replace node-0 --dir cluster").ok();
+    assert_eq!(dev.run("--config old.toml get k").ok(), "v");
+    assert!(socket.metadata().unwrap().file_type().is_socket());
+}
+
+#[test]
+fn an_audit_makes_its_directory_before_it_has_a_proof_to_lose() {
+    let dev = Dev::start("--gateways 0");
+    fs::write(dev.path("log"), "").unwrap();
+    dev.run("audit --log log --proofs new/proofs").ok();
+    assert!(dev.path("new/proofs").is_dir());
+    dev.run("audit --log log --proofs log").fails(2, "can't create");
 }
 
 #[test]
