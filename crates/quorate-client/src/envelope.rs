@@ -4,6 +4,7 @@
 //! delete is as long as a write of an empty value, so servers can't tell the two apart.
 
 use crate::error::Reason;
+use crate::{MAX_NAME, MAX_VALUE};
 
 const FORMAT: u8 = 1;
 const TRAILER: usize = 4;
@@ -28,6 +29,7 @@ impl<'a> Envelope<'a> {
         let name_length = u16::from_le_bytes([low, high]).into();
         let (value, name) = body.split_at(body.len().checked_sub(name_length)?);
         match (format, deleted, value) {
+            _ if name.len() > MAX_NAME || value.len() > MAX_VALUE => None,
             (FORMAT, 0, _) => Some(Self { name, value: Some(value) }),
             (FORMAT, 1, []) => Some(Self { name, value: None }),
             _ => None,
@@ -67,6 +69,17 @@ mod tests {
         assert_eq!(deleted.encode().len(), empty.encode().len());
         assert_eq!(into_value(b"k", Some(deleted.encode())), Ok(None));
         assert_eq!(into_value(b"k", Some(empty.encode())), Ok(Some(vec![])));
+    }
+
+    /// A backup that held one could not be restored past it.
+    #[test]
+    fn what_no_client_may_write_is_not_read() {
+        let reads = |name, value| {
+            let (name, value) = (vec![0; name], vec![0; value]);
+            Envelope::decode(&Envelope { name: &name, value: Some(&value) }.encode()).is_some()
+        };
+        assert!(reads(MAX_NAME, MAX_VALUE));
+        assert!(!reads(MAX_NAME + 1, 0) && !reads(0, MAX_VALUE + 1));
     }
 
     #[test]

@@ -60,6 +60,13 @@ pub enum Reason {
     Stopped,
 }
 
+impl Reason {
+    /// Whether a writer of the namespace stored something that no client would have.
+    pub fn is_unreadable_record(&self) -> bool {
+        matches!(self, Self::Malformed | Self::Protocol(Cause::Undecryptable(_)))
+    }
+}
+
 impl From<std::io::Error> for Reason {
     fn from(error: std::io::Error) -> Self {
         Self::System(error.to_string())

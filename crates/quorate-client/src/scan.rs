@@ -117,6 +117,8 @@ pub struct Scan {
     group: Option<Group>,
     /// Whether it carries each key into the current generation, instead of only reading it.
     carries: bool,
+    /// Present if it leaves out unreadable records.
+    skipped: Option<u64>,
 }
 
 type Plaintext = Option<Vec<u8>>;
@@ -151,8 +153,8 @@ enum Step {
 
 impl Scan {
     pub(crate) fn new(client: Client, position: ScanPosition) -> Self {
-        let largest = crate::MAX_VALUE;
-        Self { client, position, max_ids: DEFAULT_MAX_IDS, largest, group: None, carries: false }
+        let (max_ids, largest) = (DEFAULT_MAX_IDS, crate::MAX_VALUE);
+        Self { client, position, max_ids, largest, group: None, carries: false, skipped: None }
     }
 
     pub(crate) fn carrying(self) -> Self {
@@ -163,6 +165,17 @@ impl Scan {
     /// group's ids go to unnamed files in [`std::env::temp_dir`].
     pub fn max_ids(self, max_ids: usize) -> Self {
         Self { max_ids, ..self }
+    }
+
+    /// Leaves out [unreadable records](Reason::is_unreadable_record), such as a thief may have
+    /// written. Otherwise each is an error that the scan never gets past.
+    pub fn skip_unreadable(self) -> Self {
+        Self { skipped: Some(self.skipped()), ..self }
+    }
+
+    /// How many records [`Scan::skip_unreadable`] has left out.
+    pub fn skipped(&self) -> u64 {
+        self.skipped.unwrap_or(0)
     }
 
     /// The position just after the last entry that it gave.
@@ -216,7 +229,12 @@ impl Scan {
             let (client, carries) = (&self.client, self.carries);
             match ready!(group.poll_step(&mut self.largest, carries, context)) {
                 Step::Read(id, read) => {
-                    let entry = read.and_then(|read| entry(client, id, read, carries));
+                    let mut entry = read.and_then(|read| entry(client, id, read, carries));
+                    if let (Err(error), Some(skipped)) = (&entry, &mut self.skipped)
+                        && error.reason().is_unreadable_record()
+                    {
+                        (entry, *skipped) = (Ok(None), *skipped + 1);
+                    }
                     let entry = entry.inspect_err(|_| {
                         group.running.clear();
                         group.finished.clear();

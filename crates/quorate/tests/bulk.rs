@@ -11,6 +11,8 @@ use std::path::Path;
 use std::process::{Command, Output};
 
 use cluster::TestCluster;
+use futures_executor::block_on;
+use quorate_client::errand::Progress;
 use quorate_client::{MAX_NAME, MAX_VALUE};
 use quorate_protocol::map::GroupId;
 
@@ -115,6 +117,47 @@ fn an_interrupted_export_resumes_and_imports_elsewhere() {
 }
 
 #[test]
+fn an_export_takes_no_file_that_it_did_not_make() {
+    let cluster = TestCluster::start(1);
+    let here = cluster.dir.path();
+    fs::write(here.join("mine.partial"), "mine").unwrap();
+    std::os::unix::fs::symlink("elsewhere", here.join("link.partial")).unwrap();
+    for _ in 0..2 {
+        fails(quorate(&cluster, here, "export mine"), "never overwrites");
+        fails(quorate(&cluster, here, "export link"), "never overwrites");
+    }
+    assert_eq!(fs::read(here.join("mine.partial")).unwrap(), b"mine");
+    assert!(!here.join("elsewhere").exists());
+}
+
+#[test]
+fn a_writers_rubbish_does_not_keep_the_other_keys_from_being_copied() {
+    let cluster = TestCluster::start(1);
+    let (count, client, here) = (fill(&cluster).len(), cluster.client(), cluster.dir.path());
+    // A ciphertext opens only under the key that it was made for.
+    let Ok(Progress::Drafted(draft)) = block_on(client.draft_put("a", Some(b"b"))) else {
+        panic!("no draft")
+    };
+    block_on(client.finish_put(b"rubbish", *draft)).unwrap();
+    cluster.owner.save(&here.join("owner")).unwrap();
+    succeeds(quorate(&cluster, here, "backup-key key"));
+
+    // Before a rotation it does not decrypt, and after one it holds no name.
+    for round in 0..2 {
+        let files = [format!("export e{round}"), format!("backup b{round} --recipient key.pub")];
+        for command in ["list", "export -", &files[0], &files[1]] {
+            fails(quorate(&cluster, here, command), "--skip-unreadable");
+            let output = quorate(&cluster, here, &format!("{command} --skip-unreadable"));
+            let printed = output.stdout.iter().filter(|&&byte| byte == b'\n').count();
+            let said = succeeds(output);
+            assert!(said.contains("Left out 1 unreadable record."), "{command}");
+            assert!(printed == count || said.contains(&format!("{count} keys")), "{command}");
+        }
+        succeeds(quorate(&cluster, here, "namespace rotate --owner owner --keep app.credential"));
+    }
+}
+
+#[test]
 fn import_takes_files_as_people_save_them_and_resumes_after_a_mistake() {
     let cluster = TestCluster::start(1);
     let (client, here) = (cluster.client(), cluster.dir.path());
@@ -188,6 +231,12 @@ fn an_interrupted_backup_resumes_and_restores_into_a_new_cluster() {
     let pasted = quorate(&new, here, &format!("restore b --identity {}", secret.trim()));
     assert!(!String::from_utf8_lossy(&pasted.stderr).contains(secret.trim()));
     fails(pasted, "not the key");
+    let utf16 =
+        format!("\u{feff}{secret}").encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>();
+    fs::write(here.join("utf16"), utf16).unwrap();
+    fails(quorate(&new, here, "restore b --identity utf16"), "not UTF-8");
+    fs::write(here.join("key"), format!("\u{feff}# saved on Windows\r\n{}", secret.trim()))
+        .unwrap();
     let second = here.join("b/part-000002.age");
     let intact = fs::read(&second).unwrap();
     fs::copy(here.join("b/part-000001.age"), &second).unwrap();

@@ -19,6 +19,7 @@ use zeroize::Zeroizing;
 
 use super::checkpoint::Checkpoint;
 use super::lines::MAX_LINE;
+use super::source::Reading;
 use super::{Progress, lines, report};
 use crate::output::note;
 
@@ -27,7 +28,7 @@ pub(super) const MANIFEST: &str = "manifest.age";
 /// A part ends once it is this long, or this old.
 const PART_BYTES: usize = 32 << 20;
 const PART_TIME: Duration = Duration::from_secs(30);
-/// Longer than any part, manifest or key file.
+/// Longer than any part or manifest.
 const MAX_FILE: usize = 2 * PART_BYTES;
 
 #[derive(Serialize, Deserialize)]
@@ -59,9 +60,8 @@ pub(super) fn read_key_line(path: &Path) -> Result<String> {
     // An error would quote the path, and so log the secret.
     let is_key = ["AGE-SECRET-KEY-", "age1"].iter().any(|k| path.to_string_lossy().starts_with(k));
     ensure!(!is_key || path.exists(), "give the path of a file that holds the key, not the key");
-    let bytes = read_file(path)?;
-    let text = String::from_utf8_lossy(&bytes);
-    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+    let text = quorate_files::read_text(path)?;
+    let lines = text.lines().map(str::trim);
     let keys: Vec<&str> = lines.filter(|line| !line.is_empty() && !line.starts_with('#')).collect();
     ensure!(keys.len() == 1, "{path:?} must hold exactly one age key");
     Ok(keys[0].to_owned())
@@ -95,6 +95,8 @@ pub(crate) struct Backup {
     /// A file with the age public key to encrypt to, such as `quorate backup-key` makes
     #[arg(long)]
     recipient: PathBuf,
+    #[command(flatten)]
+    reading: Reading,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -129,7 +131,8 @@ impl Backup {
         ensure!(state.recipient == key, "the backup in {directory:?} was begun with another key");
         checkpoint.save(&state)?;
 
-        let (mut scan, progress) = (client.scan_from(state.position.clone()), Progress::new());
+        let (mut scan, progress) =
+            (self.reading.start(client, state.position.clone()), Progress::new());
         let (mut ended, mut keys) = (None, state.keys);
         let mut save = |(part, position, keys): (Vec<u8>, ScanPosition, u64)| {
             if !part.is_empty() {
@@ -146,13 +149,13 @@ impl Backup {
             while ended.is_none() {
                 let (mut part, begun) = (Vec::with_capacity(PART_BYTES + MAX_LINE), Instant::now());
                 while ended.is_none() && part.len() < PART_BYTES && begun.elapsed() < PART_TIME {
-                    match scan.wait_next() {
-                        Some(Ok(Entry { name, value })) => {
+                    match scan.next() {
+                        Ok(Some(Entry { name, value })) => {
                             part.extend(lines::encode(name, Some(value)));
                             progress.update(keys, || scan.position().progress());
                             keys += 1;
                         }
-                        other => ended = Some(other.transpose()),
+                        other => ended = Some(other),
                     }
                 }
                 if writer.send((part, scan.position(), keys)).is_err() {

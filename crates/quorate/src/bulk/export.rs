@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::{Client, Entry, ScanPosition};
 
 use super::checkpoint::Checkpoint;
+use super::source::{Reading, Source};
 use super::{Progress, lines, report};
 
 /// Print the name of every key, in no useful order
@@ -19,11 +20,14 @@ pub(crate) struct List {
     /// Print only names that start with this. Servers don't know names, so every key is still read
     #[arg(long, default_value = "", hide_default_value = true)]
     prefix: OsString,
+    #[command(flatten)]
+    reading: Reading,
 }
 
 impl List {
     pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
-        print(client, |Entry { name, .. }| match name.starts_with(self.prefix.as_encoded_bytes()) {
+        let scan = self.reading.start(client, ScanPosition::default());
+        print(scan, |Entry { name, .. }| match name.starts_with(self.prefix.as_encoded_bytes()) {
             false => Vec::new(),
             true if json => lines::encode(name, None),
             true => escaped_line(&name),
@@ -50,10 +54,10 @@ fn escaped_line(name: &[u8]) -> Vec<u8> {
     line
 }
 
-fn print(client: &Client, format: impl Fn(Entry) -> Vec<u8>) -> Result<()> {
-    let (mut scan, mut output) = (client.scan(), BufWriter::new(std::io::stdout().lock()));
-    while let Some(entry) = scan.wait_next() {
-        output.write_all(&format(entry?))?;
+fn print(mut scan: Source, format: impl Fn(Entry) -> Vec<u8>) -> Result<()> {
+    let mut output = BufWriter::new(std::io::stdout().lock());
+    while let Some(entry) = scan.next()? {
+        output.write_all(&format(entry))?;
     }
     Ok(output.flush()?)
 }
@@ -63,6 +67,8 @@ fn print(client: &Client, format: impl Fn(Entry) -> Vec<u8>) -> Result<()> {
 pub(crate) struct Export {
     /// The file to create, or - for standard output
     file: PathBuf,
+    #[command(flatten)]
+    reading: Reading,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -75,23 +81,30 @@ struct State {
 
 impl Export {
     pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
-        let Self { file } = self;
+        let Self { file, reading } = self;
         if file == Path::new("-") {
-            return print(client, |entry| lines::encode(entry.name, Some(entry.value)));
+            let scan = reading.start(client, ScanPosition::default());
+            return print(scan, |entry| lines::encode(entry.name, Some(entry.value)));
         }
-        ensure!(!file.exists(), "{file:?} exists, and an export never overwrites");
+        ensure_absent(&file)?;
         let partial = file.with_added_extension("partial");
         let checkpoint = file.with_added_extension("checkpoint");
         let mut checkpoint = Checkpoint::new(checkpoint, "export-checkpoint", client);
-        let State { position, length, mut keys } = checkpoint.load()?.unwrap_or_default();
+        let saved = checkpoint.load()?;
+        if saved.is_none() {
+            // The checkpoint comes first, so a partial file without one is somebody else's.
+            ensure_absent(&partial)?;
+            checkpoint.save(&State::default()).with_context(|| format!("can't create {file:?}"))?;
+        }
+        let State { position, length, mut keys } = saved.unwrap_or_default();
         let mut output = BufWriter::new(reopen(&partial, length)?);
 
-        let (mut scan, progress) = (client.scan_from(position), Progress::new());
+        let (mut scan, progress) = (reading.start(client, position), Progress::new());
         let unwritable = || format!("can't write {partial:?}");
         let ended = loop {
-            let Entry { name, value } = match scan.wait_next() {
-                Some(Ok(entry)) => entry,
-                ended => break ended.transpose(),
+            let Entry { name, value } = match scan.next() {
+                Ok(Some(entry)) => entry,
+                ended => break ended,
             };
             output.write_all(&lines::encode(name, Some(value))).with_context(unwritable)?;
             progress.update(keys, || scan.position().progress());
@@ -110,6 +123,11 @@ impl Export {
         checkpoint.remove()?;
         report(json, keys, format_args!("Exported {keys} keys to {file:?}."))
     }
+}
+
+fn ensure_absent(path: &Path) -> Result<()> {
+    ensure!(path.symlink_metadata().is_err(), "{path:?} exists, and an export never overwrites");
+    Ok(())
 }
 
 /// Opens the partial file, and drops what the last checkpoint does not cover.

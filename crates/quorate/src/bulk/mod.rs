@@ -6,6 +6,7 @@ mod export;
 mod import;
 mod lines;
 mod restore;
+mod source;
 
 use std::fmt::Display;
 use std::time::Duration;
