@@ -91,6 +91,13 @@ pub struct Node {
     pub key: PublicKey,
 }
 
+impl Node {
+    /// Whether a session to `other` is one to this server too. Its name and provider may differ.
+    pub fn is_reached_like(&self, other: &Self) -> bool {
+        (&self.address, self.key) == (&other.address, other.key)
+    }
+}
+
 /// Who holds what.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Layout {

@@ -175,8 +175,8 @@ pub enum Event {
 /// What a client asks of its driver.
 #[derive(Debug)]
 pub enum Output {
-    /// Keep a session open to this replica, dialling again whenever it ends. Asked again, for a
-    /// new address, it ends the old session first.
+    /// Keep a session open to this replica, dialling again whenever it ends. It is asked again only
+    /// for a new address or key, and then ends the old session first.
     Connect(NodeId, Node),
     /// Stop doing so.
     Disconnect(NodeId),

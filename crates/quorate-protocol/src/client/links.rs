@@ -287,7 +287,8 @@ impl Links {
         self.places.clear();
         for group in dialled {
             self.add_group(group, |node| {
-                old.remove(&node).filter(|_| old_map.nodes.get(&node) == map.nodes.get(&node))
+                let link = old.remove(&node)?;
+                old_map.nodes[&node].is_reached_like(&map.nodes[&node]).then_some(link)
             });
             map.layout.members(group).iter().for_each(|&node| self.take_in(node));
             self.review(group);

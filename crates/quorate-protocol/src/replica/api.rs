@@ -114,8 +114,8 @@ pub enum Output {
     Reply(SessionId, Reply),
     /// End this session, after sending what came before.
     Close(SessionId),
-    /// Keep a session open to this peer, dialling again whenever it ends. Asked again, for a new
-    /// address, it ends the old session first.
+    /// Keep a session open to this peer, dialling again whenever it ends. It is asked again only
+    /// for a new address or key, and then ends the old session first.
     Connect(NodeId, Node),
     /// Stop doing so.
     Disconnect(NodeId),

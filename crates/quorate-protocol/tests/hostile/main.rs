@@ -9,6 +9,7 @@ mod group;
 mod lines;
 mod namespaces;
 mod operator;
+mod renames;
 mod repair;
 mod revocations;
 mod rotations;
