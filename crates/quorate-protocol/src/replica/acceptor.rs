@@ -63,7 +63,8 @@ pub(super) struct Acceptor {
     pub(super) mail: Mail,
 }
 
-fn weight(proposal: &Proposal) -> usize {
+/// About how much memory it takes.
+pub(super) fn weight(proposal: &Proposal) -> usize {
     proposal.ciphertext.len() + 2 * size_of::<Proposal>()
 }
 

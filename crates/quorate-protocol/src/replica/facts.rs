@@ -74,10 +74,14 @@ impl<S: Storage> Replica<S> {
             self.remember_writer(writer);
         }
         let topic = fact.topic();
-        self.staging.note(self.now.steady, Name::Fact(topic).set(&fact));
-        if let Fact::Ceiling(Signed { body, .. }) = &fact {
-            self.staging.wait(Waiter::Ceiling(body.namespace, body.time));
+        // These two can be raised without end, so a full disk is owed only the last of each.
+        if self.staging.is_disk_full() && matches!(topic, Topic::Ceiling(_) | Topic::Incarnation(_))
+        {
+            self.unstaged.insert(topic);
         } else {
+            self.stage_fact(&fact);
+        }
+        if topic.is_lasting() {
             self.lasting_digest = None;
         }
         if let Fact::Rotation(decree) = &fact {
@@ -87,6 +91,22 @@ impl<S: Storage> Replica<S> {
         if let Topic::Revoked(holder) = topic {
             self.staging.hurry();
             self.sessions.revoke(holder);
+        }
+    }
+
+    fn stage_fact(&mut self, fact: &Fact) {
+        self.staging.note(self.now.steady, Name::Fact(fact.topic()).set(fact));
+        if let Fact::Ceiling(Signed { body, .. }) = fact {
+            self.staging.wait(Waiter::Ceiling(body.namespace, body.time));
+        }
+    }
+
+    /// Stages what it learned while the disk was full. Call it before any request can wait again.
+    pub(super) fn stage_late_facts(&mut self) {
+        while let Some(topic) = self.unstaged.pop_first() {
+            if let Some(fact) = self.facts.get(&topic).cloned() {
+                self.stage_fact(&fact);
+            }
         }
     }
 

@@ -43,7 +43,7 @@ mod supply;
 mod testimony;
 mod writes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
@@ -74,6 +74,10 @@ use state::{Identity, Name, Notes, State};
 use supply::Supply;
 use writes::Unchecked;
 
+/// Replies are built before the network can push back, and a line or a commit may release any
+/// number at once. Past this many bytes of values in a turn, those that may carry one are refused.
+const TURN_VALUE_BYTES: u64 = 256 << 20;
+
 /// Why a request got no answer.
 #[derive(Debug, thiserror::Error)]
 enum Setback {
@@ -103,6 +107,8 @@ pub struct Replica<S> {
     sources: Vec<Vec<NodeId>>,
     /// All but proposals, which the acceptor has, and its own incarnation.
     facts: BTreeMap<Topic, Fact>,
+    /// Those of them that it has put off staging, since the disk is full.
+    unstaged: BTreeSet<Topic>,
     lasting_digest: Option<Digest>,
     closures: BTreeMap<Namespace, rotations::Closure>,
     verifier: Verifier,
@@ -112,7 +118,7 @@ pub struct Replica<S> {
     inbound: Inbound,
     cold: Cold,
     lists: list::Lists,
-    /// The total length of the ciphertexts that it has shown.
+    /// The bytes of records and proposals that it has shown in this turn.
     value_bytes: u64,
     unchecked: Vec<Unchecked>,
     unchecked_bytes: usize,
@@ -184,6 +190,7 @@ impl<S: Storage> Replica<S> {
             kept: state.kept(),
             sources: Vec::new(),
             facts: BTreeMap::new(),
+            unstaged: BTreeSet::new(),
             lasting_digest: None,
             closures: BTreeMap::new(),
             verifier: Verifier::new(state.map.cluster, seed),
@@ -266,6 +273,11 @@ impl<S: Storage> Replica<S> {
         }
     }
 
+    /// Whether this turn has room for a reply that may carry a value.
+    fn check_reply_room(&self) -> Outcome {
+        if self.value_bytes < TURN_VALUE_BYTES { Ok(()) } else { Err(Refusal::Overloaded.into()) }
+    }
+
     /// Tells a session of a setback to its request.
     fn conclude(&mut self, session: SessionId, request: RequestId, outcome: Outcome) {
         match outcome {
@@ -291,6 +303,7 @@ impl<S: Storage> Replica<S> {
     /// Acts on a commit that is durable and marked.
     fn landed(&mut self, stage: Stage) {
         self.counters.commits += 1;
+        self.stage_late_facts();
         self.inbound.landed();
         self.acceptor.expire(self.now.steady, self.tuning.proposal_memory);
         self.marked_feed_end = self.flying_feed_end;
@@ -310,7 +323,8 @@ impl<S: Storage> Replica<S> {
                     self.sessions.reply(session, Reply::Done { request })
                 }
                 Waiter::WriteBack { session, request, key, stamp } => {
-                    let outcome = self.confirm_write_back(session, request, key, stamp);
+                    let outcome = (self.check_reply_room())
+                        .and_then(|()| self.confirm_write_back(session, request, key, stamp));
                     self.conclude(session, request, outcome);
                 }
                 Waiter::Promise(suitor) => {
@@ -415,6 +429,7 @@ impl<S: Storage> Machine for Replica<S> {
             self.sessions.outputs.truncate(1);
         }
         self.sessions.end_turn();
+        self.value_bytes = 0;
         outputs.append(&mut self.sessions.outputs);
     }
 

@@ -1,5 +1,6 @@
 //! Ties the acceptor to sessions, records and the disk.
 
+use super::acceptor::weight;
 use super::line::{Suitor, Verdict};
 use super::staging::Waiter;
 use super::state::Name;
@@ -91,9 +92,11 @@ impl<S: Storage> Replica<S> {
             self.staging.wait(Waiter::Promise(suitor));
             return Ok(());
         }
+        self.check_reply_room()?;
         let answer = self.answer(session, &key, prepare.want)?;
         let proposals = self.acceptor.proposals(key, prepare.pursuit);
         for proposal in &proposals {
+            self.value_bytes += weight(proposal) as u64;
             self.sessions.introduce(session, proposal.writer(), &self.verifier);
         }
         let forgotten = match prepare.pursuit {

@@ -119,6 +119,7 @@ impl<S: Storage> Replica<S> {
                 Ok(())
             }
             Request::WriteBack { request, record } if record.key.namespace == namespace => {
+                self.check_reply_room()?;
                 self.write_back(session, request, *record)
             }
             Request::Probe { request, id, height } if writes => {

@@ -18,7 +18,7 @@ use quorate_protocol::placement::first_map;
 use quorate_protocol::proposal::{Ballot, Bid, Ceiling, Proposal};
 use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Proof, Record, Version};
 use quorate_protocol::replica::{self, Disk, Event, Machine, Output, Replica, SessionId, Tuning};
-use quorate_protocol::storage::{Commit, Damaged, FeedPage, Note, Position, Storage};
+use quorate_protocol::storage::{Commit, Damaged, DiskFull, FeedPage, Note, Position, Storage};
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -135,6 +135,10 @@ pub struct Group {
     pub commit_time: Micros,
     /// The most bytes of ciphertext that one commit has had.
     pub largest_commit: usize,
+    /// The most notes that one commit has had.
+    pub most_notes: usize,
+    /// Whether member 0's disk is full.
+    pub is_full: bool,
     tuning: Tuning,
     in_flight: BTreeMap<(Micros, u64), (usize, Event)>,
     serial: u64,
@@ -168,6 +172,8 @@ impl Group {
             script: Box::new(|_, _, _| MILLISECOND),
             commit_time: 0,
             largest_commit: 0,
+            most_notes: 0,
+            is_full: false,
             tuning,
             in_flight: BTreeMap::new(),
             serial: FIRST_CALLER,
@@ -279,7 +285,11 @@ impl Group {
             }
             Output::Connect(to, _) => self.dial(from, self.member(to)),
             Output::Close(session) => self.closed.push(session),
+            Output::Commit(..) if self.is_full && from == 0 => {
+                self.tell(from, Event::Committed(Err(DiskFull)));
+            }
             Output::Commit(commit, _) => {
+                self.most_notes = self.most_notes.max(commit.notes.len());
                 let bytes = commit.records.iter().map(|held| held.record.ciphertext.len()).sum();
                 self.largest_commit = self.largest_commit.max(bytes);
                 self.disks[from].commit(commit);

@@ -7,6 +7,7 @@ mod cold;
 mod floods;
 mod group;
 mod lines;
+mod memory;
 mod namespaces;
 mod operator;
 mod renames;
