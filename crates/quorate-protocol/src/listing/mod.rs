@@ -13,11 +13,12 @@ mod tests;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crate::allowance::Allowance;
 use crate::client::{Cause, Event, Obstacle};
 use crate::credential::Credential;
 use crate::fact::Fact;
 use crate::incarnation::{Condition, Incarnations, Standing};
-use crate::map::{GroupId, Map, NodeId, SlotSet, slot};
+use crate::map::{GroupId, Map, MapError, NodeId, SlotSet, slot};
 use crate::record::Id;
 use crate::rotation::Decree;
 use crate::time::{MILLISECOND, Micros};
@@ -82,6 +83,9 @@ pub enum Ending {
 struct Member {
     bit: Witnesses,
     standing: Option<Arc<Standing>>,
+    allowance: Allowance,
+    /// A standing that came past the allowance. No list counts until it is taken in.
+    postponed: Option<Arc<Standing>>,
     /// How many ids it has sent, in abandoned lists too.
     sent: u64,
     state: State,
@@ -101,6 +105,12 @@ enum State {
 }
 
 impl Member {
+    fn new(now: Micros, bit: Witnesses) -> Self {
+        let (standing, allowance, postponed, obstacle) = Default::default();
+        let state = State::Start(now);
+        Self { bit, standing, allowance, postponed, sent: 0, state, heard: now, obstacle }
+    }
+
     /// Whether it would be asked for a page, had it not sent so many ids.
     fn is_held(&self, limit: u64) -> bool {
         self.sent > limit && matches!(self.state, State::Start(_) | State::Continue)
@@ -134,8 +144,7 @@ impl Listing {
     pub fn new(now: Micros, map: Map, pass: Pass) -> Self {
         let group = map.layout.slots[pass.first];
         let member = |(place, &node): (u32, &NodeId)| {
-            let (bit, state) = (Witnesses::rotate_left(1, place), State::Start(now));
-            (node, Member { bit, standing: None, sent: 0, state, heard: now, obstacle: None })
+            (node, Member::new(now, Witnesses::rotate_left(1, place)))
         };
         Self {
             members: (0..).zip(map.layout.members(group)).map(member).collect(),
@@ -180,28 +189,19 @@ impl Listing {
                 if !matches!(member.obstacle, Some(Obstacle::Denied(_))) {
                     member.obstacle = Some(Obstacle::Unreachable(why));
                 }
-                (member.standing, member.state) = (None, State::Start(now));
+                (member.standing, member.postponed, member.state) = (None, None, State::Start(now));
             }
             Event::Reply(_, Reply::Denied(why)) => member.obstacle = Some(Obstacle::Denied(why)),
-            Event::Reply(_, Reply::Map(map)) if self.newer.is_none() => {
-                self.newer = self.map.advance(map).ok().filter(|m| m.epoch() > self.map.epoch());
+            Event::Reply(_, Reply::Map(map))
+                if self.newer.is_none() && !member.allowance.is_forging(now) =>
+            {
+                match self.map.advance(map) {
+                    Ok(map) => self.newer = Some(map),
+                    Err(MapError::Old(_)) => {}
+                    Err(_) => member.allowance.forged(now),
+                }
             }
-            Event::Reply(_, Reply::Standing(standing)) => {
-                for claimed in standing.incarnations.iter().take(self.map.most_mates()) {
-                    self.incarnations.learn(&self.map, claimed);
-                }
-                let life = |s: &Standing| (s.epoch, s.condition, s.incarnation(node).copied());
-                let known = member.standing.as_deref();
-                if known.map(life) != Some(life(&standing)) {
-                    member.state = State::Start(now);
-                }
-                if known.is_none() && standing.epoch < self.map.epoch() {
-                    self.requests.push((node, Request::Map(self.map.signed().clone())));
-                }
-                let voting = standing.condition == Condition::Voting;
-                member.obstacle = (!voting).then_some(Obstacle::Refused(Refusal::CatchingUp));
-                member.standing = Some(standing);
-            }
+            Event::Reply(_, Reply::Standing(standing)) => self.take_standing(now, node, standing),
             Event::Reply(_, Reply::Refused { request, why })
                 if member.state == State::Asked(request) =>
             {
@@ -222,11 +222,37 @@ impl Listing {
         None
     }
 
+    fn take_standing(&mut self, now: Micros, node: NodeId, standing: Arc<Standing>) {
+        let Some(member) = self.members.get_mut(&node) else { return };
+        if !member.allowance.take(now, &self.map) {
+            (member.standing, member.postponed) = (None, Some(standing));
+            return;
+        }
+        for claimed in standing.incarnations.iter().take(self.map.most_mates()) {
+            self.incarnations.learn(&self.map, claimed);
+        }
+        let life = |s: &Standing| (s.epoch, s.condition, s.incarnation(node).copied());
+        let known = member.standing.as_deref();
+        if known.map(life) != Some(life(&standing)) {
+            member.state = State::Start(now);
+        }
+        if known.is_none() && standing.epoch < self.map.epoch() {
+            self.requests.push((node, Request::Map(self.map.signed().clone())));
+        }
+        member.obstacle = (!standing.is_voting()).then_some(Obstacle::Refused(Refusal::CatchingUp));
+        (member.standing, member.postponed) = (Some(standing), None);
+    }
+
     /// Appends what to send, and says how the pass ended once it has. Call it after each burst of
     /// events, and every few milliseconds.
     pub fn poll(&mut self, now: Micros, requests: &mut Vec<(NodeId, Request)>) -> Option<Ending> {
         if let Some(map) = self.newer.take() {
             return Some(Ending::Moved(map));
+        }
+        let postponed =
+            self.members.iter_mut().filter_map(|(&n, m)| Some((n, m.postponed.take()?)));
+        for (node, standing) in postponed.collect::<Vec<_>>() {
+            self.take_standing(now, node, standing);
         }
         requests.append(&mut self.requests);
         self.attest(now);

@@ -248,3 +248,26 @@ fn a_session_that_replaces_another_between_polls_gets_one_hello() {
     assert!(stage.listing.poll(0, &mut requests).is_none());
     assert!(matches!(requests[..], [(to, Request::Hello { .. })] if to == node), "{requests:?}");
 }
+
+#[test]
+fn the_last_of_a_burst_of_standings_is_taken_in_later() {
+    let mut stage = Stage::new();
+    for number in 2..=1000 {
+        let reborn = stage.incarnation(0, number);
+        stage.stand(0, |standing| standing.incarnations = vec![reborn]);
+    }
+    assert!(stage.listing.incarnations.number(stage.node(0)) < 100 && !stage.is_asked(0));
+    stage.wait(SECOND / 10);
+    assert!(stage.listing.incarnations.number(stage.node(0)) == 1000 && stage.is_asked(0));
+}
+
+#[test]
+fn a_member_that_forged_a_map_has_no_other_checked_for_a_while() {
+    let mut stage = Stage::new();
+    let signed = |signer| Signed::new(&stage.map.cluster, &key(signer), stage.map.draft_next());
+    let [forged, genuine] = [0, 9].map(|signer| Reply::Map(signed(signer).into()));
+    stage.reply(0, forged);
+    stage.reply(0, genuine.clone());
+    stage.reply(1, genuine);
+    assert!(matches!(stage.result, Some(Ending::Moved(_))));
+}
