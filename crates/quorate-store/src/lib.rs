@@ -18,6 +18,9 @@ use quorate_protocol::storage::{Commit, Damaged, FeedPage, Position, Storage};
 
 use crate::directory::Directory;
 
+/// The longest commit that is sure to be taken. A longer one may fail, and poison the writer.
+pub const MAX_COMMIT_BYTES: usize = 512 << 20;
+
 /// How a store lays out its files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Engine {
@@ -93,7 +96,7 @@ pub enum OpenError {
 /// Why a commit failed.
 #[derive(Debug, thiserror::Error)]
 pub enum CommitError {
-    /// Nothing changed. A later commit may work once space returns.
+    /// Nothing changed. A later commit may work once there is space, and a file descriptor.
     #[error("the disk is full")]
     Full,
     /// The commit may or may not be on disk. Readers don't see it, and the writer is poisoned.

@@ -1,22 +1,22 @@
 //! Appends frames to the log, and starts new segments.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::{Fingerprint, Record};
 use quorate_protocol::storage::{Commit, Storage};
 use rustix::fs::{FallocateFlags, fallocate};
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, retry_on_intr};
 
 use super::budget::Budget;
 use super::frame::{self, Checkpoint, Meta};
 use super::index::{MAX_OFFSET, MAX_SEGMENTS, WEIGHT_UNIT};
 use super::segment::{Name, Segment};
 use super::state::{self, State};
-use crate::{CommitError, Options};
+use crate::{CommitError, MAX_COMMIT_BYTES, Options};
 
 /// A new segment, until its first frame is durable.
 pub const DRAFT: &str = "segment.draft";
@@ -57,10 +57,16 @@ pub struct Appender {
     pub has_spare: bool,
 }
 
-/// Sorts an error from a step that has changed nothing.
+/// Sorts an error from a step that has changed nothing. A lack of room must not count as a failure,
+/// which costs a replica its disk: a group's members all run out at about the same time.
 fn refusal(error: io::Error) -> CommitError {
-    match error.kind() {
-        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => CommitError::Full,
+    static WARNING: Once = Once::new();
+    match Errno::from_io_error(&error) {
+        Some(Errno::NOSPC | Errno::DQUOT) => CommitError::Full,
+        Some(Errno::MFILE | Errno::NFILE) => {
+            WARNING.call_once(|| tracing::error!(%error, "the store counts this as a full disk"));
+            CommitError::Full
+        }
         _ => CommitError::Failed(error),
     }
 }
@@ -130,7 +136,7 @@ impl Appender {
     fn set_limit(&mut self, checkpoint_bytes: u64) {
         let share = self.state.segments.read().live_bytes() / 32;
         let limit = share.max(self.min_limit).min(MAX_SEGMENT_BYTES);
-        self.limit = limit.max(8 * checkpoint_bytes).min(MAX_OFFSET / 2);
+        self.limit = limit.max(8 * checkpoint_bytes).min(MAX_OFFSET - MAX_COMMIT_BYTES as u64);
     }
 
     fn roll(&mut self) -> Result<(), CommitError> {
