@@ -6,7 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use quorate_net::Pacer;
 use quorate_protocol::replica;
+use quorate_protocol::wire::MAX_FRAME;
 use serde::{Deserialize, Serialize};
+
+/// A replica takes in writes until twice this waits, and one commit may have them all.
+const MAX_STAGED_BYTES: usize = quorate_store::MAX_COMMIT_BYTES / 2 - 2 * MAX_FRAME;
 
 /// Where a replica keeps things, and where it listens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +49,7 @@ pub struct Tuning {
     pub page_records: usize,
     /// How long it keeps promises, and proposals on superseded bases.
     pub proposal_memory_us: u64,
-    /// Writes are refused while this many bytes wait for the disk.
+    /// Writes are refused while this many bytes wait for the disk. More than 240 MiB counts as that.
     pub max_staged_bytes: usize,
     /// How fast the store checks its own files. Zero turns that off.
     pub scrub_bytes_per_second: u64,
@@ -71,7 +75,7 @@ impl Config {
 
     pub(crate) fn check(&self) -> anyhow::Result<()> {
         ensure!(
-            !self.runtime_dir.starts_with(&self.data_dir),
+            !resolve(&self.runtime_dir).starts_with(resolve(&self.data_dir)),
             "runtime_dir must be outside data_dir, or the marker could be rolled back with the store"
         );
         let tuning = &self.tuning;
@@ -88,6 +92,13 @@ impl Config {
         }
         Ok(())
     }
+}
+
+/// The absolute form of `path`, with the links followed in the part of it that exists.
+fn resolve(path: &Path) -> PathBuf {
+    let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
+    let through = |dir: &Path| Some(dir.canonicalize().ok()?.join(path.strip_prefix(dir).ok()?));
+    path.ancestors().find_map(through).unwrap_or_else(|| path.clone())
 }
 
 impl Tuning {
@@ -118,7 +129,7 @@ impl From<Tuning> for replica::Tuning {
             pull_interval: tuning.pull_interval_us,
             page_records: tuning.page_records,
             proposal_memory: tuning.proposal_memory_us,
-            max_staged_bytes: tuning.max_staged_bytes,
+            max_staged_bytes: tuning.max_staged_bytes.min(MAX_STAGED_BYTES),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A replica's life: start-up, restarts after damage, and the end.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 use std::sync::Arc;
@@ -110,7 +110,7 @@ impl Server<'_> {
             Err(StartError::Damaged(damage)) => return Ok(Exit::Damaged(damage)),
             Err(error) => bail!("can't start on the store in {:?}: {error}", config.data_dir),
         };
-        if replica.map().nodes.values().all(|node| node.key != key.public()) {
+        if replica.map().node_with_key(&key.public()).is_none() {
             warn!(
                 "the map does not name this server's key; it waits for one that does \
                  (if it is not a new server, check key_file)"
@@ -146,5 +146,5 @@ fn erase(path: &Path) -> io::Result<()> {
     let mut file = File::options().write(true).open(path)?;
     io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
     file.sync_all()?;
-    fs::remove_file(path)
+    quorate_files::remove(path)
 }

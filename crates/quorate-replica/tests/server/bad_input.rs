@@ -68,6 +68,26 @@ fn a_server_that_cannot_start_says_why() {
 }
 
 #[test]
+fn a_marker_inside_the_store_is_refused_however_its_path_is_spelled() {
+    let cluster = Cluster::formatted();
+    let config = &cluster.servers[0].config;
+    let link = cluster.dir.path().join("link");
+    std::os::unix::fs::symlink(&config.data_dir, &link).unwrap();
+    for runtime_dir in [link.join("run"), cluster.dir.path().join("data1/../data0/run")] {
+        let config = Config { runtime_dir, ..config.clone() };
+        assert_refused(&config, "runtime_dir must be outside data_dir");
+    }
+}
+
+/// A replica takes in writes until twice its limit waits, and one commit may have them all.
+#[test]
+fn no_setting_lets_a_commit_outgrow_the_store() {
+    let largest = Tuning { max_staged_bytes: 64 << 30, ..Tuning::default() };
+    let limit = quorate_protocol::replica::Tuning::from(largest).max_staged_bytes;
+    assert!(2 * limit + MAX_FRAME <= quorate_store::MAX_COMMIT_BYTES);
+}
+
+#[test]
 fn strangers_and_malformed_frames_harm_nothing() {
     let cluster = Cluster::voting();
     let server = &cluster.servers[0];
