@@ -2,6 +2,7 @@
 //!
 //! | File | Its job |
 //! |---|---|
+//! | `start` | Start-up |
 //! | `sessions`, `requests` | Who is connected, and what each may ask |
 //! | `inbound`, `lookups`, `reads`, `writes`, `list`, `testimony` | Answers, votes, listings and audits |
 //! | `acceptor`, `line`, `paxos` | Compare-and-swap |
@@ -38,6 +39,7 @@ mod requests;
 mod rotations;
 mod sessions;
 mod staging;
+mod start;
 mod state;
 mod supply;
 mod testimony;
@@ -45,16 +47,15 @@ mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rand::Rng;
 use rand::rngs::ChaCha12Rng;
-use rand::{Rng, SeedableRng};
 
 pub use api::*;
 pub use state::format;
 
-use crate::crypto::{Digest, SecretKey, Verified};
+use crate::crypto::{Digest, SecretKey};
 use crate::fact::{Fact, Topic};
-use crate::incarnation::{Condition, Standing};
-use crate::map::{Map, MapError, NodeId, SlotSet, slot};
+use crate::map::{Map, NodeId, SlotSet, slot};
 use crate::record::{Id, Namespace};
 use crate::status::{Counters, Status};
 use crate::storage::{Damaged, Position, Storage};
@@ -70,7 +71,7 @@ use receipts::Receipts;
 use records::Records;
 use sessions::Sessions;
 use staging::{Stage, Staging, Waiter};
-use state::{Identity, Name, Notes, State};
+use state::State;
 use supply::Supply;
 use writes::Unchecked;
 
@@ -136,132 +137,7 @@ pub struct Replica<S> {
     stopped: bool,
 }
 
-/// The newer of two maps of one history.
-fn newer(stored: Map, configured: Map) -> Result<Map, MapError> {
-    match stored.epoch().cmp(&configured.epoch()) {
-        _ if stored.digest() == configured.digest() => Ok(stored),
-        _ if stored.cluster != configured.cluster => Err(MapError::Foreign),
-        std::cmp::Ordering::Equal => Err(MapError::Forked(stored.epoch())),
-        std::cmp::Ordering::Less => stored.advance(configured.signed().clone()),
-        std::cmp::Ordering::Greater => configured.advance(stored.signed().clone()),
-    }
-}
-
 impl<S: Storage> Replica<S> {
-    /// Starts on a store whose contents are all durable. The driver must write the returned marker
-    /// before it acts on any output.
-    pub fn start(
-        now: Now,
-        config: Config,
-        storage: S,
-        disk: Disk,
-    ) -> Result<(Self, Marker), StartError> {
-        let Config { key, map: configured, seed, tuning } = config;
-        let mut notes = Notes::read(&storage)?;
-        let condition = notes.prove(&disk);
-        let blank = Identity::new(key.public(), condition);
-        let mut identity = Identity { condition, ..notes.identity.take().unwrap_or(blank.clone()) };
-        if identity.key != blank.key {
-            return Err(StartError::WrongKey(identity.key));
-        }
-        let stored = notes.map.take().map(Map::verify).transpose()?;
-        let latest = newer(stored.clone().unwrap_or(configured.clone()), configured)?;
-        let is_stored = stored.as_ref().is_some_and(|stored| stored.digest() == latest.digest());
-
-        let mut rng = ChaCha12Rng::from_seed(seed);
-        let seed = rng.next_u64();
-        let mut staging = Staging::new(notes.commits, seed);
-        let number = identity.number();
-        if disk.damaged {
-            // What is left of the store is no longer a prefix of its history.
-            identity = blank;
-            for peer in std::mem::take(&mut notes.bookmarks).into_keys() {
-                staging.note(now.steady, Name::Cursor(peer).delete());
-            }
-        }
-        let marker = identity.marker(notes.commits.last);
-        let state = State::new(stored.unwrap_or(latest.clone()), identity);
-        let standing = Standing::of(&state.map, condition);
-        let mut replica = Self {
-            key,
-            tuning,
-            now,
-            owned: state.owned(),
-            kept: state.kept(),
-            sources: Vec::new(),
-            facts: BTreeMap::new(),
-            unstaged: BTreeSet::new(),
-            lasting_digest: None,
-            closures: BTreeMap::new(),
-            verifier: Verifier::new(state.map.cluster, seed),
-            receipts: Receipts::new(storage.feed_end()),
-            records: Records::new(storage, seed),
-            lookups: Vec::new(),
-            inbound: Inbound::new(seed),
-            cold: Cold::default(),
-            lists: list::Lists::default(),
-            value_bytes: 0,
-            unchecked: Vec::new(),
-            unchecked_bytes: 0,
-            staging,
-            marked_feed_end: 0,
-            flying_feed_end: 0,
-            acceptor: Acceptor::new(seed),
-            sessions: Sessions::new(state.map.clone(), standing, seed),
-            supply: Supply::default(),
-            followers: Followers::new(now.steady, notes.bookmarks, rng.next_u64(), seed),
-            fence_allowed: BTreeMap::new(),
-            next_sweep: now.steady,
-            counters: Counters::default(),
-            stopped: false,
-            next: state.clone(),
-            state,
-            rng,
-        };
-        replica.recall(notes.facts)?;
-        if condition != Condition::Voting {
-            replica.reincarnate(number);
-        }
-        if !is_stored {
-            replica.next.install(latest);
-            replica.stage_map();
-        }
-        replica.take_up_duties();
-        Ok((replica, marker))
-    }
-
-    /// Takes up the facts on its own disk, which it checked when it learned them.
-    fn recall(&mut self, mut facts: Vec<Fact>) -> Result<(), Damaged> {
-        facts.sort_by_key(Fact::topic);
-        for fact in facts {
-            match &fact {
-                // Damage took the signer's credential, so no peer could check it.
-                _ if fact
-                    .signer()
-                    .is_some_and(|signer| self.verifier.writer(&signer).is_none()) =>
-                {
-                    continue;
-                }
-                Fact::Writer(credential) => self.verifier.trust(Verified((**credential).clone())),
-                Fact::Ceiling(ceiling) => {
-                    self.acceptor.raise_ceiling(ceiling.body.namespace, ceiling.body.time);
-                }
-                Fact::Proposal(proposal) => {
-                    self.acceptor.keep_live((**proposal).clone());
-                    if let Some(record) = self.records.storage.record(&proposal.key)? {
-                        self.supersede(proposal.key, record.stamp());
-                    }
-                    continue;
-                }
-                Fact::Rotation(decree) => self.verifier.adopt(decree.clone()),
-                _ => {}
-            }
-            self.facts.insert(fact.topic(), fact);
-        }
-        self.forget(None);
-        Ok(())
-    }
-
     /// Whether it votes on `id` in the epoch in effect.
     fn check_serves(&self, id: &Id) -> Result<(), Refusal> {
         if !self.owned.contains(slot(id)) {

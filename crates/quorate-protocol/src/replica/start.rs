@@ -1,0 +1,154 @@
+//! Start-up: what a replica makes of the disk that it finds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::rngs::ChaCha12Rng;
+use rand::{Rng, SeedableRng};
+
+use super::acceptor::Acceptor;
+use super::cold::Cold;
+use super::inbound::Inbound;
+use super::list::Lists;
+use super::peers::Followers;
+use super::receipts::Receipts;
+use super::records::Records;
+use super::sessions::Sessions;
+use super::staging::Staging;
+use super::state::{Identity, Name, Notes, State};
+use super::supply::Supply;
+use super::{Config, Disk, Marker, Replica, StartError};
+use crate::crypto::Verified;
+use crate::fact::Fact;
+use crate::incarnation::{Condition, Standing};
+use crate::map::{Map, MapError};
+use crate::status::Counters;
+use crate::storage::{Damaged, Storage};
+use crate::time::Now;
+use crate::verifier::Verifier;
+
+/// The newer of two maps of one history.
+fn newer(stored: Map, configured: Map) -> Result<Map, MapError> {
+    match stored.epoch().cmp(&configured.epoch()) {
+        _ if stored.digest() == configured.digest() => Ok(stored),
+        _ if stored.cluster != configured.cluster => Err(MapError::Foreign),
+        std::cmp::Ordering::Equal => Err(MapError::Forked(stored.epoch())),
+        std::cmp::Ordering::Less => stored.advance(configured.signed().clone()),
+        std::cmp::Ordering::Greater => configured.advance(stored.signed().clone()),
+    }
+}
+
+impl<S: Storage> Replica<S> {
+    /// Starts on a store whose contents are all durable. The driver must write the returned marker
+    /// before it acts on any output.
+    pub fn start(
+        now: Now,
+        config: Config,
+        storage: S,
+        disk: Disk,
+    ) -> Result<(Self, Marker), StartError> {
+        let Config { key, map: configured, seed, tuning } = config;
+        let mut notes = Notes::read(&storage)?;
+        let condition = notes.prove(&disk);
+        let blank = Identity::new(key.public(), condition);
+        let mut identity = Identity { condition, ..notes.identity.take().unwrap_or(blank.clone()) };
+        if identity.key != blank.key {
+            return Err(StartError::WrongKey(identity.key));
+        }
+        let stored = notes.map.take().map(Map::verify).transpose()?;
+        let latest = newer(stored.clone().unwrap_or(configured.clone()), configured)?;
+        let is_stored = stored.as_ref().is_some_and(|stored| stored.digest() == latest.digest());
+
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let seed = rng.next_u64();
+        let mut staging = Staging::new(notes.commits, seed);
+        let number = identity.number();
+        if disk.damaged {
+            // What is left of the store is no longer a prefix of its history.
+            identity = blank;
+            for peer in std::mem::take(&mut notes.bookmarks).into_keys() {
+                staging.note(now.steady, Name::Cursor(peer).delete());
+            }
+        }
+        let marker = identity.marker(notes.commits.last);
+        let state = State::new(stored.unwrap_or(latest.clone()), identity);
+        let standing = Standing::of(&state.map, condition);
+        let mut replica = Self {
+            key,
+            tuning,
+            now,
+            owned: state.owned(),
+            kept: state.kept(),
+            sources: Vec::new(),
+            facts: BTreeMap::new(),
+            unstaged: BTreeSet::new(),
+            lasting_digest: None,
+            closures: BTreeMap::new(),
+            verifier: Verifier::new(state.map.cluster, seed),
+            receipts: Receipts::new(storage.feed_end()),
+            records: Records::new(storage, seed),
+            lookups: Vec::new(),
+            inbound: Inbound::new(seed),
+            cold: Cold::default(),
+            lists: Lists::default(),
+            value_bytes: 0,
+            unchecked: Vec::new(),
+            unchecked_bytes: 0,
+            staging,
+            marked_feed_end: 0,
+            flying_feed_end: 0,
+            acceptor: Acceptor::new(seed),
+            sessions: Sessions::new(state.map.clone(), standing, seed),
+            supply: Supply::default(),
+            followers: Followers::new(now.steady, notes.bookmarks, rng.next_u64(), seed),
+            fence_allowed: BTreeMap::new(),
+            next_sweep: now.steady,
+            counters: Counters::default(),
+            stopped: false,
+            next: state.clone(),
+            state,
+            rng,
+        };
+        replica.restore(notes.facts)?;
+        if condition != Condition::Voting {
+            replica.reincarnate(number);
+        }
+        if !is_stored {
+            replica.next.install(latest);
+            replica.stage_map();
+        }
+        replica.take_up_duties();
+        Ok((replica, marker))
+    }
+
+    /// Takes up the facts on its own disk, which it checked when it learned them.
+    fn restore(&mut self, mut facts: Vec<Fact>) -> Result<(), Damaged> {
+        facts.sort_by_key(Fact::topic);
+        for fact in facts {
+            match &fact {
+                // Damage took the signer's credential, so no peer could check it.
+                _ if fact
+                    .signer()
+                    .is_some_and(|signer| self.verifier.writer(&signer).is_none()) =>
+                {
+                    continue;
+                }
+                Fact::Writer(credential) => self.verifier.trust(Verified((**credential).clone())),
+                Fact::Ceiling(ceiling) => {
+                    self.acceptor.raise_ceiling(ceiling.body.namespace, ceiling.body.time);
+                }
+                Fact::Proposal(proposal) => {
+                    self.acceptor.keep_live((**proposal).clone());
+                    if let Some(record) = self.records.storage.record(&proposal.key)? {
+                        self.supersede(proposal.key, record.stamp());
+                    }
+                    continue;
+                }
+                Fact::Rotation(decree) => self.verifier.adopt(decree.clone()),
+                _ => {}
+            }
+            self.facts.insert(fact.topic(), fact);
+        }
+        self.forget(None);
+        Ok(())
+    }
+}
