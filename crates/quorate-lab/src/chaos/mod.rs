@@ -7,6 +7,7 @@ mod inquest;
 pub mod load;
 mod nemesis;
 mod power;
+mod recovery;
 mod rotation;
 mod surge;
 mod task;
@@ -20,7 +21,7 @@ use std::{fmt, fs, thread};
 
 use anyhow::{Context, anyhow, ensure};
 use clap::ValueEnum;
-use quorate::dev::{self, Manifest};
+use quorate::dev::{self, Manifest, NodeEntry};
 use quorate_client::Client;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -28,8 +29,9 @@ use self::crowd::Crowd;
 use self::door::{Door, Operation};
 use self::load::Recorder;
 pub use self::nemesis::Fault;
-use self::nemesis::Nemesis;
+use self::nemesis::{Nemesis, PATIENCE};
 use self::power::Images;
+pub use self::recovery::Recovery;
 use self::surge::Surge;
 use crate::cluster::{self, Programs, Rig};
 use crate::history::{self, Entry, Outcome, Summary};
@@ -93,8 +95,8 @@ pub struct Report {
     pub checked: Summary,
     /// How many operations succeeded while faults were being inflicted.
     pub answered: usize,
-    /// From the end of the last fault until every honest replica voted.
-    pub recovery: Duration,
+    /// How long the cluster took to recover, and what it waited for.
+    pub recovery: Recovery,
     /// By kind, the faults that were planted in copies of the history, and found by the checker.
     pub planted: BTreeMap<&'static str, usize>,
     /// How many logged certificates were verified, with the cluster stopped.
@@ -233,16 +235,25 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Undoes every fault but the liars, and says how long the cluster took to recover.
-    fn heal(&mut self) -> anyhow::Result<Duration> {
+    /// Undoes every fault but the liars, and waits until the cluster has recovered.
+    fn heal(&mut self) -> anyhow::Result<Recovery> {
         self.nemesis.relent(&mut self.rig, true)?;
         self.nemesis.note("all faults are undone")?;
-        let began = Instant::now();
-        let changed =
-            self.wait("finish the map's change and the rotation", |run| Ok(!run.nemesis.is_busy()));
+        let (began, mut recovery) = (Instant::now(), Recovery::default());
+        let mut observe = |run: &mut Self, unfinished: Vec<_>| {
+            let is_done = unfinished.is_empty();
+            let news = recovery.observe(began.elapsed(), unfinished);
+            news.iter().try_for_each(|line| run.nemesis.note(line)).map(|()| is_done)
+        };
+        let changed = self.wait("finish the map's change and the rotation", |run| {
+            observe(run, run.nemesis.unfinished()?)
+        });
         let limit = if changed.is_ok() { RECOVERY_LIMIT } else { Duration::ZERO };
-        self.rig.wait_until_voting(limit).and(changed)?;
-        let recovery = began.elapsed();
+        let unready = self.unready_replicas().map(|states| ("replicas to vote", states));
+        observe(self, Vec::from_iter(unready))?;
+        let voting = self.rig.wait_until_voting(limit);
+        observe(self, Vec::new())?;
+        voting.and(changed)?;
         self.nemesis.note("all honest replicas vote")?;
         self.crowd.dismiss();
         self.surge.dismiss()?;
@@ -251,10 +262,21 @@ impl Run<'_> {
         Ok(recovery)
     }
 
+    /// The honest replicas that merge or don't answer, if there are any.
+    fn unready_replicas(&mut self) -> Option<String> {
+        let statuses = self.rig.statuses(PATIENCE);
+        let honest = self.rig.nodes().into_iter().filter(|node| !node.liar);
+        let states = honest.filter_map(|NodeEntry { name, .. }| match statuses.get(&name) {
+            None => Some(format!("{name} did not answer")),
+            Some((_, status)) => status.wait.as_ref().map(|_| format!("{name} merges")),
+        });
+        Some(Vec::from_iter(states).join(", ")).filter(|states| !states.is_empty())
+    }
+
     fn wait(
         &mut self,
         goal: &str,
-        is_reached: impl Fn(&mut Self) -> anyhow::Result<bool>,
+        mut is_reached: impl FnMut(&mut Self) -> anyhow::Result<bool>,
     ) -> anyhow::Result<()> {
         let began = Instant::now();
         while !is_reached(self)? {
@@ -325,7 +347,7 @@ impl fmt::Display for Report {
         writeln!(f, "faults     {}", self.faults.iter().map(each).collect::<Vec<_>>().join(", "))?;
         writeln!(f, "lies       {}", self.lies)?;
         writeln!(f, "answered   {} operations under faults", self.answered)?;
-        writeln!(f, "recovered  in {:.1} s", self.recovery.as_secs_f64())?;
+        writeln!(f, "{}", self.recovery)?;
         writeln!(f, "verified   {} certificates offline", self.certificates)?;
         writeln!(
             f,

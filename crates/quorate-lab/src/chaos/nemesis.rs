@@ -1,7 +1,7 @@
 //! Draws faults, inflicts them and undoes them, and keeps inside the threat model.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Write;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -30,7 +30,8 @@ const HOLD: RangeInclusive<u64> = 100..=1500;
 /// The longest that a lagging connection is late.
 const LAG: Duration = Duration::from_millis(100);
 /// How long replicas get to say whether they have recovered their disks.
-const PATIENCE: Duration = Duration::from_millis(100);
+pub(super) const PATIENCE: Duration = Duration::from_millis(100);
+const CHANGES_LOG: &str = "changes.log";
 
 /// A kind of fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -243,20 +244,29 @@ impl Nemesis {
             self.note(&format!("back: {name}"))?;
         }
         if let Some(status) = self.change.as_mut().map(Task::status).transpose()?.flatten() {
-            ensure!(status.success(), "a change of the map failed; see changes.log");
+            ensure!(status.success(), "a change of the map failed; see {CHANGES_LOG}");
             self.change = None;
             self.note("the change is done")?;
         }
         self.healed |= all;
         if let Some(news) = self.rotation.tend(self.healed)? {
-            self.note(news)?;
+            self.note(&news)?;
         }
         Ok(())
     }
 
-    /// Whether a change of the map or a rotation is under way.
-    pub fn is_busy(&self) -> bool {
-        self.change.is_some() || self.rotation.is_running()
+    /// A change of the map and a rotation, if they are under way, and how far each has got.
+    pub fn unfinished(&self) -> anyhow::Result<Vec<(&'static str, String)>> {
+        let mut unfinished = Vec::new();
+        if self.change.is_some() {
+            let log = fs::read_to_string(self.dir.join(CHANGES_LOG))?;
+            // Indented lines are advice, and the last may be half written.
+            let is_state = |line: &&str| line.ends_with('\n') && !line.starts_with(' ');
+            let state = log.split_inclusive('\n').rfind(is_state).unwrap_or("starting");
+            unfinished.push(("the map's change", state.trim_end().into()));
+        }
+        unfinished.extend(self.rotation.state().map(|state| ("the rotation", state)));
+        Ok(unfinished)
     }
 
     pub fn note(&mut self, what: &str) -> anyhow::Result<()> {
@@ -373,7 +383,7 @@ impl Nemesis {
     fn begin_change(&mut self, arguments: &[&str]) -> anyhow::Result<String> {
         let mut command = Command::new(&self.quorate);
         command.arg("dev").args(arguments).arg("--dir").arg(self.dir.join("cluster"));
-        self.change = Some(Task::spawn(command, &self.dir.join("changes.log"))?);
+        self.change = Some(Task::spawn(command, &self.dir.join(CHANGES_LOG))?);
         Ok(arguments.join(" "))
     }
 }

@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::ensure;
+use quorate_client::ScanPosition;
+use quorate_client::rotation::Decree;
 
 use super::task::Task;
 
@@ -19,8 +21,18 @@ impl Rotation {
         Self { quorate: quorate.into(), dir: dir.into(), running: None }
     }
 
-    pub fn is_running(&self) -> bool {
-        self.running.is_some()
+    /// If the command is running, how far it has got.
+    pub fn state(&self) -> Option<String> {
+        // It has no ledger until it has signed a decree.
+        self.running.as_ref().map(|_| self.read_ledger().unwrap_or_else(|_| "starting".into()))
+    }
+
+    fn read_ledger(&self) -> anyhow::Result<String> {
+        let path = self.dir.join("cluster/client/dev.owner.rotation");
+        let (decree, position): (Decree, ScanPosition) =
+            quorate_files::read_public(&path, "rotation")?;
+        let percent = if decree.complete { 100.0 } else { 100.0 * position.progress() };
+        Ok(format!("generation {}, {percent:.1}% carried", decree.generation))
     }
 
     /// Begins a rotation. If one is under way, its command is killed and run again.
@@ -35,15 +47,15 @@ impl Rotation {
     }
 
     /// Resumes a command that has stopped, and says what happened, if anything.
-    pub fn tend(&mut self, healed: bool) -> anyhow::Result<Option<&'static str>> {
+    pub fn tend(&mut self, healed: bool) -> anyhow::Result<Option<String>> {
         let Some((task, must_succeed)) = &mut self.running else { return Ok(None) };
         let Some(status) = task.status()? else { return Ok(None) };
         if status.success() {
             self.running = None;
-            return Ok(Some("the rotation is done"));
+            return Ok(Some(format!("the rotation is done: {}", self.read_ledger()?)));
         }
         ensure!(!*must_succeed, "healed, but the rotation failed; see rotations.log");
         self.start(healed)?;
-        Ok(Some("the rotation stopped, and is resumed"))
+        Ok(Some("the rotation stopped, and is resumed".into()))
     }
 }
