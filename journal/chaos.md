@@ -49,6 +49,51 @@ more in two of the three.
 Scoring dissents as a share of reads, and not as a count, was tried and dropped. Its gain against slow liars was within
 the noise, and clients heard twice as many stale answers, about 17,000 against 8,000.
 
+## What recovery waits for
+
+Recovery after the `storm` stage of `tests/promises/run` took 5.9 s in one run, and 22 and 29 s in the next two. Those runs kept no logs.
+The report now names what recovery waited for, and the stage's command ran three more times, on release builds. Other work took up
+to four fifths of the 32 cores, and varied from second to second.
+
+**It waits for a rotation, and for nothing else.** In all three the map had settled before the faults ended, and every honest replica was
+voting when it was first asked after the rotation. With seed 1, `rotate` is drawn about 5, 22, 45 and 87 s into the 90. The first draw begins a
+rotation, which takes most of the storm. So the last draw is a race: it resumes that rotation, or begins another.
+
+| Run | The first rotation | The last draw | Left when the faults ended | Recovery |
+|---|---|---|---|---|
+| 1 | Ended 1.6 s after the last draw | Resumed it | Nothing | 0.0 s |
+| 2 | Took 118 s | Was not reached | 33% | 34.5 s |
+| 3 | Ended 2.8 s before the last draw | Began another | 98.5%, of 202,807 keys | 60.6 s |
+
+Runs 1 and 3 differ by 4.4 s in that race, and by a minute in recovery. So **a faster run can recover later**, and the figure does not
+compare commits. The runs of 22 and 29 s had an idle machine, and the second had the highest rate yet. They fit run 3, which is an inference.
+The heavier run that took 47.9 s was not repeated. An earlier run of that command was seen to wait for its rotation.
+
+**The rotation is slow by design, and not stuck.** In runs 2 and 3 its position never stood still for 0.8 s once the faults had ended. It
+[keeps 32 carries in flight](bulk-speed.md#making-a-rotation-yield) for each group, and more only while queues are under about 3 ms. The surge's
+8,192 operations keep them far longer. In run 2's recovery it had 33 to 68 in flight, and a second's mean time for one was 13 to 72 ms. Its rate
+is the first over the second: 490 to 4,500 keys a second in a group. In run 1, when faults stalled the surge, one group reached 10,000.
+
+To test that, one whole rotation ran beside the same surge, with no fault, under three windows. Each is one run, on the same shared machine.
+
+```sh
+quorate-lab chaos --groups 3 --gateways 3 --surge 4 --only rotate --gap 2000 --duration 3
+```
+
+| Spare carries | Recovery | The surge's operations a second | Its median get by library |
+|---|---|---|---|
+| 32 | 89.5 s | 91,000 | 38 ms |
+| One for each 0.5 ms of queue, from 32 to 256 | 37.4 s | 72,000 | 49 ms |
+| 256 | 26.7 s | 72,000 | 51 ms |
+
+The surge seems to lose what the rotation gains, though other work differed between the runs. But 89.5 s is close to the 90 allowed, so on a busy machine a storm that loses the race can fail for
+this alone. The middle row gives a rotation about 2,000 keys a second in each group, and changes nothing while carries queue for under 16 ms.
+It would cost live traffic more on a group that can't carry that many. It was only tried.
+
+Wrong guesses were a merge, a change of the map, and a timeout. Liars have a small part. In run 2, group 0 listed 18,727 ids that had no record,
+of 78,202, and each cost a round. A listing must keep such an id [unless 2f+1 finished lists lack it](listing.md#dropping-false-ids-without-reading-them).
+The command's count leaves them out. The faultless run with 32 had none.
+
 ## Does it have teeth?
 
 Two rules were broken on purpose, at f = 1.
