@@ -1,6 +1,6 @@
 //! One question to one group: who has been asked, who has answered, and when to stop waiting.
 
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::context::Context;
 use super::ranking::Ranking;
@@ -12,11 +12,11 @@ use crate::wire::{Refusal, Request, RequestId};
 const LONGEST_WAIT: Micros = 200 * MILLISECOND;
 /// How long a round bears with a group that is known to have no quorum.
 const PATIENCE: Micros = SECOND;
+/// The members' queues differ by several times the usual one, so a hedge waits this many more.
+const QUEUES_A_HEDGE: Micros = 8;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Seat {
-    /// The link's era in which all this holds.
-    era: u64,
     pub(super) asked: bool,
     pub(super) outstanding: u8,
     /// Caps what a liar can make a round keep.
@@ -52,6 +52,7 @@ pub(super) struct Round {
     /// When it first found the group without a quorum.
     blocked_since: Option<Micros>,
     timeouts: u32,
+    /// The group's serial when the seats were last brought up to date.
     serial: u64,
 }
 
@@ -60,12 +61,10 @@ impl Round {
         let (began, wake) = (cx.now.steady, cx.now.steady + cx.hedge(group));
         let narrow = cx.quorum() + cx.tuning.extra_asks;
         let members = cx.group(group);
-        let seats =
-            members.links.iter().map(|link| Seat { era: link.era, ..Seat::default() }).collect();
         Self {
             request,
             group,
-            seats,
+            seats: smallvec![Seat::default(); members.links.len()],
             wake,
             wide: false,
             width: if members.ranking.is_far { members.links.len() } else { narrow },
@@ -84,13 +83,14 @@ impl Round {
     pub(super) fn sync(&mut self, cx: &mut Context<impl Cipher>) -> Vec<usize> {
         let group = cx.group(self.group);
         let mut emptied = Vec::new();
-        if std::mem::replace(&mut self.serial, group.serial) != group.serial {
+        let synced = std::mem::replace(&mut self.serial, group.serial);
+        if synced != group.serial {
             for (place, (seat, link)) in self.seats.iter_mut().zip(&mut group.links).enumerate() {
-                if seat.era != link.era {
+                if link.era > synced {
                     if seat.asked {
                         link.repute.was_no_help();
                     }
-                    *seat = Seat { era: link.era, ..Seat::default() };
+                    *seat = Seat::default();
                     emptied.push(place);
                 } else if seat.refusal == Some(Refusal::CatchingUp) {
                     seat.refusal = None;
@@ -108,11 +108,11 @@ impl Round {
     }
 
     /// The best members that are free to be asked, as many as bring the round up to its width.
-    pub(super) fn recruits(&self, cx: &mut Context<impl Cipher>) -> Vec<usize> {
+    pub(super) fn recruits(&self, cx: &mut Context<impl Cipher>) -> SmallVec<[usize; 10]> {
         let width = if self.wide { self.seats.len() } else { self.width };
         let vacancies = width.saturating_sub(self.seats.iter().filter(|seat| seat.asked).count());
         if vacancies == 0 {
-            return Vec::new();
+            return SmallVec::new();
         }
         let ranking = cx.group(self.group).ranking.places.iter().copied();
         ranking.filter(|&place| self.seats[place].is_free()).take(vacancies).collect()
@@ -175,8 +175,8 @@ impl Round {
     /// Whether to stop waiting for those asked, given whether the round's timer has fired.
     ///
     /// While more than f are silent, asking the other f can't make a quorum. And if the first
-    /// answers had to queue, the last get as long again. So an overloaded group gets no extra
-    /// requests.
+    /// answers had to queue, the last get as long again, and more while the whole group has a queue.
+    /// So an overloaded group gets few extra requests.
     pub(super) fn gives_up(&mut self, cx: &mut Context<impl Cipher>, late: bool) -> bool {
         if self.wide || self.has_followed_up {
             return late || !self.is_hopeful(cx);
@@ -186,9 +186,10 @@ impl Round {
             return false;
         }
         let (now, waited) = (cx.now.steady, cx.now.steady - self.began);
-        let Ranking { hedge, distance, is_far, .. } = cx.group(self.group).ranking;
+        let Ranking { hedge, distance, is_far, queueing, .. } = cx.group(self.group).ranking;
         let usual = (self.began + hedge).max(now + waited.saturating_sub(distance));
-        let hedge_at = *self.hedge_at.get_or_insert(usual);
+        let spread = QUEUES_A_HEDGE * queueing.saturating_sub(cx.tuning.min_hedge);
+        let hedge_at = *self.hedge_at.get_or_insert(usual + spread.min(LONGEST_WAIT));
         // From afar it has asked some that it expects nothing of.
         if now < hedge_at && (!is_far || self.is_hopeful(cx)) {
             self.wake = hedge_at;

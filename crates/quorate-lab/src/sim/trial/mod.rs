@@ -33,6 +33,9 @@ pub struct Args {
     /// Put the clients at different providers.
     #[arg(long)]
     spread: bool,
+    /// After each turn a replica waits this long for a core, on average, as on a full machine.
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    run_queue: u32,
     /// How many clients there are.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
     clients: u8,

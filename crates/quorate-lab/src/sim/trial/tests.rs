@@ -41,6 +41,15 @@ fn nearby_slow_liars_are_passed_over_and_seven_are_asked() {
 }
 
 #[test]
+fn replicas_that_queue_for_their_cores_are_not_asked_for_more() {
+    let uniform = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/get-uniform.toml");
+    let mut args = Args::parse_from(format!("trial --duration 2 {NEAR} --run-queue 8").split(' '));
+    args.workload = Some(uniform.into());
+    let tally = args.trial("none").unwrap();
+    assert!(reread(&tally) < 0.05, "{:?}", tally.read_rounds);
+}
+
+#[test]
 fn false_votes_seldom_spoil_a_batch_verification() {
     let (calm, attacked) = (trial(NEAR, "none"), trial(NEAR, "bad-signatures"));
     assert!(attacked.each(attacked.signatures) < 1.05 * calm.each(calm.signatures));

@@ -236,6 +236,10 @@ impl<'a> World<'a> {
         };
         let done = self.now + TURN + (taken + self.sent.len()) as Micros;
         self.hosts[host].busy_until = done;
+        if host < REPLICAS && self.now >= START && self.args.run_queue > 0 {
+            let mean = Micros::from(self.args.run_queue) * MILLISECOND;
+            self.hosts[host].busy_until += self.exponential(mean);
+        }
         // What one turn sends to one host travels together.
         let jitters = Vec::from_iter((0..self.hosts.len()).map(|_| self.exponential(HOP)));
         for (to, input) in std::mem::take(&mut self.sent) {
