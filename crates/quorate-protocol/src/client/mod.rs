@@ -53,7 +53,7 @@ use prepare::{Prepare, Retreat};
 use probe::Probe;
 use read::Read;
 use round::Round;
-use task::{Question, Task};
+use task::{Question, Task, Warm};
 use update::{Next, Updates};
 use write::Write;
 
@@ -73,6 +73,7 @@ enum Progress {
 pub struct Client<C> {
     cx: Context<C>,
     tasks: SerialTable<Task>,
+    warm: Warm,
     last_request: RequestId,
     /// No task's time to wake is earlier.
     next_timeout: Micros,
@@ -110,6 +111,7 @@ impl<C: Cipher> Client<C> {
         Self {
             cx,
             tasks: SerialTable::default(),
+            warm: Warm::default(),
             last_request: 0,
             next_timeout: Micros::MAX,
             unsent_reads: table(seed),
@@ -324,6 +326,7 @@ impl<C: Cipher> Client<C> {
             return;
         };
         link.repute.answered(self.cx.now.steady, request);
+        self.warm.fetch(&self.tasks, request);
         if link.counts()
             && let Some(task) =
                 self.tasks.get_mut(&request).filter(|task| task.round.group == group)

@@ -36,7 +36,17 @@ pub(super) struct Read {
     began: Micros,
 }
 
+/// Orders a group's places differently for each id. Ids are hashes, so any of their bits will do.
+fn liking(id: &Id, place: usize) -> u16 {
+    u128::from_le_bytes(id.0).rotate_left(11 * place as u32) as u16
+}
+
 impl Read {
+    /// See [`super::task::Warm::fetch`].
+    pub(super) fn touch(&self) -> usize {
+        self.asked.len() ^ self.rounds ^ self.sightings.touch()
+    }
+
     pub(super) fn new(
         cx: &Context<impl Cipher>,
         jobs: Vec<JobId>,
@@ -82,7 +92,8 @@ impl Read {
     }
 
     /// Brings the round up to its width. One member is asked for the value, and the rest for its
-    /// fingerprint. The id picks that member, which spreads the load and suits their caches.
+    /// fingerprint. That is the one that the id likes best, in whatever order they are ranked, so
+    /// each member's cache needs only a share of the values.
     fn recruit(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> bool {
         let recruits = round.recruits(cx);
         if recruits.is_empty() {
@@ -92,9 +103,11 @@ impl Read {
         // From afar it is one of the nearest, since the round ends without the slowest.
         let is_far = cx.group(round.group).ranking.is_far;
         let sources = if is_far { cx.faults() + 1 } else { cx.quorum() };
-        let chosen = usize::from(self.sightings.key.id.0[15]) % recruits.len().min(sources);
-        for (index, &place) in recruits.iter().enumerate() {
-            let want = if needs_value && index == chosen { Want::Value } else { Want::Fingerprint };
+        let id = self.sightings.key.id;
+        let source = recruits.iter().take(sources).max_by_key(|&&place| liking(&id, place));
+        let source = source.filter(|_| needs_value);
+        for &place in &recruits {
+            let want = if source == Some(&place) { Want::Value } else { Want::Fingerprint };
             self.ask(cx, round, place, if self.is_contended { Want::Record } else { want });
         }
         true
@@ -282,6 +295,27 @@ impl Read {
             } else {
                 cx.jobs.report(job, result.map_or_else(News::Failed, News::Read));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::ChaCha12Rng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn any_seven_members_share_the_values_evenly() {
+        let mut rng = ChaCha12Rng::seed_from_u64(0);
+        for places in [[0, 1, 2, 3, 4, 5, 6], [9, 0, 7, 1, 8, 5, 3]] {
+            let mut counts = [0; 10];
+            for _ in 0..70_000 {
+                let id = Id(rng.random());
+                counts[places.into_iter().max_by_key(|&place| liking(&id, place)).unwrap()] += 1;
+            }
+            assert!(places.iter().all(|&p| (9_500..10_500).contains(&counts[p])), "{counts:?}");
         }
     }
 }

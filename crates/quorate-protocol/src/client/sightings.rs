@@ -30,12 +30,19 @@ struct Candidate {
     checked: Option<Box<Proof>>,
 }
 
+/// One answer. It is small because every reply visits its round, which has left the cache by then.
+#[derive(Clone, Copy)]
+struct Sighting {
+    place: u16,
+    candidate: u16,
+}
+
 pub(super) struct Sightings {
     pub(super) key: Key,
     group: GroupId,
     candidates: SmallVec<[Candidate; 1]>,
-    /// A member's place and a candidate's index, sorted by place and then by arrival.
-    answers: SmallVec<[(usize, usize); 7]>,
+    /// Sorted by place and then by arrival.
+    answers: SmallVec<[Sighting; 7]>,
     generations: Generations,
     /// The members that may have taken an old record after they had denied holding it.
     thawed: Vec<usize>,
@@ -46,6 +53,12 @@ impl Sightings {
         let (key, generations) = (cx.key_of(id), cx.generations);
         let (candidates, answers, thawed) = Default::default();
         Self { key, group, candidates, answers, generations, thawed }
+    }
+
+    /// See [`super::task::Warm::fetch`].
+    pub(super) fn touch(&self) -> usize {
+        let first = self.candidates.first().map(|c| c.fingerprint.is_some() ^ c.contents.is_some());
+        self.answers.len() ^ usize::from(first == Some(self.generations.is_under_way()))
     }
 
     /// Call it before taking in a member's answer.
@@ -111,19 +124,25 @@ impl Sightings {
             }
             _ => return false,
         };
-        let at = self.answers.partition_point(|&(other, _)| other <= place);
-        self.answers.insert(at, (place, index));
+        let (Ok(place), Ok(candidate)) = (place.try_into(), index.try_into()) else { return false };
+        let at = self.answers.partition_point(|other| other.place <= place);
+        self.answers.insert(at, Sighting { place, candidate });
         true
     }
 
     pub(super) fn forget(&mut self, place: usize) {
-        self.answers.retain(|(other, _)| *other != place);
+        self.answers.retain(|other| usize::from(other.place) != place);
     }
 
     /// The members that gave a candidate for which `matches` holds.
     fn members(&self, matches: impl Fn(usize) -> bool) -> impl Iterator<Item = usize> {
-        let each = self.answers.chunk_by(|a, b| a.0 == b.0);
-        each.filter(move |answers| answers.iter().any(|answer| matches(answer.1))).map(|a| a[0].0)
+        self.members_whose(move |answers| answers.iter().any(|one| matches(one.candidate.into())))
+    }
+
+    /// The members whose answers, in the order that they came, pass `test`.
+    fn members_whose(&self, test: impl Fn(&[Sighting]) -> bool) -> impl Iterator<Item = usize> {
+        let each = self.answers.chunk_by(|a, b| a.place == b.place);
+        each.filter(move |answers| test(answers)).map(|answers| answers[0].place.into())
     }
 
     pub(super) fn answered(&self) -> usize {
@@ -149,9 +168,9 @@ impl Sightings {
     }
 
     /// The candidates whose contents are known, lowest first.
-    pub(super) fn in_order(&self) -> Vec<(Stamp, usize)> {
+    pub(super) fn in_order(&self) -> SmallVec<[(Stamp, usize); 1]> {
         let indices = 0..self.candidates.len();
-        let mut known: Vec<_> =
+        let mut known: SmallVec<_> =
             indices.filter_map(|index| Some((*self.stamp(index)?, index))).collect();
         known.sort_unstable();
         known
@@ -179,8 +198,7 @@ impl Sightings {
 
     /// The members whose first answer was another candidate.
     pub(super) fn dissenters(&self, index: usize) -> impl Iterator<Item = usize> {
-        let each = self.answers.chunk_by(|a, b| a.0 == b.0);
-        each.filter(move |answers| answers[0].1 != index).map(|answers| answers[0].0)
+        self.members_whose(move |answers| usize::from(answers[0].candidate) != index)
     }
 
     /// The whole record, if somebody has shown it with a valid signature.

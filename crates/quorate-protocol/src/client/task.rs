@@ -1,5 +1,8 @@
 //! A round together with the kind of question that it asks.
 
+use std::hint::black_box;
+use std::ops::Range;
+
 use super::context::Context;
 use super::jobs::{JobId, News};
 use super::prepare::Prepare;
@@ -8,7 +11,8 @@ use super::read::Read;
 use super::round::Round;
 use super::write::Write;
 use super::{Cipher, Progress};
-use crate::wire::Reply;
+use crate::table::SerialTable;
+use crate::wire::{Reply, RequestId};
 
 #[expect(clippy::large_enum_variant, reason = "most are reads, and a box would cost a cache miss")]
 pub(super) enum Question {
@@ -23,7 +27,31 @@ pub(super) struct Task {
     pub(super) question: Question,
 }
 
+/// How many rounds are fetched into the processor's cache together.
+const WARMED: RequestId = 24;
+
+/// The rounds that were last fetched into the processor's cache.
+#[derive(Default)]
+pub(super) struct Warm(Range<RequestId>);
+
+impl Warm {
+    /// Under load, a round has left the cache by the time each reply comes. A member answers in
+    /// order, so this reads a little of each part of the next rounds, in a loop whose waits overlap.
+    pub(super) fn fetch(&mut self, tasks: &SerialTable<Task>, request: RequestId) {
+        if !self.0.contains(&request) {
+            self.0 = request..request.saturating_add(WARMED);
+            let next = self.0.clone().filter_map(|request| tasks.get(&request));
+            black_box(next.fold(0, |touched, task| touched ^ task.touch()));
+        }
+    }
+}
+
 impl Task {
+    fn touch(&self) -> usize {
+        let question = if let Question::Read(read) = &self.question { read.touch() } else { 0 };
+        self.round.seats.len() ^ self.round.wake as usize ^ question
+    }
+
     fn jobs(&self) -> Vec<JobId> {
         match &self.question {
             Question::Read(read) => read.jobs.clone(),
