@@ -69,8 +69,8 @@ pub(crate) struct Stream {
     tls: rustls::Connection,
     /// Plaintext left over from earlier turns.
     inbox: Vec<u8>,
-    /// Whether `inbox` may hold a whole frame.
-    undelivered: bool,
+    /// If `inbox` may hold a whole frame, where that starts.
+    undelivered: Option<usize>,
     /// Frames queued since the last flush.
     outbox: Vec<u8>,
     /// Ciphertext that waits inside `tls`.
@@ -90,7 +90,7 @@ impl Stream {
             socket,
             tls,
             inbox: Vec::new(),
-            undelivered: false,
+            undelivered: None,
             outbox: Vec::new(),
             sealed: 0,
             readable: false,
@@ -107,7 +107,7 @@ impl Stream {
     }
 
     pub(crate) fn has_input(&self) -> bool {
-        self.readable || self.undelivered
+        self.readable || self.undelivered.is_some()
     }
 
     pub(crate) fn can_flush(&self) -> bool {
@@ -127,7 +127,7 @@ impl Stream {
         shared.plaintext.clear();
         self.decrypt(shared)?;
         self.inbox.extend_from_slice(&shared.plaintext);
-        self.undelivered = !self.inbox.is_empty();
+        self.undelivered = (!self.inbox.is_empty()).then_some(0);
         Ok(if self.tls.is_handshaking() { None } else { Some(tls::peer_key(&self.tls)?) })
     }
 
@@ -142,8 +142,9 @@ impl Stream {
     ) -> Result<usize, Failure> {
         shared.plaintext.clear();
         let fresh = self.inbox.is_empty();
-        let read = if self.undelivered { Ok(()) } else { self.decrypt(shared) };
-        let mut rest = if fresh { &shared.plaintext[..] } else { &self.inbox[..] };
+        let read = if self.undelivered.is_some() { Ok(()) } else { self.decrypt(shared) };
+        let start = self.undelivered.unwrap_or(0);
+        let mut rest = if fresh { &shared.plaintext[..] } else { &self.inbox[start..] };
         let mut frames = 0;
         while frames < budget
             && let Some((message, length)) = wire::read_frame(rest, limit)?
@@ -152,9 +153,13 @@ impl Stream {
             rest = &rest[length..];
             frames += 1;
         }
-        self.undelivered = frames == budget && !rest.is_empty();
-        if fresh || frames > 0 {
+        let has_more = frames == budget && !rest.is_empty();
+        // A backlog is delivered over many turns, and is not copied at each.
+        if fresh || !has_more && rest.len() < self.inbox.len() {
+            self.undelivered = has_more.then_some(0);
             self.inbox = keep(rest, limit);
+        } else {
+            self.undelivered = has_more.then(|| self.inbox.len() - rest.len());
         }
         read.map(|()| frames)
     }
@@ -162,7 +167,7 @@ impl Stream {
     /// Reads and drops input. Closing a socket with some unread would reset the connection, and
     /// could lose the last replies.
     pub(crate) fn discard(&mut self, shared: &mut Shared) -> Result<(), Failure> {
-        (self.inbox, self.undelivered) = (Vec::new(), false);
+        (self.inbox, self.undelivered) = (Vec::new(), None);
         self.read(shared).map(drop)
     }
 
