@@ -5,7 +5,6 @@
 //! apart: 12 pick the shard and 96 are stored. Among 500 million keys, the chance that any two
 //! collide is about 2^-50.
 
-use std::array;
 use std::hint::black_box;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,13 +12,14 @@ use bytemuck::{Pod, Zeroable};
 use parking_lot::Mutex;
 use quorate_protocol::record::{Fingerprint, Key};
 use siphasher::sip128::SipHasher13;
+use smallvec::SmallVec;
 
 use super::cells::Cells;
 
 /// Enough that regrowing one, which blocks its readers, copies 4 MB at 500 million keys.
 const SHARDS: usize = 1 << 12;
 /// How many lookups [`Index::visit`] overlaps.
-const OVERLAP: usize = 16;
+const OVERLAP: usize = 32;
 /// The same for a [`Loader`], which needs only one lock for them.
 const LOAD_OVERLAP: usize = 128;
 /// Enough for one shard's part of a full segment, which is 64 records on average.
@@ -246,23 +246,25 @@ impl Index {
         mut visit: impl FnMut(&'a T, Digest),
     ) {
         for items in items.chunks(OVERLAP) {
-            let digests: [_; OVERLAP] =
-                array::from_fn(|n| items.get(n).map(|i| self.digest(key(i))));
-            // Taking a lock waits for earlier loads, so all the locks come first.
-            let shards = digests.map(|digest| self.shards[digest?.shard as usize].try_lock());
-            let mut touched = 0;
-            for (shard, digest) in shards.iter().zip(digests) {
-                if let (Some(shard), Some(digest)) = (shard, digest) {
-                    let nearby = shard.cells[shard.home(digest.high)..].iter().step_by(2).take(4);
-                    nearby.for_each(|cell| touched ^= cell.high);
-                }
-            }
-            black_box(touched);
-            drop(shards);
-            items
-                .iter()
-                .zip(digests.into_iter().flatten())
-                .for_each(|(i, digest)| visit(i, digest));
+            let digests: SmallVec<[_; OVERLAP]> =
+                items.iter().map(|item| self.digest(key(item))).collect();
+            self.fetch(&digests);
+            items.iter().zip(digests).for_each(|(item, digest)| visit(item, digest));
+        }
+    }
+
+    /// Brings the start of each search into the processor's cache. Each loop is tight, so that the
+    /// processor runs far ahead in it. Taking a lock waits for earlier loads, so it has its own.
+    fn fetch(&self, digests: &[Digest]) {
+        let shards = digests.iter().map(|digest| &self.shards[digest.shard as usize]);
+        black_box(shards.clone().fold(false, |touched, shard| touched ^ shard.is_locked()));
+        let locked = shards.zip(digests).filter_map(|(shard, one)| Some((shard.try_lock()?, one)));
+        let locked: SmallVec<[_; OVERLAP]> = locked.collect();
+        let runs = locked.iter().map(|(shard, one)| &shard.cells[shard.home(one.high)..]);
+        let runs: SmallVec<[_; OVERLAP]> = runs.collect();
+        for step in [0, 2, 4, 6] {
+            let nearby = runs.iter().filter_map(|run| run.get(step));
+            black_box(nearby.fold(0, |touched, cell| touched ^ cell.high));
         }
     }
 

@@ -102,9 +102,8 @@ impl State {
 
     /// Makes the segment's next `entries` current.
     fn admit(&self, segment: &Segment, entries: &[Entry]) {
-        let segments = self.segments.read();
-        let first = segment.live.lock().extend(entries);
-        let (mut ordinal, mut new_keys) = (first, 0);
+        let mut ordinal = segment.live.lock().extend(entries);
+        let (mut losers, mut new_keys) = (Vec::with_capacity(entries.len()), 0);
         self.index.visit(entries, Entry::key, |entry, digest| {
             let new = segment.location(ordinal, entry);
             ordinal += 1;
@@ -112,11 +111,12 @@ impl State {
                 return;
             }
             match self.index.offer(digest, entry.fingerprint, new) {
-                Some(loser) => segments.at(loser).live.lock().release(loser),
+                Some(loser) => losers.push(loser),
                 None => new_keys += 1,
             }
         });
         self.index.count(new_keys);
+        self.release(losers);
     }
 
     /// Notes that the records at `locations` are superseded.
