@@ -88,7 +88,8 @@ quorate-lab chaos --groups 3 --gateways 3 --surge 4 --only rotate --gap 2000 --d
 
 The surge seems to lose what the rotation gains, though other work differed between the runs. But 89.5 s is close to the 90 allowed, so on a busy machine a storm that loses the race can fail for
 this alone. The middle row gives a rotation about 2,000 keys a second in each group, and changes nothing while carries queue for under 16 ms.
-It would cost live traffic more on a group that can't carry that many. It was only tried.
+It costs live traffic more on a group that can't carry that many. It was chosen all the same: a rotation is what locks out a thief, and
+live traffic should not be able to put that off without bound.
 
 Wrong guesses were a merge, a change of the map, and a timeout. Liars have a small part. In run 2, group 0 listed 18,727 ids that had no record,
 of 78,202, and each cost a round. A listing must keep such an id [unless 2f+1 finished lists lack it](listing.md#dropping-false-ids-without-reading-them).

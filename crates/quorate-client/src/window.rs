@@ -10,6 +10,9 @@ use std::time::{Duration, Instant};
 const MIN_OPERATIONS: usize = 256;
 /// The same for carries, each of which costs a replica up to eight puts' work.
 const MIN_CARRIES: usize = 32;
+/// A queue that others keep long would starve so few. So there is a spare one for each such time
+/// spent in queues, up to [`MIN_OPERATIONS`]: 2,000 a second, a twelfth of what a group can carry.
+const QUEUED_PER_SPARE: Duration = Duration::from_micros(500);
 const MAX_OPERATIONS: usize = 1 << 15;
 /// The operations in flight aim at this many bytes, judging by the largest recent value.
 pub(crate) const MAX_BYTES: usize = 16 << 20;
@@ -17,7 +20,7 @@ pub(crate) const MAX_BYTES: usize = 16 << 20;
 pub(crate) struct Window {
     /// Operations may take this much longer than the fastest did, and a quarter of that one's time.
     delay: Duration,
-    /// How many more than that it keeps in flight.
+    /// How many more than that it keeps in flight, at least.
     spare: usize,
     size: usize,
     /// The least time that an operation has taken.
@@ -53,7 +56,9 @@ impl Window {
             let (round, allowed) =
                 ((now - self.began).max(self.fastest), self.fastest * 5 / 4 + self.delay);
             let growth = allowed.div_duration_f64(round).min(2.0);
-            self.size = ((self.ended as f64 * growth) as usize + self.spare).min(MAX_OPERATIONS);
+            let owed = (round - self.fastest).div_duration_f64(QUEUED_PER_SPARE) as usize;
+            let spare = owed.clamp(self.spare, MIN_OPERATIONS);
+            self.size = ((self.ended as f64 * growth) as usize + spare).min(MAX_OPERATIONS);
             (self.began, self.ended) = (now, 0);
         }
     }
@@ -98,5 +103,15 @@ mod tests {
             assert!(queued_ms <= 10, "{queued_ms} ms of queue at {rate} a millisecond");
         }
         assert!(settle(Window::of_carries(DELAY), 100, 25) >= 2500);
+    }
+
+    #[test]
+    fn a_queue_that_others_keep_does_not_starve_a_rotation() {
+        for (queued_ms, least) in [(20, 40), (50, 100), (100, 200), (1000, MIN_OPERATIONS)] {
+            let mut window = Window::of_carries(DELAY);
+            window.fastest = Duration::from_millis(1);
+            let size = settle(window, 1 + queued_ms, 25);
+            assert!((least..least + 16).contains(&size), "{size} in a queue of {queued_ms} ms");
+        }
     }
 }
