@@ -14,7 +14,7 @@ use super::{Cipher, Progress};
 use crate::table::SerialTable;
 use crate::wire::{Reply, RequestId};
 
-#[expect(clippy::large_enum_variant, reason = "most are reads, and a box would cost a cache miss")]
+/// Reads and probes are most of the rounds, and a box would cost each of their replies a cache miss.
 pub(super) enum Question {
     Read(Read),
     Probe(Probe),
