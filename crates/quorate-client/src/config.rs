@@ -14,6 +14,8 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest that an update waits in a line that keeps moving.
 const LONGEST_IN_LINE: Duration = Duration::from_secs(600);
 const DEFAULT_BYTES_IN_FLIGHT: usize = 256 << 20;
+/// The `map_cache_file` that turns the cache off.
+const NO_CACHE: &str = "/dev/null";
 
 /// A client's configuration file.
 ///
@@ -80,13 +82,11 @@ impl ClientConfig {
 
     /// The settings that are not files to read.
     pub fn options(&self) -> Options {
-        // The cache is replaced by a rename, which would destroy a device such as `/dev/null`.
-        let is_replaceable = |path: &PathBuf| path.is_file() || !path.exists();
         Options {
             timeout: self.timeout_ms.map_or(DEFAULT_TIMEOUT, |ms| Duration::from_millis(ms.get())),
             waits_in_line: self.timeout_ms.is_none(),
             tuning: self.tuning,
-            map_cache_file: self.map_cache_file.clone().filter(is_replaceable),
+            map_cache_file: self.map_cache_file.clone().filter(|path| path != Path::new(NO_CACHE)),
             certificate_log: self.certificate_log.clone(),
         }
     }

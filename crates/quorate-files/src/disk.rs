@@ -1,4 +1,4 @@
-//! Bounded reads, and writes that a crash leaves either whole or absent.
+//! Bounded reads, and durable writes. A crash leaves all but an append either whole or absent.
 //!
 //! Syncing a file does not make its name durable, so every change to a directory syncs that too.
 
@@ -30,24 +30,40 @@ pub fn read_text(path: &Path) -> Result<Zeroizing<String>, Error> {
 }
 
 /// Creates or replaces `path` atomically and durably. Anyone may read it.
+///
+/// It refuses all but a regular file, since the rename would destroy a device such as `/dev/null`,
+/// or a link such as `/dev/stdout`.
 pub fn replace(path: &Path, contents: &[u8]) -> Result<(), Error> {
-    let write = || {
-        staged(path, contents, 0o644)?.persist(path)?;
-        sync_name(path)
-    };
-    write().map_err(|error| Cause::Io(error).at(path))
+    if path.symlink_metadata().is_ok_and(|found| !found.is_file()) {
+        return Err(Cause::NotRegular.at(path));
+    }
+    write(path, || staged(path, contents, 0o644)?.persist(path).map_err(Into::into))
 }
 
 /// Creates `path` atomically and durably, for its owner alone. Fails if it exists.
 pub fn create_private(path: &Path, contents: &[u8]) -> Result<(), Error> {
-    let write = || {
-        staged(path, contents, 0o600)?.persist_noclobber(path)?;
-        sync_name(path)
-    };
-    write().map_err(|error| match error.kind() {
-        io::ErrorKind::AlreadyExists => Cause::Exists.at(path),
-        _ => Cause::Io(error).at(path),
+    write(path, || staged(path, contents, 0o600)?.persist_noclobber(path).map_err(Into::into))
+}
+
+/// Durably adds to the end of `path`, and creates it if need be. Processes can share the file.
+pub fn append(path: &Path, contents: &[u8]) -> Result<(), Error> {
+    write(path, || {
+        let mut file = File::options().create(true).append(true).open(path)?;
+        file.write_all(contents)?;
+        file.sync_all().map(|()| file)
     })
+}
+
+/// Makes the name of the file that `make` writes durable, or explains why either failed.
+fn write(path: &Path, make: impl FnOnce() -> io::Result<File>) -> Result<(), Error> {
+    let explain = |error: io::Error| match error.kind() {
+        io::ErrorKind::AlreadyExists => Cause::Exists,
+        io::ErrorKind::NotFound if !directory(path).exists() => {
+            Cause::NoDirectory(directory(path).to_owned())
+        }
+        _ => Cause::Io(error),
+    };
+    make().and_then(|_| sync_name(path)).map_err(|error| explain(error).at(path))
 }
 
 /// Creates a directory and its missing parents durably, with `mode` less the umask.

@@ -33,6 +33,12 @@ pub enum Cause {
     /// A secret file is in the way.
     #[error("the file exists, and a secret is never overwritten; choose another path")]
     Exists,
+    /// Something that a rename would destroy is in the way.
+    #[error("this is a link or otherwise not a regular file, so it is not replaced")]
+    NotRegular,
+    /// There is nowhere to write the file.
+    #[error("the directory {} does not exist", .0.display())]
+    NoDirectory(PathBuf),
     /// Too long to be one of ours.
     #[error("the file is larger than {} MiB", crate::disk::MAX_FILE >> 20)]
     TooLarge,

@@ -17,7 +17,7 @@ use quorate_protocol::map::Map;
 use zeroize::Zeroizing;
 
 pub use config::{load_toml, relative_to};
-pub use disk::{create_dir, create_private, read_text, remove, rename_new, replace};
+pub use disk::{append, create_dir, create_private, read_text, remove, rename_new, replace};
 pub use error::{Cause, Error};
 use line::Secrecy;
 pub use lock::Lock;

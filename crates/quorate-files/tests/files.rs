@@ -1,7 +1,8 @@
 //! Files as people and editors leave them.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::net::UnixListener;
 
 use quorate_files::*;
 use quorate_protocol::crypto::SecretKey;
@@ -80,4 +81,36 @@ fn a_rename_onto_a_file_that_exists_harms_neither() {
     remove(&to).unwrap();
     rename_new(&from, &to).unwrap();
     assert!(!from.exists() && fs::read_to_string(&to).unwrap() == "new");
+}
+
+/// As root, a rename onto `/dev/null` or the link `/dev/stdout` would succeed.
+#[test]
+fn only_a_regular_file_is_replaced() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = |name: &str| dir.path().join(name);
+    replace(&path("file"), b"old").unwrap();
+    drop(UnixListener::bind(path("socket")).unwrap());
+    symlink("file", path("link")).unwrap();
+    symlink("nothing", path("dangling")).unwrap();
+    fs::create_dir(path("directory")).unwrap();
+    for name in ["socket", "link", "dangling", "directory"] {
+        let kind = || path(name).symlink_metadata().unwrap().file_type();
+        let (before, error) = (kind(), replace(&path(name), b"new").unwrap_err());
+        assert!(error.to_string().contains("not a regular file"), "{error}");
+        assert_eq!(kind(), before);
+    }
+    assert_eq!(fs::read(path("file")).unwrap(), b"old");
+    replace(&path("file"), b"new").unwrap();
+    assert_eq!(fs::read(path("file")).unwrap(), b"new");
+    assert_eq!(fs::read_dir(&dir).unwrap().count(), 5);
+}
+
+#[test]
+fn a_write_names_its_missing_directory() {
+    let dir = tempfile::tempdir().unwrap();
+    let missing = dir.path().join("missing");
+    for write in [replace, create_private] {
+        let error = write(&missing.join("file"), b"").unwrap_err().to_string();
+        assert!(error.ends_with(&format!("the directory {} does not exist", missing.display())));
+    }
 }

@@ -64,9 +64,8 @@ pub(crate) fn trusted_map(path: Option<&Path>, global: &Global) -> anyhow::Resul
 }
 
 pub(crate) fn save(path: &Path, certificate: &Certificate, map: &Map) -> anyhow::Result<()> {
-    // A slip of the shell must not cost a key or a map, nor `/dev/null` or the link `/dev/stdout`.
-    if path.symlink_metadata().is_ok_and(|found| !found.is_file() || found.len() > 0) {
-        anyhow::ensure!(path.is_file(), "{} is not a regular file", path.display());
+    // A slip of the shell must not cost a key or a map.
+    if path.symlink_metadata().is_ok_and(|found| found.is_file() && found.len() > 0) {
         quorate_files::read_public::<(Certificate, SignedMap)>(path, KIND)?;
     }
     Ok(quorate_files::write_public(path, KIND, &(certificate, map.signed()))?)
