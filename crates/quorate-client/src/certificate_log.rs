@@ -1,7 +1,8 @@
 //! A bounded log of certificates, for `quorate audit`.
 
-use std::fs::{self, OpenOptions};
+use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use quorate_protocol::certificate::Certificate;
@@ -19,53 +20,73 @@ fn old(path: &Path) -> PathBuf {
     path.with_added_extension("old")
 }
 
-/// Lines are appended whole, so processes can share one log.
+/// Lines are appended whole, so processes can share one log. Each file has its certificates' maps.
 pub(crate) struct CertificateLog {
     path: PathBuf,
     unwritten: String,
+    /// The map of the unwritten certificates.
+    map: Option<Map>,
     /// The time up to which its allowance is spent.
     spent: Micros,
-    /// The epoch whose map precedes the next certificate in the file.
-    epoch: Option<Epoch>,
+    last: Option<Appended>,
     has_warned: bool,
+}
+
+/// Where the last lines went.
+struct Appended {
+    /// Open, so that no later file gets its inode.
+    _file: File,
+    metadata: Metadata,
+    /// The epoch whose map that file has.
+    epoch: Epoch,
+}
+
+impl Appended {
+    /// Whether `file` is the same one, and has not been emptied.
+    fn is_kept_in(&self, file: &Metadata) -> bool {
+        let then = &self.metadata;
+        (then.dev(), then.ino()) == (file.dev(), file.ino()) && then.len() <= file.len()
+    }
 }
 
 impl CertificateLog {
     pub(crate) fn new(path: PathBuf) -> Self {
-        Self { path, unwritten: String::new(), spent: 0, epoch: None, has_warned: false }
+        Self { path, unwritten: String::new(), map: None, spent: 0, last: None, has_warned: false }
     }
 
+    /// `map` must stay the same until the next flush.
     pub(crate) fn add(&mut self, now: Micros, certificate: &Certificate, map: &Map) {
         if self.spent > now + SECOND || certificate.epoch != map.epoch() {
             return;
         }
+        self.map.get_or_insert_with(|| map.clone());
         self.spent = self.spent.max(now) + GAP;
-        if self.epoch.replace(map.epoch()) != Some(map.epoch()) {
-            self.unwritten += &quorate_files::public_line(quorate_files::MAP, map.signed());
-        }
         self.unwritten += &quorate_files::public_line(CERTIFICATE, certificate);
     }
 
     /// A log that can't be written costs no operation.
     pub(crate) fn flush(&mut self) {
-        if !self.unwritten.is_empty()
-            && let Err(error) = self.append()
+        if let Some(map) = self.map.take()
+            && let Err(error) = self.append(&map)
             && !std::mem::replace(&mut self.has_warned, true)
         {
             tracing::warn!(%error, path = ?self.path, "can't write the certificate log");
         }
     }
 
-    fn append(&mut self) -> io::Result<()> {
-        let (lines, epoch) = (std::mem::take(&mut self.unwritten), self.epoch.take());
-        let mut file = OpenOptions::new().create(true).append(true).open(&self.path)?;
-        file.write_all(lines.as_bytes())?;
-        match file.metadata()?.len() {
-            MAX_BYTES.. => fs::rename(&self.path, old(&self.path))?,
-            // Another process has started the file again, without this one's map.
-            length if length == lines.len() as u64 => {}
-            _ => self.epoch = epoch,
+    fn append(&mut self, map: &Map) -> io::Result<()> {
+        let (mut lines, last) = (std::mem::take(&mut self.unwritten), self.last.take());
+        let mut file = File::options().create(true).append(true).open(&self.path)?;
+        let (found, epoch) = (file.metadata()?, map.epoch());
+        if !last.is_some_and(|last| last.epoch == epoch && last.is_kept_in(&found)) {
+            lines.insert_str(0, &quorate_files::public_line(quorate_files::MAP, map.signed()));
         }
+        file.write_all(lines.as_bytes())?;
+        let metadata = file.metadata()?;
+        if metadata.len() >= MAX_BYTES {
+            return fs::rename(&self.path, old(&self.path));
+        }
+        self.last = Some(Appended { _file: file, metadata, epoch });
         Ok(())
     }
 }

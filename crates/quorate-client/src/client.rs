@@ -8,7 +8,7 @@ use std::time::Duration;
 use quorate_net::Traffic;
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::client::{Counters, Operation, Reputation, UpdateFn};
-use quorate_protocol::map::{Map, NodeId};
+use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
 use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::Micros;
@@ -202,6 +202,12 @@ impl Client {
     /// The newest map that it knows.
     pub fn map(&self) -> Map {
         self.shared.link.report().map.clone()
+    }
+
+    /// The map of `epoch`, if that is among the last 64 that it has worked under. This is the one
+    /// that checks a certificate, since [`Client::map`] may be newer as soon as a write has ended.
+    pub fn map_of(&self, epoch: Epoch) -> Option<Map> {
+        self.shared.link.report().map_of(epoch).cloned()
     }
 
     /// What it thinks of each replica that it has dialled, as of a fraction of a second ago.

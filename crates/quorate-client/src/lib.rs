@@ -16,7 +16,8 @@
 //!
 //! // A write is saved once 2f+1 replicas have signed for it. Anyone with the map can check that.
 //! let certificate = client.put("greeting", "hello").await?;
-//! certificate.verify(&client.map())?;
+//! let map = client.map_of(certificate.epoch).expect("the client keeps its last 64 maps");
+//! certificate.verify(&map)?;
 //!
 //! // Both reads are under way before either is awaited.
 //! let (greeting, missing) = (client.get("greeting"), client.get("missing"));

@@ -1,5 +1,6 @@
 //! What a client's handles share with its thread: a queue one way, and a report the other.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use quorate_net::{Traffic, Waker};
 use quorate_protocol::client::{Cause, Counters, Operation, Reputation};
-use quorate_protocol::map::{Map, NodeId};
+use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::Id;
 use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::Micros;
@@ -16,7 +17,9 @@ use crate::error::Reason;
 use crate::pending::Completion;
 
 /// Counted for each operation beyond its name and values, so that reads fill the budget too.
-const OVERHEAD: usize = 256;
+pub(crate) const OVERHEAD: usize = 256;
+/// How many maps are kept for the certificates that were made under them.
+const MAPS_KEPT: usize = 64;
 
 pub(crate) struct Submission {
     pub(crate) id: Id,
@@ -30,11 +33,28 @@ pub(crate) struct Submission {
 
 pub(crate) struct Report {
     pub(crate) map: Map,
+    /// What `map` has been, oldest first.
+    maps: VecDeque<Map>,
     pub(crate) rotation: Option<Decree>,
     pub(crate) reputations: Vec<(NodeId, Reputation)>,
     pub(crate) counters: Counters,
     pub(crate) traffic: Traffic,
     pub(crate) cpu_time: Duration,
+}
+
+impl Report {
+    pub(crate) fn map_of(&self, epoch: Epoch) -> Option<&Map> {
+        std::iter::once(&self.map).chain(&self.maps).find(|map| map.epoch() == epoch)
+    }
+
+    fn keep_map(&mut self) {
+        if self.maps.back().is_none_or(|last| last.epoch() != self.map.epoch()) {
+            if self.maps.len() == MAPS_KEPT {
+                self.maps.pop_front();
+            }
+            self.maps.push_back(self.map.clone());
+        }
+    }
 }
 
 #[derive(Default)]
@@ -61,6 +81,7 @@ pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
     let (counters, traffic, cpu_time) = Default::default();
     let report = Mutex::new(Report {
         map,
+        maps: VecDeque::new(),
         rotation: None,
         reputations: Vec::new(),
         counters,
@@ -141,8 +162,11 @@ impl Inbox {
         self.0.bytes_in_flight.fetch_sub(bytes, Ordering::Relaxed);
     }
 
+    /// The report, to change. A map that the thread replaces stays in [`Report::map_of`].
     pub(crate) fn report(&self) -> MutexGuard<'_, Report> {
-        lock(&self.0.report)
+        let mut report = lock(&self.0.report);
+        report.keep_map();
+        report
     }
 }
 

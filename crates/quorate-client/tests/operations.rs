@@ -207,3 +207,30 @@ fn too_many_servers_down_is_an_error_that_names_them() -> Result<(), Error> {
     }
     Ok(())
 }
+
+#[test]
+fn a_certificate_log_that_is_started_again_gets_the_map_again() {
+    let cluster = TestCluster::start(1);
+    let path = cluster.dir.path().join("log");
+    let options =
+        Options { timeout: PATIENCE, certificate_log: Some(path.clone()), ..Options::default() };
+    let access = cluster.owner.issue(Role::Writer, None);
+    let client = Client::new(cluster.map.clone(), &access, options).unwrap();
+    let logs = || {
+        let certificate = client.put("k", "v").wait().unwrap();
+        let logged = quorate_client::read_certificate_log(&path).unwrap();
+        assert_eq!(logged.certificates.last(), Some(&certificate));
+        assert!(logged.maps.contains(cluster.map.signed()));
+        logged.maps.len()
+    };
+    logs();
+    assert_eq!(logs(), logs());
+    std::fs::remove_file(&path).unwrap();
+    logs();
+    std::fs::write(&path, "").unwrap();
+    logs();
+    // As when a process with another epoch's map has filled the next file further.
+    std::fs::remove_file(&path).unwrap();
+    std::fs::write(&path, "\n".repeat(1 << 20)).unwrap();
+    logs();
+}

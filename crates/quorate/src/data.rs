@@ -156,7 +156,7 @@ fn report_saved(
     certificate: &Certificate,
     global: &Global,
 ) -> anyhow::Result<()> {
-    let map = client.map();
+    let map = client.map_of(certificate.epoch).context("the map of its epoch is gone")?;
     if let Some(path) = &target.certificate {
         certificate::save(path, certificate, &map)?;
     }
@@ -193,4 +193,31 @@ fn bytes(argument: Option<OsString>, file: Option<PathBuf>) -> anyhow::Result<Op
         Ok(Some(value))
     };
     read().with_context(|| path.display().to_string())
+}
+
+#[cfg(test)]
+#[allow(dead_code)]
+#[path = "../../quorate-client/tests/support/cluster.rs"]
+mod cluster;
+
+#[test]
+fn a_certificate_is_saved_with_its_own_map_though_newer_ones_have_arrived() {
+    use quorate_protocol::map::{Map, SignedMap};
+
+    let cluster = cluster::TestCluster::start(1);
+    let (client, mut admin, mut certificates) = (cluster.client(), cluster.admin(), Vec::new());
+    for epoch in 2..=4 {
+        let next = Map::sign(admin.map().draft_next(), &cluster.operator).unwrap();
+        assert!(admin.offer_map(&next, cluster::PATIENCE).unwrap().values().all(Result::is_ok));
+        certificates.push(client.put("k", "v").wait().unwrap());
+        assert_eq!(client.map().epoch(), epoch);
+    }
+    let path = cluster.dir.path().join("certificate");
+    let target = Target { key: "k".into(), certificate: Some(path.clone()) };
+    for certificate in certificates {
+        report_saved(&client, &target, &certificate, &Global { config: None, json: true }).unwrap();
+        let (saved, map): (Certificate, SignedMap) =
+            quorate_files::read_public(&path, "certificate").unwrap();
+        assert_eq!(saved.verify(&Map::verify(map).unwrap()), Ok(()));
+    }
 }
