@@ -69,6 +69,11 @@ impl fmt::Debug for NamespaceSecrets {
     }
 }
 
+/// Whether any private key has this public one. About 15 of 16 mistyped keys fail.
+pub fn is_possible_key(key: &PublicKey) -> bool {
+    crate::share::recipient(key).is_some()
+}
+
 /// The key given is not the one that signs this cluster's maps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this is not the operator key of the cluster that the map describes")]

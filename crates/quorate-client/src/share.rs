@@ -12,7 +12,7 @@ use zeroize::Zeroizing;
 /// The data keys of the previous generation and the current one.
 pub(crate) type DataKeys = Zeroizing<[[u8; 32]; 2]>;
 
-fn recipient(key: &PublicKey) -> Option<[u8; 32]> {
+pub(crate) fn recipient(key: &PublicKey) -> Option<[u8; 32]> {
     let mut recipient = [0; 32];
     crypto_sign_ed25519_pk_to_curve25519(&mut recipient, &key.0).ok()?;
     Some(recipient)

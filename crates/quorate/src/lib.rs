@@ -9,6 +9,7 @@ mod bulk;
 mod certificate;
 mod data;
 mod exit;
+mod holders;
 mod keygen;
 mod lock;
 mod namespace;

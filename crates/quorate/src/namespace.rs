@@ -9,9 +9,9 @@ use quorate_client::keys::{Owner, Role};
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::map::Map;
 
-use crate::certificate::trusted_map;
 use crate::cli::Global;
 use crate::exit::Exit;
+use crate::holders::{self, Target};
 use crate::operator::{Home, PATIENCE};
 use crate::output::{note, say};
 use crate::rotate;
@@ -44,14 +44,10 @@ pub(crate) enum Command {
     },
     /// End a credential's sessions for good. What it wrote stays
     Revoke {
-        /// The public key that `issue` printed
-        holder: PublicKey,
-        /// The namespace owner's file
-        #[arg(long, value_name = "PATH")]
-        owner: PathBuf,
-        /// Any map of the cluster. The default is the one in --config
-        #[arg(long, value_name = "PATH")]
-        map: Option<PathBuf>,
+        /// The public key that `issue` printed, or the credential's file
+        credential: String,
+        #[command(flatten)]
+        target: Target,
     },
     /// Move every key to a new data key, while clients keep running. Run it again to resume
     Rotate {
@@ -59,7 +55,7 @@ pub(crate) enum Command {
         #[arg(long, value_name = "CREDENTIAL", num_args = 1..)]
         keep: Vec<String>,
         #[command(flatten)]
-        target: rotate::Target,
+        target: Target,
     },
     /// Give the current data key to credentials that the last rotation did not keep
     Share {
@@ -67,7 +63,7 @@ pub(crate) enum Command {
         #[arg(value_name = "CREDENTIAL", required = true)]
         with: Vec<String>,
         #[command(flatten)]
-        target: rotate::Target,
+        target: Target,
     },
 }
 
@@ -96,6 +92,13 @@ impl Command {
                 let access =
                     Owner::load(&owner)?.issue(role, expires_in.map(from_now).transpose()?);
                 access.save(&credential)?;
+                // The owner's file may be on a medium that can't be written.
+                if let Err(error) = holders::record(&owner, &access) {
+                    note(format_args!(
+                        "can't list the credential ({error:#}), so revoking it will take its file, \
+                         or its key and --unlisted"
+                    ));
+                }
                 say(access.key.public())?;
                 if rotate::ledger_path(&owner).exists() {
                     note("the data key has been rotated, so run `quorate namespace share` next");
@@ -103,8 +106,10 @@ impl Command {
             }
             Self::Rotate { keep, target } => rotate::rotate(&target, &keep, global)?,
             Self::Share { with, target } => rotate::share(&target, &with, global)?,
-            Self::Revoke { holder, owner, map } => {
-                return revoke(&Owner::load(&owner)?, holder, trusted_map(map.as_deref(), global)?);
+            Self::Revoke { credential, target } => {
+                let owner = Owner::load(&target.owner)?;
+                let holder = target.holders(&owner, &[credential])?[0];
+                return revoke(&owner, holder, target.map(global)?);
             }
         }
         Ok(Exit::Success)

@@ -5,15 +5,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_client::keys::{Access, Owner};
+use quorate_client::keys::Owner;
 use quorate_client::rotation::{Decree, Rotator};
 use quorate_client::{Options, ScanPosition};
-use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::map::Map;
 
 use crate::bulk::Progress;
-use crate::certificate::trusted_map;
 use crate::cli::Global;
+use crate::holders::Target;
 use crate::lock;
 use crate::output::{note, say};
 
@@ -23,16 +22,6 @@ const SAVE_EVERY: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// How many errors in a row a rotation bears. Carrying a key again is harmless.
 const RETRIES: u32 = 3;
-
-#[derive(Debug, clap::Args)]
-pub(crate) struct Target {
-    /// The namespace owner's file
-    #[arg(long, value_name = "PATH")]
-    owner: PathBuf,
-    /// Any map of the cluster. The default is the one in --config
-    #[arg(long, value_name = "PATH")]
-    map: Option<PathBuf>,
-}
 
 /// The last decree that the owner signed, and how far the keys have been carried under it.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -44,6 +33,12 @@ struct Ledger {
 /// Where the ledger of the owner's file is.
 pub(crate) fn ledger_path(owner: &Path) -> PathBuf {
     owner.with_added_extension("rotation")
+}
+
+/// The last decree in that ledger, if it can be read.
+pub(crate) fn last_decree(owner: &Path) -> Option<Decree> {
+    let ledger: Ledger = quorate_files::read_public(&ledger_path(owner), LEDGER_FILE).ok()?;
+    Some(ledger.decree)
 }
 
 struct Session {
@@ -67,7 +62,7 @@ impl Session {
         let read = || quorate_files::read_public::<Ledger>(&path, LEDGER_FILE);
         let mut ledger = path.exists().then(read).transpose()?;
         let known = ledger.as_ref().map(|ledger| &ledger.decree);
-        let rotator = connect(&owner, trusted_map(target.map.as_deref(), global)?, known)
+        let rotator = connect(&owner, target.map(global)?, known)
             .with_context(|| format!("opening the namespace with {}", path.display()))?;
         if let Some(decree) = rotator.sync()?.filter(|latest| Some(latest) != known) {
             ledger = Some(Ledger { decree, position: ScanPosition::default() });
@@ -121,24 +116,9 @@ impl Session {
     }
 }
 
-/// Reads public keys, or the credential files that hold them.
-fn holders(owner: &Owner, names: &[String]) -> anyhow::Result<Vec<PublicKey>> {
-    let holder = |name: &String| {
-        name.parse().or_else(|_| {
-            let access = Access::load(Path::new(name))
-                .with_context(|| format!("{name:?} is not a public key or a credential file"))?;
-            if access.credential.holder().namespace != owner.namespace() {
-                bail!("{name:?} is a credential of another namespace");
-            }
-            Ok(access.key.public())
-        })
-    };
-    names.iter().map(holder).collect()
-}
-
 pub(crate) fn rotate(target: &Target, keep: &[String], global: &Global) -> anyhow::Result<()> {
     let owner = Owner::load(&target.owner)?;
-    let keep = holders(&owner, keep)?;
+    let keep = target.holders(&owner, keep)?;
     let mut session = Session::open(owner, target, global)?;
     if let Some(unfinished) = session.decree().filter(|decree| !decree.complete) {
         note(format_args!("resuming the rotation to generation {}", unfinished.generation));
@@ -158,7 +138,7 @@ pub(crate) fn rotate(target: &Target, keep: &[String], global: &Global) -> anyho
 
 pub(crate) fn share(target: &Target, with: &[String], global: &Global) -> anyhow::Result<()> {
     let owner = Owner::load(&target.owner)?;
-    let with = holders(&owner, with)?;
+    let with = target.holders(&owner, with)?;
     let mut session = Session::open(owner, target, global)?;
     let Some(last) = session.decree() else {
         return Ok(say("the data key has never been rotated, so every credential has it")?);

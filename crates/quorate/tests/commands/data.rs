@@ -104,6 +104,58 @@ fn an_audit_makes_its_directory_before_it_has_a_proof_to_lose() {
 }
 
 #[test]
+fn a_key_that_nothing_shows_was_issued_is_refused() {
+    let dev = Dev::start("--gateways 0");
+    let issue = |name: &str, owner: &str| {
+        let config =
+            format!("map_file = 'cluster/operator/cluster.map'\ncredential_file = '{name}'");
+        fs::write(dev.path(&format!("{name}.toml")), config).unwrap();
+        dev.run(&format!("namespace issue {name} --owner {owner} --role writer")).ok()
+    };
+    let namespace = |line: String| dev.run(&format!("namespace {line} --owner owner"));
+    let get = |name: &str| dev.run(&format!("--config {name}.toml get k"));
+    dev.run("namespace create owner").ok();
+    dev.run("namespace create other").ok();
+    fs::copy(dev.path("owner"), dev.path("copy")).unwrap();
+    let [listed, foreign, unlisted, kept, _] =
+        [("a", "owner"), ("b", "other"), ("c", "copy"), ("d", "copy"), ("e", "copy")]
+            .map(|(name, owner)| issue(name, owner));
+    // Another namespace's list is no evidence, even in this one's place.
+    let lists = ["owner.issued", "other.issued"].map(|list| fs::read(dev.path(list)));
+    fs::write(dev.path("owner.issued"), lists.map(Result::unwrap_or_default).concat()).unwrap();
+
+    let mistyped = format!("{}{}", if listed.starts_with('0') { 1 } else { 0 }, &listed[1..]);
+    for command in ["revoke", "share", "rotate --keep"] {
+        namespace(format!("{command} {mistyped}")).exits(2);
+        for key in [&foreign, &unlisted] {
+            namespace(format!("{command} {key}")).fails(2, "nothing shows that");
+        }
+        namespace(format!("{command} b")).fails(2, "another namespace");
+        namespace(format!("{command} {} --unlisted", "0".repeat(64))).fails(2, "mistyped");
+    }
+    ["a", "c", "d", "e"].into_iter().for_each(|name| get(name).fails(1, "absent"));
+
+    namespace(format!("rotate --keep {listed} {kept} --unlisted")).ok();
+    for (name, argument) in
+        [("a", listed), ("c", format!("{unlisted} --unlisted")), ("d", kept), ("e", "e".into())]
+    {
+        namespace(format!("revoke {argument}")).ok();
+        get(name).fails(2, "revoked");
+    }
+}
+
+#[test]
+fn a_credential_is_issued_though_it_can_not_be_listed() {
+    let dev = Dev::start("--gateways 0");
+    dev.run("namespace create owner").ok();
+    fs::create_dir(dev.path("owner.issued")).unwrap();
+    let issued = dev.run("namespace issue a --owner owner --role reader");
+    issued.fails(0, "--unlisted");
+    dev.run(&format!("namespace revoke {} --owner owner --unlisted", issued.ok())).ok();
+    dev.run("namespace revoke a --owner owner").ok();
+}
+
+#[test]
 fn credentials_are_confined_and_can_be_revoked() {
     let dev = Dev::start("");
     dev.run("namespace create owner").ok();

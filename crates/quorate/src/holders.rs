@@ -1,0 +1,108 @@
+//! The credentials that an owner has issued, and those that a command names.
+//!
+//! Servers can't tell a mistyped key from one that has yet to be used, so the owner's machine must.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use quorate_client::keys::{Access, Owner, is_possible_key};
+use quorate_protocol::credential::Holder;
+use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::map::Map;
+
+use crate::certificate::trusted_map;
+use crate::cli::Global;
+use crate::rotate;
+
+/// The kind of each line in the list of issued credentials.
+const ISSUED: &str = "issued";
+
+/// The namespace whose credentials a command names.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Target {
+    /// The namespace owner's file
+    #[arg(long, value_name = "PATH")]
+    pub owner: PathBuf,
+    /// Any map of the cluster. The default is the one in --config
+    #[arg(long, value_name = "PATH")]
+    map: Option<PathBuf>,
+    /// Take public keys that were not issued beside this copy of the owner's file
+    #[arg(long)]
+    unlisted: bool,
+}
+
+impl Target {
+    pub(crate) fn map(&self, global: &Global) -> anyhow::Result<Map> {
+        trusted_map(self.map.as_deref(), global)
+    }
+
+    /// Reads public keys that are known to have been issued, or the credential files that hold them.
+    pub(crate) fn holders(
+        &self,
+        owner: &Owner,
+        names: &[String],
+    ) -> anyhow::Result<Vec<PublicKey>> {
+        let mut known = None;
+        let holder = |name: &String| {
+            let Ok(key) = name.parse() else { return key_in_file(owner, name) };
+            ensure!(is_possible_key(&key), "{key} is mistyped: no credential can have that key");
+            if self.unlisted {
+                return Ok(key);
+            }
+            let known = match &known {
+                Some(known) => known,
+                None => &*known.insert(known_keys(&self.owner, owner)?),
+            };
+            ensure!(
+                known.contains(&key),
+                "nothing shows that {key} was issued with {}, so nothing was done. Check the key \
+                 and the owner's file, or name the credential's file. If it came from another copy \
+                 of the owner's file, the library or an earlier release, add --unlisted",
+                self.owner.display(),
+            );
+            Ok(key)
+        };
+        names.iter().map(holder).collect()
+    }
+}
+
+fn key_in_file(owner: &Owner, name: &str) -> anyhow::Result<PublicKey> {
+    let access = Access::load(Path::new(name))
+        .with_context(|| format!("{name:?} is not a public key or a credential file"))?;
+    let Holder { namespace, key } = access.credential.holder();
+    ensure!(namespace == owner.namespace(), "{name:?} is a credential of another namespace");
+    Ok(key)
+}
+
+/// Beside the file itself, and not a link to it such as `/dev/stdin`.
+fn list_path(owner_file: &Path) -> io::Result<PathBuf> {
+    Ok(owner_file.canonicalize()?.with_added_extension("issued"))
+}
+
+/// Lists a credential as issued.
+pub(crate) fn record(owner_file: &Path, access: &Access) -> anyhow::Result<()> {
+    let line = quorate_files::public_line(ISSUED, &access.credential.holder());
+    Ok(quorate_files::append(&list_path(owner_file)?, line.as_bytes())?)
+}
+
+/// The keys that are listed as issued, or that the last rotation lists.
+fn known_keys(owner_file: &Path, owner: &Owner) -> anyhow::Result<BTreeSet<PublicKey>> {
+    let decree = rotate::last_decree(owner_file).filter(|d| d.namespace == owner.namespace());
+    let members = decree.iter().flat_map(|decree| &decree.members);
+    let mut keys: BTreeSet<_> = members.map(|member| member.key).collect();
+    let Some(path) = list_path(owner_file).ok().filter(|path| path.exists()) else {
+        return Ok(keys);
+    };
+    let mut read = || {
+        for line in BufReader::new(File::open(&path)?).lines() {
+            let holder = quorate_files::parse_public_line::<Holder>(ISSUED, &line?).ok();
+            keys.extend(holder.filter(|h| h.namespace == owner.namespace()).map(|h| h.key));
+        }
+        io::Result::Ok(())
+    };
+    read().with_context(|| path.display().to_string())?;
+    Ok(keys)
+}
