@@ -114,16 +114,25 @@ impl Admin {
     /// that it meets may add one `timeout`.
     pub fn statuses(&mut self, timeout: Duration) -> Answers<Status> {
         loop {
-            let (request, epoch) = (self.next_request(), self.map.epoch());
-            let nodes = self.map.nodes.clone();
-            let answers = self.ask(nodes, &[Request::Status { request }], timeout, |reply| {
-                status_in(reply, request).map_or(Step::Ignore, Step::Finish)
-            });
+            let epoch = self.map.epoch();
+            let answers = self.statuses_of(self.map.nodes.clone(), timeout);
             // Only the operator can make an epoch, so this ends.
             if self.map.epoch() == epoch {
                 return answers;
             }
         }
+    }
+
+    /// The reports of these servers, whose addresses need not be those in the map.
+    pub fn statuses_of(
+        &mut self,
+        nodes: BTreeMap<NodeId, Node>,
+        timeout: Duration,
+    ) -> Answers<Status> {
+        let request = self.next_request();
+        self.ask(nodes, &[Request::Status { request }], timeout, |reply| {
+            status_in(reply, request).map_or(Step::Ignore, Step::Finish)
+        })
     }
 
     /// Offers `map` to its servers and to those that it drops. An `Ok` answer says that the server

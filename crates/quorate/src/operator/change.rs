@@ -1,6 +1,7 @@
 //! Drives a change to its end. All its state is in the ledger and the replicas, so any process may
 //! be killed at any point, and running it again resumes.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -119,6 +120,11 @@ impl Change {
     /// Releases `first`, if any, and then each further step when the replicas are ready for it.
     pub fn drive(&mut self, first: Option<MapBody>, pace: Pace) -> anyhow::Result<Outcome> {
         let deadline = pace.timeout.and_then(|timeout| Instant::now().checked_add(*timeout));
+        if let Some(draft) = &first
+            && !self.confirm_newest(draft, deadline)?
+        {
+            return Ok(Outcome::TimedOut);
+        }
         let mut next = first;
         loop {
             if let Some(body) = next {
@@ -141,6 +147,49 @@ impl Change {
         }
     }
 
+    /// Waits until f+1 of a group have answered, at their addresses in the newest map or in `draft`.
+    /// Any map that settled reached 2f+1, so a restored directory learns of it, and signs no rival.
+    /// Returns false at the deadline.
+    fn confirm_newest(
+        &mut self,
+        draft: &MapBody,
+        deadline: Option<Instant>,
+    ) -> anyhow::Result<bool> {
+        let (map, mut heard) = (self.map().clone(), BTreeSet::new());
+        loop {
+            for nodes in [&map.nodes, &draft.nodes] {
+                let answers = self.admin.statuses_of(nodes.clone(), PATIENCE).into_iter();
+                heard.extend(answers.filter_map(|(id, answer)| answer.is_ok().then_some(id)));
+                self.expect_no_newer_map()?;
+                let mut groups = map.layouts().flat_map(|layout| layout.groups.values());
+                if groups
+                    .any(|ids| ids.iter().filter(|id| heard.contains(*id)).count() > map.faults())
+                {
+                    return Ok(true);
+                }
+            }
+            note(format_args!(
+                "waiting for f+1 of a group to confirm that epoch {} is the newest; \
+                 `quorate cluster status` says why they don't answer",
+                map.epoch()
+            ));
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                return Ok(false);
+            }
+            thread::sleep(REPORT_EVERY);
+        }
+    }
+
+    fn expect_no_newer_map(&mut self) -> anyhow::Result<()> {
+        let epoch = self.map().epoch();
+        self.catch_up()?;
+        anyhow::ensure!(
+            self.map().epoch() == epoch,
+            "a newer map was signed in another directory; check the server list, and apply again"
+        );
+        Ok(())
+    }
+
     /// Waits until the newest map's phase is over. Returns false at the deadline.
     fn wait(&mut self, deadline: Option<Instant>) -> anyhow::Result<bool> {
         let (epoch, began) = (self.map().epoch(), Instant::now());
@@ -148,11 +197,7 @@ impl Change {
         note(format_args!("epoch {epoch}: {}", phase_name(&self.map().phase)));
         loop {
             let reports = self.reports();
-            self.catch_up()?;
-            anyhow::ensure!(
-                self.map().epoch() == epoch,
-                "a newer map was signed in another directory; check the server list, and apply again"
-            );
+            self.expect_no_newer_map()?;
             let (progress, now) = (placement::progress(self.map(), &reports), Instant::now());
             if progress.may_go_on() {
                 let grace = began.elapsed().max(LEAST_GRACE);
@@ -193,7 +238,7 @@ impl Change {
     /// Records a map that the replicas have and the ledger lacks, as after restoring a backup.
     fn catch_up(&mut self) -> anyhow::Result<()> {
         if self.admin.map().epoch() > self.map().epoch() {
-            self.ledger.record(self.admin.map())?;
+            self.ledger.adopt(self.admin.map())?;
         }
         Ok(())
     }

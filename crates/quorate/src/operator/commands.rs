@@ -66,8 +66,8 @@ impl Args {
                 note(format_args!("\nWrote {}.", home.map_file().display()));
             }
             Command::Apply(pace) => {
-                let list = list()?;
-                return conclude(connect()?.apply(&list, pace)?);
+                // Connecting comes first, since it may find the list stale.
+                return conclude(connect()?.apply(&list()?, pace)?);
             }
             Command::Abandon => {
                 let mut change = connect()?;
@@ -155,7 +155,7 @@ fn sign(home: &Home, path: &Path) -> anyhow::Result<()> {
             steps.flatten().any(|step| step == draft),
             "the draft does not follow the last map"
         );
-        ledger.sign(draft, &home.key_for(&map)?)?;
+        ledger.sign_draft(draft, &home.key_for(&map)?)?;
     }
     say(describe(Some(&map), ledger.newest()))?;
     note(format_args!(

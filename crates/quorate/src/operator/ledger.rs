@@ -1,4 +1,7 @@
 //! The record of every map signed. It is what keeps the operator from signing two for one epoch.
+//!
+//! A map that did not come from this directory's `servers.toml` shows that the list may be stale.
+//! The list is set aside before such a map is recorded, so that no later `apply` can undo the map.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -8,8 +11,10 @@ use quorate_protocol::crypto::{Cluster, SecretKey};
 use quorate_protocol::map::{Epoch, Map, MapBody};
 use quorate_protocol::placement;
 
+use super::change::DRAFT;
 use super::{Home, ServerList};
 use crate::lock;
+use crate::output::note;
 
 /// The sole right to add maps to a directory. A map is durable here before anyone else sees it.
 #[derive(Debug)]
@@ -37,6 +42,9 @@ impl Ledger {
         home.newest_map()?;
         let lock = lock(home)?;
         let newest = home.newest_map()?;
+        if !is_expected(home, &newest) {
+            set_aside_stale_list(home, &newest)?;
+        }
         store(home, &newest)?;
         Ok(Self { home: home.clone(), newest, _lock: lock })
     }
@@ -52,8 +60,20 @@ impl Ledger {
         self.record(&Map::sign(body, key)?)
     }
 
+    /// [`Ledger::sign`], for a draft from another directory's list.
+    pub(super) fn sign_draft(&mut self, draft: MapBody, key: &SecretKey) -> anyhow::Result<()> {
+        set_aside_stale_list(&self.home, &draft)?;
+        self.sign(draft, key)
+    }
+
+    /// Records a newer map that was signed in another directory.
+    pub(super) fn adopt(&mut self, map: &Map) -> anyhow::Result<()> {
+        set_aside_stale_list(&self.home, map)?;
+        self.record(map)
+    }
+
     /// Records a map that descends from the newest.
-    pub(super) fn record(&mut self, map: &Map) -> anyhow::Result<()> {
+    fn record(&mut self, map: &Map) -> anyhow::Result<()> {
         let map = self.newest.advance(map.signed().clone())?;
         store(&self.home, &map)?;
         self.newest = map;
@@ -99,6 +119,36 @@ pub(super) fn newest(home: &Home) -> anyhow::Result<Option<Map>> {
         ensure!(agree, "{} forks from the maps on record, or is another cluster's", file.display());
     }
     Ok(maps.pop())
+}
+
+/// Whether `map` is the first, or the one that this directory last stored or drafted.
+fn is_expected(home: &Home, map: &Map) -> bool {
+    let holds =
+        |path: PathBuf| quorate_files::read_map(&path).is_ok_and(|m| m.digest() == map.digest());
+    let draft = quorate_files::read_public::<MapBody>(&home.draft_file(), DRAFT);
+    map.epoch() == 1
+        || holds(archived(home, map.epoch())) && holds(home.map_file())
+        || draft.is_ok_and(|draft| draft == **map)
+}
+
+/// Renames `servers.toml`, unless it lists just the servers that `map` leads to.
+fn set_aside_stale_list(home: &Home, map: &MapBody) -> anyhow::Result<()> {
+    let path = home.servers_file();
+    if !path.exists() || ServerList::load(&path).is_ok_and(|list| list.is_that_of(map)) {
+        return Ok(());
+    }
+    let mut names = (1..).map(|number| path.with_added_extension(format!("stale-{number}")));
+    let aside = names.find(|name| name.symlink_metadata().is_err()).expect("it has no end");
+    quorate_files::rename_new(&path, &aside)
+        .with_context(|| format!("{} is out of date, and can't be renamed", path.display()))?;
+    note(format_args!(
+        "{} differs from the map of epoch {}, which was not made from it. Applying it could undo \
+         later changes, so it is now {}",
+        path.display(),
+        map.epoch(),
+        aside.display(),
+    ));
+    Ok(())
 }
 
 fn store(home: &Home, map: &Map) -> anyhow::Result<()> {

@@ -5,7 +5,7 @@ use std::net::Ipv6Addr;
 use std::num::{NonZeroU8, NonZeroU16};
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::map::{Map, MapBody, Node};
 use quorate_protocol::placement;
@@ -48,9 +48,25 @@ impl ServerList {
         Self { faults: map.faults, servers: members.map(|id| map.nodes[id].clone()).collect() }
     }
 
+    /// Whether it has the servers of [`ServerList::of`], in any order.
+    pub(super) fn is_that_of(&self, map: &MapBody) -> bool {
+        let sorted = |mut list: Self| {
+            list.servers.sort_by_key(|node| node.key);
+            list
+        };
+        sorted(self.clone()) == sorted(Self::of(map))
+    }
+
     /// Reads a list.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let File { faults, server: entries } = quorate_files::load_toml(path)?;
+        let File { faults, server: entries } = match quorate_files::load_toml(path) {
+            Err(error) if error.is_not_found() => bail!(
+                "{} does not exist; for an existing cluster, write it with `quorate cluster show`, \
+                 and make your changes in that",
+                path.display()
+            ),
+            loaded => loaded?,
+        };
         // Two spellings would pass for two providers, and hide what one outage costs.
         let mut spellings = BTreeMap::new();
         for Entry { provider, .. } in &entries {

@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use quorate::operator::ServerList;
+use quorate::operator::{Home, Ledger, ServerList};
 use quorate_client::{Change, Client};
 use quorate_protocol::map::{Node, Phase};
 
@@ -233,20 +234,105 @@ fn maps_can_be_signed_on_a_machine_with_no_network() {
     check_data(&dev, load.stop());
 }
 
+/// Copies the operator's directory onto another, as making or restoring a backup does.
+fn copy_directory(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_dir() { copy_directory(&from, &to) } else { _ = fs::copy(from, to).unwrap() }
+    }
+}
+
 #[test]
 fn a_restored_directory_catches_up_before_it_signs() {
     let dev = Dev::start("--gateways 0");
     let (operator, backup) = (dev.path("cluster/operator"), dev.path("backup"));
-    fs::create_dir(&backup).unwrap();
-    for file in ["operator.key", "cluster.map", "servers.toml"] {
-        fs::copy(operator.join(file), backup.join(file)).unwrap();
-    }
+    copy_directory(&operator, &backup);
     edit(&dev, |servers| servers[0].provider = "moved".into());
     dev.run("cluster apply").ok();
-    let list = fs::read_to_string(backup.join("servers.toml")).unwrap();
-    fs::write(backup.join("servers.toml"), list.replace("east", "elsewhere")).unwrap();
+    fs::copy(operator.join("servers.toml"), backup.join("servers.toml")).unwrap();
     run(&backup, "cluster apply").ok();
-    let read = |dir: &std::path::Path| fs::read(dir.join("maps/000002.map")).unwrap();
+    let list = fs::read_to_string(backup.join("servers.toml")).unwrap();
+    fs::write(backup.join("servers.toml"), list.replace("moved", "elsewhere")).unwrap();
+    run(&backup, "cluster apply").ok();
+    let read = |dir: &Path| fs::read(dir.join("maps/000002.map")).unwrap();
     assert_eq!(read(&backup), read(&operator));
     assert_eq!(dev.run("status --json").json()["epoch"], 3);
+}
+
+#[test]
+fn a_stale_list_undoes_nothing_however_its_directory_learns_of_later_maps() {
+    let dev = Dev::start("--gateways 0");
+    let (operator, backup) = (dev.path("cluster/operator"), dev.path("backup"));
+    copy_directory(&operator, &backup);
+    let stale = fs::read(backup.join("servers.toml")).unwrap();
+    let map = quorate_files::read_map(&backup.join("cluster.map")).unwrap();
+    edit(&dev, |servers| servers[0].provider = "moved".into());
+    let draft = ServerList::load(&operator.join("servers.toml")).unwrap().revise(&map).unwrap();
+    quorate_files::write_public(&dev.path("draft"), "map-draft", &draft.unwrap()).unwrap();
+    dev.run("cluster apply").ok();
+    let current = dev.run("cluster show").ok();
+
+    let take_map = |dir: &Path| fs::copy(operator.join("cluster.map"), dir.join("cluster.map"));
+    type Learn<'a> = &'a dyn Fn(&Path);
+    let ways: [(&str, Learn); 5] = [
+        ("from-the-replicas", &|_| {}),
+        ("from-a-copied-map", &|dir| _ = take_map(dir).unwrap()),
+        ("with-no-record", &|dir| {
+            fs::remove_dir_all(dir.join("maps")).unwrap();
+            take_map(dir).unwrap();
+        }),
+        ("restored-in-place", &|dir| copy_directory(&operator.join("maps"), &dir.join("maps"))),
+        ("by-signing-a-draft", &|dir| drop(run(dir, "cluster sign ../draft").ok())),
+    ];
+    for (way, learn) in ways {
+        let restored = dev.path(way);
+        copy_directory(&backup, &restored);
+        learn(&restored);
+        for _ in 0..2 {
+            run(&restored, "cluster apply").fails(2, "quorate cluster show");
+        }
+        assert_eq!(fs::read(restored.join("servers.toml.stale-1")).unwrap(), stale, "{way}");
+        assert_eq!(run(&restored, "cluster show").ok(), current, "{way}");
+        fs::write(restored.join("servers.toml"), &current).unwrap();
+        run(&restored, "cluster apply").ok();
+        assert_eq!(dev.run("status --json").json()["epoch"], 2, "{way}");
+    }
+}
+
+#[test]
+fn nothing_is_signed_until_servers_have_had_the_chance_to_show_a_newer_map() {
+    let mut dev = Dev::start("--gateways 0");
+    let (operator, backup) = (dev.path("cluster/operator"), dev.path("backup"));
+    copy_directory(&operator, &backup);
+    let list = fs::read_to_string(backup.join("servers.toml")).unwrap();
+    fs::write(backup.join("servers.toml"), list.replace("east", "elsewhere")).unwrap();
+    edit(&dev, |servers| servers[0].provider = "moved".into());
+    dev.run("cluster apply").ok();
+    dev.stop();
+    run(&backup, "cluster apply --timeout 1ms").exits(3);
+    assert!(!backup.join("maps/000002.map").exists());
+    dev.resume("");
+    run(&backup, "cluster apply").fails(2, "servers.toml.stale-1");
+    assert_eq!(run(&backup, "cluster show").ok(), dev.run("cluster show").ok());
+}
+
+#[test]
+fn servers_that_have_all_moved_are_asked_at_their_listed_addresses() {
+    let dev = Dev::start("--gateways 0");
+    let closed = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let home = Home::new(dev.path("cluster/operator"));
+    let (mut ledger, key) = (Ledger::open(&home).unwrap(), home.read_key().unwrap());
+    // Two maps, since `apply` also dials the addresses of the one before the newest.
+    for _ in 0..2 {
+        let mut body = ledger.newest().draft_next();
+        for (node, listener) in body.nodes.values_mut().zip(&closed) {
+            node.address = listener.local_addr().unwrap().to_string();
+        }
+        ledger.sign(body, &key).unwrap();
+    }
+    drop(ledger);
+    closed.into_iter().for_each(|l| _ = thread::spawn(move || l.incoming().for_each(drop)));
+    dev.run("cluster apply --timeout 30s").ok();
+    assert_eq!(dev.run("status --json").json()["epoch"], 4);
 }
