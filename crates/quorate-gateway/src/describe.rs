@@ -25,16 +25,51 @@ pub(crate) fn command(arguments: &[Bytes]) -> Reply {
             Reply::Array(names.iter().map(|name| describe(name).unwrap_or(Reply::Null)).collect())
         }
         [word] if is(word, "count") => Reply::Integer(COMMANDS.len() as i64),
-        [word] if is(word, "list") => {
-            Reply::Array(COMMANDS.iter().map(|command| Reply::text(command.name)).collect())
-        }
+        [word, filter @ ..] if is(word, "list") => list(filter),
+        [word, words @ ..] if is(word, "getkeys") => keys(words),
         [word, ..] if is(word, "count") => Reply::wrong_arity("command|count"),
         [word, ..] if is(word, "docs") => Reply::Map(Vec::new()),
         [word, ..] => unknown_subcommand(word),
     }
 }
 
-/// Name, arity, flags, first key, last key and step, then four lists that are empty here.
+/// Redis's patterns ignore case here.
+fn pattern(word: &[u8]) -> WildMatch {
+    WildMatch::new(&String::from_utf8_lossy(word).to_ascii_lowercase())
+}
+
+fn list(filter: &[Bytes]) -> Reply {
+    let pattern = match filter {
+        [] => pattern(b"*"),
+        [by, kind, word] if is(by, "filterby") && is(kind, "pattern") => pattern(word),
+        [by, kind, _] if is(by, "filterby") && (is(kind, "module") || is(kind, "aclcat")) => {
+            return Reply::Array(Vec::new());
+        }
+        _ => return Reply::syntax_error(),
+    };
+    let names = COMMANDS.iter().map(|command| command.name);
+    Reply::Array(names.filter(|name| pattern.matches(name)).map(Reply::text).collect())
+}
+
+fn keys(words: &[Bytes]) -> Reply {
+    let Some((name, arguments)) = words.split_first() else {
+        return Reply::wrong_arity("command|getkeys");
+    };
+    let Some(command) = command::find(name).map(|index| &COMMANDS[index]) else {
+        return Reply::error("Invalid command specified");
+    };
+    let keys = match command.handler {
+        Handler::Local(_) => return Reply::error("The command has no key arguments"),
+        _ if !command.accepts(words.len()) => {
+            return Reply::error("Invalid number of arguments specified for command");
+        }
+        Handler::Key(_) => &arguments[..1],
+        Handler::Keys(..) => arguments,
+    };
+    Reply::Array(keys.iter().cloned().map(Reply::Bulk).collect())
+}
+
+/// Name, arity, flags, first key, last key and step, then four sets that are empty here.
 fn entry(command: &Command) -> Reply {
     let (keys, action) = match &command.handler {
         // Every such command takes a number, if it takes anything after its key.
@@ -44,25 +79,22 @@ fn entry(command: &Command) -> Reply {
     };
     // Clients and proxies go by these flags to route a command, or to send it again.
     let flag = action.map(|action| if action.is_read() { "readonly" } else { "write" });
-    let flags = Reply::Array(flag.into_iter().map(Reply::Status).collect());
+    let flags = Reply::Set(flag.into_iter().map(Reply::Status).collect());
     let mut fields = vec![Reply::text(command.name), Reply::Integer(command.arity), flags];
     fields.extend(keys.map(Reply::Integer));
-    fields.resize(10, Reply::Array(Vec::new()));
+    fields.resize(10, Reply::Set(Vec::new()));
     Reply::Array(fields)
 }
 
 pub(crate) fn config(arguments: &[Bytes]) -> Reply {
-    let (word, patterns) = (&arguments[0], &arguments[1..]);
+    let (word, asked) = (&arguments[0], &arguments[1..]);
     if !is(word, "get") {
         return unknown_subcommand(word);
     }
-    if patterns.is_empty() {
+    if asked.is_empty() {
         return Reply::wrong_arity("config|get");
     }
-    let patterns: Vec<WildMatch> = patterns
-        .iter()
-        .map(|pattern| WildMatch::new(&String::from_utf8_lossy(pattern).to_ascii_lowercase()))
-        .collect();
+    let patterns: Vec<WildMatch> = asked.iter().map(|word| pattern(word)).collect();
     // The settings under which Redis comes nearest to what the store does.
     let settings = [
         ("appendfsync", "always".to_owned()),
@@ -75,9 +107,14 @@ pub(crate) fn config(arguments: &[Bytes]) -> Reply {
         ("save", String::new()),
         ("timeout", "0".to_owned()),
     ];
-    let wanted = |name: &str| patterns.iter().any(|pattern| pattern.matches(name));
-    let matching = settings.into_iter().filter(|(name, _)| wanted(name));
-    Reply::Map(matching.map(|(name, value)| (name, Reply::Bulk(value.into()))).collect())
+    let show = |(name, value): (&'static str, String)| {
+        let word = &asked[patterns.iter().position(|pattern| pattern.matches(name))?];
+        // A name that is spelled out comes back as it was spelled.
+        let name =
+            if is(word, name) { word.escape_ascii().to_string().into() } else { name.into() };
+        Some((name, Reply::Bulk(value.into())))
+    };
+    Reply::Map(settings.into_iter().filter_map(show).collect())
 }
 
 pub(crate) fn info(arguments: &[Bytes]) -> Reply {

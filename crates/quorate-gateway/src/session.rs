@@ -1,5 +1,7 @@
 //! A connection's own state: its handshake, and whether it may run commands.
 
+use std::fmt::Display;
+
 use bytes::Bytes;
 
 use crate::command::{self, COMMANDS, Command, Gather, Handler, Work, is};
@@ -62,6 +64,14 @@ impl Session {
     fn run<'a>(&mut self, command: &Command, arguments: &'a [Bytes]) -> Result<Work<'a>, Reply> {
         let name = command.name;
         if !command.accepts(1 + arguments.len()) {
+            if name == "exec" {
+                self.in_transaction = false;
+                return Err(Reply::Error(
+                    "EXECABORT Transaction discarded because of: wrong number of arguments for \
+                     'exec' command"
+                        .into(),
+                ));
+            }
             return Err(Reply::wrong_arity(name));
         }
         if !self.authenticated && !matches!(name, "auth" | "hello" | "quit" | "reset") {
@@ -85,7 +95,7 @@ impl Session {
         if let Err(error) = self.negotiate(arguments) {
             return error;
         }
-        Reply::Map(vec![
+        let fields = [
             ("server", Reply::text("quorate")),
             ("version", Reply::text(REDIS_VERSION)),
             ("proto", Reply::Integer(self.protocol as i64)),
@@ -93,7 +103,8 @@ impl Session {
             ("mode", Reply::text("standalone")),
             ("role", Reply::text("master")),
             ("modules", Reply::Array(Vec::new())),
-        ])
+        ];
+        Reply::Map(fields.map(|(name, value)| (name.into(), value)).into())
     }
 
     fn negotiate(&mut self, arguments: &[Bytes]) -> Result<(), Reply> {
@@ -165,8 +176,8 @@ impl Session {
             (Some("setname"), [name]) => {
                 client_name(name).map(|name| self.name = name).err().unwrap_or(Reply::OK)
             }
-            (Some("setinfo"), [field, _]) if is(field, "lib-name") || is(field, "lib-ver") => {
-                Reply::OK
+            (Some("setinfo"), [field, value]) if is(field, "lib-name") || is(field, "lib-ver") => {
+                printable(field.escape_ascii(), value).err().unwrap_or(Reply::OK)
             }
             (Some("setinfo"), [field, _]) => {
                 Reply::error(format_args!("Unrecognized option {}", quote(field)))
@@ -230,10 +241,17 @@ pub(crate) fn select(_: &mut Session, arguments: &[Bytes]) -> Reply {
 
 fn client_name(name: &[u8]) -> Result<Option<Bytes>, Reply> {
     if name.len() > MAX_CLIENT_NAME {
-        Err(Reply::error(format_args!("Client names have at most {MAX_CLIENT_NAME} bytes.")))
-    } else if name.iter().all(u8::is_ascii_graphic) {
-        Ok((!name.is_empty()).then(|| Bytes::copy_from_slice(name)))
-    } else {
-        Err(Reply::error("Client names cannot contain spaces, newlines or special characters."))
+        return Err(Reply::error(format_args!(
+            "Client names have at most {MAX_CLIENT_NAME} bytes."
+        )));
     }
+    printable("Client names", name)?;
+    Ok((!name.is_empty()).then(|| Bytes::copy_from_slice(name)))
+}
+
+fn printable(what: impl Display, text: &[u8]) -> Result<(), Reply> {
+    if text.iter().all(u8::is_ascii_graphic) {
+        return Ok(());
+    }
+    Err(Reply::error(format_args!("{what} cannot contain spaces, newlines or special characters.")))
 }

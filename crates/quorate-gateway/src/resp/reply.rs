@@ -1,5 +1,6 @@
 //! Replies, and their encoding in RESP2 and RESP3.
 
+use std::borrow::Cow;
 use std::fmt::Display;
 
 use bytes::Bytes;
@@ -21,7 +22,8 @@ pub(crate) enum Reply {
     Bulk(Bytes),
     Null,
     Array(Vec<Reply>),
-    Map(Vec<(&'static str, Reply)>),
+    Set(Vec<Reply>),
+    Map(Vec<(Cow<'static, str>, Reply)>),
     /// Text for people to read as it is.
     Verbatim(String),
 }
@@ -61,7 +63,7 @@ impl Reply {
             Self::Status(_) | Self::Integer(_) | Self::Null => 0,
             Self::Error(text) | Self::Verbatim(text) => text.len(),
             Self::Bulk(bytes) => bytes.len(),
-            Self::Array(items) => items.iter().map(nested).sum(),
+            Self::Array(items) | Self::Set(items) => items.iter().map(nested).sum(),
             Self::Map(pairs) => pairs.iter().map(|(_, value)| nested(value)).sum(),
         }
     }
@@ -76,8 +78,9 @@ impl Reply {
             Self::Bulk(bytes) => blob(b'$', bytes, out),
             Self::Null if resp3 => out.extend_from_slice(b"_\r\n"),
             Self::Null => out.extend_from_slice(b"$-1\r\n"),
-            Self::Array(items) => {
-                header(b'*', items.len(), out);
+            Self::Array(items) | Self::Set(items) => {
+                let kind = if resp3 && matches!(self, Self::Set(_)) { b'~' } else { b'*' };
+                header(kind, items.len(), out);
                 items.iter().for_each(|item| item.encode(protocol, out));
             }
             Self::Map(pairs) => {

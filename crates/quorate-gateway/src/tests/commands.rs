@@ -77,6 +77,32 @@ async fn handshakes_are_answered() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn questions_about_commands_and_settings_get_the_replies_of_redis() {
+    let gateway = Gateway::new();
+    let exchanges = [
+        (
+            "CLIENT SETINFO lib-ver '1 2'",
+            "-ERR lib-ver cannot contain spaces, newlines or special characters.|",
+        ),
+        ("CONFIG GET SAVE|CONFIG GET SAV?", "*2|$4|SAVE|$0||*2|$4|save|$0||"),
+        ("COMMAND LIST FILTERBY PATTERN GETD*", "*1|$6|getdel|"),
+        ("COMMAND LIST FILTERBY MODULE z|COMMAND LIST z", "*0|-ERR syntax error|"),
+        ("COMMAND GETKEYS SET a b|COMMAND GETKEYS DEL a b", "*1|$1|a|*2|$1|a|$1|b|"),
+        ("COMMAND GETKEYS GET", "-ERR Invalid number of arguments specified for command|"),
+        ("COMMAND GETKEYS PING a", "-ERR The command has no key arguments|"),
+        ("COMMAND GETKEYS z a", "-ERR Invalid command specified|"),
+        (
+            "EXEC a",
+            "-EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' \
+             command|",
+        ),
+    ];
+    check(&gateway, &exchanges).await;
+    let replies = gateway.connect().ask("HELLO 3|COMMAND INFO get").await;
+    assert!(replies.ends_with("|$3|get|:2|~1|+readonly|:1|:1|:1|~0|~0|~0|~0|"), "{replies}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_inside_a_refused_transaction_runs() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
