@@ -1,6 +1,6 @@
 //! The `quorate-lab` command.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -16,8 +16,9 @@ enum Command {
     Cluster(cluster::Args),
     Replica(cluster::replica::Args),
     Chaos(chaos::Args),
-    #[command(hide = true)]
     ChaosClient(chaos::load::Args),
+    #[command(subcommand)]
+    Inquest(chaos::by_hand::Command),
     Demo(demo::Args),
     Bench(Box<bench::Args>),
     Report(bench::ReportArgs),
@@ -29,12 +30,7 @@ enum Command {
     Trial(quorate_lab::sim::trial::Args),
     /// Break each of the protocol's rules in turn, and check that the simulator notices.
     Mutants(quorate_lab::mutants::Args),
-    /// Check that recorded histories, taken together, are linearizable.
-    Check {
-        /// Histories whose times come from one clock.
-        #[arg(required = true)]
-        files: Vec<PathBuf>,
-    },
+    Check(history::Args),
 }
 
 fn main() -> anyhow::Result<ExitCode> {
@@ -51,6 +47,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Replica(args) => args.run(),
         Command::Chaos(args) => args.run(),
         Command::ChaosClient(args) => chaos::load::run(&args),
+        Command::Inquest(command) => command.run(),
         Command::Demo(args) => args.run(),
         Command::Bench(args) => args.run(),
         Command::Report(args) => args.run(),
@@ -58,17 +55,6 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Sim(args) => args.run(),
         Command::Trial(args) => args.run(),
         Command::Mutants(args) => args.run(),
-        Command::Check { files } => check(&files),
+        Command::Check(args) => args.run(),
     }
-}
-
-fn check(files: &[PathBuf]) -> anyhow::Result<()> {
-    let mut entries = Vec::new();
-    for file in files {
-        entries.append(&mut history::read(file)?);
-    }
-    let history::Summary { operations, unknown, keys, undecided } = history::check(&entries)?;
-    anyhow::ensure!(undecided == 0, "no fault was found, but {undecided} keys are undecided");
-    println!("linearizable: {operations} operations on {keys} keys, {unknown} of unknown outcome");
-    Ok(())
 }

@@ -1,5 +1,6 @@
 //! Real processes under load and under faults, judged by what their clients sent and got.
 
+pub mod by_hand;
 mod crowd;
 pub mod disks;
 mod door;

@@ -7,9 +7,10 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, Outcome};
@@ -81,6 +82,12 @@ pub fn read(path: &Path) -> anyhow::Result<Vec<Entry>> {
     }
     entries.extend(pending.into_values());
     Ok(entries)
+}
+
+/// Reads several history files, side by side.
+pub fn read_all(paths: &[PathBuf]) -> anyhow::Result<Vec<Entry>> {
+    let each: anyhow::Result<Vec<_>> = paths.par_iter().map(|path| read(path)).collect();
+    Ok(each?.concat())
 }
 
 /// Entries as indented lines, each after a line break.

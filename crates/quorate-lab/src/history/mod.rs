@@ -6,6 +6,7 @@
 //! Keys and values are numbers that the recorder chooses. Checking is fastest when no value is
 //! written to a key twice.
 
+mod command;
 mod counter;
 mod file;
 mod search;
@@ -17,7 +18,8 @@ mod zones;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-pub use self::file::{Writer, read};
+pub use self::command::Args;
+pub use self::file::{Writer, read, read_all};
 pub use self::tamper::plant_faults;
 
 /// Stands for a value. Different values must have different numbers.

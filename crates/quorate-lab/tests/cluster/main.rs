@@ -2,6 +2,7 @@
 
 mod attacks;
 mod audit;
+mod by_hand;
 mod chaos;
 mod command;
 mod demo;
