@@ -354,7 +354,7 @@ impl<S: Storage> Replica<S> {
         for (&peer, node) in map.nodes.iter().filter(|(peer, _)| wanted.contains(peer)) {
             let start = || Bookmark { cursor: Cursor::default(), slots: self.kept.clone() };
             let place = each.entry(peer).or_default();
-            if place.as_ref().is_none_or(|follower| follower.node != *node) {
+            if place.as_ref().is_none_or(|follower| !follower.node.is_reached_like(node)) {
                 let bookmark = place.take().map(|old| old.bookmark).or(bookmarks.remove(&peer));
                 *place = Some(Follower::new(peer, node.clone(), bookmark.unwrap_or_else(start)));
                 self.sessions.outputs.push(Output::Connect(peer, node.clone()));

@@ -40,6 +40,14 @@ fn waits_then_merges(mut cluster: Cluster, condition: Condition) {
     assert!(shows_all(&cluster, 0));
 }
 
+/// Sends the operator's map, in a session that must be kept until the server has it.
+fn offer(cluster: &Cluster, server: &Server, map: &Map) -> Caller {
+    let mut caller = Caller::silent(cluster, server, &operator());
+    caller.send(Request::Hello { credential: None, epoch: map.epoch() });
+    caller.send(Request::Map(map.signed().clone()));
+    caller
+}
+
 fn files(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
@@ -141,13 +149,7 @@ fn a_replaced_server_erases_its_key_and_exits() {
     while let Some(body) = next {
         let map = Map::sign(body, &operator()).unwrap();
         // The leaver comes first, or it could learn the last map from a peer and be gone.
-        let offer = |server| {
-            let mut caller = Caller::silent(&cluster, server, &operator());
-            caller.send(Request::Hello { credential: None, epoch: map.epoch() });
-            caller.send(Request::Map(map.signed().clone()));
-            caller
-        };
-        let _sessions: Vec<_> = cluster.servers.iter().map(offer).collect();
+        let _sessions: Vec<_> = cluster.servers.iter().map(|s| offer(&cluster, s, &map)).collect();
         for server in &cluster.servers[1..] {
             eventually("the map", || server.metric("epoch") == Some(map.epoch()));
         }
@@ -160,4 +162,22 @@ fn a_replaced_server_erases_its_key_and_exits() {
     eventually("retirement", || cluster.servers[0].has_exited());
     assert!(!cluster.servers[0].config.key_file.exists());
     assert!(shows_all(&cluster, 4));
+}
+
+#[test]
+fn servers_whose_provider_is_renamed_go_on_repairing_each_other() {
+    let cluster = Cluster::voting();
+    let mut nodes = placement::servers(&cluster.map);
+    nodes.iter_mut().for_each(|node| node.provider.push('2'));
+    let body = placement::revise(&cluster.map, &nodes).unwrap().unwrap();
+    let map = Map::sign(body, &operator()).unwrap();
+    let _session = offer(&cluster, &cluster.servers[0], &map);
+    for server in &cluster.servers {
+        eventually("the map", || server.metric("epoch") == Some(2));
+    }
+    Caller::writer(&cluster, 0).write(0..RECORDS);
+    for server in &cluster.servers[1..] {
+        eventually("repair", || server.metric("store_keys") == Some(RECORDS.into()));
+        assert_eq!(server.metric(r#"peer_connected{peer="s\"0"}"#), Some(1));
+    }
 }
