@@ -19,6 +19,8 @@ use crate::wire::{
 
 /// How many records are prefetched together.
 const CHUNK: usize = 16;
+/// The most records in a page. Each takes up to 40 bytes, and the page must fit in a frame.
+const MAX_LISTED: usize = 1 << 17;
 
 struct Order {
     session: SessionId,
@@ -164,7 +166,7 @@ impl<S: Storage> Replica<S> {
                     },
                     Scope::Missed(missed) => {
                         *spent += effort::of_listing(limit) + effort::of_lookups(missed.len());
-                        let most = usize::from(MAX_SPAN) * limit;
+                        let most = MAX_LISTED.min(usize::from(MAX_SPAN) * limit);
                         let entries = self.receipts.behind((from, limit), missed, most);
                         let entries =
                             entries.filter(|_| has_receipts).ok_or(Refusal::Inapplicable)?;
@@ -178,7 +180,8 @@ impl<S: Storage> Replica<S> {
                     }
                 };
                 let so_far = FeedPage { next: from, ..FeedPage::default() };
-                order.work = Work::List(Listing { from, so_far, left: usize::from(span) * limit });
+                let left = MAX_LISTED.min(usize::from(span) * limit);
+                order.work = Work::List(Listing { from, so_far, left });
                 Ok(None)
             }
             Work::List(Listing { from, so_far, left }) => {

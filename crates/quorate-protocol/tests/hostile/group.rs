@@ -66,6 +66,16 @@ impl Memory {
         contents.places.get(key).map(|&place| contents.log[place].0.clone())
     }
 
+    /// Lengthens the feed with copies of its first record, in namespaces that alternate.
+    pub fn pad(&self, count: usize) {
+        let log = &mut self.0.borrow_mut().log;
+        for serial in 0..count {
+            let (mut record, fingerprint) = log[0].clone();
+            record.key = Key { namespace: Namespace([serial as u8; 8]), id: id(serial) };
+            log.push((record, fingerprint));
+        }
+    }
+
     pub fn note_bytes(&self) -> usize {
         self.0.borrow().notes.values().map(Vec::len).sum()
     }

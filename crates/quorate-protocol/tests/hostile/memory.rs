@@ -6,9 +6,12 @@ use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::proposal::{Ballot, Ceiling};
 use quorate_protocol::record::{Key, MAX_VALUE, Version};
+use quorate_protocol::replica::{Event, Tuning};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
-use quorate_protocol::wire::{Answer, Prepare, Reply, Request, Want};
+use quorate_protocol::wire::{
+    Answer, Cursor, MAX_FRAME, MAX_SPAN, Prepare, Reply, Request, Scope, Want,
+};
 
 use crate::group::{Caller, Group, Writer, id};
 
@@ -108,4 +111,28 @@ fn ceilings_do_not_pile_up_while_the_disk_is_full() {
     group.run(SECOND);
     let caller = group.call(0, writer.key.public(), Some(writer.credential.clone()));
     assert!(matches!(promised(&mut group, caller), Some(Reply::Outbid { .. })));
+}
+
+#[test]
+fn the_longest_page_that_a_peer_can_ask_for_fits_in_a_frame() {
+    let mut group = Group::tuned(Tuning { page_records: 1 << 16, ..Tuning::default() });
+    let writer = group.writer(1);
+    let caller = writer.call(&mut group, 0);
+    group.send(caller, put(&writer, 1, 1));
+    group.replies(caller);
+    group.disks[0].pad(250_000);
+    // A member's second order would take the place of its first.
+    for member in 1..4 {
+        group.tell(member, Event::PeerDisconnected(group.node(0)));
+    }
+    group.run(10 * MILLISECOND);
+
+    let peer = group.call(0, group.key(1).public(), None);
+    let (cursor, scope) = (Cursor::default(), Scope::Records(MAX_SPAN));
+    group.send(peer, Request::Pull { request: 1, cursor, scope });
+    group.run(SECOND / 2);
+    let reply = group.replies(peer).into_iter().find(|reply| reply.request().is_some());
+    let Some(reply @ Reply::Page { .. }) = reply else { panic!("{reply:?}") };
+    let length = borsh::object_length(&reply).unwrap();
+    assert!((MAX_FRAME / 2..=MAX_FRAME).contains(&length), "{length} bytes");
 }
