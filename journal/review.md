@@ -102,6 +102,39 @@ Found on the way:
 - `bench/live-change` no longer prints the p99 of hot keys, which its JSON still has. The grid that aligns batches with
   commits needs wall clocks that agree within a commit interval, as they do on one machine.
 
+## A third reading, of the five core crates
+
+A third model read all the source of the protocol, store, network, replica and file crates. It looked hardest where the simulator
+stands in for something: the endpoint, the store's limits and the ranges of settings. It found no wrong answer and no lost write.
+Each fix has a test that failed first. The sizes are reasoned from the code, and the tests use smaller ones.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| A map changed only a server's name or provider | Clients and followers dropped their state and asked to connect again. The endpoint ignores that for the same address, so no new session ever came. Renaming more than f of a group stalled every running client, and could stop repair | They compare only the address and key |
+| Only gets had a budget for values in replies | A writer could hold a key's turn, queue 131,072 prepares with turns of no length, and have a 1 MiB record read for each in one poll. Write-backs that a large record outranks did the same | 256 MiB in a turn |
+| Ceilings and incarnations were staged one by one on a full disk | A writer that had filled the disk could then fill memory | Only the last of each is staged, once there is room |
+| `page_records` above about 26,000 | Eight pages' worth, which a distant follower asks for, could pass the frame limit. Its session ended each time, so it never merged | A reply lists at most 131,072 |
+| `max_staged_bytes` above about 440 MiB | A slow disk could gather a commit that the store can't take, and was then counted as lost | It counts as at most 240 MiB |
+| No file descriptor for a new segment | The commit failed, and the disk was counted as lost. Members of a group reach that limit together | It counts as a full disk |
+| `runtime_dir` inside `data_dir`, by a link or `..` | The check compared spellings. A restored copy would have brought its marker | Paths are resolved first |
+| Listings had no allowance | A liar could have any number of maps and standings checked | The same allowance as other sessions |
+
+The simulator missed the first because its network redials whenever it is asked, and its operator changes only addresses. The
+interface said "asked again, for a new address", and nothing held the machines to it.
+
+The two settings keep their ranges, since a configuration that loads today must go on loading.
+
+The commits since the second reading were sound. The random pause after six lost ballots only delays the report of a failure that was
+already decided, and gives up the place in line first.
+
+Left alone:
+
+- Three machines each drop the requests meant for a replaced session. Each is one `retain` over its own type of output, and a shared
+  form would need a trait.
+- A caller that shows a forged credential is marked as known before the credential is checked. For the 2 s in which its connection
+  closes, no newcomer can displace it. Filling the table so takes 16,000 handshakes a second, or fewer under a low limit on open files.
+- What rustls holds of an unfinished handshake, up to 64 KiB, is not counted toward an endpoint's buffers.
+
 ## Left as limits
 
 These are in [the threat model](../docs/threat-model.md).
