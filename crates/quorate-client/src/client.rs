@@ -21,6 +21,7 @@ use crate::keys::Access;
 use crate::link::Link;
 use crate::multi_get::MultiGet;
 use crate::pending::{Finish, Name, Pending, Updated, Veto};
+use crate::room::Room;
 use crate::scan::{Scan, ScanPosition};
 use crate::seal::Namer;
 
@@ -50,6 +51,8 @@ pub struct Client {
     timeout: Duration,
     /// For an update that advances in a line.
     longest: Duration,
+    /// For each bulk job.
+    room: Room,
 }
 
 struct Shared {
@@ -88,13 +91,14 @@ impl Client {
             return Err(OpenError::ForeignDecree);
         }
         let (timeout, longest) = (options.timeout, options.longest());
+        let room = Room::new(&options.tuning);
         let shared = Shared {
             access: access.clone(),
             options: options.clone(),
             namer: Namer::new(&access.secrets),
             link: driver::spawn(map, access, options, decree)?,
         };
-        Ok(Self { shared: Arc::new(shared), timeout, longest })
+        Ok(Self { shared: Arc::new(shared), timeout, longest, room })
     }
 
     /// A client like it, with a thread and sessions of its own.
@@ -108,7 +112,16 @@ impl Client {
     /// A clone whose operations have another timeout, which holds even for an update in a line.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { shared: self.shared.clone(), timeout, longest: timeout }
+        Self { shared: self.shared.clone(), timeout, longest: timeout, room: self.room }
+    }
+
+    pub(crate) fn room(&self) -> Room {
+        self.room
+    }
+
+    /// A clone for one of `parts` scans that run at once.
+    pub(crate) fn split(&self, parts: usize) -> Self {
+        Self { room: self.room.split(parts), ..self.clone() }
     }
 
     /// Reads the latest saved value of `name`, or a newer one.

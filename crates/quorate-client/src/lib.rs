@@ -59,6 +59,7 @@ mod loader;
 mod multi_get;
 mod pending;
 mod roll;
+mod room;
 mod scan;
 mod seal;
 mod share;

@@ -65,6 +65,7 @@ impl Loader {
     pub fn put(&mut self, Entry { name, value }: Entry) -> Result<(), Error> {
         while self.running.len() >= self.window.size()
             || self.bytes >= MAX_BYTES
+            || self.client.room().is_full(self.running.len(), self.bytes)
             || self.names.contains(&name)
         {
             self.finish_oldest()?;

@@ -9,7 +9,7 @@ use crate::{Client, Error};
 
 const WINDOW: usize = 1024;
 
-/// The future of [`Client::multi_get`]. The first 1,024 reads are already under way, and the rest
+/// The future of [`Client::multi_get`]. Up to 1,024 reads are already under way, and the rest
 /// start as it is polled. Dropping it starts no more.
 #[must_use = "the values are its output"]
 pub struct MultiGet {
@@ -22,8 +22,10 @@ pub struct MultiGet {
 impl MultiGet {
     pub(crate) fn new(client: Client, names: Vec<Name>) -> Self {
         let results = Vec::with_capacity(names.len());
+        let longest = names.iter().map(|name| name.len()).max().unwrap_or(0);
+        let window = WINDOW.min(client.room().count(longest));
         let mut waiting = names.into_iter();
-        let running = waiting.by_ref().take(WINDOW).map(|name| client.get(name)).collect();
+        let running = waiting.by_ref().take(window).map(|name| client.get(name)).collect();
         Self { client, waiting, running, results }
     }
 

@@ -138,8 +138,10 @@ impl Rotator {
             let slots = map.layout.slots.iter().enumerate();
             let one_each: BTreeMap<_, _> = slots.map(|(slot, group)| (group, slot)).collect();
             let read = |slot| self.0.submit(first_id(slot), Operation::Get, 0, Finish::plaintext());
-            let reads: Vec<_> = one_each.into_values().map(read).collect();
-            reads.into_iter().try_for_each(|read| read.wait().map(drop))?;
+            for slots in Vec::from_iter(one_each.into_values()).chunks(self.0.room().count(0)) {
+                let reads: Vec<_> = slots.iter().copied().map(read).collect();
+                reads.into_iter().try_for_each(|read| read.wait().map(drop))?;
+            }
             // Only the operator can make an epoch, so this ends.
             if self.0.map().epoch() == map.epoch() {
                 return Ok(self.0.rotation());
@@ -152,10 +154,11 @@ impl Rotator {
     pub fn carry(&self, position: ScanPosition) -> Carry {
         let map = self.0.map();
         let groups: Vec<_> = map.layout.groups.keys().collect();
-        let parts = groups.len().min(GROUPS_AT_ONCE);
+        let parts = groups.len().min(GROUPS_AT_ONCE).min(self.0.room().count(0));
+        let client = self.0.split(parts);
         let part_of =
             |slot| groups.partition_point(|&&group| group < map.layout.slots[slot]) % parts;
-        let scan = |part| self.0.scan_from(position.part(|slot| part_of(slot) == part)).carrying();
+        let scan = |part| client.scan_from(position.part(|slot| part_of(slot) == part)).carrying();
         Carry((0..parts).map(scan).collect())
     }
 

@@ -137,6 +137,8 @@ struct Group {
     done: u64,
     lanes: Lanes,
     window: Window,
+    /// The most reads that the client has room for.
+    room: usize,
     /// The reads of the next ids.
     running: FuturesUnordered<Running>,
     finished: BTreeMap<u64, Result<Plaintext, Error>>,
@@ -213,6 +215,7 @@ impl Scan {
             done: 0,
             lanes: Lanes::to_one_group(&self.client),
             window: if self.carries { Window::of_carries(DELAY) } else { Window::new(DELAY) },
+            room: self.client.room().count(0),
             running: FuturesUnordered::new(),
             finished: BTreeMap::new(),
             held: 0,
@@ -301,7 +304,8 @@ impl Group {
                 self.held -= weight(&read);
                 return Poll::Ready(Step::Read(self.ids[0], read));
             }
-            let window = (MAX_BYTES / (*largest).max(1)).clamp(1, self.window.size());
+            let window =
+                (MAX_BYTES / (*largest).max(1)).clamp(1, self.window.size().min(self.room));
             // It runs ahead of a slow read, or of a key that waits its turn among other updates.
             let ahead = if self.held < MAX_BYTES { self.finished.len() + window } else { 0 };
             if let Err(reason) = self.take_ids(ahead, context) {

@@ -8,7 +8,10 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use quorate_client::keys::Role;
-use quorate_client::{Cause, Change, Client, Error, MAX_NAME, MAX_VALUE, Options, Reason, Tuning};
+use quorate_client::rotation::Rotator;
+use quorate_client::{
+    Cause, Change, Client, Entry, Error, Loader, MAX_NAME, MAX_VALUE, Options, Reason, Tuning,
+};
 use quorate_protocol::certificate::CertificateError;
 use support::{PATIENCE, TestCluster};
 
@@ -233,4 +236,38 @@ fn a_certificate_log_that_is_started_again_gets_the_map_again() {
     std::fs::remove_file(&path).unwrap();
     std::fs::write(&path, "\n".repeat(1 << 20)).unwrap();
     logs();
+}
+
+#[test]
+fn small_limits_on_what_is_in_flight_only_slow_bulk_work() {
+    let cluster = TestCluster::start(3);
+    let names: Vec<String> = (0..60).map(|n| format!("{n:0500}")).collect();
+    let (owner, map) = (&cluster.owner, || cluster.map.clone());
+    let mut decree = None;
+    for (operations, bytes) in [(1, 0), (2, 0), (13, 0), (0, 1), (0, 5000)] {
+        let [max_in_flight, max_bytes_in_flight] = [operations, bytes].map(NonZeroUsize::new);
+        let tuning = Tuning { max_in_flight, max_bytes_in_flight, ..Tuning::default() };
+        let options = || Options { timeout: PATIENCE, tuning, ..Options::default() };
+        let access = owner.issue(Role::Writer, None);
+
+        let begun = owner.begin_rotation(decree.as_ref(), &[access.key.public()]).unwrap();
+        let rotator = Rotator::open(owner, map(), options(), Some(&begun)).unwrap();
+        rotator.sync().unwrap();
+        let mut carry = rotator.carry(Default::default());
+        let carried = std::iter::from_fn(|| carry.wait_next()).map(Result::unwrap).count();
+        assert_eq!(carried, if decree.is_some() { names.len() } else { 0 });
+        decree = Some(owner.complete_rotation(&begun).unwrap());
+        Rotator::open(owner, map(), options(), decree.as_ref()).unwrap().sync().unwrap();
+
+        let client = Client::new(map(), &access, options()).unwrap();
+        let (mut loader, value) = (Loader::new(&client), format!("{tuning:?}").into_bytes());
+        for name in &names {
+            loader.put(Entry { name: name.clone().into(), value: value.clone() }).unwrap();
+        }
+        loader.drain().unwrap();
+        assert_eq!(client.multi_get(&names).wait(), vec![Ok(Some(value)); names.len()]);
+        let mut scan = client.scan();
+        let scanned = std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap).count();
+        assert_eq!(scanned, names.len());
+    }
 }

@@ -250,3 +250,27 @@ fn an_interrupted_backup_resumes_and_restores_into_a_new_cluster() {
     succeeds(quorate(&new, here, &format!("{restore} --overwrite")));
     assert!(contents(&new) == expected);
 }
+
+#[test]
+fn small_limits_on_what_is_in_flight_only_slow_bulk_commands() {
+    let (cluster, directory) = (TestCluster::start(2), tempfile::tempdir().unwrap());
+    let client = cluster.client();
+    let puts: Vec<_> = (0..100).map(|n| client.put(n.to_string(), [b'v'; 500])).collect();
+    puts.into_iter().for_each(|put| _ = put.wait().unwrap());
+    let (expected, config) = (contents(&cluster), fs::read_to_string(cluster.config()).unwrap());
+    let limits = [
+        "max_in_flight = 1",
+        "max_in_flight = 9",
+        "max_bytes_in_flight = 1",
+        "max_bytes_in_flight = 4000",
+    ];
+    for (index, limit) in limits.into_iter().enumerate() {
+        fs::write(cluster.config(), format!("{config}[tuning]\n{limit}")).unwrap();
+        let run = |line: &str| succeeds(quorate(&cluster, directory.path(), line));
+        run(&format!("export {index}"));
+        let deletes: Vec<_> = expected.keys().map(|name| client.delete(name)).collect();
+        deletes.into_iter().for_each(|delete| _ = delete.wait().unwrap());
+        run(&format!("import {index}"));
+        assert!(contents(&cluster) == expected, "{limit}");
+    }
+}
