@@ -6,6 +6,9 @@ The system, its tests and its checker had the same origin. This pass began from 
 three. `chaos` had gaps: no rotation, no lost unsynced write, a light load, and a checker that had never been shown a real
 history with a fault in it. [Promises](../docs/promises.md) has the command and the results.
 
+The recovery times on this page do not compare commits. With a surge, recovery is mostly what is left of the last rotation: see
+[what recovery waits for](chaos.md#what-recovery-waits-for).
+
 ## What was added
 
 | Gap | Choice | Why |
@@ -102,7 +105,8 @@ timing, workload and seed were unchanged, and no stage was rerun.
 | `power-cuts` | Passed | 8,930,342 | 19,723 | 6.0 s | 3 on average, 4 at most |
 
 The errors are the wallet traffic's. The figures for other work are rough: one 10 s sample came out negative. Recovery in
-`power-cuts` took 6.0 s, against 0.1 s in the last two runs and 90 s allowed. The cause was not looked into.
+`power-cuts` took 6.0 s, against 0.1 s in the last two runs and 90 s allowed. That stage rotates too, so the cause is probably
+[what is left of a rotation](chaos.md#what-recovery-waits-for).
 
 ## The sixth and seventh runs
 
@@ -125,13 +129,36 @@ This one covers the liar that hangs up, and the pause after lost ballots. The sc
 | `7700f50` | `storm` | 22,583,906 | 183,000 | 79,421 | 29.0 s | None seen |
 | | `power-cuts` | 6,714,148 | 137,000 | 16,618 | 0.1 s | About 4 cores, in one sample near the end |
 
-Recovery in `storm` took 29.0 s, against 5.9 s in the seventh run. The cause is not known: a stage that passes keeps no replica's log.
+Recovery in `storm` took 29.0 s, against 5.9 s in the seventh run. Neither kept a log, but later runs showed
+[what recovery waits for](chaos.md#what-recovery-waits-for): a late draw may begin a whole new rotation.
 The load ran on meanwhile, for 119 s in all, so its count and rate can't be compared with the seventh run's.
 
 ## Separate machines
 
-[Promises](../docs/promises.md#on-separate-machines) has the set-up and the results. All recorded clients ran on one machine, so
-that they shared a clock. The replicas were started by hand, with `quorate serve` and `quorate-lab replica`. The load was
+One group at f = 3 ran on eleven two-core virtual machines: ten members, three of them colluding liars, and a spare. An
+eight-core machine ran three forwarding gateways, six of `chaos`'s clients, and the wallet mix with 4,096 operations in flight,
+half of them through the gateways.
+
+| Commit | Faults | Result |
+|---|---|---|
+| `bcf5d64`, with fsync turned off | The group loses power once | Caught: lost writes, and two updates after one value |
+| `bcf5d64` | 180 s. The group loses power 7 times, also during a replacement, a rotation and its own recovery. One and three replicas lose power. Clients and gateways are killed or frozen | Passed: 17.8 million operations, and 2.2 million lies |
+| `bcf5d64`, with no false denials | 287 s. 8 partitions, two of them one-way. 3 wipes and 3 rollbacks. Four replicas are killed and five paused at once. The group loses power twice. A replacement, a rotation, and killed clients and gateways | Passed: 23.0 million operations, and 6.2 million lies |
+| `e3d3b82` | 141 s. The group loses power 3 times, and three replicas once. A wipe, a rollback, four paused, 2 partitions, a replacement during a rotation, and killed clients and gateways | Passed: 14.9 million operations, and 3.7 million lies |
+
+Each row is one run. The load was 58,000 to 65,000 operations a second, outages included, and up to 0.3% ended in an error.
+About 6 million operations of each run are its final reads. In each run that passed:
+
+- The record was linearizable, no write that was reported as not applied was seen, and the checker found 500 planted faults.
+- About 20,000 to 30,000 certificates verified offline, and no name or value was in the replicas' 2 GB of files.
+- The replacement and the rotation finished, and every honest replica voted again with no override.
+
+After the whole group lost power, a write was saved 0.7 to 2.3 s after the replicas were started (nine times, with 200,000
+keys, and not counting a machine's boot). With one disk also wiped and one rolled back, it took 5.6 s.
+
+With three honest replicas down or cut off beside the three liars, writes mostly stalled until they were back, as promise 4 allows.
+
+All recorded clients ran on one machine, so that they shared a clock. The replicas were started by hand, with `quorate serve` and `quorate-lab replica`. The load was
 `quorate-lab chaos-client` and `bench --history`. A throwaway program called the lab's checker, its planted faults, its check of
 certificates and its search for plaintext. The search knows only the chaos clients' names and values.
 
