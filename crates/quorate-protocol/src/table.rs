@@ -8,7 +8,7 @@ use ahash::RandomState;
 pub(crate) type Table<K, V> = HashMap<K, V, RandomState>;
 
 /// Every one of the hasher's keys depends on the secret seed.
-fn hasher(seed: u64) -> RandomState {
+pub(crate) fn hasher(seed: u64) -> RandomState {
     let key = |odd: u64| seed.wrapping_mul(odd).rotate_left(32);
     RandomState::with_seeds(seed, key(0x9e37_79b9), key(0x85eb_ca6b), key(0xc2b2_ae35))
 }

@@ -9,6 +9,7 @@ use super::sightings::Sightings;
 use super::{Cipher, Progress, contended};
 use crate::credential::Role;
 use crate::record::{Id, Record, Stamp};
+use crate::table::hasher;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Answer, Request, Want};
 
@@ -36,9 +37,9 @@ pub(super) struct Read {
     began: Micros,
 }
 
-/// Orders a group's places differently for each id. Ids are hashes, so any of their bits will do.
-fn liking(id: &Id, place: usize) -> u16 {
-    u128::from_le_bytes(id.0).rotate_left(11 * place as u32) as u16
+/// Orders a group's places differently for each id, even in one slot, and alike for every client.
+fn liking(id: &Id, place: usize) -> u64 {
+    hasher(0x2545_f491_4f6c_dd1d).hash_one((id, place))
 }
 
 impl Read {
@@ -312,7 +313,9 @@ mod tests {
         for places in [[0, 1, 2, 3, 4, 5, 6], [9, 0, 7, 1, 8, 5, 3]] {
             let mut counts = [0; 10];
             for _ in 0..70_000 {
-                let id = Id(rng.random());
+                // A scan reads one slot at a time, and a group may have few.
+                let mut id = Id(rng.random());
+                id.0[..2].fill(0xff);
                 counts[places.into_iter().max_by_key(|&place| liking(&id, place)).unwrap()] += 1;
             }
             assert!(places.iter().all(|&p| (9_500..10_500).contains(&counts[p])), "{counts:?}");
