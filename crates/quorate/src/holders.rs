@@ -85,7 +85,8 @@ fn list_path(owner_file: &Path) -> io::Result<PathBuf> {
 /// Lists a credential as issued.
 pub(crate) fn record(owner_file: &Path, access: &Access) -> anyhow::Result<()> {
     let line = quorate_files::public_line(ISSUED, &access.credential.holder());
-    Ok(quorate_files::append(&list_path(owner_file)?, line.as_bytes())?)
+    // A crash may have left the last line unfinished.
+    Ok(quorate_files::append(&list_path(owner_file)?, format!("\n{line}").as_bytes())?)
 }
 
 /// The keys that are listed as issued, or that the last rotation lists.

@@ -117,6 +117,7 @@ fn a_key_that_nothing_shows_was_issued_is_refused() {
     dev.run("namespace create owner").ok();
     dev.run("namespace create other").ok();
     fs::copy(dev.path("owner"), dev.path("copy")).unwrap();
+    fs::write(dev.path("owner.issued"), "a line that a crash cut sh").unwrap();
     let [listed, foreign, unlisted, kept, _] =
         [("a", "owner"), ("b", "other"), ("c", "copy"), ("d", "copy"), ("e", "copy")]
             .map(|(name, owner)| issue(name, owner));
