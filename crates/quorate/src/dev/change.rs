@@ -14,8 +14,12 @@ use serde::{Deserialize, Serialize};
 use super::json::write_json;
 use super::site::{self, PROVIDERS, operator_home};
 use super::{Manifest, TICK};
-use crate::operator::{Change, Ledger, Pace, ServerList, Signer};
+use crate::operator::{Change, Ledger, Pace, Patience, ServerList, Signer};
 use crate::output::note;
+
+/// A development cluster's maps are all in its own directory, so a stalled one can be changed.
+const PACE: Pace =
+    Pace { skip_copy: false, patience: Patience { assume_newest: true, timeout: None } };
 
 /// Asks the running cluster to edit its server list. It deletes the file once it has.
 #[derive(Debug, Serialize, Deserialize)]
@@ -110,7 +114,7 @@ impl<'a> Session<'a> {
     }
 
     fn apply(&mut self) -> anyhow::Result<()> {
-        self.change.apply(&self.list()?, Pace::default())?;
+        self.change.apply(&self.list()?, PACE)?;
         let epoch = self.change.map().epoch();
         self.wait_until(|| Manifest::load(self.dir).is_ok_and(|manifest| manifest.epoch >= epoch))
             .context("the change is done, but dev.json does not show it")

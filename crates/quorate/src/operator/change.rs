@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use quorate_client::admin::Admin;
 use quorate_client::keys::Access;
 use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{Map, MapBody, Phase};
 use quorate_protocol::placement::{self, Holdup, Progress, Reports, Why};
 
@@ -50,6 +51,17 @@ pub struct Pace {
     /// Switch without waiting for the copy. No write is lost, but keys may pause until it is done
     #[arg(long)]
     pub skip_copy: bool,
+    /// How long to wait, and for whom.
+    #[command(flatten)]
+    pub patience: Patience,
+}
+
+/// What every command that signs a map waits for.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Patience {
+    /// Sign though no 2f+1 of a group answer. If a newer map exists, this splits the cluster
+    #[arg(long)]
+    pub assume_newest: bool,
     /// Stop waiting after this long, such as 30m, and exit with 3. Running it again resumes
     #[arg(long, value_name = "DURATION")]
     pub timeout: Option<humantime::Duration>,
@@ -119,15 +131,15 @@ impl Change {
 
     /// Releases `first`, if any, and then each further step when the replicas are ready for it.
     pub fn drive(&mut self, first: Option<MapBody>, pace: Pace) -> anyhow::Result<Outcome> {
-        let deadline = pace.timeout.and_then(|timeout| Instant::now().checked_add(*timeout));
-        if let Some(draft) = &first
-            && !self.confirm_newest(draft, deadline)?
-        {
-            return Ok(Outcome::TimedOut);
-        }
-        let mut next = first;
+        let Patience { assume_newest, timeout } = pace.patience;
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(*timeout));
+        let (mut next, mut is_confirmed) = (first, assume_newest);
         loop {
             if let Some(body) = next {
+                is_confirmed = is_confirmed || self.confirm_newest(&body, deadline)?;
+                if !is_confirmed {
+                    return Ok(Outcome::TimedOut);
+                }
                 let Signer::Here(key) = &self.signer else {
                     let path = self.ledger.home().draft_file();
                     quorate_files::write_public(&path, DRAFT, &body)?;
@@ -147,9 +159,9 @@ impl Change {
         }
     }
 
-    /// Waits until f+1 of a group have answered, at their addresses in the newest map or in `draft`.
-    /// Any map that settled reached 2f+1, so a restored directory learns of it, and signs no rival.
-    /// Returns false at the deadline.
+    /// Waits until 2f+1 of a group that still have their disks have answered, at their addresses in
+    /// the newest map or in `draft`. Any map that settled reached 2f+1 too, so an honest one of
+    /// them shows it, and a restored directory signs no rival. Returns false at the deadline.
     fn confirm_newest(
         &mut self,
         draft: &MapBody,
@@ -159,18 +171,21 @@ impl Change {
         loop {
             for nodes in [&map.nodes, &draft.nodes] {
                 let answers = self.admin.statuses_of(nodes.clone(), PATIENCE).into_iter();
-                heard.extend(answers.filter_map(|(id, answer)| answer.is_ok().then_some(id)));
+                heard.extend(answers.filter_map(|(id, answer)| {
+                    (answer.ok()?.standing.condition != Condition::Lost).then_some(id)
+                }));
                 self.expect_no_newer_map()?;
-                let mut groups = map.layouts().flat_map(|layout| layout.groups.values());
+                let mut groups = map.layout.groups.values();
                 if groups
-                    .any(|ids| ids.iter().filter(|id| heard.contains(*id)).count() > map.faults())
+                    .any(|ids| ids.iter().filter(|id| heard.contains(*id)).count() >= map.quorum())
                 {
                     return Ok(true);
                 }
             }
             note(format_args!(
-                "waiting for f+1 of a group to confirm that epoch {} is the newest; \
-                 `quorate cluster status` says why they don't answer",
+                "waiting for 2f+1 of a group to confirm that epoch {} is the newest; \
+                 `quorate cluster status` says why they don't. If they can't be had, and no map \
+                 was signed elsewhere or before a restore of this directory, add --assume-newest",
                 map.epoch()
             ));
             if deadline.is_some_and(|deadline| Instant::now() >= deadline) {

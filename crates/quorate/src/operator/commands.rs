@@ -13,7 +13,7 @@ use quorate_protocol::placement;
 use super::change::DRAFT;
 use super::preview::describe;
 use super::server_list::check_server;
-use super::{Change, Home, Ledger, Outcome, Pace, ServerList, Signer, ledger, overrides};
+use super::{Change, Home, Ledger, Outcome, Pace, Patience, ServerList, Signer, ledger, overrides};
 use crate::cli::Global;
 use crate::exit::Exit;
 use crate::output::{note, say};
@@ -36,7 +36,7 @@ enum Command {
     /// Take the cluster to servers.toml, live. Run it again to resume
     Apply(Pace),
     /// Call off a change that is still copying, and retire its newcomers
-    Abandon,
+    Abandon(Patience),
     /// Sign a draft that `apply` wrote on a machine without the key. Needs no network
     Sign {
         /// The draft
@@ -69,12 +69,18 @@ impl Args {
                 // Connecting comes first, since it may find the list stale.
                 return conclude(connect()?.apply(&list()?, pace)?);
             }
-            Command::Abandon => {
+            Command::Abandon(patience) => {
                 let mut change = connect()?;
                 let body = placement::abandon(change.map())
                     .context("only a change that is still copying can be abandoned")?;
+                let epoch = change.map().epoch();
+                let outcome = change.drive(Some(body), Pace { skip_copy: false, patience })?;
+                if matches!(outcome, Outcome::TimedOut) && change.map().epoch() == epoch {
+                    note("error: nothing was abandoned; run `quorate cluster abandon` again");
+                    return Ok(Exit::Unavailable);
+                }
                 note("servers.toml is now out of date; `quorate cluster show` prints a new one");
-                return conclude(change.drive(Some(body), Pace::default())?);
+                return conclude(outcome);
             }
             Command::Sign { draft } => sign(home, &draft)?,
             Command::Deliver { file } => {

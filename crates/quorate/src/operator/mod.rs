@@ -21,7 +21,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-pub use change::{Change, Outcome, Pace, Signer};
+pub use change::{Change, Outcome, Pace, Patience, Signer};
 pub use ledger::Ledger;
 use quorate_client::admin::Admin;
 use quorate_client::keys::NotTheOperator;

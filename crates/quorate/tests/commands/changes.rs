@@ -12,7 +12,7 @@ use quorate::operator::{Home, Ledger, ServerList};
 use quorate_client::{Change, Client};
 use quorate_protocol::map::{Node, Phase};
 
-use crate::harness::{Background, Dev, eventually, is_alive, kill, run};
+use crate::harness::{Background, Dev, empty, eventually, is_alive, kill, run};
 
 const COUNTERS: usize = 32;
 const COLD_KEYS: usize = 500;
@@ -204,7 +204,7 @@ fn a_change_that_is_short_of_a_quorum_names_its_override() {
     eventually("the newcomer is up", || dev.status_of("node-4")["state"] == "joining");
     dev.run("cluster apply --timeout 1ms").fails(3, "`quorate declare node-4");
     dev.run("declare node-4 --faulty node-1").ok();
-    dev.run("cluster apply").ok();
+    dev.run("cluster apply --assume-newest").ok();
     assert_eq!(dev.run("get k").ok(), "v");
 }
 
@@ -335,4 +335,39 @@ fn servers_that_have_all_moved_are_asked_at_their_listed_addresses() {
     closed.into_iter().for_each(|l| _ = thread::spawn(move || l.incoming().for_each(drop)));
     dev.run("cluster apply --timeout 30s").ok();
     assert_eq!(dev.run("status --json").json()["epoch"], 4);
+}
+
+#[test]
+fn a_change_begins_without_a_quorum_only_on_the_operators_word() {
+    let dev = Dev::start("--gateways 0");
+    let signed = || dev.path("cluster/operator/maps/000002.map").exists();
+    // A newer map could be on these two and on a liar.
+    for name in ["node-2", "node-3"] {
+        kill(dev.node(name).pid);
+    }
+    edit(&dev, |servers| servers[0].provider = "moved".into());
+    dev.run("cluster apply --timeout 1ms").fails(3, "--assume-newest");
+    assert!(!signed());
+
+    empty(&dev.node("node-2").data_dir);
+    let _wiped = dev.restart(&dev.node("node-2"));
+    eventually("it answers", || dev.status_of("node-2")["state"] == "lost");
+    dev.run("cluster apply --timeout 1ms").exits(3);
+    assert!(!signed(), "a server with no disk has forgotten its maps");
+
+    dev.run("cluster apply --timeout 1ms --assume-newest");
+    assert!(signed());
+}
+
+#[test]
+fn a_copy_is_not_skipped_until_servers_have_had_the_chance_to_show_a_newer_map() {
+    let mut dev = Dev::start("--gateways 0");
+    let (operator, backup) = (dev.path("cluster/operator"), dev.path("backup"));
+    list_a_dead_newcomer(&dev, "ghost", 0);
+    dev.run("cluster apply --timeout 1ms").exits(3);
+    copy_directory(&operator, &backup);
+    dev.run("cluster abandon").ok();
+    dev.stop();
+    run(&backup, "cluster apply --skip-copy --timeout 1ms").exits(3);
+    assert!(!backup.join("maps/000003.map").exists());
 }
