@@ -1,6 +1,7 @@
 //! The thread that runs a client's state machine on real sessions and clocks.
 
 mod beat;
+mod slowdown;
 
 use std::collections::BTreeSet;
 use std::io;

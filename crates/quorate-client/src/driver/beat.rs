@@ -7,10 +7,11 @@
 //! A signed batch costs more: 17 signature checks and a share of ten commits. Batches leave on a
 //! slower grid of the wall clock, so that those of all clients arrive just before the same commit.
 //!
-//! Where packets are what queues, more of them only make it worse. So all of this slows down while
-//! a queue stands, and each packet then carries more.
+//! All of this [slows down](super::slowdown) while a queue stands.
 
 use quorate_protocol::time::{Micros, Now};
+
+use super::slowdown::Slowdown;
 
 /// A beat lasts this many paces, and twice as many for a client of several groups.
 const PACES: Micros = 4;
@@ -40,12 +41,6 @@ const OUTGROWN: f64 = 1.1;
 const RETRIAL: u32 = 640;
 /// A first pass may be luck, so it holds for only this many.
 const FIRST_RETRIAL: u32 = 12;
-/// The pace slows, by a step a window, until a standing queue lasts about this many paces.
-const PACES_A_QUEUE: Micros = 8;
-/// It begins to slow only for a queue of this many paces, as waiting callers hold a short one.
-const PACES_A_LONG_QUEUE: Micros = 32;
-/// It slows to this many times the configured pace at most.
-const MAX_SLOWDOWN: Micros = 8;
 
 #[derive(Clone, Copy)]
 enum Mode {
@@ -67,11 +62,7 @@ enum Mode {
 }
 
 pub(super) struct Beat {
-    /// The configured pace, and the multiple of it that is in force.
-    base: Micros,
-    pace: Micros,
-    /// The least queueing in this window, so that a passing stall slows nothing.
-    standing_queue: Micros,
+    slowdown: Slowdown,
     phase: Micros,
     mode: Mode,
     /// Whether the last beats ran until their retrial.
@@ -87,9 +78,7 @@ impl Beat {
     pub(super) fn new(pace: Micros) -> Self {
         let phase = rand::random::<u16>().into();
         Self {
-            base: pace,
-            pace,
-            standing_queue: Micros::MAX,
+            slowdown: Slowdown::new(pace),
             phase,
             mode: Mode::Free,
             has_passed: false,
@@ -117,28 +106,27 @@ impl Beat {
 
     /// When to read replies again, after a turn that began at `now`.
     pub(super) fn next_turn(&self, now: Micros) -> Option<Micros> {
-        let (beat, turn) = (self.next?, now + PACES_A_TURN * self.pace);
-        Some(if turn + self.pace < beat { turn } else { beat })
+        let (beat, turn) = (self.next?, now + PACES_A_TURN * self.slowdown.pace());
+        Some(if turn + self.slowdown.pace() < beat { turn } else { beat })
     }
 
     /// Notes how long requests now wait in queues.
     pub(super) fn observe(&mut self, queueing: Micros) {
-        self.standing_queue = self.standing_queue.min(queueing);
+        self.slowdown.observe(queueing);
     }
 
     /// Notes a turn in which this many new operations left, for a client of this many groups.
     pub(super) fn sent(&mut self, now: Now, operations: usize, groups: usize) {
-        let length = self.pace * PACES * groups.clamp(1, 2) as Micros;
+        let length = self.slowdown.pace() * PACES * groups.clamp(1, 2) as Micros;
         self.operations += operations;
         let elapsed = now.steady - self.window_start;
         if elapsed > WINDOW * length {
             self.mode = self.judge(self.operations as f64 * length as f64 / elapsed as f64);
-            self.pace = self.wanted_pace().clamp(self.pace - self.base, self.pace + self.base);
+            self.slowdown.end_window(matches!(self.mode, Mode::Queued(_)));
             (self.window_start, self.operations) = (now.steady, 0);
-            self.standing_queue = Micros::MAX;
         }
         if self.next_batch <= now.steady {
-            self.next_batch = now.next_on_grid(self.pace * PACES_A_BATCH, 0);
+            self.next_batch = now.next_on_grid(self.slowdown.pace() * PACES_A_BATCH, 0);
         }
         // Clients of many groups keep their own phases, or every server would be woken at once.
         let phase = if groups > 1 { self.phase } else { 0 };
@@ -146,21 +134,12 @@ impl Beat {
         self.next = matches!(self.mode, Mode::Beating { .. } | Mode::Queued(_)).then_some(next);
     }
 
-    fn wanted_pace(&self) -> Micros {
-        let is_slowing = self.pace > self.base || matches!(self.mode, Mode::Queued(_));
-        if !is_slowing && self.standing_queue < PACES_A_LONG_QUEUE * self.base {
-            return self.base;
-        }
-        let steps = self.standing_queue.checked_div(PACES_A_QUEUE * self.base).unwrap_or(0);
-        self.base * steps.clamp(1, MAX_SLOWDOWN)
-    }
-
     /// `rate` is the window's operations a beat.
     fn judge(&mut self, rate: f64) -> Mode {
         let measure = |windows| Mode::Measuring { windows, age: 0, sum: 0.0 };
         match self.mode {
             // The queue sets the rate, so a comparison would show nothing.
-            _ if self.pace > self.base && rate >= THIN => Mode::Queued(0),
+            _ if self.slowdown.is_slow() && rate >= THIN => Mode::Queued(0),
             Mode::Queued(age) if age < AFTER_QUEUE && rate >= THIN => Mode::Queued(age + 1),
             // This window isn't counted: the load began in it, or was recovering from beats.
             Mode::Free if rate >= WORTHWHILE => measure(MEASURED),
@@ -281,7 +260,7 @@ mod tests {
             beat.observe(8_000);
             beat.sent(Now { steady, wall: steady }, 64, 1);
         }
-        assert!(beat.next().is_some() && beat.pace > beat.base);
+        assert!(beat.next().is_some() && beat.slowdown.is_slow());
     }
 
     #[test]
@@ -319,6 +298,7 @@ mod tests {
         assert_eq!(longest_beat(&mut beat, &mut now, |_| 6_000), 0, "too short to begin");
         assert_eq!(longest_beat(&mut beat, &mut now, |_| 8_000), 4_000);
         assert_eq!(longest_beat(&mut beat, &mut now, |_| 6_000), 3_000, "but it goes on");
+        assert_eq!(longest_beat(&mut beat, &mut now, |_| 0), 0, "until the queue has gone");
         assert_eq!(longest_beat(&mut beat, &mut now, |_| SECOND), 8_000, "bounded");
         assert_eq!(longest_beat(&mut beat, &mut now, |_| 0), 0, "once the queue has gone");
     }

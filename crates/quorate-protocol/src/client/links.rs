@@ -7,6 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use smallvec::SmallVec;
+
 use super::ranking::Ranking;
 use super::repute::Repute;
 use super::{Obstacle, Output, Reputation, Tuning};
@@ -304,7 +306,10 @@ impl Links {
     pub(super) fn queueing(&self, now: Micros) -> Micros {
         let is_in_use = |group: &&Group| group.ranked.is_some_and(|ranked| now < ranked + IN_USE);
         let in_use = self.groups.values().filter(is_in_use);
-        in_use.map(|group| group.ranking.queueing).min().unwrap_or(0)
+        let mut holdups: SmallVec<[Micros; 16]> =
+            in_use.map(|group| group.ranking.holdup).collect();
+        holdups.sort_unstable();
+        holdups.get(holdups.len() * 3 / 4).copied().unwrap_or(0)
     }
 
     pub(super) fn reputations(&self) -> Vec<(NodeId, Reputation)> {

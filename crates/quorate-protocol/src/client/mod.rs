@@ -251,7 +251,7 @@ impl<C: Cipher> Client<C> {
         self.cx.links.groups_dialled()
     }
 
-    /// How long requests wait in queues, at the least busy of the groups in use.
+    /// How long a quorum's answers wait in queues, in the busiest quarter of the groups in use.
     pub fn queueing(&self) -> Micros {
         self.cx.links.queueing(self.cx.now.steady)
     }

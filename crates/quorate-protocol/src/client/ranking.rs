@@ -38,6 +38,8 @@ pub(super) struct Ranking {
     /// How much longer than at best an answer now takes. Liars can't move it outside the honest
     /// members' range.
     pub(super) queueing: Micros,
+    /// The same for the last answer that a quorum needs.
+    pub(super) holdup: Micros,
     /// How long to wait before asking more members.
     pub(super) hedge: Micros,
     /// Whether a second round would cost far more than asking every member in the first.
@@ -97,7 +99,8 @@ impl Ranking {
         entries.retain(|entry| links[entry.place].counts());
         let trusted = entries.partition_point(|entry| entry.score <= bar.max(hedge));
         let places = entries.iter().map(|entry| entry.place).collect();
-        Self { places, trusted, doubtful, distance, queueing, hedge, is_far, retime_gap }
+        let holdup = past_liars(links.iter().map(|link| link.repute.queueing()), map);
+        Self { places, trusted, doubtful, distance, queueing, holdup, hedge, is_far, retime_gap }
     }
 
     /// The members worth waiting for.

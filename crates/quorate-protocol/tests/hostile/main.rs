@@ -10,6 +10,7 @@ mod lines;
 mod memory;
 mod namespaces;
 mod operator;
+mod queues;
 mod renames;
 mod repair;
 mod revocations;
