@@ -1,8 +1,8 @@
 # Against the first whole version
 
-The tag `baseline` (`dcf97990640eac1789b62be1a1708aecf687a1cc`) is the first version that served the wallet mix end to
+`baseline` is commit `dcf97990640eac1789b62be1a1708aecf687a1cc`, the first version that served the wallet mix end to
 end. It stores records in RocksDB. This compares it with `d273017`, which has the log store and the later work on
-batching, hedging and repair, and [then with `a3a62e7`](#the-later-build).
+batching, hedging and repair, then [with `a3a62e7`](#the-later-build), and last [with `6fb7413`](#the-final-build).
 
 ## Method
 
@@ -85,3 +85,40 @@ for puts. A swap's p99 through the gateways is now clearly lower, at 122 ms agai
 The library's ratio on the wallet mix did not rise from `d273017`'s 3.9: both builds ran about a sixth faster on this machine than
 the pair before. The liars differ too. In this build, one that has sent a false denial hangs up and is heard again, where a client used
 to drop it for good.
+
+## The final build
+
+The same again, with `6fb7413`. No run was dropped, and none had an error or a wrong answer.
+
+| Load | Build | Run | ops/s | Per CPU-second | Get p99 | Put p99 | Swap p99 | Lies told |
+|---|---|---|---|---|---|---|---|---|
+| Wallet, library | `baseline` | 1 | 50,885 | 6,598 | 72, 105 | 135, 129 | 237, 328 | 58,516 |
+| | | 2 | 51,782 | 6,724 | 65, 117 | 115, 117 | 221, 356 | 71,237 |
+| | | 3 | 48,768 | 6,365 | 71, 101 | 125, 121 | 268, 432 | 46,647 |
+| | `6fb7413` | 1 | 133,876 | 19,449 | 20, 23 | 35, 35 | 60, 103 | 179,846 |
+| | | 2 | 140,375 | 20,745 | 19, 22 | 34, 35 | 60, 104 | 192,496 |
+| | | 3 | 155,260 | 22,738 | 18, 20 | 31, 30 | 51, 91 | 216,828 |
+| Wallet, gateways | `baseline` | 1 | 39,625 | 5,263 | 119, 119 | 208, 224 | 299, 313 | 63,081 |
+| | | 2 | 38,244 | 5,194 | 116, 116 | 249, 270 | 332, 338 | 42,794 |
+| | | 3 | 43,796 | 6,001 | 106, 106 | 194, 208 | 299, 307 | 38,255 |
+| | `6fb7413` | 1 | 111,671 | 16,026 | 28, 28 | 39, 41 | 144, 147 | 168,889 |
+| | | 2 | 118,757 | 17,524 | 26, 27 | 39, 40 | 138, 143 | 170,872 |
+| | | 3 | 117,430 | 16,994 | 27, 28 | 39, 40 | 129, 132 | 179,593 |
+| Uniform puts, library | `baseline` | 1 | 14,629 | 1,864 | | 281 | | 3,335 |
+| | | 2 | 14,095 | 1,803 | | 250 | | 9,835 |
+| | | 3 | 16,200 | 2,064 | | 213 | | 13,093 |
+| | `6fb7413` | 1 | 86,086 | 11,973 | | 37 | | 15,167 |
+| | | 2 | 74,928 | 10,595 | | 47 | | 13,773 |
+| | | 3 | 73,899 | 10,191 | | 44 | | 13,064 |
+
+By medians that is 3.1 times `baseline` through the library, 3.2 through the gateways, and 5.7 for puts. The first had been 3.8, which looked
+like a loss, so the two later builds then ran against each other, four turns each:
+
+| Per CPU-second | `a3a62e7` | `6fb7413` |
+|---|---|---|
+| Wallet, library, 2,048 in flight | 16,572; 21,303; 19,972; 20,714 | 18,874; 20,552; 21,299; 19,970 |
+| Wallet, gateways, 2,048 | 15,776; 16,888; 17,596; 16,888 | 15,469; 16,513; 16,284; 16,024 |
+| Five gets to one put, uniform, library, 8,192 | 28,950; 27,426; 26,646; 30,603 | 31,576; 31,568; 35,305; 32,628 |
+| Wallet, library, 60,000 a second | 10,585; 10,088; 10,056; 10,264 | 10,339; 10,438; 10,819; 10,424 |
+
+On the wallet mix the library is level, so the two ratios differ by noise. Uniform keys gained 14%. The gateways were 2 to 7% dearer in every turn.

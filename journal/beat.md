@@ -139,5 +139,5 @@ four minutes, on a million keys, 4 s each. Every one made 8,700 to 9,100 operati
 | `2b38dd2` | Three `mixed` | 14, 14 | 98, 78 | 0 |
 
 The host explains a part: the old build's tail had itself doubled or tripled. The rest is a real loss, on a machine that is full. The first two
-guesses, the slowdown and the liars that are now heard, were both wrong. The cause was not found. Bisecting between `2b38dd2` and `bcf5d64` is the
-next step; the beat, serving busy sessions first, and the ranking of replicas all changed there.
+guesses, the slowdown and the liars that are now heard, were both wrong. A later look found [what makes that tail](standing-queues.md#the-wrong-queue): it is a collapse that both
+builds have once the machine is full. On a faster machine, where it is not, the newer build had the shorter tail.

@@ -110,6 +110,25 @@ work of ten. The servers used 10 to 12 cores, so their loops were probably the l
 where it served 70%. In a trial `slow` drew 1% more requests than no liars, and no more signature checks, but twice the second
 rounds: with no spare answers, one replica that has yet to commit a write forces a write-back.
 
+## Hedges under a queue
+
+One saturated group, on uniform keys and with no liars, gave 25% of reads a second round, against 4% in `2b38dd2`. All were hedges. A late
+answer had once raised the member's latency, and so the next hedge's delay. Ranking by spoiled reads had removed that feedback. Under a queue,
+answers spread as widely as the queue is long, so the hedge now also waits a multiple of the group's queueing, for 200 ms at most.
+
+| Multiple | 0 | 3 | **8** |
+|---|---|---|---|
+| Reads with a second round | 25% | 10% | 5% |
+
+With three liars and 8,192 in flight, four alternating runs had 14 to 17% before and 0.1 to 0.6% after, with the other changes in
+[the cost of an operation](versus-etcd.md#a-last-round).
+
+## Whom to ask for the value
+
+Any of the seven can send it. Each key now prefers one, whatever the ranking, so a member's cache needs only a share of the values. The first version
+took the preference from the id's bits, "since ids are hashes". But the first twelve are the slot, and a scan reads a slot at a time: in the worst slot
+one member got over 99% of the values. Its test had used random ids. A reader found it, and it is now a hash of the id and the place.
+
 ## During a change
 
 A client now dials a slot's future owners while they copy. That was not measured by itself, and did not make the tail flat. In one run

@@ -135,6 +135,23 @@ Left alone:
   closes, no newcomer can displace it. Filling the table so takes 16,000 handshakes a second, or fewer under a low limit on open files.
 - What rustls holds of an unfinished handshake, up to 64 KiB, is not counted toward an endpoint's buffers.
 
+## Reading the fixes
+
+A fourth model read only the 36 commits that followed those reviews. Its two serious findings were both in a fix: the guard that keeps a restored
+operator's directory from signing a rival map.
+
+| Fault | Fix, with a test that failed first |
+|---|---|
+| The guard took f+1 answers as proof that no newer map exists. They share one server with the 2f+1 that hold it, and that one may lie, or have lost its disk | 2f+1 of a group in force, not counting `lost` ones |
+| `apply --skip-copy` resumed a change and signed with no answer at all | The check comes before the first signature, whatever it is |
+
+f+1 had been chosen so that a stalled group could still be given new members. No count does both: with f+1 answers, a liar and f stale
+servers look the same as a stalled group. So the default is safe, and `--assume-newest` is the operator's word, like `vouch` and `declare`. The first
+attempt asked before every resumed copy, which hid the advice that `apply` gives a stalled group, and stopped `dev replace` from mending one. Two existing
+tests caught that.
+
+Left alone: a backup that is killed and resumed with `--skip-unreadable` reports only the last run's count of records left out.
+
 ## Left as limits
 
 These are in [the threat model](../docs/threat-model.md).

@@ -26,9 +26,9 @@ Single runs of 4 to 8 s, with the wallet mix. Latencies are a get's p50/p99 in m
 A longer fixed pace is as good or better here, but its beat of 8 ms would alone break a 5 ms budget on a network that has no
 queue. Nobody should have to find that setting. So the client finds it:
 
-- It already knows each replica's latency, and the least that it has seen. The difference is queueing. It takes the value in the
+- It already knows each replica's latency, and the least that it has seen. The difference is queueing. At first it took the value in the
   middle of a quorum, which liars can't move outside the honest range, and then the least over its groups, so that one slow group
-  doesn't slow the rest.
+  wouldn't slow the rest. Both choices were [wrong](#the-wrong-queue).
 - Only the least value in a window counts, so a passing stall changes nothing.
 - The pace moves one step a window towards an eighth of that queue, up to eight times the default.
 
@@ -43,6 +43,67 @@ Puts alone gave 107,000 and 81,000 before, 90,000 and 83,000 after. A later look
 In the scaling runs, one group's servers were half idle while a get took 45 ms. That looked like the slowdown feeding on its own
 delay. It was the single client thread, which was full. With the slowdown capped near the old pace, 16 groups did 534,000
 operations a second, against 676,000 with it.
+
+## The wrong queue
+
+At the peak on one machine, a get's p99 had gone from tens of milliseconds to [hundreds](beat.md#a-longer-tail-at-the-peak), with
+refused operations. It looked like a regression, and the plan was to bisect. That was the wrong tool. Three alternating runs on 5 million
+keys did put `2b38dd2` at 65 to 245 ms and `5a6f502` at 268 to 729. But on a faster machine the order was reversed: 12 to 17 ms for the old
+build, and 6 to 9 for the new. Confined to 20 or 16 of that machine's cores, both collapsed. So this is a cliff that both have,
+and the newer build stood a little nearer to it. Which commit moved it was never found.
+
+A line from each client every 250 ms, with its pace, CPU and each replica's latency, showed the cliff:
+
+- Three honest members of one group, and probably its liars, were 50 to 400 ms behind. The other 34 replicas answered in 1 to 5 ms. With
+  three liars every honest member is needed, so a quarter or more of all operations waited.
+- The clients saw no queue, since the least busy group had none. Nor had the middle member of the busy one.
+- A client at full pace took 48% of a core, and one that had slowed took about 10%, for the same load. Idle replicas and fast clients
+  were spending on small packets the CPU that the three needed.
+
+Each cell is one run of 5 s at 240,000 a second, on a million keys, with three `mixed` liars: a get's p99 in ms, and any errors.
+
+| Whose queue counts | 20 cores | Again | 16 cores |
+|---|---|---|---|
+| The middle member, in the least busy group | Failed; 20,698 | 750; 1,232 | Failed; 71,011 |
+| The middle member, mean of the groups | 223 | 153 | 471 |
+| The last that a quorum needs, mean of the groups | 27 | 578 | 126 |
+| **The last that a quorum needs, in the busiest group** | 116 | 124 | 140 |
+| The same, recovering a step in 8 windows | 39 | 137 | 77 |
+
+"The last that a quorum needs" is the value that f members exceed, so liars still can't raise it past an honest one's. With many groups the
+busiest would nearly always have a queue, so the client takes the least of the busiest quarter. That differs only from five groups up, and
+was not measured. **The price** is the one that the first design avoided: one slow group in four now adds up to a beat, 16 ms, to the others'
+operations. A beat for each group would not have freed their CPU.
+
+What was left was oscillation: the slow pace drains the queue, the pace recovers, and the queue is back. The host was slower for these runs.
+
+| Windows for a step back | 20 cores | Again | 16 cores |
+|---|---|---|---|
+| 1 | 313; 1,185 | 177 | 492 |
+| 8 | 74 | 87 | 279 |
+| 1 down to the pace at which the queue last came back, then 32 | 98 | 246 | 381 |
+| The same, with a step's margin | 83 | 127 | 223 |
+| **1, until the queue has come back once, then 16** | 69 | 67 | 202 |
+
+A constant 32 was best of all in three other runs (25, 27 and 57), but a single stall would then cost half a minute of slow beats.
+Starting at a queue of 4 ms, or slowing up to 12 times, made no clear difference.
+
+Other guesses that were tried and were not the cause: asking everyone for contended keys, huge pages in the clients, and the beat itself.
+Turning off the first or the last did shorten the tail in one run each, on 20 cores.
+
+[The result](../docs/performance.md#the-whole-peak), alternating with `2b38dd2` on 5 million keys, on a slower machine whose host was busy. A get's p99 in ms:
+
+| Turn | Build | At 120,000 | At 240,000, twice | Errors | Per CPU-second | Seconds waited for the host |
+|---|---|---|---|---|---|---|
+| 1 | `2b38dd2` | 88 | Failed; failed | 209,440; 89,868 | 8,051; 8,714 | 54 |
+| | `6fb7413` | 51 | 100; 266 | 0 | 10,019; 9,684 | 120 |
+| 2 | `2b38dd2` | 40 | Failed; 606 | 65,331; 864 | 8,626; 8,899 | 287 |
+| | `6fb7413` | 64 | 129; 151 | 0 | 10,113; 10,005 | 376 |
+| 3 | `2b38dd2` | 23 | 63; 68 | 0 | 8,770; 8,832 | 5 |
+| | `6fb7413` | 53 | 93; 105 | 0 | 9,785; 9,747 | 20 |
+
+The collapse is gone, and an operation costs about a ninth less. **In the calmest turn the old build still had the shorter tail**, at both rates. Slow beats
+probably account for some of that, since the median rose too, from 15 ms to 19.
 
 ## What it does not fix
 
