@@ -137,7 +137,7 @@ Left alone:
 
 ## Reading the fixes
 
-A fourth model read only the 36 commits that followed those reviews. Its two serious findings were both in a fix: the guard that keeps a restored
+A fourth model read only the 35 commits that followed those reviews. Its two serious findings were both in a fix: the guard that keeps a restored
 operator's directory from signing a rival map.
 
 | Fault | Fix, with a test that failed first |
