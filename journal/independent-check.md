@@ -20,7 +20,7 @@ The recovery times on this page do not compare commits. With a surge, recovery i
 
 ## What it found
 
-No wrong answer, lost write, bad certificate or plaintext, in any of eight runs of the whole check, or
+No wrong answer, lost write, bad certificate or plaintext, in any of nine runs of the whole check, or
 [on separate machines](#separate-machines). The first had
 5.1 million operations, the second 11.5 million, [the third](#the-repeat) 21.3 million, [the fourth](#the-fourth-run)
 20.5 million, and [the fifth](#the-fifth-run) 24.7 million.
@@ -46,7 +46,7 @@ The chaos clients' history was linearizable; the wallet traffic's was not checke
 That led to a fix, in `cbb6153`. The rotation carried keys strictly in order, so each contended key stalled the 4,096
 behind it. It now runs ahead of them (`quorate-client/src/scan.rs`). The same command then passed in its one run, with
 the simulator also loading the machine: 2,063,465 operations, no wrong answer, and recovery in 47.9 s. One run each way
-does not prove that cause, and the fix has no test of its own besides that command. The 64 s above is from before it.
+does not prove that cause. The fix's test is `a_rotation_runs_ahead_of_a_busy_key_but_its_position_does_not`. The 64 s above is from before it.
 
 **A false alarm.** One `no-fsync` run showed six witnesses from before the first power cut. Those six pass by themselves.
 With a later read of "absent" added, the checker prints the same six and leaves that read out, because its search refuses
@@ -133,6 +133,18 @@ Recovery in `storm` took 29.0 s, against 5.9 s in the seventh run. Neither kept 
 [what recovery waits for](chaos.md#what-recovery-waits-for): a late draw may begin a whole new rotation.
 The load ran on meanwhile, for 119 s in all, so its count and rate can't be compared with the seventh run's.
 
+`storm` had 81 faults and 3,467,319 lies, with 4 replacements and a new group, and `power-cuts` had 6 cuts and 1,805,231 lies. Between them
+were 3 outages, 2 reboots of a whole group, 4 wipes, 6 rollbacks and 5 damaged files. 25,427 certificates verified, and no name or value was in 6.0 GB of files.
+
+## The ninth run
+
+This one covers the changes up to the slower beat under queues. The script was unchanged, it ran once, and it caught the first two stages.
+
+| Commit | Stage | Operations checked | A second | Errors | Recovered in | Other work |
+|---|---|---|---|---|---|---|
+| `6fb7413` | `storm` | 22,169,727 | 195,000 | 83,284 | 19.7 s, all of it a rotation | None seen |
+| | `power-cuts` | 8,255,216 | 170,000 | 17,529 | Under 0.1 s | None seen |
+
 ## Separate machines
 
 One group at f = 3 ran on eleven two-core virtual machines: ten members, three of them colluding liars, and a spare. An
@@ -196,6 +208,45 @@ All four passed. Since `e3d3b82` the liar hangs up. It tells the same lie, and t
 clients throughout, one liar's count of forged values was 9,622, 20,352 and 34,751 after three successive cycles, and that run had 26,000 lies a second. No test fails without
 that change, and no attack now denies a client and keeps its connection.
 
+## Two groups on separate machines
+
+These ran on `6fb7413`, with six liars, and used only the lab's own commands to check. The last column includes the final reads.
+[Promises](../docs/promises.md#on-separate-machines) has the machines and the faults. No run was repeated.
+
+| Run | Liars | Saved writes | Not applied | Unknown, or their client died | Certificates | Operations checked: chaos clients, library, gateways |
+|---|---|---|---|---|---|---|
+| No fsync | `mixed` | | | | | All three records were rejected, each for a saved write that was later absent |
+| Every fault | `mixed` | 3,977,007 | 37,822 | 16,399 | 37,125 | 194,615; 17,808,123; 13,245,002 |
+| Old disks and wrong clocks | `amnesiac`, `stale` | 2,386,350 | 23,809 | 10,954 | 25,772 | 144,474; 10,629,465; 7,679,410 |
+| A drain | The same | 1,444,533 | 16,155 | 4,666 | 21,375 | 98,053; 6,447,677; 5,544,558 |
+
+**Why other liars.** With three honest replicas out, `mixed` liars mostly stall their group, and a stalled group gives no wrong answer.
+`amnesiac` and `stale` ones keep answering. So three honest replicas of each group were cut off for 7 s, and then three others in their place.
+Over 400,000 operations succeeded in each half. Later, with three cut off, three others came back with old or empty disks. Nothing succeeded until the cut ended.
+
+**A slow merge.** In the third run, three replicas rebooted while their group copied a drained one's keys, on full cores. They had not
+voted 26 s later, when the whole group lost power. It then recovered in about 3 s. For the last 11 s or more, each lacked only one peer, whose clock was an hour ahead.
+
+The fourth run was added to see whether that wait ends, and whether the clock caused it. With true clocks the three voted after 29 s, and the drain
+took 36 s. So the clock is not needed for it. They waited for honest peers that were still copying, and that machine was again among the last. With no drain,
+a reboot took under 2 s. Presumably a feed that grows at the speed of a copy is hard to reach the end of. If so, the wait would last as long as the copy, and
+the group has no margin meanwhile. That was not tried with more than 200,000 keys.
+
+**Old disks that nobody detects.** In the third run, two replicas that were rolled back and rebooted never became `lost`, since their disks
+had their latest incarnations. They merged as `unproven`, which is safe.
+
+| What looked wrong | Cause |
+|---|---|
+| `status` showed a liar as `lost` in a group that had no fault | It passes through that state for half a second in each cycle of `mixed`, presumably after `incarnation-churn` |
+| `bench` exited with an error four times | It had been restarted during an outage, and its first read failed |
+| Saved writes were recorded about 4 s into outages | None had begun in the outage. That is the gateways' timeout, so this is presumably the false alarm above |
+| Five keys had no read after their last write, in the third run | Uniform reads had missed them. After 15 s more of those, none was left, and the record passed again |
+
+The planter finds no place for a doubled update in the wallet traffic's records, so each got 400 planted faults. The chaos clients' got all 500.
+The search for plaintext knows only the chaos clients' names and values; six more of each were looked for with `grep`. In the second run, only the six liars
+were accused of sending invalid data. Its script logged each replica's exit but not the true status, so exits were matched to kills by count.
+
+
 ## Tests that had been changed after they failed
 
 | Change | Verdict |
@@ -204,3 +255,16 @@ that change, and no attack now denies a client and keeps its connection.
 | The simulator checks only safety once more than f disks are lost | Justified: the protocol must refuse then. Safety checks and last reads remain. The flag never clears, though, so a group that recovers after all is not checked for liveness |
 | Liars help with a merge that one of them forces in the calm | Justified, since a merging replica may wait while f are silent. But a liar chooses when, so it is now among the threat model's limits. The exemption is wider than its reason: it covers any replica that was ever harmed and stops serving |
 | A swapped-in member counts as a lost disk | It fixes a real loss of a write, with a schedule and a mutant. The simulator's operator also swaps less freely, under the bound above. The docs now say that such a group waits |
+
+## Tests that changed with the behaviour
+
+These were judged by reading, from `36dfbd9` to `6fb7413`.
+
+| Change | Verdict |
+|---|---|
+| The last `apply` of `a_change_that_is_short_of_a_quorum_names_its_override` has `--assume-newest` | Justified. Two of four are dead, so nothing may now be signed without it. Every assertion remains, and a new test shows the refusal |
+| `a_standing_queue_slows_the_beat_and_a_passing_one_does_not` lets the queue end before it comes back | Justified, but narrower. It used to show a quick recovery after a queue that shrank and then grew, which is now slow on purpose. The new test of that case begins from a pace of 4, so nothing checks the stated 20 s from a pace of 8 |
+
+**The wait for 2f+1 counts `unproven` replicas.** One that was restored from a copy and rebooted has forgotten its maps, and need not be `lost`.
+Until it meets a peer, it could make up 2f+1 with f liars and f that missed a map, and a restored directory would sign a rival.
+This was not run. `quorate dev` always assumes that its map is the newest, so `chaos` never reaches that wait.
