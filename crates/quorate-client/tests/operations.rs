@@ -212,6 +212,21 @@ fn too_many_servers_down_is_an_error_that_names_them() -> Result<(), Error> {
 }
 
 #[test]
+fn a_certificate_log_that_cannot_be_written_fails_no_write() {
+    let cluster = TestCluster::start(1);
+    let path = cluster.dir.path().join("missing/log");
+    let options =
+        Options { timeout: PATIENCE, certificate_log: Some(path.clone()), ..Options::default() };
+    let access = cluster.owner.issue(Role::Writer, None);
+    let client = Client::new(cluster.map.clone(), &access, options).unwrap();
+    for value in ["1", "2"] {
+        client.put("k", value).wait().unwrap();
+        assert_eq!(client.get("k").wait().unwrap(), Some(value.into()));
+    }
+    assert!(!path.exists());
+}
+
+#[test]
 fn a_certificate_log_that_is_started_again_gets_the_map_again() {
     let cluster = TestCluster::start(1);
     let path = cluster.dir.path().join("log");

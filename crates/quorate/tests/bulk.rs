@@ -97,6 +97,10 @@ fn an_interrupted_export_resumes_and_imports_elsewhere() {
     let (expected, here) = (fill(&old), new.dir.path());
     during_an_outage(&mut old, |old| fails(quorate(old, here, "export all.jsonl"), "no quorum"));
     assert!(!here.join("all.jsonl").exists());
+    let checkpoint = fs::read_to_string(here.join("all.jsonl.checkpoint")).unwrap();
+    for secret in ["user/", "balance"] {
+        assert!(!checkpoint.contains(secret) && !checkpoint.contains(&hex::encode(secret)));
+    }
     // A kill leaves a torn line past the checkpoint.
     let partial = fs::read(here.join("all.jsonl.partial")).unwrap();
     assert!(!partial.is_empty());

@@ -304,6 +304,23 @@ mod tests {
     }
 
     #[test]
+    fn a_queue_that_came_back_is_remembered_for_up_to_twenty_seconds() {
+        let (mut beat, mut steady) = (Beat::new(250), 0);
+        // Returns whether a client of four groups is still slow at `end`.
+        let mut run_until = |end, queueing| {
+            while steady < end {
+                steady = beat.next().unwrap_or(steady + 1_000);
+                beat.observe(queueing);
+                beat.sent(Now { steady, wall: steady }, 100, 4);
+            }
+            beat.slowdown.is_slow()
+        };
+        assert!(run_until(2 * SECOND, SECOND) && run_until(2_600_000, 0));
+        assert!(run_until(4 * SECOND, SECOND) && run_until(14 * SECOND, 0));
+        assert!(!run_until(24 * SECOND, 0));
+    }
+
+    #[test]
     fn a_pace_of_zero_never_waits() {
         assert_eq!(share(&mut Beat::new(0), &mut 0, 200, |wait| wait), 0);
     }

@@ -37,7 +37,7 @@ pub(super) struct Read {
     began: Micros,
 }
 
-/// Orders a group's places differently for each id, even in one slot, and alike for every client.
+/// Orders a group's places differently for each id, even in one slot. Clients of one build agree.
 fn liking(id: &Id, place: usize) -> u64 {
     hasher(0x2545_f491_4f6c_dd1d).hash_one((id, place))
 }
