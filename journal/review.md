@@ -142,7 +142,7 @@ operator's directory from signing a rival map.
 
 | Fault | Fix, with a test that failed first |
 |---|---|
-| The guard took f+1 answers as proof that no newer map exists. They share one server with the 2f+1 that hold it, and that one may lie, or have lost its disk | 2f+1 of a group in force, not counting `lost` ones |
+| The guard took f+1 answers as proof that no newer map exists. They share one server with the 2f+1 that hold it, and that one may lie, or have lost its disk | 2f+1 voting members of a group in force. At first only `lost` ones were left out, and the independent check pointed out that a rebooted copy of an old disk may be only `unproven` |
 | `apply --skip-copy` resumed a change and signed with no answer at all | The check comes before the first signature, whatever it is |
 
 f+1 had been chosen so that a stalled group could still be given new members. No count does both: with f+1 answers, a liar and f stale

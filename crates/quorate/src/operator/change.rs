@@ -59,7 +59,7 @@ pub struct Pace {
 /// What every command that signs a map waits for.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Patience {
-    /// Sign though no 2f+1 of a group answer. If a newer map exists, this splits the cluster
+    /// Sign though no group has 2f+1 voting servers. If a newer map exists, this splits the cluster
     #[arg(long)]
     pub assume_newest: bool,
     /// Stop waiting after this long, such as 30m, and exit with 3. Running it again resumes
@@ -159,9 +159,9 @@ impl Change {
         }
     }
 
-    /// Waits until 2f+1 of a group that still have their disks have answered, at their addresses in
-    /// the newest map or in `draft`. Any map that settled reached 2f+1 too, so an honest one of
-    /// them shows it, and a restored directory signs no rival. Returns false at the deadline.
+    /// Waits until 2f+1 voting members of a group have answered, at their addresses in the newest
+    /// map or in `draft`. Any map that settled reached 2f+1 too, so an honest one of them shows
+    /// it, and a restored directory signs no rival. Returns false at the deadline.
     fn confirm_newest(
         &mut self,
         draft: &MapBody,
@@ -172,7 +172,7 @@ impl Change {
             for nodes in [&map.nodes, &draft.nodes] {
                 let answers = self.admin.statuses_of(nodes.clone(), PATIENCE).into_iter();
                 heard.extend(answers.filter_map(|(id, answer)| {
-                    (answer.ok()?.standing.condition != Condition::Lost).then_some(id)
+                    (answer.ok()?.standing.condition == Condition::Voting).then_some(id)
                 }));
                 self.expect_no_newer_map()?;
                 let mut groups = map.layout.groups.values();
@@ -183,7 +183,7 @@ impl Change {
                 }
             }
             note(format_args!(
-                "waiting for 2f+1 of a group to confirm that epoch {} is the newest; \
+                "waiting for 2f+1 voters of a group to confirm that epoch {} is the newest; \
                  `quorate cluster status` says why they don't. If they can't be had, and no map \
                  was signed elsewhere or before a restore of this directory, add --assume-newest",
                 map.epoch()

@@ -350,10 +350,17 @@ fn a_change_begins_without_a_quorum_only_on_the_operators_word() {
     assert!(!signed());
 
     empty(&dev.node("node-2").data_dir);
-    let _wiped = dev.restart(&dev.node("node-2"));
+    let wiped = dev.restart(&dev.node("node-2"));
     eventually("it answers", || dev.status_of("node-2")["state"] == "lost");
     dev.run("cluster apply --timeout 1ms").exits(3);
     assert!(!signed(), "a server with no disk has forgotten its maps");
+    wiped.kill();
+
+    empty(&dev.node("node-3").runtime_dir);
+    let _rebooted = dev.restart(&dev.node("node-3"));
+    eventually("it answers", || dev.status_of("node-3")["state"] == "unproven");
+    dev.run("cluster apply --timeout 1ms").exits(3);
+    assert!(!signed(), "a rebooted server may have an old disk");
 
     dev.run("cluster apply --timeout 1ms --assume-newest");
     assert!(signed());
