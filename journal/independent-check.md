@@ -145,6 +145,27 @@ This one covers the changes up to the slower beat under queues. The script was u
 | `6fb7413` | `storm` | 22,169,727 | 195,000 | 83,284 | 19.7 s, all of it a rotation | None seen |
 | | `power-cuts` | 8,255,216 | 170,000 | 17,529 | Under 0.1 s | None seen |
 
+`storm` had 81 faults and 2,905,660 lies, with 4 replacements and a new group, and `power-cuts` had 6 cuts and 1,720,095 lies. Between them
+were 3 outages, 2 reboots of a whole group, 4 wipes, 6 rollbacks and 5 damaged files. 27,990 certificates verified, and no name or value was in 6.0 GB of files.
+
+## The tenth run
+
+This one followed the fix that takes only voters' word that a map is the newest. It ran once, in a fresh clone, after the README's demo and
+certified write had worked there. The script was unchanged, and it caught the first two stages.
+
+| Commit | Stage | Operations checked | A second | Errors | Recovered in | Other work |
+|---|---|---|---|---|---|---|
+| `942fee2` | `storm` | 16,395,018 | 140,000 | 59,934 | 22.0 s, waiting last for a rotation | None seen |
+| | `power-cuts` | 6,602,359 | 135,000 | 17,215 | 0.1 s | None seen |
+
+`storm` had 81 faults and 2,114,614 lies, with 4 replacements and a new group, and `power-cuts` had 6 cuts and 1,224,020 lies. Between them
+were 4 outages, 2 reboots of a whole group, 4 wipes, 5 rollbacks and 5 damaged files. 23,336 certificates verified, and no name or value was in 5.3 GB of files.
+
+The rates are 28% and 21% below the ninth run's, and the cause was not looked into. No code that these stages run has changed: in `crates/`, the only
+change of behaviour since `6fb7413` is in the operator's `confirm_newest`, which `chaos` never reaches. So this run does not test the fix.
+`a_change_begins_without_a_quorum_only_on_the_operators_word` does: it passes, and fails at its new step with the old condition put back.
+Since `6fb7413`, tests have only been added or given more assertions.
+
 ## Separate machines
 
 One group at f = 3 ran on eleven two-core virtual machines: ten members, three of them colluding liars, and a spare. An
@@ -265,6 +286,6 @@ These were judged by reading, from `36dfbd9` to `6fb7413`.
 | The last `apply` of `a_change_that_is_short_of_a_quorum_names_its_override` has `--assume-newest` | Justified. Two of four are dead, so nothing may now be signed without it. Every assertion remains, and a new test shows the refusal |
 | `a_standing_queue_slows_the_beat_and_a_passing_one_does_not` lets the queue end before it comes back | Justified, but narrower. It used to show a quick recovery after a queue that shrank and then grew, which is now slow on purpose. The new test of that case begins from a pace of 4, so nothing checks the stated 20 s from a pace of 8 |
 
-**The wait for 2f+1 counts `unproven` replicas.** One that was restored from a copy and rebooted has forgotten its maps, and need not be `lost`.
+**At `6fb7413`, the wait for 2f+1 counted `unproven` replicas.** One that was restored from a copy and rebooted has forgotten its maps, and need not be `lost`.
 Until it meets a peer, it could make up 2f+1 with f liars and f that missed a map, and a restored directory would sign a rival.
-This was not run. `quorate dev` always assumes that its map is the newest, so `chaos` never reaches that wait.
+This was not run. `quorate dev` always assumes that its map is the newest, so `chaos` never reaches that wait. Since `942fee2` it [counts only voters](#the-tenth-run).
