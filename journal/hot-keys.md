@@ -117,3 +117,9 @@ The writers had 18 cores and everything else 14. Other work on the event loop la
 
 Of ten other bursts of puts, seven had no read over two rounds, and the rest had 1, 6 and 6. In the last run, 27 reads
 took a third round while 50 processes incremented. The cause was not traced.
+
+## On the final build
+
+One run had a put p99 of 545 ms, against 301 and 397 on an earlier day, so `a3a62e7` and `942fee2` ran in turn on one machine. They gave 494, 371 and 489 ms,
+and 371, 360 and 410. So the difference was the machine. In a further run, on a busy host, 3 of the 2,335 reads that needed more than one round during the
+increments needed three or more.

@@ -102,8 +102,14 @@ Turning off the first or the last did shorten the tail in one run each, on 20 co
 | 3 | `2b38dd2` | 23 | 63; 68 | 0 | 8,770; 8,832 | 5 |
 | | `6fb7413` | 53 | 93; 105 | 0 | 9,785; 9,747 | 20 |
 
-The collapse is gone, and an operation costs about a ninth less. **In the calmest turn the old build still had the shorter tail**, at both rates. Slow beats
+The new build did not collapse there, and an operation costs about a ninth less. **In the calmest turn the old build still had the shorter tail**, at both rates. Slow beats
 probably account for some of that, since the median rose too, from 15 ms to 19.
+
+The cliff has moved, and is still there. The faster machine, at a time when its host took 91 s from it, gave the new build 19,984 and 272 errors at 240,000,
+and a get p99 of 453 ms in the second run.
+
+On 22 separate machines with two groups, at 190,000 a second, the change did no harm. In three pairs of runs a get's p50/p99 was 34/206, 43/250 and 27/161 ms
+before it, and 31/160, 26/113 and 21/168 after. The new build always ran second.
 
 ## What it does not fix
 

@@ -1,9 +1,9 @@
 # The cost of an operation, beside etcd
 
 The aim was 5x etcd's operations per CPU-second on five gets to one put, and 2x on puts. The first result was 3.5 to 4.0x
-and 1.3 to 1.6x through the library, with 2,048 operations in flight. [The latest](../docs/performance.md#beside-etcd) is 4.1 to 4.7x
+and 1.3 to 1.6x through the library, with 2,048 operations in flight. `a3a62e7` made 4.1 to 4.7x
 and 2.3 to 2.7x with 8,192 in flight, and 3.1 to 3.9x and 1.5 to 2.2x with 2,048. So the ratio gained from deeper queues, and on
-puts from a slower etcd too, which made 5,100 to 5,900 a CPU-second against 6,300 to 7,800 at first. This is where the rest goes.
+puts from a slower etcd too, which made 5,100 to 5,900 a CPU-second against 6,300 to 7,800 at first. This is where the rest goes. [The last round](#a-last-round) left it near 4x.
 
 ## The yardstick moved
 
@@ -75,6 +75,36 @@ The guess behind the other allocators was that mimalloc's 6% is cache misses, si
 it reuses one. Those that reuse the last block first did no better.
 
 `panic = "abort"` was not tried: one connection's panic would end a whole gateway.
+
+## A last round
+
+Builds ran side by side on separate sets of 8 cores, which cancels most of the host's noise. Five gets to one put, uniform keys:
+
+| Step | Operations per CPU-second |
+|---|---|
+| Before | 18,000 to 21,800 |
+| [Later hedges, and one source for each key's value](choosing-replicas.md#hedges-under-a-queue), a smaller state for each read, and more overlap in the index | 18,800 to 23,800 |
+| And a client fetches its next 24 rounds into the processor's cache | 21,200 to 25,400. The client's share fell from 14 to 12 µs |
+
+[Alternating on a calm machine](baseline.md#the-final-build), all of that was worth 14% on uniform keys, and nothing on the wallet mix.
+
+The profile is as flat as before. Through gateways on Zipf keys, the honest event loops take 35% of busy time, the liars and the generator 23%, the
+clients' threads 21%, commits 11% and the gateways' connections 8%. No function of ours passes 2%. On uniform keys, reading values takes about 10%, the index 8%,
+compaction 8% and new pages for the page cache 5%. These were estimated from that, and not built: a cache of values in the process (3 to 5%), second
+answers to reads of hot keys (6%), and boxing large replies (1%). Together they would not make 5x.
+
+**The benchmark's order had biased it both ways.** The library's first row ran before compaction had any work, and the gateways' first row ran straight
+after the library's puts. There the servers sent 1,562 bytes an operation, against about 900 in a steady state, and made 27,606 operations a CPU-second, against
+31,500 to 35,700 in five runs by themselves. The script now starts compaction first, and runs the puts last. That lowered the library's figure and raised the gateways'.
+
+Two runs on another machine are not in [the table](../docs/performance.md#beside-etcd). Ratios with 8,192 in flight, for the library and the gateways:
+
+| Run | 5:1, Zipf | 5:1, uniform | Puts, Zipf | Puts, uniform |
+|---|---|---|---|---|
+| The old order, with etcd only at 2,048 | 4.8, 3.6 | 5.4, 5.0 | 3.2, 3.6 | 3.1, 3.2 |
+| The new order, on a busy host | 4.8, 4.3 | 4.2, 4.0 | 2.0, 1.9 | 2.8, 2.4 |
+
+On that busy host one group missed the budget at every rate, with a get p99 of 16 ms at 60,000 a second. The series was stopped there, and made again on a calmer machine.
 
 ## Stalls from huge pages
 
