@@ -211,14 +211,17 @@ fn too_many_servers_down_is_an_error_that_names_them() -> Result<(), Error> {
     Ok(())
 }
 
+fn logging_client(cluster: &TestCluster, log: &std::path::Path) -> Client {
+    let options =
+        Options { timeout: PATIENCE, certificate_log: Some(log.into()), ..Options::default() };
+    Client::new(cluster.map.clone(), &cluster.owner.issue(Role::Writer, None), options).unwrap()
+}
+
 #[test]
 fn a_certificate_log_that_cannot_be_written_fails_no_write() {
     let cluster = TestCluster::start(1);
     let path = cluster.dir.path().join("missing/log");
-    let options =
-        Options { timeout: PATIENCE, certificate_log: Some(path.clone()), ..Options::default() };
-    let access = cluster.owner.issue(Role::Writer, None);
-    let client = Client::new(cluster.map.clone(), &access, options).unwrap();
+    let client = logging_client(&cluster, &path);
     for value in ["1", "2"] {
         client.put("k", value).wait().unwrap();
         assert_eq!(client.get("k").wait().unwrap(), Some(value.into()));
@@ -230,10 +233,7 @@ fn a_certificate_log_that_cannot_be_written_fails_no_write() {
 fn a_certificate_log_that_is_started_again_gets_the_map_again() {
     let cluster = TestCluster::start(1);
     let path = cluster.dir.path().join("log");
-    let options =
-        Options { timeout: PATIENCE, certificate_log: Some(path.clone()), ..Options::default() };
-    let access = cluster.owner.issue(Role::Writer, None);
-    let client = Client::new(cluster.map.clone(), &access, options).unwrap();
+    let client = logging_client(&cluster, &path);
     let logs = || {
         let certificate = client.put("k", "v").wait().unwrap();
         let logged = quorate_client::read_certificate_log(&path).unwrap();
