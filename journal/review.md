@@ -135,6 +135,19 @@ Left alone:
   closes, no newcomer can displace it. Filling the table so takes 16,000 handshakes a second, or fewer under a low limit on open files.
 - What rustls holds of an unfinished handshake, up to 64 KiB, is not counted toward an endpoint's buffers.
 
+## A reading of the commands, library and gateway
+
+These were the faults that needed a choice. The smaller ones are in [the changelog](../CHANGELOG.md). No fix here was timed.
+
+| Fault | Choice | Why, and what it costs |
+|---|---|---|
+| Revoking a mistyped public key succeeded, and left the thief in | `issue` lists each key beside the owner's file, and `revoke`, `share` and `rotate --keep` refuse any other | No server knows which credentials exist, so only the owner can tell. Keys issued earlier or elsewhere need `--unlisted`. The first version lost the entry after a torn line, so each now begins with a newline |
+| A restored directory learned the later maps, and its old `servers.toml` then undid them | The list is set aside before the newer map is recorded | Otherwise a second `apply` would have used it. An old list put into a current directory still looks like an edit |
+| One record that did not decrypt stopped `list`, `export` and `backup` for good | They still stop, unless given `--skip-unreadable` | Copying the data is the last remedy for a theft, but a backup should not leave keys out unasked |
+| A small `max_in_flight` or `max_bytes_in_flight` failed bulk work as overloaded | Each job keeps within half of both | The docs had only told users to leave room. The other half is for the client's other calls, so two jobs at once can still fill it |
+| `--certificate` could save a map that arrived just after the votes | The client gives the map of the certificate's own epoch | The newer map does not verify it |
+| Two callers refused to rename over a device, and the others did not | The check is in `quorate_files::replace` | It covers every file at once. A link that used to be replaced is now refused |
+
 ## Reading the fixes
 
 A fourth model read only the 35 commits that followed those reviews. Its two serious findings were both in a fix: the guard that keeps a restored
