@@ -1,5 +1,7 @@
 # Direct clients, or gateways that route by group
 
+Forwarding was built, measured and [taken out again](#why-it-was-removed). `2c4042e` is the last commit that had it.
+
 ## The problem
 
 A client spreads its operations over every group, so with more groups each connection has less to batch: more packets
@@ -25,7 +27,7 @@ seemed bound to answer "outcome unknown". That was wrong, and the estimate was t
 | Forward single rounds, which are all repeatable | Safe, but each origin still proposes by itself, so a hot key gains nothing |
 | The agent shows the record first, and waits for the origin's word | Chosen. A write takes a second trip over the hop |
 
-[The protocol](../docs/protocol.md#errands-clienterrandrs-clientupdateerrandsrs) has the argument. Two faults were found on paper
+docs/protocol.md at `2c4042e` has the argument. Two faults were found on paper
 while working it out, and each now has a mutant that the simulator catches:
 
 - The origin was going to pursue the draft as its own proposal. But a draft carries several origins' updates. If one of them
@@ -84,10 +86,33 @@ gateways, and the goal was 85%. Two things explain why the estimate was off:
 - On one machine each of 16 groups gets an eighth of one group's load, and a replica's batches follow its own load. Its cost
   went from 26 µs to 49 even with one client for the group. Separate machines, each with a full load, should lose less.
 
-[On separate machines](../docs/separate-machines.md#more-groups) they did at 16 groups: 64% of linear, against 30% for direct clients. But at 100
+On separate machines they did at 16 groups: 64% of linear, against 30% for direct clients. But at 100
 groups forwarding kept 21%, and at 153 it kept 10%, while clients that each used one group kept 98%. Forwarding only moves the all-to-all
 traffic, from client and replica to gateway and gateway. Past some tens of groups the application has to be partitioned, or the hop needs a second
 level, which is untried. At four groups over four sites it halved the servers' load, and more than doubled a get's latency.
 
 Pausing the serving thread between turns, to fill the hop's packets, was tried at 300 to 1,000 µs. At 4 groups it gave 14,676
 against 13,725, and at 16 groups 11,291 against 11,690, and 11,887 and 11,930 against 16,447. It was removed.
+
+## Why it was removed
+
+The figures above favour forwarding from 16 groups on. The cluster that Quorate is sized for has four groups on 40 servers, and there it lost.
+These runs had the wallet mix at 240,000 operations a second:
+
+| Sites apart, ms | Through | p50 ms: get, put, swap | p99 ms | Replicas' CPU | Closed loop, a second |
+|---|---|---|---|---|---|
+| 2 | Library | 21, 42, 62 | 54, 86, 116 | 27% | 636,037 |
+| | Forwarding gateways | 52, 79, 82 | 125, 176, 156 | 18% | 376,057 |
+| 20 | Library | 37, 76, 114 | 68, 119, 169 | 27% | 537,267 |
+| | Forwarding gateways | 110, 199, 163 | 181, 283, 239 | 19% | Not run |
+
+Two other costs don't show in a table:
+
+- Gateways had to trust each other. An origin checked nothing that its agent answered, so a thief of a reader's credential who could stand in
+  for a peer's address could give false answers. Nowhere else does a client believe one machine's word.
+- Taking a write back needed proposals with two owners. That put special cases into the proposer and into rotation, and added a cause of
+  unknown outcomes. Every later change to Paxos would have had to preserve them.
+
+Keeping it as an option would have kept both costs, so the code went. What is given up: on one machine at 16 groups, a fifth more operations per
+CPU-second and six times the rate on one hot key; on separate machines, 64% of linear against 30%. Clients that each keep to a few groups scale
+better than either (78% at 16 groups, and 98% at 153), and need no protocol.

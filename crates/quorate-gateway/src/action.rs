@@ -1,12 +1,11 @@
 //! What commands do to one key's value, as pure functions.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::resp::{Reply, integer};
 
 /// One command's work on one key.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
     Get,
     Exists,
@@ -19,7 +18,7 @@ pub(crate) enum Action {
     Add(i64),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Condition {
     Always,
     Absent,
@@ -28,7 +27,7 @@ pub(crate) enum Condition {
 }
 
 /// What a write replies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Answer {
     /// OK, or null if the condition failed.
     Status,

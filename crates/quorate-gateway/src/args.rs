@@ -30,22 +30,6 @@ pub struct Args {
     /// The most threads that talk to the replicas. It uses another only when those at work are busy
     #[arg(long, value_name = "N", default_value = "4")]
     pub client_threads: NonZeroUsize,
-    /// Hand each operation to the one of these gateways that prefers its key. Give every gateway
-    /// the same list, itself included, and the same credential file
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = peer)]
-    pub peers: Vec<String>,
-    /// Take other gateways' operations at this IP:PORT, over TLS under the credential's key
-    #[arg(long, value_name = "ADDRESS")]
-    pub peer_listen: Option<SocketAddr>,
-}
-
-fn peer(text: &str) -> Result<String, &'static str> {
-    match text.trim().rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
-            Ok(text.trim().into())
-        }
-        _ => Err("expected HOST:PORT"),
-    }
 }
 
 /// An address to listen on.

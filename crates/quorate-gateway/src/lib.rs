@@ -2,8 +2,8 @@
 //!
 //! A `connection` parses requests (`resp`), and its `session` turns each into a reply or into an
 //! `action` on some keys. Its `pipeline` keeps the replies in order, and its `lanes` keep each key's
-//! actions in order and run them on the `store`. That is one of this gateway's `clients`, unless it
-//! can `forward` them to a gateway that prefers their keys.
+//! actions in order and run them on the `store`. That is the `router`, which picks one of the
+//! gateway's `clients`.
 
 mod action;
 mod args;
@@ -11,7 +11,6 @@ mod clients;
 mod command;
 mod connection;
 mod describe;
-mod forward;
 mod lanes;
 mod limits;
 mod listener;
@@ -19,6 +18,7 @@ mod metrics;
 mod pipeline;
 mod probe;
 mod resp;
+mod router;
 mod security;
 mod server;
 mod session;

@@ -98,8 +98,6 @@ mod tests {
             metrics: None,
             threads: None,
             client_threads: 1.try_into().unwrap(),
-            peers: Vec::new(),
-            peer_listen: None,
         }
     }
 

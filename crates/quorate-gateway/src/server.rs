@@ -17,11 +17,11 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::connection::{self, Shared};
-use crate::forward::Router;
 use crate::limits::{Budget, MAX_CONNECTIONS, SHARED_BYTES};
 use crate::listener::{Listener, Stream, detach};
 use crate::metrics::Metrics;
 use crate::probe::{Probe, Readings};
+use crate::router::Router;
 use crate::security::Security;
 use crate::threads::Threads;
 use crate::{Args, clients};
@@ -58,12 +58,11 @@ async fn serve(
     };
 
     let clients = clients::open(config, args.client_threads)?;
-    // The probe reads from every group, which a forwarding gateway leaves to its last client.
-    let client = clients[if args.peers.is_empty() { 0 } else { clients.len() - 1 }].clone();
+    let client = clients[0].clone();
     let stopping = CancellationToken::new();
     let mut registry = Registry::with_prefix("quorate_gateway");
     let shared = Arc::new(Shared {
-        store: Router::start(args, config, clients.clone(), &mut registry, &stopping).await?,
+        store: Router::start(clients.clone(), &mut registry),
         password: security.password,
         budget: Budget::new(SHARED_BYTES),
         metrics: Metrics::new(&mut registry),

@@ -4,11 +4,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
-use futures_util::{FutureExt, TryFutureExt};
-use quorate_client::errand::Draft;
 use quorate_client::{Certificate, Change, Client, Error, Pending, Updated};
 
 use crate::action::{Action, Cell, fold};
@@ -17,7 +13,7 @@ use crate::resp::Reply;
 /// The value that an operation found. A put finds nothing.
 pub(crate) type Found = Result<Option<Bytes>, Failure>;
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub(crate) enum Operation {
     Get,
     /// Stores a value, or deletes the key.
@@ -68,15 +64,6 @@ impl From<Error> for Failure {
 }
 
 impl Operation {
-    /// Roughly how many bytes it carries.
-    pub(crate) fn size(&self) -> usize {
-        match self {
-            Self::Get => 0,
-            Self::Put(value) => value.as_ref().map_or(0, Bytes::len),
-            Self::Update(_) => borsh::object_length(self).unwrap_or(usize::MAX),
-        }
-    }
-
     pub(crate) fn start(self, client: &Client, key: &[u8]) -> Call {
         match self {
             Self::Get => Call::Get(client.get(key)),
@@ -85,24 +72,10 @@ impl Operation {
             Self::Update(actions) => Call::Update(client.update(key, function(actions))),
         }
     }
-
-    /// Finishes a write that another gateway was allowed to proceed with.
-    pub(crate) fn finish(
-        self,
-        client: &Client,
-        key: &[u8],
-        draft: Draft,
-    ) -> BoxFuture<'static, Found> {
-        let Self::Update(actions) = self else {
-            return client.finish_put(key, draft).map_ok(|_| None).err_into().boxed();
-        };
-        let update = client.finish_update(key, draft, function(actions));
-        update.map_ok(|updated| updated.previous.map(Bytes::from)).err_into().boxed()
-    }
 }
 
 /// The update that applies `actions`.
-pub(crate) fn function(actions: Arc<[Action]>) -> impl FnMut(Option<&[u8]>) -> Change + Send {
+fn function(actions: Arc<[Action]>) -> impl FnMut(Option<&[u8]>) -> Change + Send {
     move |found| match fold(found.map(Bytes::copy_from_slice), actions.iter()) {
         Cell { written: false, .. } => Change::Keep,
         Cell { value: Some(value), .. } => Change::Set(value.into()),

@@ -31,7 +31,7 @@ impl Threads {
         Ok(Self { runtimes: vec![start()?], most, crowd })
     }
 
-    /// The thread that also has the links to other gateways.
+    /// The thread that also accepts connections.
     pub(crate) fn first(&self) -> Handle {
         self.runtimes[0].0.handle().clone()
     }

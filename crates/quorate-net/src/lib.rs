@@ -23,4 +23,3 @@ pub use limits::Limits;
 pub use pacer::Pacer;
 pub use poller::Waker;
 pub use socket::raise_file_limit;
-pub use tls::twin_tls;

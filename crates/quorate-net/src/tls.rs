@@ -34,11 +34,6 @@ pub(crate) struct Tls {
 
 impl Tls {
     pub(crate) fn new(key: &SecretKey) -> Result<Self, Error> {
-        Self::admitting(key, None)
-    }
-
-    /// Talks only to the holder of `pinned`, if that is given.
-    fn admitting(key: &SecretKey, pinned: Option<PublicKey>) -> Result<Self, Error> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![kx_group::X25519],
@@ -52,7 +47,7 @@ impl Tls {
 
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(Verifier::new(&provider, pinned))
+            .with_client_cert_verifier(Verifier::new(&provider, None))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity.clone())));
         server.alpn_protocols = vec![ALPN.to_vec()];
         server.session_storage = Arc::new(NoServerSessionStorage {});
@@ -62,7 +57,7 @@ impl Tls {
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(Verifier::new(&provider, pinned))
+            .with_custom_certificate_verifier(Verifier::new(&provider, None))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity)));
         client.alpn_protocols = vec![ALPN.to_vec()];
         client.resumption = Resumption::disabled();
@@ -81,18 +76,6 @@ impl Tls {
         config.dangerous().set_certificate_verifier(verifier);
         ClientConnection::new(Arc::new(config), ip.into()).map(Into::into).map_err(io::Error::other)
     }
-}
-
-/// Settings for another protocol, between processes that hold one key: for the end that dials, and
-/// for the end that accepts. A handshake succeeds only if the other end proves that it holds `key` too.
-pub fn twin_tls(
-    key: &SecretKey,
-    alpn: &[u8],
-) -> Result<(Arc<ClientConfig>, Arc<ServerConfig>), Error> {
-    let Tls { mut client, server } = Tls::admitting(key, Some(key.public()))?;
-    let mut server = Arc::unwrap_or_clone(server);
-    (client.alpn_protocols, server.alpn_protocols) = (vec![alpn.into()], vec![alpn.into()]);
-    Ok((client.into(), server.into()))
 }
 
 /// The key that the peer proved in a finished handshake.
@@ -114,8 +97,8 @@ fn parse_key(der: &[u8]) -> Result<PublicKey, Error> {
     key.map(PublicKey).ok_or(CertificateError::BadEncoding.into())
 }
 
-/// Takes a replica's key only if it is the pinned one, and any Ed25519 key from a caller unless one
-/// is pinned. Either must sign the handshake. What a caller's key allows is for the replica to decide.
+/// Takes a replica's key only if it is the pinned one, and any Ed25519 key from a caller.
+/// Either must sign the handshake. What a caller's key allows is for the replica to decide.
 #[derive(Debug)]
 struct Verifier {
     algorithms: WebPkiSupportedAlgorithms,
@@ -192,45 +175,9 @@ impl ClientCertVerifier for Verifier {
         _: &[CertificateDer<'_>],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        let shown = parse_key(key)?;
-        if self.pinned.is_some_and(|pinned| pinned != shown) {
-            return Err(CertificateError::ApplicationVerificationFailure.into());
-        }
+        parse_key(key)?;
         Ok(ClientCertVerified::assertion())
     }
 
     handshake_signatures!();
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether a handshake between these two ends completes on both.
-    fn links(client: Arc<ClientConfig>, server: Arc<ServerConfig>) -> bool {
-        let client = ClientConnection::new(client, std::net::Ipv4Addr::LOCALHOST.into()).unwrap();
-        let mut ends: [Connection; 2] =
-            [client.into(), ServerConnection::new(server).unwrap().into()];
-        (0..4).all(|_| {
-            let mut flight = Vec::new();
-            while ends[0].wants_write() {
-                ends[0].write_tls(&mut flight).unwrap();
-            }
-            ends.reverse();
-            ends[0].read_tls(&mut &flight[..]).unwrap();
-            ends[0].process_new_packets().is_ok()
-        })
-    }
-
-    #[test]
-    fn twins_link_only_to_the_same_key_and_protocol() {
-        let [key, other] = [1, 2].map(|byte| SecretKey::from_seed([byte; 32]));
-        let (client, server) = twin_tls(&key, ALPN).unwrap();
-        assert!(links(client.clone(), server.clone()));
-        // This stranger is content with the twin's key, so only the twin can refuse.
-        let stranger = Tls::admitting(&other, Some(key.public())).unwrap();
-        assert!(!links(stranger.client.into(), server.clone()));
-        assert!(!links(client, stranger.server));
-        assert!(!links(twin_tls(&key, b"another").unwrap().0, server));
-    }
 }

@@ -7,7 +7,6 @@ mod chaos;
 mod command;
 mod demo;
 mod fixture;
-mod forwarding;
 mod known_faults;
 mod privacy;
 mod recovery;

@@ -53,9 +53,6 @@ pub struct Args {
     /// Each gateway's --threads, for this run
     #[arg(long, value_name = "N")]
     pub gateway_threads: Option<NonZeroUsize>,
-    /// Have each gateway talk to every group itself, and forward nothing, for this run
-    #[arg(long)]
-    pub direct_gateways: bool,
     /// A line for each replica's tuning table, for this run, such as commit_interval_us=500
     #[arg(long, value_name = "KEY=VALUE")]
     pub replica_tuning: Vec<String>,

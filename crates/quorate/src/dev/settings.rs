@@ -24,9 +24,6 @@ pub(super) struct Settings {
     /// Keeps this cluster's markers apart from those of an earlier one in the same directory.
     pub runtime_tag: u64,
     pub gateway_ports: Vec<u16>,
-    /// Where the gateways take each other's operations, if there are several.
-    #[serde(default)]
-    pub peer_ports: Vec<u16>,
     /// Of every server there has ever been.
     pub node_ports: BTreeMap<String, u16>,
 }
@@ -35,10 +32,7 @@ impl Settings {
     pub(super) fn new(args: &Args) -> anyhow::Result<Self> {
         let (faults, groups) = (args.faults.unwrap_or(3), args.groups.unwrap_or(1));
         let gateways = args.gateways.unwrap_or(1);
-        let peers = if gateways > 1 { gateways } else { 0 };
-        let count = (3 * u32::from(faults) + 1) * u32::from(groups)
-            + u32::from(gateways)
-            + u32::from(peers);
+        let count = (3 * u32::from(faults) + 1) * u32::from(groups) + u32::from(gateways);
         let too_many = || format!("there are not enough ports for {count} processes");
         let count = u16::try_from(count).ok().with_context(too_many)?;
         let base_port = match args.base_port.unwrap_or(DEFAULT_BASE_PORT) {
@@ -57,7 +51,6 @@ impl Settings {
             base_port,
             runtime_tag: rand::random(),
             gateway_ports: all.by_ref().take(gateways.into()).collect(),
-            peer_ports: all.by_ref().rev().take(peers.into()).collect(),
             node_ports: (0..).map(node_name).zip(all).collect(),
         })
     }
@@ -73,21 +66,15 @@ impl Settings {
     }
 
     pub(super) fn next_port(&self) -> anyhow::Result<u16> {
-        let used =
-            self.gateway_ports.iter().chain(&self.peer_ports).chain(self.node_ports.values());
+        let used = self.gateway_ports.iter().chain(self.node_ports.values());
         ports::next_free(used.copied().max().unwrap_or(self.base_port))
     }
 
     /// Keeps ports for this many gateways.
     pub(super) fn fit_gateways(&mut self, gateways: usize) -> anyhow::Result<()> {
-        let peers = if gateways > 1 { gateways } else { 0 };
         self.gateway_ports.truncate(gateways);
-        self.peer_ports.truncate(peers);
         while self.gateway_ports.len() < gateways {
             self.gateway_ports.push(self.next_port()?);
-        }
-        while self.peer_ports.len() < peers {
-            self.peer_ports.push(self.next_port()?);
         }
         Ok(())
     }

@@ -132,8 +132,7 @@ impl Site {
         let gateways = args.gateways.map_or(self.settings.gateway_ports.len(), usize::from);
         self.settings.fit_gateways(gateways)?;
         let nodes = map.nodes.values().filter_map(|node| self.settings.node_ports.get(&node.name));
-        let mut ports =
-            self.settings.gateway_ports.iter().chain(&self.settings.peer_ports).chain(nodes);
+        let mut ports = self.settings.gateway_ports.iter().chain(nodes);
         ports
             .try_for_each(|&port| ports::check_free(port))
             .context("a process of an earlier run may still be alive; dev.json has their ids")?;

@@ -229,9 +229,6 @@ impl<H: Hooks> Cluster<H> {
 
     fn start_gateways(&mut self, args: &Args) -> anyhow::Result<()> {
         let config = text(&self.site.client_config());
-        let peers =
-            self.site.settings.peer_ports.iter().map(|&port| ports::address(port).to_string());
-        let peers: Vec<String> = peers.filter(|_| !args.direct_gateways).collect();
         for (index, &port) in self.site.settings.gateway_ports.iter().enumerate() {
             let (name, address) = (gateway_name(index), ports::address(port));
             let command = [&self.quorate, "--config", &config, "gateway", "--listen"];
@@ -239,14 +236,6 @@ impl<H: Hooks> Cluster<H> {
             command.push(address.to_string());
             if let Some(threads) = args.gateway_threads {
                 command.extend(["--threads".into(), threads.to_string()]);
-            }
-            if let Some(own) = peers.get(index) {
-                command.extend([
-                    "--peer-listen".into(),
-                    own.clone(),
-                    "--peers".into(),
-                    peers.join(","),
-                ]);
             }
             let log = self.site.dir.join(format!("{name}.log"));
             let pid = self.children.spawn(&name, &command, &log)?;

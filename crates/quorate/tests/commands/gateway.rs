@@ -59,11 +59,6 @@ impl Gateway {
         Self { process, address: address.unwrap(), http: http.unwrap() }
     }
 
-    fn metric(&self, name: &str) -> u64 {
-        let (page, start) = (self.get("/metrics"), format!("quorate_gateway_{name} "));
-        page.lines().find_map(|line| line.strip_prefix(&start)?.parse().ok()).unwrap()
-    }
-
     fn get(&self, path: &str) -> String {
         let (mut peer, mut response) = (Peer::connect(self.http), String::new());
         peer.send(&format!("GET {path} HTTP/1.1\r\nHost: localhost\r\n"));
@@ -79,12 +74,6 @@ impl Gateway {
 fn logged_address(dev: &Dev, log: &str, event: &str) -> Option<SocketAddr> {
     let log = fs::read_to_string(dev.path(log)).unwrap();
     log.split_once(&format!("{event} address="))?.1.split_whitespace().next()?.parse().ok()
-}
-
-/// A gateway that takes others' operations, and the flag that names it to them.
-fn start_agent(dev: &Dev) -> (Gateway, String) {
-    let agent = Gateway::with(dev, "agent.log", "--peer-listen 127.0.0.1:0");
-    (agent, format!("--peers {}", logged_address(dev, "agent.log", "serving peers").unwrap()))
 }
 
 /// Signals two of the four replicas, which is one more than the cluster can do without.
@@ -150,49 +139,6 @@ fn an_outage_is_reported_and_what_was_not_applied_stays_so() {
 }
 
 #[test]
-fn an_agent_that_cannot_reach_the_cluster_is_given_up_until_it_can() {
-    let dev = Dev::start("");
-    let (agent, peers) = start_agent(&dev);
-    let origin = Gateway::with(&dev, "origin.log", &peers);
-    let mut peer = Peer::connect(origin.address);
-    eventually("the agent writes", || {
-        assert_eq!(peer.ask("SET key old"), "+OK");
-        agent.metric("signed_items_total") > 0 && origin.metric("peers") == 1
-    });
-
-    signal_two(&dev, Signal::STOP);
-    let refusals = [peer.ask("SET key late"), peer.ask("INCR count")];
-    let links = origin.metric("peers");
-    signal_two(&dev, Signal::CONT);
-    assert!(refusals.iter().all(|reply| reply.starts_with("-NOTAPPLIED ")), "{refusals:?}");
-    assert_eq!(links, 0);
-    eventually("the agent is used again", || origin.metric("peers") == 1);
-    assert_eq!([peer.ask("GET key"), peer.ask("INCR count")], ["old", ":1"]);
-
-    // The agent hands back an update of a large value.
-    let (large, before) = ("x".repeat(40_000), origin.metric("taken_back_total"));
-    assert_eq!(peer.ask(&format!("SET key {large}")), "+OK");
-    assert_eq!([peer.ask("GETSET key new"), peer.ask("GET key")], [&large, "new"]);
-    assert!(origin.metric("taken_back_total") > before);
-}
-
-#[test]
-fn a_gateway_with_another_credential_gets_nothing_done_by_an_agent() {
-    let dev = Dev::start("");
-    let (_agent, peers) = start_agent(&dev);
-    dev.run("namespace issue reader --owner cluster/client/dev.owner --role reader").ok();
-    let config = "map_file = 'cluster/operator/cluster.map'\ncredential_file = 'reader'";
-    fs::write(dev.path("reader.toml"), config).unwrap();
-    let reader = Gateway::with(&dev, "reader.log", &format!("{peers} --config reader.toml"));
-    eventually("it says why", || {
-        fs::read_to_string(dev.path("reader.log")).unwrap().contains("the same credential file")
-    });
-    let mut peer = Peer::connect(reader.address);
-    assert!(peer.ask("SET key value").ends_with("the credential allows reading only"));
-    assert_eq!((peer.ask("GET key"), reader.metric("forwarded_total")), ("$-1".into(), 0));
-}
-
-#[test]
 fn shutdown_finishes_the_commands_in_flight() {
     let dev = Dev::start("");
     let mut gateway = Gateway::start(&dev);
@@ -215,8 +161,6 @@ fn a_gateway_that_cannot_start_says_why() {
     let taken = dev.manifest().gateways[0].address;
     for (flags, cause) in [
         (format!("--listen {taken}"), "Address already in use"),
-        (format!("--listen 127.0.0.1:0 --peer-listen {taken}"), "can't listen for peers"),
-        ("--peers somewhere".into(), "expected HOST:PORT"),
         ("--password-file absent".into(), "absent"),
         ("--tls-cert dev.log --tls-key dev.log".into(), "dev.log: expected certificates in PEM"),
     ] {

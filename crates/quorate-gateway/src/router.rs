@@ -1,0 +1,100 @@
+//! Chooses which of the gateway's clients runs a key's operations.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU16};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use quorate_client::Client;
+use quorate_protocol::map::{Layout, SLOTS, slot};
+
+use crate::clients::{self, Roster, Totals};
+use crate::store::{Call, Operation, Store};
+
+/// The threads report their CPU time ten times a second, so their load is judged more seldom.
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+
+/// The store that connections use.
+#[derive(Clone)]
+pub(crate) struct Router(Arc<Routes>);
+
+struct Routes {
+    clients: Vec<Client>,
+    /// Each slot's client.
+    slots: Box<[AtomicU16]>,
+    /// Whether the first client is the only one at work.
+    is_single: AtomicBool,
+}
+
+impl Router {
+    /// Starts following the map and the clients' load.
+    pub(crate) fn start(clients: Vec<Client>, registry: &mut Registry) -> Self {
+        let slots = (0..SLOTS).map(|_| 0.into()).collect();
+        let routes = Arc::new(Routes { clients, slots, is_single: true.into() });
+        let working = Gauge::default();
+        registry.register("client_threads", "Threads at work with the replicas", working.clone());
+        tokio::spawn(routes.clone().keep_current(working));
+        Self(routes)
+    }
+}
+
+impl Store for Router {
+    type Call = Call;
+
+    fn start(&self, key: &Bytes, operation: Operation) -> Call {
+        operation.start(self.0.client(key), key)
+    }
+}
+
+impl Routes {
+    fn client(&self, key: &[u8]) -> &Client {
+        let first = &self.clients[0];
+        // An id costs a hash, so it is computed only if there is a choice.
+        if self.is_single.load(Relaxed) {
+            return first;
+        }
+        &self.clients[usize::from(self.slots[slot(&first.id(key))].load(Relaxed))]
+    }
+
+    async fn keep_current(self: Arc<Self>, working: Gauge) {
+        let (mut roster, mut basis) = (Roster::new(self.clients.len()), None);
+        loop {
+            let map = clients::newest_map(&self.clients);
+            let now = Some((map.epoch(), roster.working()));
+            if std::mem::replace(&mut basis, now) != now {
+                for (slot, client) in shares(&map.layout, roster.working()) {
+                    self.slots[slot].store(client, Relaxed);
+                }
+                self.is_single.store(roster.working() == 1, Relaxed);
+                working.set(roster.working() as i64);
+            }
+            let began = Instant::now();
+            tokio::time::sleep(REVIEW_EVERY).await;
+            roster.review(Totals::of(&self.clients), began.elapsed());
+        }
+    }
+}
+
+/// Gives each slot to a client. The shares are equal and split as few groups as they can, because a
+/// client that talks to fewer groups has more to batch for each.
+fn shares(layout: &Layout, clients: usize) -> impl Iterator<Item = (usize, u16)> {
+    let mut slots: Vec<usize> = (0..SLOTS).collect();
+    slots.sort_by_key(|&slot| layout.slots[slot]);
+    slots.into_iter().enumerate().map(move |(rank, slot)| (slot, (rank * clients / SLOTS) as u16))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_share_the_slots_by_whole_groups() {
+        let groups = (0..4).map(|group| (group, Vec::new())).collect();
+        let layout = Layout { groups, slots: (0..SLOTS).map(|slot| slot as u16 % 4).collect() };
+        assert_eq!(shares(&layout, 2).count(), SLOTS);
+        assert!(shares(&layout, 2).all(|(slot, client)| client == layout.slots[slot] / 2));
+    }
+}
