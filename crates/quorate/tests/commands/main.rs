@@ -8,5 +8,6 @@ mod gateway;
 mod harness;
 mod offline;
 mod recovery;
+mod released;
 mod rotation;
 mod system_calls;

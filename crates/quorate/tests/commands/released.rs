@@ -1,0 +1,243 @@
+//! Opens what a released build stored. `../fixtures/make` made the archives, with that build.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde_json::Value;
+use sha2::{Digest, Sha256};
+use tempfile::TempDir;
+
+use crate::harness::{Background, Ran, command, empty, eventually, finish};
+
+/// Where the archives' servers listened.
+const OLD_HOST: &str = "127.20.42.1";
+const OWNER: &str = "--owner shop.owner --map operator/cluster.map";
+/// Starts the name of each key that a killed gateway was incrementing.
+const COUNTERS: &str = "counter/";
+
+/// An unpacked archive, and its running servers.
+struct Site {
+    servers: Vec<Background>,
+    scratch: TempDir,
+    /// The lines that an export must have, apart from counters.
+    expected: BTreeSet<String>,
+}
+
+impl Site {
+    /// Gives the servers a random loopback address, so that runs of this test share no port.
+    fn unpack(archive: &str) -> Self {
+        let scratch = tempfile::tempdir().unwrap();
+        let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(archive);
+        finish(Command::new("tar").arg("-xzmf").arg(archive).current_dir(&scratch), b"").ok();
+        let mut site = Self { servers: Vec::new(), scratch, expected: BTreeSet::new() };
+        site.expected = entries(&site.read("expected.jsonl"));
+
+        let host = Ipv4Addr::new(127, rand::random_range(64..255), rand::random(), rand::random());
+        let configs = site.server_dirs().into_iter().map(|dir| dir.join("replica.toml"));
+        for path in configs.chain([site.path("operator/servers.toml")]) {
+            let text = fs::read_to_string(&path).unwrap();
+            fs::write(path, text.replace(OLD_HOST, &host.to_string())).unwrap();
+        }
+        site
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.scratch.path().join(name)
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    fn server_dirs(&self) -> Vec<PathBuf> {
+        let paths = self.scratch.path().read_dir().unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.join("replica.toml").exists()).collect()
+    }
+
+    /// Runs a command as the operator and the writer.
+    fn run(&self, line: &str) -> Ran {
+        let mut command = command(self.scratch.path(), line);
+        finish(command.env("QUORATE_CONFIG", "writer.toml").env("QUORATE_DIR", "operator"), b"")
+    }
+
+    /// Makes the markers those of this boot, as they are when a server is upgraded in place.
+    fn keep_markers(&self) {
+        let boot = Sha256::digest(fs::read("/proc/sys/kernel/random/boot_id").unwrap());
+        for path in self.server_dirs().iter().map(|dir| dir.join("run/marker")) {
+            let mut marker = fs::read(&path).unwrap();
+            marker[16..48].copy_from_slice(&boot);
+            let checksum = Sha256::digest(&marker[..96]);
+            marker[96..].copy_from_slice(&checksum);
+            fs::write(path, marker).unwrap();
+        }
+    }
+
+    fn start(&mut self) {
+        let serve = |dir: &PathBuf| {
+            Background::start(&mut command(dir, "serve --config replica.toml"), &dir.join("log"))
+        };
+        self.servers = self.server_dirs().iter().map(serve).collect();
+    }
+
+    fn wait_until_healthy(&self) {
+        eventually("it is healthy", || self.run("cluster status --strict").code == 0);
+    }
+
+    fn restart(&mut self, is_reboot: bool) {
+        self.servers.drain(..).for_each(Background::kill);
+        if is_reboot {
+            self.server_dirs().iter().for_each(|dir| empty(&dir.join("run")));
+        }
+        self.start();
+        self.wait_until_healthy();
+    }
+
+    #[track_caller]
+    fn check_namespace(&self, config: &str) {
+        let export = self.run(&format!("--config {config} export -")).ok();
+        assert_eq!(entries(&export), self.expected);
+    }
+
+    #[track_caller]
+    fn check_data(&self) {
+        self.check_namespace("reader.toml");
+        assert_eq!(self.run("get first/0").ok(), "overwritten");
+        for key in self.read("deleted.txt").lines() {
+            self.run(&format!("get {key}")).exits(1);
+        }
+        self.run("--config revoked.toml get first/0").fails(2, "revoked");
+        self.run("--config reader.toml put first/0 changed").exits(2);
+    }
+
+    fn check_certificates(&self) {
+        for era in ["first", "second", "third"] {
+            if era == "first" || self.path(&format!("{era}.certificate")).exists() {
+                let verdict = self.run(&format!("verify {era}.certificate")).ok();
+                assert!(verdict.starts_with("valid: "), "{verdict}");
+            }
+        }
+        let findings = self.run("audit --json").json();
+        let kept = findings.as_array().unwrap().iter().map(|row| row["kept"].as_u64().unwrap());
+        assert!(kept.sum::<u64>() > 0, "{findings}");
+        self.run("audit").ok();
+    }
+
+    /// Each abandoned increment takes effect once or never, and its key takes updates again.
+    fn update_open_proposals(&self) {
+        let keys = self.read("open.txt");
+        let mut finished = 0;
+        for key in keys.lines() {
+            let created = self.run(&format!("cas {key} updated --expect-absent"));
+            if created.code != 0 {
+                created.exits(1);
+                self.run(&format!("cas {key} updated --expect 1")).ok();
+                finished += 1;
+            }
+        }
+        // The script saw a sample of them chosen, and a chosen proposal is its base's one successor.
+        assert!(2 * finished >= keys.lines().count(), "only {finished} proposals were kept");
+    }
+
+    fn check_counters(&self) {
+        for key in self.read("open.txt").lines().step_by(5) {
+            assert_eq!(self.run(&format!("get {key}")).ok(), "updated");
+        }
+    }
+
+    /// Runs `line` in a new namespace, which must then hold what the archive's did.
+    fn check_loads(&self, name: &str, line: &str) {
+        self.run(&format!("namespace create {name}.owner")).ok();
+        self.run(&format!("namespace issue {name}.key --owner {name}.owner --role writer")).ok();
+        let config = format!("map_file = 'operator/cluster.map'\ncredential_file = '{name}.key'");
+        fs::write(self.path(&format!("{name}.toml")), config).unwrap();
+        self.run(&format!("--config {name}.toml {line}")).ok();
+        self.check_namespace(&format!("{name}.toml"));
+    }
+
+    fn put(&mut self, key: &str) {
+        self.run(&format!("put {key} new")).ok();
+        self.expected.insert(serde_json::json!({"key": key, "value": "new"}).to_string());
+    }
+
+    /// Everything that users do next, once the servers have their new addresses.
+    fn carry_on(&mut self, next_generation: u32) {
+        self.wait_until_healthy();
+        self.check_data();
+        self.check_certificates();
+        self.update_open_proposals();
+        self.check_loads("restored", "restore backup --identity backup.key");
+        self.check_loads("imported", "import export.jsonl");
+        self.put("before-restart");
+
+        self.restart(false);
+        self.check_data();
+        self.check_counters();
+        let keep = "--keep writer.credential reader.credential";
+        let rotated = self.run(&format!("namespace rotate {OWNER} {keep}")).ok();
+        assert!(rotated.contains(&format!("generation {next_generation}")), "{rotated}");
+        self.put("after-rotation");
+
+        self.restart(true);
+        self.check_data();
+        self.check_counters();
+        self.check_certificates();
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.scratch.disable_cleanup(true);
+            eprintln!("The files and logs are kept in {}", self.scratch.path().display());
+        }
+    }
+}
+
+/// The entries of an export in one spelling, without the counters.
+fn entries(export: &str) -> BTreeSet<String> {
+    let lines = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let is_entry = |line: &Value| !line["key"].is_null() || !line["key_base64"].is_null();
+    let is_counter = |line: &Value| line["key"].as_str().is_some_and(|k| k.starts_with(COUNTERS));
+    lines.filter(|line| is_entry(line) && !is_counter(line)).map(|line| line.to_string()).collect()
+}
+
+/// The servers can't reach each other until the next map, which `apply` signs only once they vote.
+/// So each must have proved its disk by its marker.
+fn upgrade_in_place(archive: &str, next_generation: u32) {
+    let mut site = Site::unpack(archive);
+    site.keep_markers();
+    site.start();
+    site.run("cluster apply --timeout 60s").ok();
+    site.carry_on(next_generation);
+}
+
+fn upgrade_with_a_reboot(archive: &str, next_generation: u32) {
+    let mut site = Site::unpack(archive);
+    site.server_dirs().iter().for_each(|dir| empty(&dir.join("run")));
+    site.start();
+    site.run("cluster apply --timeout 60s --assume-newest").ok();
+    site.carry_on(next_generation);
+}
+
+#[test]
+fn a_rotated_group_with_a_replaced_server_upgrades_in_place() {
+    upgrade_in_place("2c4042e/rotated.tar.gz", 3);
+}
+
+#[test]
+fn a_rotated_group_with_a_replaced_server_upgrades_with_a_reboot() {
+    upgrade_with_a_reboot("2c4042e/rotated.tar.gz", 3);
+}
+
+#[test]
+fn a_group_with_open_proposals_upgrades_in_place() {
+    upgrade_in_place("2c4042e/open-proposals.tar.gz", 2);
+}
+
+#[test]
+fn a_group_with_open_proposals_upgrades_with_a_reboot() {
+    upgrade_with_a_reboot("2c4042e/open-proposals.tar.gz", 2);
+}
