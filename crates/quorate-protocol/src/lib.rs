@@ -12,6 +12,7 @@ pub mod credential;
 pub mod crypto;
 pub mod fact;
 pub mod incarnation;
+pub mod limits;
 pub mod listing;
 pub mod map;
 pub mod merkle;

@@ -1,0 +1,58 @@
+//! The bounds on what replicas and clients hold in memory.
+//!
+//! They are values and not constants so that the simulator can shrink them until its runs reach
+//! them. No answer may depend on one, and whatever fills one must drain once its cause has gone.
+
+/// The product always runs with [`Limits::default`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// The bytes of one namespace's open proposals, past which a replica starts no new update.
+    pub open_proposal_bytes: usize,
+    /// The bytes of all namespaces' open proposals.
+    pub total_proposal_bytes: usize,
+    /// The bytes of abandoned proposals that a replica offers to a writer at once.
+    pub offer_bytes: usize,
+    /// The bytes of one key's open proposals, past which no proposer builds on them.
+    pub chain_bytes: usize,
+    /// The bytes of one namespace's proposals on superseded bases.
+    pub superseded_proposal_bytes: usize,
+    /// The prepares of one session that wait for their turn.
+    pub session_prepares: usize,
+    /// The prepares of one namespace that wait for their turn.
+    pub namespace_prepares: usize,
+    /// Past this many keys with a promise in memory, idle ones are dropped sooner.
+    pub idle_promises: usize,
+    /// The bytes of values in the replies of one turn of a replica's loop.
+    pub turn_reply_bytes: u64,
+    /// The bytes of values that one burst of reads returns.
+    pub burst_reply_bytes: u64,
+    /// The bytes of values that one burst of reads returns to one session.
+    pub session_reply_bytes: u64,
+    /// The requests for which the disk reads at once. With its queue full, even starting a read waits.
+    pub cold_reads: usize,
+    /// The bytes of requests that wait for a record to be read. One session gets a quarter.
+    pub cold_bytes: usize,
+    /// The bytes of a client's unfinished batches for one group. Each is queued once for every member.
+    pub batch_bytes_in_flight: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            open_proposal_bytes: 64 << 20,
+            total_proposal_bytes: 384 << 20,
+            offer_bytes: 1 << 20,
+            chain_bytes: 256 << 10,
+            superseded_proposal_bytes: 64 << 20,
+            session_prepares: 4096,
+            namespace_prepares: 1 << 17,
+            idle_promises: 1 << 16,
+            turn_reply_bytes: 256 << 20,
+            burst_reply_bytes: 128 << 20,
+            session_reply_bytes: 8 << 20,
+            cold_reads: 128,
+            cold_bytes: 64 << 20,
+            batch_bytes_in_flight: 8 << 20,
+        }
+    }
+}
