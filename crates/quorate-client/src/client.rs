@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quorate_net::Traffic;
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::client::{Counters, Operation, Reputation, UpdateFn};
+use quorate_protocol::client::{Counters, Operation, Reputation};
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
 use quorate_protocol::rotation::Decree;
@@ -179,13 +179,19 @@ impl Client {
     pub fn update(
         &self,
         name: impl AsRef<[u8]>,
-        function: impl FnMut(Option<&[u8]>) -> Change + Send + 'static,
+        mut function: impl FnMut(Option<&[u8]>) -> Change + Send + 'static,
     ) -> Pending<Updated> {
         let name = name.as_ref();
         self.start(name, [], || {
             let veto = Veto::default();
             let finish = Finish::update(name, Some(veto.clone()));
-            (Operation::Update(updater(name, veto, function)), finish)
+            let name = Name::from_slice(name);
+            let update = move |found: Option<&[u8]>| {
+                let decision = decide(&name, found, &mut function);
+                *veto.lock().expect("never poisoned") = decision.as_ref().err().cloned();
+                decision.ok().flatten()
+            };
+            (Operation::Update(Box::new(update)), finish)
         })
     }
 
@@ -243,11 +249,6 @@ impl Client {
         self.shared.link.report().cpu_time
     }
 
-    /// The key generation of the latest rotation that it knows.
-    pub(crate) fn rotated_to(&self) -> Option<u32> {
-        self.shared.link.report().rotation.as_ref().map(|decree| decree.generation)
-    }
-
     pub(crate) fn rotation(&self) -> Option<Decree> {
         self.shared.link.report().rotation.clone()
     }
@@ -266,7 +267,7 @@ impl Client {
     }
 
     /// Checks the limits before `prepare` copies anything.
-    pub(crate) fn start<T, const N: usize>(
+    fn start<T, const N: usize>(
         &self,
         name: &[u8],
         values: [Option<&[u8]>; N],
@@ -307,20 +308,6 @@ impl std::fmt::Debug for Client {
 
 fn micros(timeout: Duration) -> Micros {
     timeout.min(LONGEST_TIMEOUT).as_micros() as Micros
-}
-
-/// Wraps `function` for the state machine, which knows neither names nor deletes.
-pub(crate) fn updater(
-    name: &[u8],
-    veto: Veto,
-    mut function: impl FnMut(Option<&[u8]>) -> Change + Send + 'static,
-) -> UpdateFn {
-    let name = Name::from_slice(name);
-    Box::new(move |found| {
-        let decision = decide(&name, found, &mut function);
-        *veto.lock().expect("never poisoned") = decision.as_ref().err().cloned();
-        decision.ok().flatten()
-    })
 }
 
 /// The plaintext that `function` wants written after `found`, if any.

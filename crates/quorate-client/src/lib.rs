@@ -42,7 +42,6 @@
 //! ```
 
 pub mod admin;
-pub mod errand;
 pub mod keys;
 pub mod rotation;
 

@@ -10,7 +10,6 @@ use quorate_protocol::client::{Failure, Success};
 use smallvec::SmallVec;
 
 use crate::envelope;
-use crate::errand::Progress;
 use crate::error::{Error, Reason};
 
 /// A key's name. Most need no allocation.
@@ -79,18 +78,8 @@ impl Finish<Certificate> {
 
 impl Finish<Updated> {
     pub(crate) fn update(name: &[u8], veto: Option<Veto>) -> Self {
-        let convert = |name: &[u8], Success { found, certificate, .. }| {
+        let convert = |name: &[u8], Success { found, certificate }| {
             Ok(Updated { previous: envelope::into_value(name, found)?, certificate })
-        };
-        Self::write(name, veto, convert)
-    }
-}
-
-impl Finish<Progress> {
-    pub(crate) fn errand(name: &[u8], veto: Option<Veto>) -> Self {
-        let convert = |name: &[u8], Success { found, draft, .. }| match draft {
-            Some(draft) => Ok(Progress::Drafted(draft)),
-            None => envelope::into_value(name, found).map(Progress::Done),
         };
         Self::write(name, veto, convert)
     }

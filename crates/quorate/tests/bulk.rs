@@ -11,9 +11,10 @@ use std::path::Path;
 use std::process::{Command, Output};
 
 use cluster::TestCluster;
-use futures_executor::block_on;
-use quorate_client::errand::Progress;
+use quorate_client::keys::{NamespaceSecrets, Role};
 use quorate_client::{MAX_NAME, MAX_VALUE};
+use quorate_protocol::credential::Admission;
+use quorate_protocol::crypto::Signed;
 use quorate_protocol::map::GroupId;
 
 type Contents = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -137,12 +138,14 @@ fn an_export_takes_no_file_that_it_did_not_make() {
 #[test]
 fn a_writers_rubbish_does_not_keep_the_other_keys_from_being_copied() {
     let cluster = TestCluster::start(1);
-    let (count, client, here) = (fill(&cluster).len(), cluster.client(), cluster.dir.path());
-    // A ciphertext opens only under the key that it was made for.
-    let Ok(Progress::Drafted(draft)) = block_on(client.draft_put("a", Some(b"b"))) else {
-        panic!("no draft")
-    };
-    block_on(client.finish_put(b"rubbish", *draft)).unwrap();
+    let (count, here) = (fill(&cluster).len(), cluster.dir.path());
+    // A writer with other secrets, which the library takes only if the admission names them.
+    let mut writer = cluster.owner.issue(Role::Writer, None);
+    writer.secrets = NamespaceSecrets::generate();
+    let secrets_check = writer.secrets.check();
+    let admission = Admission { secrets_check, ..writer.credential.admission.body };
+    writer.credential.admission = Signed::new(&writer.cluster, &cluster.operator, admission);
+    cluster.client_with(&writer).put("rubbish", "b").wait().unwrap();
     cluster.owner.save(&here.join("owner")).unwrap();
     succeeds(quorate(&cluster, here, "backup-key key"));
 

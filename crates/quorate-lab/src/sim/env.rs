@@ -48,10 +48,6 @@ pub enum Task {
     Commit(usize, u64),
     /// This user begins a random operation.
     Submit(usize),
-    /// The message about this operation, between its origin and its agent, arrives.
-    Errand(u64),
-    /// This operation's origin gives up on its agent.
-    TakeBack(u64),
     /// A random fault strikes.
     Strike,
     Rewire,

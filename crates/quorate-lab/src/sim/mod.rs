@@ -8,7 +8,6 @@ mod command;
 mod directed;
 mod disk;
 mod env;
-mod errands;
 mod liars;
 mod lister;
 mod nemesis;

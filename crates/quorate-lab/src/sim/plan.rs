@@ -30,8 +30,6 @@ pub struct Plan {
     pub mix: [usize; 3],
     /// The share of operations with a short deadline.
     pub hasty: f64,
-    /// The share of writes that are handed to another user, where one can take them.
-    pub errands: f64,
     pub weather: Weather,
     /// The usual time of an fsync.
     pub fsync: Micros,
@@ -147,7 +145,6 @@ impl Plan {
             bursts: env.one_of([1, 3, 6, 12]),
             mix: env.one_of([[2, 2, 2], [1, 0, 4], [1, 1, 4], [3, 2, 0], [4, 1, 1]]),
             hasty: env.one_of([0.0, 0.0, 0.1, 0.4]),
-            errands: env.one_of([0.0, 0.0, 0.5, 1.0]),
             weather: Weather {
                 latency,
                 stragglers: env.one_of([0.0, 0.01, 0.05, 0.2]),
@@ -196,7 +193,6 @@ impl Plan {
             rough_start: false,
             operations: 0,
             hasty: 0.0,
-            errands: 0.0,
             weather: Weather { latency, stragglers: 0.0, worst: 4 * latency },
             fsync: latency,
             strikes: 0,

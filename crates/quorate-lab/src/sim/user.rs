@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use quorate_protocol::client::{
-    Cause, Client, Config, Event, Failure, Operation, Output, Success, Token, UpdateFn,
+    Cause, Client, Config, Event, Failure, Operation, Output, Success, Token,
 };
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::{SecretKey, encode};
@@ -36,21 +36,19 @@ pub enum Kind {
     Carry,
 }
 
-/// What an update's function last read and returned.
-pub type LastCall = Arc<Mutex<Option<Action>>>;
-
-pub struct Running {
-    pub entry: Entry,
-    pub last_call: LastCall,
+struct Running {
+    entry: Entry,
+    /// What an update's function last read and returned.
+    last_call: Arc<Mutex<Option<Action>>>,
     must_succeed: bool,
     kind: Kind,
 }
 
 pub struct User {
     pub key: SecretKey,
-    pub credential: Credential,
+    credential: Credential,
     pub client: Option<Client<Transparent>>,
-    pub running: BTreeMap<Token, Running>,
+    running: BTreeMap<Token, Running>,
     /// By an honest replica, since its last operation began.
     pub was_told_forgotten: bool,
 }
@@ -66,10 +64,9 @@ impl User {
     }
 }
 
-/// An update's function, which numbers its values as if it had been called `calls` times.
-pub fn update(token: Token, mut calls: Value, kind: Kind, last_call: LastCall) -> UpdateFn {
-    let picky = kind == Kind::Swap;
-    Box::new(move |current| {
+fn update(token: Token, picky: bool, last_call: Arc<Mutex<Option<Action>>>) -> Operation {
+    let mut calls = 0;
+    Operation::Update(Box::new(move |current| {
         calls += 1;
         let (read, wrote) = (number(current), token * CALLS + calls % CALLS);
         let declines = picky && (read.unwrap_or(0) / CALLS + token).is_multiple_of(2);
@@ -80,7 +77,7 @@ pub fn update(token: Token, mut calls: Value, kind: Kind, last_call: LastCall) -
         let mut values = current.map(lineage).unwrap_or_default();
         values.push(wrote);
         (!declines).then(|| encode(&values))
-    })
+    }))
 }
 
 impl World {
@@ -166,9 +163,7 @@ impl World {
         let host = Host::User(index);
         let (now, start) = (self.clock(host), self.oracle.tick());
         let user = &mut self.users[index];
-        if user.client.is_none() {
-            return;
-        }
+        let Some(client) = &mut user.client else { return };
         user.was_told_forgotten = false;
         let (token, last_call) = (start, Arc::default());
         let kind = if user.credential.grant.body.role == Role::Reader { Kind::Get } else { kind };
@@ -178,7 +173,7 @@ impl World {
             Kind::Get => (Operation::Get, Action::Get { found: None }),
             Kind::Put => (Operation::Put(encode(&[value][..])), Action::Put { value }),
             Kind::Update | Kind::Swap => {
-                let operation = Operation::Update(update(token, 0, kind, Arc::clone(&last_call)));
+                let operation = update(token, kind == Kind::Swap, Arc::clone(&last_call));
                 (operation, Action::Get { found: None })
             }
         };
@@ -188,12 +183,8 @@ impl World {
         let entry = Entry { client: index as u32, key: key as u64, action, start, end: 0, outcome };
         user.running
             .insert(token, Running { entry, last_call, must_succeed: patience == PATIENCE, kind });
-        if !self.lend(index, token, key, kind, patience)
-            && let Some(client) = &mut self.users[index].client
-        {
-            client.submit(now, token, id, operation, now.steady + patience);
-            self.poll_soon(host);
-        }
+        client.submit(now, token, id, operation, now.steady + patience);
+        self.poll_soon(host);
     }
 
     pub fn user_receives(&mut self, index: usize, Arrival { node, packet, .. }: Arrival) {
@@ -239,18 +230,14 @@ impl World {
                     self.maybe_set_trap(host, &request);
                     self.network.send(&mut self.env, host, node, request);
                 }
-                Output::Done(token, result) => {
-                    if let Some(result) = self.agent_ends(index, token, result) {
-                        self.finish(index, token, result);
-                    }
-                }
+                Output::Done(token, result) => self.finish(index, token, result),
                 Output::NewMap(_) => self.env.count("client: learned a map"),
             }
         }
         self.maybe_audit(index);
     }
 
-    pub fn finish(&mut self, index: usize, token: Token, result: Result<Success, Failure>) {
+    fn finish(&mut self, index: usize, token: Token, result: Result<Success, Failure>) {
         let host = Host::User(index);
         let Some(running) = self.users[index].running.remove(&token) else {
             return self.oracle.fail(Check::Contract, format!("operation {token} ended twice"));

@@ -8,7 +8,6 @@ use quorate_protocol::time::{Micros, Now, SECOND};
 use rand::RngExt;
 
 use super::env::{Env, Host, Task};
-use super::errands::Lent;
 use super::lister::Lister;
 use super::nemesis::Nemesis;
 use super::network::{Arrival, End, Network, Packet, Wire};
@@ -44,8 +43,6 @@ pub struct World {
     /// By node id, or that plus [`TWIN`].
     pub servers: BTreeMap<usize, Server>,
     pub users: Vec<User>,
-    /// The writes that users have handed to each other, by token.
-    pub lent: BTreeMap<u64, Lent>,
     pub operator: Operator,
     pub nemesis: Nemesis,
     pub rotator: Option<Rotator>,
@@ -65,7 +62,6 @@ impl World {
             processes: BTreeMap::new(),
             servers: BTreeMap::new(),
             users: Vec::new(),
-            lent: BTreeMap::new(),
             operator: Operator::new(&mut env, &plan, namespace),
             nemesis: Nemesis::default(),
             rotator: None,
@@ -161,8 +157,6 @@ impl World {
                     self.submit_any(index);
                 }
             }
-            Task::Errand(token) => self.run_errand(token),
-            Task::TakeBack(token) => self.take_back(token),
             Task::Rotate => self.rotate(),
             Task::Strike => self.strike_anywhere(),
             Task::Rewire => self.rewire(),

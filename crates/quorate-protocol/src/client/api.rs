@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 
-use super::errand::{Draft, Errand};
 use crate::certificate::Certificate;
 use crate::credential::Credential;
 use crate::crypto::SecretKey;
@@ -41,8 +40,6 @@ pub enum Operation {
     Put(Vec<u8>),
     /// Read, and write directly after the value read, at most once.
     Update(UpdateFn),
-    /// A part of a write that is shared with another client.
-    Errand(Box<Errand>),
 }
 
 /// The caller's name for an operation.
@@ -57,8 +54,6 @@ pub struct Success {
     /// Present if it wrote. Updates that were applied together share the certificate of their
     /// combined result.
     pub certificate: Option<Certificate>,
-    /// Present if it is an errand that has written nothing yet, and waits for its origin.
-    pub draft: Option<Box<Draft>>,
 }
 
 /// How an operation failed.
@@ -94,8 +89,6 @@ pub enum Cause {
     LeftBehind(u32),
     #[error("a rotation of the data key caught the write, and another client moved the key first")]
     Rotated,
-    #[error("the write is left to the client that it was run for")]
-    HandedBack,
 }
 
 /// Why a named replica is no help.

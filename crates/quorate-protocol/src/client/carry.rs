@@ -173,9 +173,6 @@ impl<C: Cipher> Client<C> {
     pub(super) fn repost(&mut self, job: JobId, item: Item) {
         if !self.cx.generations.is_old(&item.version) {
             self.cx.post(job, item);
-        } else if self.cx.jobs.is_errand(job) {
-            // Only the origin may decide that the put was lost, and begin it again.
-            self.cx.jobs.report(job, News::Failed(Cause::Rotated));
         } else if self.cx.jobs.is_operation(job) {
             match self.cx.strand(item.id, (item.version, &item.ciphertext), true) {
                 Ok(stranded) => self.updates_of(item.id).push_put(job, stranded),

@@ -1,7 +1,7 @@
 //! Who waits for each round, and until when.
 
 use super::prepare::{Prepared, Rebuff};
-use super::{Cause, Draft, Failure, Output, Success, Token};
+use super::{Cause, Failure, Output, Success, Token};
 use crate::certificate::Certificate;
 use crate::record::Id;
 use crate::table::SerialTable;
@@ -18,16 +18,6 @@ pub(super) struct Patience {
     pub(super) latest: Micros,
 }
 
-/// Whom an operation is run for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Party {
-    Caller,
-    /// Another client, which must hold a draft of whatever is written.
-    Origin,
-    /// The same, once the draft has ended the caller's operation and before it may proceed.
-    Parked,
-}
-
 pub(super) enum Job {
     /// A caller's operation.
     Operation {
@@ -37,7 +27,6 @@ pub(super) enum Job {
         patience: Patience,
         /// Whether something has been signed that could make it take effect.
         may_apply: bool,
-        party: Party,
     },
     /// One step of a key's updates.
     Step {
@@ -131,46 +120,6 @@ impl Jobs {
         }
     }
 
-    pub(super) fn party(&self, job: JobId) -> Option<Party> {
-        match self.open.get(&job)? {
-            Job::Operation { party, .. } => Some(*party),
-            Job::Step { .. } => None,
-        }
-    }
-
-    pub(super) fn is_errand(&self, job: JobId) -> bool {
-        self.party(job) == Some(Party::Origin)
-    }
-
-    pub(super) fn is_parked(&self, job: JobId) -> bool {
-        self.party(job) == Some(Party::Parked)
-    }
-
-    pub(super) fn mark_errand(&mut self, job: JobId) {
-        if let Some(Job::Operation { party, .. }) = self.open.get_mut(&job) {
-            *party = Party::Origin;
-        }
-    }
-
-    /// Gives the caller a draft, and keeps the job for it until `until`.
-    pub(super) fn park(&mut self, job: JobId, draft: Draft, until: Micros) {
-        if let Some(Job::Operation { token, deadline, party, .. }) = self.open.get_mut(&job) {
-            (*deadline, *party) = (until, Party::Parked);
-            self.next_deadline = self.next_deadline.min(until);
-            let success = Success { draft: Some(Box::new(draft)), ..Success::default() };
-            self.done.push(Output::Done(*token, Ok(success)));
-        }
-    }
-
-    /// Has the operation `next` go on in the place of a parked job, if that is still there.
-    pub(super) fn unpark(&mut self, parked: JobId, next: JobId) {
-        if !self.is_parked(parked) {
-            self.report(next, News::Failed(Cause::HandedBack));
-        } else if let Some(next) = self.open.remove(&next) {
-            self.open.insert(parked, next);
-        }
-    }
-
     pub(super) fn succeed(&mut self, job: JobId, success: Success) {
         if let Some(Job::Operation { token, .. }) = self.open.remove(&job) {
             self.done.push(Output::Done(token, Ok(success)));
@@ -179,15 +128,13 @@ impl Jobs {
 
     pub(super) fn report(&mut self, job: JobId, news: News) {
         let (token, outcome_unknown) = match self.open.remove(&job) {
-            Some(Job::Operation { party: Party::Parked, .. }) | None => return,
             Some(Job::Operation { token, may_apply, .. }) => (token, may_apply),
             Some(Job::Step { id, .. }) => return self.news.push((id, news)),
+            None => return,
         };
         let result = match news {
-            News::Read(found) => Ok(Success { found, ..Success::default() }),
-            News::Saved(certificate) => {
-                Ok(Success { certificate: Some(certificate), ..Success::default() })
-            }
+            News::Read(found) => Ok(Success { found, certificate: None }),
+            News::Saved(certificate) => Ok(Success { found: None, certificate: Some(certificate) }),
             News::Failed(cause) => Err(Failure { outcome_unknown, cause }),
             _ => unreachable!("only steps run Paxos"),
         };

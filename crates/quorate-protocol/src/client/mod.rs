@@ -5,7 +5,6 @@
 //! | `read`, `sightings`, `contended` | get |
 //! | `probe` | The first round of a put |
 //! | `update`, `prepare` | compare-and-swap and update |
-//! | `errand` | Writes that one client runs for another |
 //! | `carry` | Following a rotation of the data key |
 //! | `outbox`, `write` | Signed batches, accepts and certificates |
 //! | `round`, `task`, `jobs` | Asking a group, and who waits for the answer |
@@ -15,7 +14,6 @@ mod api;
 mod carry;
 mod contended;
 mod context;
-mod errand;
 mod jobs;
 mod links;
 mod outbox;
@@ -36,7 +34,6 @@ use rand::rngs::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 
 pub use api::*;
-pub use errand::{Draft, Errand};
 
 use crate::credential::Role;
 use crate::map::{GroupId, Map, MapError, NodeId, SignedMap};
@@ -47,7 +44,7 @@ use crate::verifier::Verifier;
 use crate::wire::{Reply, Request, RequestId};
 use contended::Contended;
 use context::{Ballots, Context};
-use jobs::{Job, JobId, Jobs, News, Party, Patience};
+use jobs::{Job, JobId, Jobs, News, Patience};
 use links::{Links, Session};
 use prepare::{Prepare, Retreat};
 use probe::Probe;
@@ -148,10 +145,8 @@ impl<C: Cipher> Client<C> {
         let (deadline, latest) = deadlines.into_inner();
         let timeout = deadline.saturating_sub(now.steady);
         let patience = Patience { timeout, latest: latest.max(deadline) };
-        let may_apply = matches!(&operation, Operation::Errand(errand) if errand.is_under_way());
-        let party = Party::Caller;
         let job =
-            self.cx.jobs.open(Job::Operation { token, id, deadline, patience, may_apply, party });
+            self.cx.jobs.open(Job::Operation { token, id, deadline, patience, may_apply: false });
         let may_write = self.cx.credential.grant.body.role == Role::Writer;
         match operation {
             _ if self.cx.jobs.count() > self.cx.tuning.max_in_flight => {
@@ -161,7 +156,6 @@ impl<C: Cipher> Client<C> {
             _ if !may_write => self.cx.jobs.report(job, News::Failed(Cause::ReadOnly)),
             Operation::Put(plaintext) => self.start_probe(job, id, plaintext),
             Operation::Update(function) => self.updates_of(id).push(job, function),
-            Operation::Errand(errand) => self.start_errand(job, id, *errand),
         }
     }
 

@@ -98,7 +98,7 @@ impl Probe {
         if cx.jobs.set_may_apply(self.job, true) {
             let version = Version { generation, counter, tag: cx.rng.next_u64(), step: 0 };
             let ciphertext = cx.cipher.seal(&self.key, &version, &self.plaintext);
-            cx.post_put(self.job, Item { id: self.key.id, version, bid: None, ciphertext });
+            cx.post(self.job, Item { id: self.key.id, version, bid: None, ciphertext });
         }
     }
 }

@@ -4,7 +4,6 @@
 //! was sent ride in it, applied in order.
 
 mod crossing;
-mod errands;
 
 use std::sync::Arc;
 
@@ -53,10 +52,6 @@ struct Own {
     successor: Successor,
     /// Whether it has been sent to be stored.
     is_chosen: bool,
-    /// Whether other clients hold it as a draft, and may pursue it too.
-    is_shared: bool,
-    /// What to propose instead, if it is another client's draft and nobody has accepted it.
-    filler: Option<Successor>,
 }
 
 /// The round that the client should start for a key.
@@ -78,9 +73,6 @@ pub(super) struct Updates {
     queue: Vec<Rider>,
     riders: Vec<Rider>,
     own: Option<Own>,
-    /// The base and the riders' successor, while that waits for the origins of errands.
-    drafted: Option<(Version, Successor)>,
-    orphans: Vec<errands::Orphan>,
     /// What the accept or store under way is for: the riders' proposal, or another's.
     carried: Option<Successor>,
     step: Option<JobId>,
@@ -102,8 +94,6 @@ impl Updates {
             queue,
             riders,
             own: None,
-            drafted: None,
-            orphans: Vec::new(),
             carried: None,
             step: None,
             ballot: None,
@@ -119,9 +109,6 @@ impl Updates {
 
     /// Starts an instance if none is under way, or if nobody waits for that one any longer.
     pub(super) fn resume(&mut self, cx: &mut Context<impl Cipher>) -> Next {
-        if let Some((base, successor)) = self.drafted.take() {
-            return self.review(cx, base, successor);
-        }
         self.queue.retain(|rider| cx.jobs.is_open(rider.job));
         if self.riders.iter().any(|rider| cx.jobs.is_open(rider.job)) {
             return Next::Wait;
@@ -158,7 +145,6 @@ impl Updates {
         if self.riders.is_empty() {
             self.own = None;
         }
-        let above = above.max(self.pursue_orphan(cx));
         if self.own.is_none() {
             self.riders.append(&mut self.queue);
         }
@@ -214,7 +200,7 @@ impl Updates {
             let found = found.filter(|_| !is_put);
             cx.jobs.succeed(
                 job,
-                Success { found, certificate: certificate.clone().filter(|_| wrote), draft: None },
+                Success { found, certificate: certificate.clone().filter(|_| wrote) },
             );
         }
         (self.rebuffs, self.overruns, self.losses) = (0, 0, 0);
@@ -298,7 +284,6 @@ impl Updates {
                 self.send(cx, None, successor)
             }
             (Prepared::Open(later), Some(own)) => {
-                let later = later.or(own.filler.clone());
                 let (base, successor) = (own.pursuit.base, later.unwrap_or(own.successor.clone()));
                 self.send(cx, Some(base), successor)
             }
@@ -314,9 +299,6 @@ impl Updates {
             return self.fail(cx, Cause::VersionExhausted);
         };
         let successor = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
-        if self.has_errands(cx) {
-            return self.draft(cx, base, successor);
-        }
         self.stake(cx, base, &successor);
         self.send(cx, Some(base), successor)
     }
@@ -336,16 +318,7 @@ impl Updates {
     /// Makes `successor` the riders' own proposal.
     fn stake(&mut self, cx: &mut Context<impl Cipher>, base: Version, successor: &Successor) {
         let pursuit = Pursuit { base, since: self.ballot.unwrap_or_default() };
-        self.set_own(
-            cx,
-            Some(Own {
-                pursuit,
-                successor: successor.clone(),
-                is_chosen: false,
-                is_shared: false,
-                filler: None,
-            }),
-        );
+        self.set_own(cx, Some(Own { pursuit, successor: successor.clone(), is_chosen: false }));
     }
 
     /// Takes f+1 members' word for a promise. Fewer may be lying, so it moves toward their claim in

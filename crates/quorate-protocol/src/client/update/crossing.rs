@@ -24,7 +24,6 @@ impl Updates {
             cx.jobs.cancel(step);
         }
         self.carried = None;
-        self.strand_errands(cx);
         let Some(Own { successor: (version, ciphertext), is_chosen, .. }) = self.own.take() else {
             return;
         };
