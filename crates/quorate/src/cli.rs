@@ -1,14 +1,14 @@
 //! The command line.
 
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{CommandFactory, Parser, Subcommand};
-use tracing_subscriber::EnvFilter;
 
 use crate::exit::Exit;
+use crate::logging::{self, ServiceLog};
 use crate::operator::{commands, overrides};
 use crate::output::note;
 use crate::{audit, bulk, certificate, data, dev, keygen, namespace, status};
@@ -86,10 +86,16 @@ enum Command {
 /// Runs the command that the process's arguments name.
 pub fn main() -> ExitCode {
     let Cli { global, command } = Cli::parse();
-    start_logging(&command, &global);
-    let exit = run(command, &global).unwrap_or_else(|error| {
+    let mut log = None;
+    let outcome = start_logging(&command, &global).and_then(|started| {
+        log = started;
+        run(command, &global)
+    });
+    let exit = outcome.unwrap_or_else(|error| {
         let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
-        if kind != Some(io::ErrorKind::BrokenPipe) {
+        if let Some(log) = &log {
+            log.note(format_args!("error: {error:#}"));
+        } else if kind != Some(io::ErrorKind::BrokenPipe) {
             note(format_args!("error: {error:#}"));
         }
         Exit::of(&error)
@@ -123,16 +129,12 @@ fn run(command: Command, global: &Global) -> anyhow::Result<Exit> {
     Ok(Exit::Success)
 }
 
-fn start_logging(command: &Command, global: &Global) {
-    let is_service = matches!(command, Command::Serve | Command::Gateway(_));
-    let filter = EnvFilter::try_from_env("QUORATE_LOG")
-        .unwrap_or_else(|_| EnvFilter::new(if is_service { "info" } else { "error" }));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    if global.json {
-        logs.json().init();
-    } else {
-        logs.with_ansi(io::stderr().is_terminal()).init();
+fn start_logging(command: &Command, global: &Global) -> anyhow::Result<Option<ServiceLog>> {
+    if matches!(command, Command::Serve | Command::Gateway(_)) {
+        return Ok(Some(ServiceLog::start(global.json).context("can't start logging")?));
     }
+    logging::start_for_command(global.json);
+    Ok(None)
 }
 
 #[test]

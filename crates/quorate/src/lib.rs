@@ -12,6 +12,7 @@ mod exit;
 mod holders;
 mod keygen;
 mod lock;
+mod logging;
 mod namespace;
 mod output;
 mod rotate;

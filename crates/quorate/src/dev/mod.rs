@@ -23,7 +23,7 @@ use std::time::Duration;
 pub use change::{grow, replace};
 pub use manifest::{GatewayEntry, Manifest, NodeEntry};
 use quorate_protocol::map::GroupId;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGTERM};
 pub use site::{operator_home, remove_runtime_dirs};
 pub use supervisor::Cluster;
 
@@ -108,7 +108,8 @@ impl Hooks for Honest {}
 /// Runs the cluster until a signal ends it. `quorate` is the path of that binary.
 pub fn run(args: &Args, quorate: &Path, hooks: impl Hooks) -> anyhow::Result<()> {
     let stop = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM, SIGHUP] {
+    // A handler for SIGHUP would undo `nohup`. Without one, a hangup ends the children too.
+    for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, stop.clone())?;
     }
     let stopped = || stop.load(Ordering::Relaxed);

@@ -6,6 +6,7 @@ mod deployment;
 mod dev;
 mod gateway;
 mod harness;
+mod logs;
 mod offline;
 mod recovery;
 mod released;
