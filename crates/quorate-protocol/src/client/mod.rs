@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `read`, `sightings`, `contended` | get |
 //! | `probe` | The first round of a put |
-//! | `update`, `prepare` | compare-and-swap and update |
+//! | `update`, `prepare`, `proposer` | compare-and-swap and update |
 //! | `carry` | Following a rotation of the data key |
 //! | `outbox`, `write` | Signed batches, accepts and certificates |
 //! | `round`, `task`, `jobs` | Asking a group, and who waits for the answer |
@@ -19,6 +19,7 @@ mod links;
 mod outbox;
 mod prepare;
 mod probe;
+mod proposer;
 mod ranking;
 mod read;
 mod repute;
@@ -46,8 +47,9 @@ use contended::Contended;
 use context::{Ballots, Context};
 use jobs::{Job, JobId, Jobs, News, Patience};
 use links::{Links, Session};
-use prepare::{Prepare, Retreat};
+use prepare::Prepare;
 use probe::Probe;
+use proposer::Attempt;
 use read::Read;
 use round::Round;
 use task::{Question, Task, Warm};
@@ -308,7 +310,7 @@ impl<C: Cipher> Client<C> {
         self.start(self.cx.group_of(&id), |_, _| Question::Probe(probe));
     }
 
-    fn start_prepare(&mut self, job: JobId, request: crate::wire::Prepare, retreat: Retreat) {
+    fn start_prepare(&mut self, Attempt { job, request, retreat }: Attempt) {
         self.start(self.cx.group_of(&request.id), |cx, round| {
             Question::Prepare(Box::new(Prepare::new(cx, job, request, retreat, round)))
         });
@@ -435,7 +437,7 @@ impl<C: Cipher> Client<C> {
     fn take_step(&mut self, id: Id, next: Next) {
         match next {
             Next::Wait => {}
-            Next::Prepare { job, request, retreat } => self.start_prepare(job, request, retreat),
+            Next::Prepare(attempt) => self.start_prepare(attempt),
             Next::Read(job) => self.read(job, id),
             Next::Idle => drop(self.updates.remove(&id)),
         }
@@ -477,7 +479,8 @@ impl<C: Cipher> Client<C> {
                 }
                 Question::Prepare(prepare) if !self.cx.jobs.is_open(prepare.job) => {}
                 Question::Prepare(prepare) => {
-                    self.start_prepare(prepare.job, prepare.request, prepare.retreat)
+                    let Prepare { job, request, retreat, .. } = *prepare;
+                    self.start_prepare(Attempt { job, request, retreat })
                 }
                 Question::Write(write) => items.extend(write.into_items()),
             }

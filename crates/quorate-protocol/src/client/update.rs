@@ -8,25 +8,19 @@ mod crossing;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rand::Rng;
 
 use super::carry::Stranded;
 use super::context::Context;
-use super::jobs::{Job, JobId, News};
-use super::prepare::{Base, Prepared, Rebuff, Retreat, Successor};
+use super::jobs::{JobId, News};
+use super::prepare::{Base, Prepared, Rebuff, Successor};
+use super::proposer::{Attempt, Proposer};
 use super::{Cause, Cipher, Success, UpdateFn};
 use crate::batch::Item;
 use crate::certificate::Certificate;
-use crate::proposal::{Ballot, Bid};
+use crate::proposal::Bid;
 use crate::record::{Id, Stamp, Version};
-use crate::time::{MILLISECOND, Micros, SECOND};
-use crate::wire::{self, Pursuit, Want};
-
-/// How often in a row liars can send an update to the back of its line.
-const MAX_YIELDS: u32 = 2;
-/// Enough for the ballots to pass the floor of a replica that has just restarted.
-const QUICK_REBUFFS: u32 = 6;
-const LONGEST_PAUSE: Micros = SECOND;
+use crate::time::Micros;
+use crate::wire::{self, Pursuit};
 
 struct Rider {
     job: JobId,
@@ -58,11 +52,7 @@ struct Own {
 pub(super) enum Next {
     /// None: one is under way, or its item is in the outbox.
     Wait,
-    Prepare {
-        job: JobId,
-        request: wire::Prepare,
-        retreat: Retreat,
-    },
+    Prepare(Attempt),
     Read(JobId),
     /// No update of the key is left.
     Idle,
@@ -75,32 +65,13 @@ pub(super) struct Updates {
     own: Option<Own>,
     /// What the accept or store under way is for: the riders' proposal, or another's.
     carried: Option<Successor>,
-    step: Option<JobId>,
-    /// The last ballot, while it may have a turn or a place in line.
-    ballot: Option<Ballot>,
-    /// Ballots in a row that failed on the word of f members or fewer.
-    rebuffs: u32,
-    /// Turns in a row that were lost while accepting.
-    overruns: u32,
-    /// Ballots that failed, for any reason, since an update last succeeded.
-    losses: u32,
+    proposer: Proposer,
 }
 
 impl Updates {
     pub(super) fn new(id: Id) -> Self {
         let (queue, riders) = (Vec::new(), Vec::new());
-        Self {
-            id,
-            queue,
-            riders,
-            own: None,
-            carried: None,
-            step: None,
-            ballot: None,
-            rebuffs: 0,
-            overruns: 0,
-            losses: 0,
-        }
+        Self { id, queue, riders, own: None, carried: None, proposer: Proposer::new(id) }
     }
 
     pub(super) fn push(&mut self, job: JobId, function: UpdateFn) {
@@ -113,9 +84,7 @@ impl Updates {
         if self.riders.iter().any(|rider| cx.jobs.is_open(rider.job)) {
             return Next::Wait;
         }
-        if let Some(step) = self.step.take() {
-            cx.jobs.cancel(step);
-        }
+        self.proposer.end_step(cx);
         self.prepare(cx, 0)
     }
 
@@ -126,20 +95,8 @@ impl Updates {
         }
     }
 
-    fn begin_step(&mut self, cx: &mut Context<impl Cipher>) -> JobId {
-        // With a fixed wait, a liar's rebuffs would beat a slow honest member every time.
-        let doublings = self.overruns.max(self.rebuffs.saturating_sub(QUICK_REBUFFS)).min(8);
-        *self.step.insert(cx.jobs.open(Job::Step { id: self.id, doublings }))
-    }
-
-    fn release(&mut self, cx: &mut Context<impl Cipher>) {
-        if let Some(ballot) = self.ballot.take() {
-            cx.release(self.id, ballot);
-        }
-    }
-
     fn prepare(&mut self, cx: &mut Context<impl Cipher>, above: Micros) -> Next {
-        self.release(cx);
+        self.proposer.release(cx);
         self.carried = None;
         self.riders.retain(|rider| cx.jobs.is_open(rider.job));
         if self.riders.is_empty() {
@@ -151,32 +108,10 @@ impl Updates {
         if self.riders.is_empty() {
             return Next::Idle;
         }
-        if let Err(cause) = cx.check_has_key() {
-            return self.fail(cx, cause);
+        match self.proposer.prepare(cx, above, self.own.as_ref().map(|own| own.pursuit)) {
+            Ok(attempt) => Next::Prepare(attempt),
+            Err(cause) => self.fail(cx, cause),
         }
-        let Some(ballot) = cx.ballot(above) else { return self.fail(cx, Cause::VersionExhausted) };
-        self.prepare_under(cx, ballot)
-    }
-
-    fn prepare_under(&mut self, cx: &mut Context<impl Cipher>, ballot: Ballot) -> Next {
-        self.ballot = Some(ballot);
-        cx.counters.prepares += 1;
-        let hedge = cx.hedge(cx.group_of(&self.id));
-        let turn = (100 * MILLISECOND + 4 * hedge) << self.overruns.min(4);
-        let pursuit = self.own.as_ref().map(|own| own.pursuit);
-        let want = if pursuit.is_some() { Want::Record } else { Want::Fingerprint };
-        let turn = turn.try_into().unwrap_or(u32::MAX);
-        let request = wire::Prepare { id: self.id, ballot, want, turn, pursuit };
-        let retreat = Retreat { may_yield: self.rebuffs < MAX_YIELDS, pause: self.draw_pause(cx) };
-        Next::Prepare { job: self.begin_step(cx), request, retreat }
-    }
-
-    /// Rivals whose prepares each reach a different member late can outbid each other for ever,
-    /// since a line orders only those that are in it. A random pause lets one of them through.
-    fn draw_pause(&self, cx: &mut Context<impl Cipher>) -> Micros {
-        let Some(doublings) = self.losses.checked_sub(QUICK_REBUFFS) else { return 0 };
-        let longest = Rebuff::grace(cx, cx.group_of(&self.id)) << doublings.min(8);
-        cx.rng.next_u64() % longest.min(LONGEST_PAUSE)
     }
 
     /// Applies the riders' functions in order. Returns the result if any of them wrote.
@@ -203,7 +138,7 @@ impl Updates {
                 Success { found, certificate: certificate.clone().filter(|_| wrote) },
             );
         }
-        (self.rebuffs, self.overruns, self.losses) = (0, 0, 0);
+        self.proposer.succeeded();
         self.prepare(cx, 0)
     }
 
@@ -232,19 +167,19 @@ impl Updates {
         base: Option<Version>,
         successor: Successor,
     ) -> Next {
-        let bid = base.zip(self.ballot).map(|(base, ballot)| Bid { base, ballot });
+        let bid = base.zip(self.proposer.ballot()).map(|(base, ballot)| Bid { base, ballot });
         let (version, ciphertext): (Version, Bytes) = successor.clone();
         self.carried = Some(successor);
         if let Some(own) = &mut self.own {
             own.is_chosen = bid.is_none();
         }
-        let step = self.begin_step(cx);
+        let step = self.proposer.begin_step(cx);
         cx.post(step, Item { id: self.id, version, bid, ciphertext });
         Next::Wait
     }
 
     fn prepared(&mut self, cx: &mut Context<impl Cipher>, prepared: Prepared) -> Next {
-        self.rebuffs = 0;
+        self.proposer.promised();
         match (prepared, &self.own) {
             (Prepared::Base(mut base), _) => {
                 if let Some(next) = self.cross(cx, &mut base) {
@@ -269,8 +204,8 @@ impl Updates {
                     // A comparison that fails is a read, and must leave its value saved like one.
                     (None, _) if is_proposal => self.store_again(cx, base, record),
                     (None, _) => {
-                        self.release(cx);
-                        Next::Read(self.begin_step(cx))
+                        self.proposer.release(cx);
+                        Next::Read(self.proposer.begin_step(cx))
                     }
                     (Some(_), Some(unfinished)) => self.send(cx, Some(base), unfinished),
                     (Some(plaintext), None) => self.propose(cx, base, &plaintext),
@@ -280,7 +215,7 @@ impl Updates {
                 if stamp == Stamp::of(successor.0, &successor.1) =>
             {
                 let successor = successor.clone();
-                self.release(cx);
+                self.proposer.release(cx);
                 self.send(cx, None, successor)
             }
             (Prepared::Open(later), Some(own)) => {
@@ -311,32 +246,26 @@ impl Updates {
         record: Successor,
     ) -> Next {
         self.stake(cx, base, &record);
-        self.release(cx);
+        self.proposer.release(cx);
         self.send(cx, None, record)
     }
 
     /// Makes `successor` the riders' own proposal.
     fn stake(&mut self, cx: &mut Context<impl Cipher>, base: Version, successor: &Successor) {
-        let pursuit = Pursuit { base, since: self.ballot.unwrap_or_default() };
+        let pursuit = Pursuit { base, since: self.proposer.ballot().unwrap_or_default() };
         self.set_own(cx, Some(Own { pursuit, successor: successor.clone(), is_chosen: false }));
     }
 
-    /// Takes f+1 members' word for a promise. Fewer may be lying, so it moves toward their claim in
-    /// steps that double, and no liar can run the ballots out.
     fn outbid(&mut self, cx: &mut Context<impl Cipher>, rebuff: Rebuff) -> Next {
-        self.losses += 1;
-        self.overruns += u32::from(self.carried.is_some());
         // Riders that wrote nothing need not learn how their instance ended.
         self.own.take_if(|_| self.riders.iter().all(|rider| !rider.wrote));
-        self.rebuffs = if rebuff.proven == 0 { self.rebuffs + 1 } else { 0 };
-        let stride = MILLISECOND << (2 * self.rebuffs).min(36);
-        let reach = self.ballot.map_or(0, |ballot| ballot.time).saturating_add(stride);
-        self.prepare(cx, rebuff.proven.max(rebuff.claimed.min(reach)))
+        let above = self.proposer.outbid(rebuff, self.carried.is_some());
+        self.prepare(cx, above)
     }
 
     /// Acts on the end of the step under way.
     pub(super) fn hear(&mut self, cx: &mut Context<impl Cipher>, news: News) -> Next {
-        self.step = None;
+        self.proposer.end_step(cx);
         match news {
             News::Prepared(prepared) => self.prepared(cx, prepared),
             News::Outbid(rebuff) => self.outbid(cx, rebuff),
@@ -348,8 +277,7 @@ impl Updates {
                 self.send(cx, None, chosen)
             }
             News::Saved(certificate) => {
-                // Storing a successor ends its proposer's turn.
-                self.ballot = None;
+                self.proposer.stored();
                 match self.own {
                     Some(_) => self.succeed(cx, Some(certificate)),
                     None => self.prepare(cx, 0),

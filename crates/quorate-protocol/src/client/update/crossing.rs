@@ -20,9 +20,7 @@ impl Updates {
 
     /// Gives up the step under way, now that its generation is closed.
     pub(in crate::client) fn strand(&mut self, cx: &mut Context<impl Cipher>) {
-        if let Some(step) = self.step.take() {
-            cx.jobs.cancel(step);
-        }
+        self.proposer.end_step(cx);
         self.carried = None;
         let Some(Own { successor: (version, ciphertext), is_chosen, .. }) = self.own.take() else {
             return;
@@ -39,10 +37,10 @@ impl Updates {
     /// Prepares again under the same ballot, which has proposed nothing in the new generation. So
     /// the client that had the turn is usually the one to carry the key, and knows its write's fate.
     pub(in crate::client) fn resume_turn(&mut self, cx: &mut Context<impl Cipher>) -> Next {
-        match self.ballot {
+        match self.proposer.ballot() {
             Some(ballot) if cx.check_has_key().is_ok() => {
                 self.riders.append(&mut self.queue);
-                self.prepare_under(cx, ballot)
+                Next::Prepare(self.proposer.prepare_under(cx, ballot, None))
             }
             _ => self.prepare(cx, 0),
         }
