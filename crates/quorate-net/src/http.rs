@@ -1,5 +1,6 @@
 //! `/metrics`, `/livez` and `/readyz`, for replicas and gateways.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -14,8 +15,9 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
+/// A new connection displaces the oldest, or idle ones could make a healthy process look dead.
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST: usize = 16 << 10;
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -86,8 +88,8 @@ impl Drop for Server {
 }
 
 async fn accept(listener: tokio::net::TcpListener, probe: Arc<dyn Probe>) {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(place) = places.clone().acquire_owned().await {
+    let mut exchanges = VecDeque::<tokio::task::JoinHandle<_>>::new();
+    loop {
         let Ok((stream, _)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY).await;
             continue;
@@ -101,10 +103,15 @@ async fn accept(listener: tokio::net::TcpListener, probe: Arc<dyn Probe>) {
             .keep_alive(false)
             .max_buf_size(MAX_REQUEST)
             .serve_connection(TokioIo::new(stream), service);
-        tokio::spawn(async move {
-            let _ = tokio::time::timeout(EXCHANGE_TIMEOUT, exchange).await;
-            drop(place);
-        });
+        exchanges.retain(|exchange| !exchange.is_finished());
+        if exchanges.len() == MAX_CONNECTIONS
+            && let Some(oldest) = exchanges.pop_front()
+        {
+            oldest.abort();
+        }
+        exchanges.push_back(tokio::spawn(tokio::time::timeout(EXCHANGE_TIMEOUT, exchange)));
+        // A request that has already come is answered before a backlog can displace it.
+        tokio::task::yield_now().await;
     }
 }
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 /// An endpoint's bounds. The defaults suit both replicas and clients.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Connections. At the limit, a new caller displaces the oldest one that the driver has not
-    /// [trusted](crate::Endpoint::trust), or is turned away.
+    /// Connections. An eighth are kept for strangers, the callers that the driver has not
+    /// [admitted](crate::Endpoint::admit), and at the limit a new one displaces an old one. Past the
+    /// other seven eighths, the namespace with most sessions loses one.
     pub connections: usize,
     /// How long a dial may take, and how long a caller has to send its first frame.
     pub handshake: Duration,
@@ -16,7 +17,8 @@ pub struct Limits {
     /// also bounds how far past `pause_output` its replies can go.
     pub requests_per_turn: usize,
     /// Once a poll has reported this many requests, other connections wait for the next. Replies
-    /// are built before they are queued, so no other limit bounds the memory that they take.
+    /// are built before they are queued, so no other limit bounds the memory that they take. A
+    /// read of many bytes counts as several requests.
     pub total_requests_per_turn: usize,
     /// How many callers that seldom ask anything one poll serves, beside the busy ones. They have
     /// a `total_requests_per_turn` of their own.
@@ -25,8 +27,8 @@ pub struct Limits {
     pub pause_output: usize,
     /// A connection is dropped if this many bytes wait to go to it.
     pub max_output: usize,
-    /// While all connections together hold more bytes than this, the largest is dropped. Callers
-    /// that the driver has not [trusted](crate::Endpoint::trust) go first.
+    /// Once all connections together hold more bytes than this, the namespace or server that
+    /// holds most loses connections. Strangers go first while they hold over an eighth.
     pub max_buffered: usize,
 }
 

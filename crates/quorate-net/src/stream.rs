@@ -6,7 +6,8 @@ use std::net::Shutdown;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mio::net::TcpStream;
 use quorate_protocol::crypto::PublicKey;
-use quorate_protocol::wire::{self, FrameError};
+use quorate_protocol::wire::{self, ALPN, FrameError};
+use rustls::AlertDescription;
 
 use crate::{Traffic, tls};
 
@@ -19,6 +20,13 @@ const RECORD: usize = 16 << 10;
 const RECORD_OVERHEAD: usize = 22;
 /// Room is made for the rest of a frame, but for at most this many times what has come of it.
 const MAX_RESERVE: usize = 16;
+/// The most that a peer may send to finish a handshake. Each side's takes under 600 bytes, but
+/// rustls would keep 64 KiB of an unfinished one.
+const MAX_HANDSHAKE: usize = 4 << 10;
+/// The most that it may send afterwards without finishing a record of plaintext.
+const MAX_UNDECRYPTED: usize = RECORD + (1 << 10);
+/// About what rustls keeps for a handshake, with its buffer for input.
+const HANDSHAKE_STATE: usize = 8 << 10;
 
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
@@ -29,6 +37,13 @@ pub(crate) enum Failure {
     Tls(rustls::Error),
     #[error("the server's key is not the one in the map")]
     WrongKey,
+    #[error(
+        "it runs another release, and does not speak this one's wire version, {}",
+        ALPN.escape_ascii()
+    )]
+    OtherVersion,
+    #[error("a TLS message was too long")]
+    LongMessage,
     #[error(transparent)]
     Frame(#[from] FrameError),
     #[error("the peer closed the connection")]
@@ -45,7 +60,14 @@ pub(crate) enum Failure {
 
 impl From<rustls::Error> for Failure {
     fn from(error: rustls::Error) -> Self {
-        if tls::is_wrong_key(&error) { Self::WrongKey } else { Self::Tls(error) }
+        match error {
+            rustls::Error::NoApplicationProtocol
+            | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol) => {
+                Self::OtherVersion
+            }
+            _ if tls::is_wrong_key(&error) => Self::WrongKey,
+            _ => Self::Tls(error),
+        }
     }
 }
 
@@ -75,6 +97,8 @@ pub(crate) struct Stream {
     outbox: Vec<u8>,
     /// Ciphertext that waits inside `tls`.
     sealed: usize,
+    /// What `tls` has been given since it last yielded plaintext or finished the handshake.
+    undecrypted: usize,
     readable: bool,
     writable: bool,
     /// The socket's end is in sight, and no further event will announce it.
@@ -93,6 +117,7 @@ impl Stream {
             undelivered: None,
             outbox: Vec::new(),
             sealed: 0,
+            undecrypted: 0,
             readable: false,
             writable: false,
             hung_up: false,
@@ -119,7 +144,8 @@ impl Stream {
     }
 
     pub(crate) fn buffered(&self) -> usize {
-        self.queued() + self.inbox.capacity()
+        let handshake = if self.tls.is_handshaking() { HANDSHAKE_STATE } else { 0 };
+        self.queued() + self.inbox.capacity() + self.undecrypted + handshake
     }
 
     /// Advances the handshake, and returns the peer's key once it is proved.
@@ -193,8 +219,10 @@ impl Stream {
         let plaintext = if self.inbox.is_empty() { &mut shared.plaintext } else { &mut self.inbox };
         let mut ciphertext = &shared.ciphertext[..length];
         while !ciphertext.is_empty() {
-            if self.tls.read_tls(&mut ciphertext)? == 0 {
-                return Err(Failure::Closed);
+            let (was_handshaking, had) = (self.tls.is_handshaking(), plaintext.len());
+            match self.tls.read_tls(&mut ciphertext)? {
+                0 => return Err(Failure::Closed),
+                length => self.undecrypted += length,
             }
             let state = self.tls.process_new_packets().inspect_err(|_| {
                 // The alert tells the peer why, if it fits in the socket.
@@ -206,6 +234,14 @@ impl Stream {
                 plaintext.extend_from_slice(chunk);
                 let length = chunk.len();
                 reader.consume(length);
+            }
+            let is_handshaking = self.tls.is_handshaking();
+            if plaintext.len() > had || was_handshaking != is_handshaking {
+                self.undecrypted = 0;
+            } else if self.undecrypted
+                >= if is_handshaking { MAX_HANDSHAKE } else { MAX_UNDECRYPTED }
+            {
+                return Err(Failure::LongMessage);
             }
         }
         Ok(())

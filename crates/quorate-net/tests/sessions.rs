@@ -5,9 +5,10 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use quorate_net::{Endpoint, Event, Limits};
-use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::credential::{Caller, Holder};
+use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::map::{Node, NodeId};
-use quorate_protocol::record::{Id, Key, Version};
+use quorate_protocol::record::{Id, Key, Namespace, Version};
 use quorate_protocol::replica::SessionId;
 use quorate_protocol::wire::{Answer, Denial, MAX_FRAME, Reply, Request};
 
@@ -22,6 +23,13 @@ fn key(name: u8) -> SecretKey {
 fn node(address: impl ToString, key: &SecretKey) -> Node {
     let (name, provider) = Default::default();
     Node { name, provider, address: address.to_string(), key: key.public() }
+}
+
+fn client(namespace: u8, credential: u8) -> Caller {
+    Caller::Client(Holder {
+        namespace: Namespace([namespace; 8]),
+        key: PublicKey([credential; 32]),
+    })
 }
 
 fn value(request: u64, length: usize) -> Reply {
@@ -104,6 +112,20 @@ impl Pair {
         self.server.events.clear();
         self.client.events.clear();
         session
+    }
+
+    /// Opens a session from an endpoint of its own, and admits it.
+    fn admit(&mut self, caller: Caller) -> (SessionId, Side) {
+        let session = self.open();
+        self.server.endpoint.admit(session, caller);
+        (session, std::mem::replace(&mut self.client, Side::new(2, Limits::default())))
+    }
+
+    /// The sessions that the server has reported closed since the last call.
+    fn closed(&mut self) -> Vec<SessionId> {
+        self.server.turn();
+        let closed = |event| if let Event::Closed(session) = event { Some(session) } else { None };
+        self.server.events.drain(..).filter_map(closed).collect()
     }
 
     fn until_closed(&mut self) {
@@ -235,7 +257,7 @@ fn a_session_past_either_cap_is_dropped() {
 fn a_stranger_is_dropped_before_a_trusted_session_that_holds_more() {
     let mut pair = Pair::new(Limits { max_buffered: 4 * MIB, ..Limits::default() });
     let trusted = pair.open();
-    pair.server.endpoint.trust(trusted);
+    pair.server.endpoint.admit(trusted, client(1, 1));
     let _first = std::mem::replace(&mut pair.client, Side::new(2, Limits::default()));
     let stranger = pair.open();
     pair.server.endpoint.reply(trusted, &value(1, 3 * MIB));
@@ -349,7 +371,7 @@ fn a_waker_or_a_short_timeout_ends_a_poll() {
 fn strangers_that_greet_cannot_crowd_out_a_real_caller() {
     let mut pair = Pair::new(Limits { connections: 2, ..Limits::default() });
     let trusted = pair.open();
-    pair.server.endpoint.trust(trusted);
+    pair.server.endpoint.admit(trusted, client(1, 1));
     let _first = std::mem::replace(&mut pair.client, Side::new(2, Limits::default()));
     let stranger = pair.open();
     let _second = std::mem::replace(&mut pair.client, Side::new(2, Limits::default()));
@@ -393,4 +415,106 @@ fn a_busy_caller_goes_ahead_of_a_crowd_and_the_crowd_is_served_too() {
     pair.server.endpoint.flush();
     assert!(pair.server.endpoint.is_crowded());
     pair.until(|pair| pair.client.events.len() > CROWD as usize);
+}
+
+#[test]
+fn at_the_limit_the_largest_holder_gives_way_and_peers_and_the_operator_get_in() {
+    let mut pair = Pair::new(Limits { connections: 8, ..Limits::default() });
+    let hog: Vec<_> = (0..7).map(|_| pair.admit(client(1, 1))).collect();
+    let extra = pair.admit(client(1, 1));
+    assert_eq!(pair.closed(), [extra.0]);
+    let newcomers = [client(1, 2), client(2, 1), Caller::Operator, Caller::Peer(NodeId(1))];
+    let mut kept = Vec::new();
+    for (caller, (victim, _)) in newcomers.into_iter().zip(hog.iter().rev()) {
+        kept.push(pair.admit(caller));
+        assert_eq!(pair.closed(), [*victim], "for {caller:?}");
+    }
+    // A new credential for each session wins the namespace nothing from the others.
+    for credential in 3..10 {
+        kept.push(pair.admit(client(1, credential)));
+        let closed = pair.closed();
+        assert!(closed.len() == 1 && kept[1..4].iter().all(|(other, _)| *other != closed[0]));
+    }
+    assert_eq!(pair.server.endpoint.traffic().displaced, 12);
+}
+
+#[test]
+fn a_session_that_is_closing_keeps_no_place() {
+    let mut pair = Pair::new(Limits { connections: 2, ..Limits::default() });
+    let mut lingering = Vec::new();
+    for _ in 0..4 {
+        let (session, side) = pair.admit(Caller::Peer(NodeId(1)));
+        pair.server.endpoint.close(session);
+        lingering.push(side);
+    }
+    assert_eq!(pair.server.endpoint.traffic().dropped, 2, "each displaced one that lingered");
+}
+
+#[test]
+fn many_small_buffers_cannot_push_out_another_namespaces_large_one() {
+    let mut pair = Pair::new(Limits { max_buffered: 8 * MIB, ..Limits::default() });
+    let (gateway, _side) = pair.admit(client(1, 1));
+    let hog: Vec<_> = (0..8).map(|credential| pair.admit(client(2, credential))).collect();
+    pair.server.endpoint.reply(gateway, &value(1, 2 * MIB));
+    hog.iter().for_each(|(session, _)| pair.server.endpoint.reply(*session, &value(1, MIB)));
+    assert!(pair.server.endpoint.buffered_bytes() <= 8 * MIB);
+    let closed = pair.closed();
+    assert!(!closed.is_empty() && !closed.contains(&gateway), "{closed:?}");
+}
+
+#[test]
+fn many_busy_sessions_get_their_namespace_no_more_turns() {
+    let limits = Limits { requests_per_turn: 4, total_requests_per_turn: 4, ..Limits::default() };
+    let mut pair = Pair::new(limits);
+    let callers = (0..9).map(|n| client(u8::from(n > 0), n));
+    let mut sessions: Vec<_> = callers.map(|caller| pair.admit(caller)).collect();
+    for (_, side) in &mut sessions {
+        (0..2000).for_each(|request| side.endpoint.send(NODE, &Request::Status { request }));
+        side.endpoint.flush();
+    }
+    let mut senders = Vec::new();
+    pair.until(|pair| {
+        let sender = |event| if let Event::Request(id, _) = event { Some(id) } else { None };
+        senders.extend(pair.server.events.drain(..).filter_map(sender));
+        senders.len() >= 2000
+    });
+    let alone = senders[1000..2000].iter().filter(|&&id| id == sessions[0].0).count();
+    assert!(alone >= 490, "the namespace with one session got {alone} of 1,000");
+}
+
+/// The start of a 60,000-byte ClientHello, in records of 1,000 bytes.
+fn unfinished_hello(records: usize) -> Vec<u8> {
+    let mut message = vec![0; records * 1000];
+    message[..4].copy_from_slice(&(1 << 24 | 60_000u32).to_be_bytes());
+    let record = |part| [&[22, 3, 1][..], &1000u16.to_be_bytes(), part].concat();
+    message.chunks(1000).flat_map(record).collect()
+}
+
+#[test]
+fn an_unfinished_handshake_is_counted_and_kept_small() {
+    let mut pair = Pair::new(Limits { handshake: Duration::from_secs(60), ..Limits::default() });
+    let mut stranger = TcpStream::connect(pair.address).unwrap();
+    stranger.write_all(&unfinished_hello(3)).unwrap();
+    pair.until(|pair| pair.server.endpoint.traffic().bytes_received > 3000);
+    assert!((3000..16 << 10).contains(&pair.server.endpoint.buffered_bytes()));
+    drop(stranger);
+
+    let mut stranger = TcpStream::connect(pair.address).unwrap();
+    stranger.write_all(&unfinished_hello(5)).unwrap();
+    pair.until_hung_up(&mut stranger);
+    pair.until(|pair| pair.server.endpoint.buffered_bytes() == 0);
+}
+
+#[test]
+fn a_server_of_another_wire_version_is_named_as_such() {
+    let mut pair = Pair::new(Limits::default());
+    let older = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    pair.client.endpoint.connect(NODE, &node(older.local_addr().unwrap(), &key(1)));
+    pair.client.turn();
+    let (mut socket, _) = older.accept().unwrap();
+    // The fatal alert no_application_protocol, with which every release answers another's hello.
+    socket.write_all(&[21, 3, 3, 0, 2, 2, 120]).unwrap();
+    pair.until(|pair| pair.client.reason().is_some());
+    let reason = pair.client.reason().unwrap();
+    assert!(reason.contains("another release") && reason.contains("wire version"), "{reason}");
 }

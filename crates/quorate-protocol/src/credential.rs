@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{Cluster, Digest, PublicKey, Signed, Statement, Verified};
+use crate::map::NodeId;
 use crate::record::Namespace;
 use crate::time::Micros;
 
@@ -92,6 +93,17 @@ pub struct Holder {
     pub namespace: Namespace,
     /// The key.
     pub key: PublicKey,
+}
+
+/// Who has proved to be at the other end of a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caller {
+    /// The holder of the key that signs maps.
+    Operator,
+    /// A server in the map.
+    Peer(NodeId),
+    /// The holder of a valid credential.
+    Client(Holder),
 }
 
 /// An owner's statement that a key's sessions end. Its signatures stay valid.

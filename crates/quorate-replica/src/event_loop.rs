@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use quorate_net::{Endpoint, Pacer};
+use quorate_protocol::credential::Caller;
 use quorate_protocol::map::Map;
 use quorate_protocol::replica::{Event, Machine, Output, SessionId};
 use quorate_protocol::storage::Damaged;
@@ -106,7 +107,7 @@ impl<M: Machine> EventLoop<'_, '_, M> {
         if let Some(outcome) = self.disk.outcome()? {
             handle(Event::Committed(outcome));
         }
-        known.into_iter().for_each(|session| self.endpoint.trust(session));
+        known.into_iter().for_each(|(session, caller)| self.endpoint.admit(session, caller));
         Ok(callers)
     }
 
@@ -145,11 +146,17 @@ impl<M: Machine> EventLoop<'_, '_, M> {
 
 /// The session, if `event` shows that it is no stranger's. The machine closes one whose credential
 /// is bad before any more of it is read.
-fn identified(event: &Event, map: &Map) -> Option<SessionId> {
+fn identified(event: &Event, map: &Map) -> Option<(SessionId, Caller)> {
     match event {
-        Event::Opened(session, key) if *key == map.cluster.operator => Some(*session),
-        Event::Opened(session, key) => map.node_with_key(key).map(|_| *session),
-        Event::Request(session, Request::Hello { credential: Some(_), .. }) => Some(*session),
+        Event::Opened(session, key) if *key == map.cluster.operator => {
+            Some((*session, Caller::Operator))
+        }
+        Event::Opened(session, key) => {
+            map.node_with_key(key).map(|peer| (*session, Caller::Peer(peer)))
+        }
+        Event::Request(session, Request::Hello { credential: Some(credential), .. }) => {
+            Some((*session, Caller::Client(credential.holder())))
+        }
         _ => None,
     }
 }

@@ -8,7 +8,6 @@ use mio::net::{TcpListener, TcpStream};
 
 use super::{Endpoint, LISTENER};
 use crate::socket;
-use crate::stream::Failure;
 
 /// Each caller costs a handshake, so a crowd of them is spread over many turns.
 const ACCEPTS_PER_TURN: usize = 8;
@@ -30,12 +29,12 @@ impl Listener {
         self.due
     }
 
-    fn take(&mut self, now: Instant) -> Option<TcpStream> {
+    fn take(&mut self, now: Instant) -> Option<(TcpStream, SocketAddr)> {
         self.due.filter(|&due| due <= now)?;
         match self.socket.accept() {
-            Ok((socket, _)) => {
+            Ok(accepted) => {
                 self.failing = false;
-                return Some(socket);
+                return Some(accepted);
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.due = None,
             Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
@@ -51,8 +50,11 @@ impl Listener {
 }
 
 impl Endpoint {
-    /// Accepts sessions, and returns the address bound.
+    /// Accepts sessions, and returns the address bound. It raises the process's limit on open files.
     pub fn listen(&mut self, address: SocketAddr) -> io::Result<SocketAddr> {
+        // Callers must not be able to take the descriptors that a store needs.
+        let files = usize::try_from(socket::raise_file_limit()?).unwrap_or(usize::MAX);
+        self.limits.connections = self.limits.connections.min(files / 4 * 3);
         let mut socket = socket::listen(address)?;
         self.poller.watch(&mut socket, LISTENER)?;
         let bound = socket.local_addr()?;
@@ -62,18 +64,12 @@ impl Endpoint {
 
     pub(super) fn accept(&mut self, now: Instant) {
         for _ in 0..ACCEPTS_PER_TURN {
-            let Some(socket) = self.listener.as_mut().and_then(|l| l.take(now)) else { return };
-            let admitted = self.make_room()
-                && self.tls.accept().and_then(|tls| self.add(socket, tls, None)).is_ok();
-            self.shared.traffic.dropped += u64::from(!admitted);
+            let Some((socket, from)) = self.listener.as_mut().and_then(|l| l.take(now)) else {
+                return;
+            };
+            let accepted = self.make_room()
+                && self.tls.accept().and_then(|tls| self.add(socket, tls, from, None)).is_ok();
+            self.shared.traffic.dropped += u64::from(!accepted);
         }
-    }
-
-    fn make_room(&mut self) -> bool {
-        if self.connections.len() < self.limits.connections {
-            return true;
-        }
-        let oldest = self.strangers.first().copied();
-        oldest.map(|id| self.fail(id, Failure::Crowded)).is_some()
     }
 }

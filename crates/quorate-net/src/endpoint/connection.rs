@@ -1,12 +1,15 @@
 //! One connection, from its handshake to its close.
 
+use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::time::Instant;
 
 use quorate_protocol::map::NodeId;
 use quorate_protocol::wire::MAX_FRAME;
 
 use super::Event;
-use super::ready::{Ready, Usage};
+use super::ready::{Queues, RoundRobin, Usage};
+use super::shares::Account;
 use crate::Limits;
 use crate::stream::{Failure, Shared, Stream};
 
@@ -23,6 +26,8 @@ pub(super) struct Connection {
     pub(super) stream: Stream,
     /// The replica, if this side dialled.
     pub(super) node: Option<NodeId>,
+    pub(super) address: IpAddr,
+    pub(super) account: Account,
     pub(super) phase: Phase,
     /// When it is dropped, unless it is open by then.
     pub(super) deadline: Instant,
@@ -41,16 +46,16 @@ impl Connection {
     }
 
     /// Joins a queue for its turn, unless it is in one.
-    pub(super) fn line_up(&mut self, id: u64, now: Instant, ready: &mut Ready) {
+    pub(super) fn line_up(&mut self, id: u64, now: Instant, ready: &mut Queues<RoundRobin>) {
         if !std::mem::replace(&mut self.in_ready, true) {
-            ready.push(id, self.is_regular(now));
+            ready.of(self.is_regular(now)).push(self.account.party, id);
         }
     }
 
     /// The same, for its output.
-    pub(super) fn await_flush(&mut self, id: u64, now: Instant, dirty: &mut Ready) {
+    pub(super) fn await_flush(&mut self, id: u64, now: Instant, dirty: &mut Queues<VecDeque<u64>>) {
         if !std::mem::replace(&mut self.in_dirty, true) {
-            dirty.push(id, self.is_regular(now));
+            dirty.of(self.is_regular(now)).push_back(id);
         }
     }
 

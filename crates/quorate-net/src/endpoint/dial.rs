@@ -1,12 +1,18 @@
 //! Keeping a session open to each wanted replica.
+//!
+//! A round tries each of a replica's addresses, and starts on the next without giving up on a slow
+//! one, as in Happy Eyeballs (RFC 8305). It begins with the addresses that it already knows while
+//! the name is looked up again, so a resolver that is down costs nothing. A stale address is
+//! harmless, since only the holder of the replica's key can finish the handshake.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::map::{Node, NodeId};
 
@@ -16,76 +22,139 @@ use crate::stream::Failure;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// How long an attempt runs alone before the next address is tried beside it.
+const STAGGER: Duration = Duration::from_millis(250);
+/// Whoever runs a replica also answers for its name, and each address tried takes a descriptor.
+const MAX_ADDRESSES: usize = 8;
 
-/// A finished lookup: whose, of which name, and its result.
-type Lookup = (NodeId, String, io::Result<Vec<SocketAddr>>);
+type Resolver = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
+/// A name, and what came of looking it up.
+type Lookup = (String, io::Result<Vec<SocketAddr>>);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
-    Waiting(Instant),
-    Resolving,
-    Using(u64),
+    Waiting,
+    Dialling(Round),
+    Open(u64),
+}
+
+#[derive(Default)]
+struct Round {
+    tried: Vec<SocketAddr>,
+    /// The connections whose handshakes are under way.
+    attempts: Vec<(u64, SocketAddr)>,
+    /// Why the last attempt to end failed.
+    failure: Option<Failure>,
 }
 
 struct Peer {
-    address: String,
+    name: String,
     key: PublicKey,
     state: State,
-    /// The name's other addresses, last first. An attempt fails only when all have.
-    untried: Vec<SocketAddr>,
+    /// When to begin the next round, or to try the next address in this one.
+    due: Option<Instant>,
+    /// From the last lookup that gave any.
+    resolved: Vec<SocketAddr>,
+    last_good: Option<SocketAddr>,
     backoff: Duration,
     dialled: Instant,
+}
+
+impl Peer {
+    /// The last good address comes first while the name still has it, and otherwise last.
+    fn next_address(&self) -> Option<SocketAddr> {
+        let State::Dialling(round) = &self.state else { return None };
+        let current = self.last_good.filter(|good| self.resolved.contains(good));
+        let mut addresses = current.iter().chain(&self.resolved).chain(&self.last_good);
+        let has_room = round.tried.len() < 2 * MAX_ADDRESSES;
+        addresses.find(|address| has_room && !round.tried.contains(address)).copied()
+    }
 }
 
 pub(super) struct Dialler {
     peers: HashMap<NodeId, Peer>,
     due: BTreeSet<(Instant, NodeId)>,
-    /// Holds at most one for each lookup begun, and a peer has one under way at a time.
+    /// The last good address of each name that was in use at the last reset.
+    remembered: HashMap<String, SocketAddr>,
+    resolver: Arc<Resolver>,
+    /// A name has one lookup under way at a time, however long that takes.
+    resolving: HashSet<String>,
     lookups: (Sender<Lookup>, Receiver<Lookup>),
 }
 
 impl Dialler {
     pub(super) fn new() -> Self {
-        Self { peers: HashMap::default(), due: BTreeSet::new(), lookups: channel() }
+        Self {
+            peers: HashMap::default(),
+            due: BTreeSet::new(),
+            remembered: HashMap::default(),
+            resolver: Arc::new(|name| name.to_socket_addrs().map(Iterator::collect)),
+            resolving: HashSet::default(),
+            lookups: channel(),
+        }
+    }
+
+    /// Forgets every peer, but not where it was last reached.
+    pub(super) fn reset(&mut self) {
+        self.due.clear();
+        let peers = self.peers.drain();
+        self.remembered = peers.filter_map(|(_, p)| Some((p.name, p.last_good?))).collect();
     }
 
     pub(super) fn connection(&self, id: NodeId) -> Option<u64> {
         match self.peers.get(&id)?.state {
-            State::Using(connection) => Some(connection),
-            State::Waiting(_) | State::Resolving => None,
+            State::Open(connection) => Some(connection),
+            State::Waiting | State::Dialling(_) => None,
         }
     }
 
     pub(super) fn next_dial(&self) -> Option<Instant> {
         self.due.first().map(|&(due, _)| due)
     }
+
+    fn schedule(&mut self, id: NodeId, due: Option<Instant>) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        if let Some(old) = std::mem::replace(&mut peer.due, due) {
+            self.due.remove(&(old, id));
+        }
+        self.due.extend(due.map(|due| (due, id)));
+    }
 }
 
 impl Endpoint {
+    /// Looks names up with `resolver` in place of the system's. It is called on another thread,
+    /// with a `host:port`, and may block.
+    pub fn resolve_with(
+        &mut self,
+        resolver: impl Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static,
+    ) {
+        self.dialler.resolver = Arc::new(resolver);
+    }
+
     /// Keeps a session open to `node`, whose first frame must be a `Hello`. Asked again with
     /// another address or key, it ends the old session first.
     pub fn connect(&mut self, id: NodeId, node: &Node) {
         if let Some(old) = self.dialler.peers.get(&id) {
-            if old.address == node.address && old.key == node.key {
+            if old.name == node.address && old.key == node.key {
                 return;
             }
-            let connection = self.dialler.connection(id).and_then(|id| self.connections.get(&id));
-            if connection.is_some_and(|connection| connection.phase == Phase::Open) {
+            if matches!(old.state, State::Open(_)) {
                 self.ended.push(Event::Disconnected(id, Failure::Moved.to_string()));
             }
             self.forget(id);
         }
         let now = Instant::now();
         let peer = Peer {
-            address: node.address.clone(),
+            name: node.address.clone(),
             key: node.key,
-            state: State::Waiting(now),
-            untried: Vec::new(),
+            state: State::Waiting,
+            due: None,
+            resolved: node.address.parse().into_iter().collect(),
+            last_good: self.dialler.remembered.remove(&node.address),
             backoff: FIRST_BACKOFF,
             dialled: now,
         };
         self.dialler.peers.insert(id, peer);
-        self.dialler.due.insert((now, id));
+        self.dialler.schedule(id, Some(now));
     }
 
     /// Ends the session to `id` at once, and stops dialling. No event follows.
@@ -95,83 +164,157 @@ impl Endpoint {
     }
 
     fn forget(&mut self, id: NodeId) {
+        self.dialler.schedule(id, None);
         match self.dialler.peers.remove(&id).map(|peer| peer.state) {
-            Some(State::Waiting(due)) => _ = self.dialler.due.remove(&(due, id)),
-            Some(State::Using(connection)) => _ = self.remove(connection),
-            Some(State::Resolving) | None => {}
+            Some(State::Dialling(round)) => {
+                round.attempts.into_iter().for_each(|(attempt, _)| _ = self.remove(attempt));
+            }
+            Some(State::Open(connection)) => _ = self.remove(connection),
+            Some(State::Waiting) | None => {}
         }
     }
 
-    /// Begins the attempts that are due, and carries on with those whose names have resolved.
+    /// Takes in the lookups that have finished, and begins the attempts that are due.
     pub(super) fn dial(&mut self, now: Instant) {
+        while let Ok((name, result)) = self.dialler.lookups.1.try_recv() {
+            self.looked_up(&name, result);
+        }
         while let Some(&(due, id)) = self.dialler.due.first()
             && due <= now
         {
-            self.dialler.due.pop_first();
-            let Some(peer) = self.dialler.peers.get_mut(&id) else { continue };
-            peer.state = State::Resolving;
-            match peer.address.parse() {
-                Ok(address) => self.attempt(id, address),
-                Err(_) => {
-                    let name = peer.address.clone();
-                    self.resolve(id, name);
+            self.dialler.schedule(id, None);
+            let peer = self.dialler.peers.get_mut(&id).expect("only a known peer is scheduled");
+            if matches!(peer.state, State::Waiting) {
+                peer.state = State::Dialling(Round::default());
+                if peer.name.parse::<SocketAddr>().is_err() {
+                    let name = peer.name.clone();
+                    self.look_up(name);
                 }
             }
-        }
-        while let Ok((id, name, result)) = self.dialler.lookups.1.try_recv() {
-            let wanted = |peer: &&mut Peer| peer.state == State::Resolving && peer.address == name;
-            let Some(peer) = self.dialler.peers.get_mut(&id).filter(wanted) else { continue };
-            let failure = match result {
-                Ok(addresses) => {
-                    peer.untried = addresses.into_iter().rev().collect();
-                    io::Error::other("the name has no address")
-                }
-                Err(error) => error,
-            };
-            self.lost(id, false, failure.into());
+            self.try_next_address(id);
         }
     }
 
-    fn resolve(&mut self, id: NodeId, name: String) {
-        let (results, waker) = (self.dialler.lookups.0.clone(), self.waker());
+    fn look_up(&mut self, name: String) {
+        if !self.dialler.resolving.insert(name.clone()) {
+            return;
+        }
+        let (resolver, results) = (self.dialler.resolver.clone(), self.dialler.lookups.0.clone());
+        let (asked, waker) = (name.clone(), self.waker());
         let spawned = std::thread::Builder::new().name("resolve".into()).spawn(move || {
-            let addresses = name.to_socket_addrs().map(Iterator::collect);
-            let _ = results.send((id, name, addresses));
+            let addresses = resolver(&asked);
+            let _ = results.send((asked, addresses));
             waker.wake();
         });
         if let Err(error) = spawned {
-            self.lost(id, false, error.into());
+            self.looked_up(&name, Err(error));
         }
     }
 
-    fn attempt(&mut self, id: NodeId, address: SocketAddr) {
-        let Some(peer) = self.dialler.peers.get_mut(&id) else { return };
-        peer.dialled = Instant::now();
-        let tls = self.tls.dial(peer.key, address.ip());
-        match tls.and_then(|tls| self.add(socket::dial(address)?, tls, Some(id))) {
-            Ok(connection) => {
-                self.dialler.peers.entry(id).and_modify(|p| p.state = State::Using(connection));
+    fn looked_up(&mut self, name: &str, result: io::Result<Vec<SocketAddr>>) {
+        self.dialler.resolving.remove(name);
+        let mut stalled = Vec::new();
+        for (&id, peer) in self.dialler.peers.iter_mut().filter(|(_, peer)| peer.name == name) {
+            match (&result, &mut peer.state) {
+                (Ok(addresses), _) if !addresses.is_empty() => {
+                    peer.resolved = alternate_families(addresses);
+                }
+                (Err(error), State::Dialling(round)) if round.tried.is_empty() => {
+                    round.failure = Some(io::Error::other(error.to_string()).into());
+                }
+                _ => {}
             }
-            Err(error) => self.lost(id, false, error.into()),
+            if matches!(peer.state, State::Dialling(_)) && peer.due.is_none() {
+                stalled.push(id);
+            }
+        }
+        stalled.into_iter().for_each(|id| self.try_next_address(id));
+    }
+
+    /// Begins one more attempt, or ends the round if nothing is left to wait for.
+    fn try_next_address(&mut self, id: NodeId) {
+        let Some(peer) = self.dialler.peers.get_mut(&id) else { return };
+        let (next, key) = (peer.next_address(), peer.key);
+        let State::Dialling(round) = &mut peer.state else { return };
+        let Some(address) = next else {
+            let needs_lookup =
+                round.tried.is_empty() && self.dialler.resolving.contains(&peer.name);
+            if round.attempts.is_empty() && !needs_lookup {
+                let no_address = || io::Error::other("the name has no address").into();
+                let failure = round.failure.take().unwrap_or_else(no_address);
+                self.back_off(id, &failure);
+            }
+            return;
+        };
+        round.tried.push(address);
+        let tls = self.tls.dial(key, address.ip());
+        let added = tls.and_then(|tls| self.add(socket::dial(address)?, tls, address, Some(id)));
+        let Some(Peer { state: State::Dialling(round), .. }) = self.dialler.peers.get_mut(&id)
+        else {
+            return;
+        };
+        match added {
+            Ok(connection) => {
+                round.attempts.push((connection, address));
+                self.dialler.schedule(id, Some(Instant::now() + STAGGER));
+            }
+            Err(error) => {
+                round.failure = Some(error.into());
+                self.try_next_address(id);
+            }
         }
     }
 
-    /// Goes on to the peer's next address, or reports `failure` and schedules another attempt.
-    pub(super) fn lost(&mut self, id: NodeId, was_open: bool, failure: Failure) {
+    /// Makes `connection` the session to `id`, and gives up the round's other attempts.
+    pub(super) fn connected(&mut self, id: NodeId, connection: u64) {
+        self.dialler.schedule(id, None);
         let Some(peer) = self.dialler.peers.get_mut(&id) else { return };
-        if !was_open && let Some(address) = peer.untried.pop() {
-            return self.attempt(id, address);
+        let State::Dialling(round) = std::mem::replace(&mut peer.state, State::Open(connection))
+        else {
+            return;
+        };
+        let (won, others): (Vec<_>, _) =
+            round.attempts.into_iter().partition(|a| a.0 == connection);
+        (peer.last_good, peer.dialled) = (won.first().map(|a| a.1), Instant::now());
+        others.into_iter().for_each(|(other, _)| _ = self.remove(other));
+    }
+
+    /// Acts on the end of a connection to `id` that was in `phase`.
+    pub(super) fn lost(&mut self, id: NodeId, connection: u64, phase: Phase, failure: Failure) {
+        let Some(peer) = self.dialler.peers.get_mut(&id) else { return };
+        if let (Phase::Handshake, State::Dialling(round)) = (phase, &mut peer.state) {
+            round.attempts.retain(|&(attempt, _)| attempt != connection);
+            round.failure = Some(failure);
+            return self.try_next_address(id);
         }
-        peer.untried.clear();
         // A session that is denied as soon as it opens must back off like a failed dial.
-        if was_open && peer.dialled.elapsed() > MAX_BACKOFF {
+        if peer.dialled.elapsed() > MAX_BACKOFF {
             peer.backoff = FIRST_BACKOFF;
         }
+        self.back_off(id, &failure);
+    }
+
+    /// Reports `failure`, and schedules another round.
+    fn back_off(&mut self, id: NodeId, failure: &Failure) {
+        let Some(peer) = self.dialler.peers.get_mut(&id) else { return };
         let due = Instant::now() + peer.backoff.mul_f64(rand::random_range(0.75..=1.0));
         peer.backoff = MAX_BACKOFF.min(peer.backoff * 2);
-        peer.state = State::Waiting(due);
-        self.dialler.due.insert((due, id));
-        let reason = format!("{}: {failure}", peer.address.escape_debug());
+        peer.state = State::Waiting;
+        let reason = format!("{}: {failure}", peer.name.escape_debug());
         self.ended.push(Event::Disconnected(id, reason));
+        self.dialler.schedule(id, Some(due));
     }
+}
+
+/// The first few addresses, taking IPv4 and IPv6 in turn, since a whole family may be broken.
+fn alternate_families(addresses: &[SocketAddr]) -> Vec<SocketAddr> {
+    let mut seen = [0; 2];
+    let mut place = |address: &SocketAddr| {
+        let count = &mut seen[usize::from(address.is_ipv6())];
+        *count += 1;
+        *count
+    };
+    let mut placed: Vec<_> = addresses.iter().map(|address| (place(address), *address)).collect();
+    placed.sort_by_key(|&(place, _)| place);
+    placed.into_iter().map(|(_, address)| address).take(MAX_ADDRESSES).collect()
 }

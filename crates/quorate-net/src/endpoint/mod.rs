@@ -4,33 +4,41 @@ mod accept;
 mod connection;
 mod dial;
 mod ready;
+mod room;
+mod shares;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
 use foldhash::HashMap;
 use mio::net::TcpStream;
+use quorate_protocol::credential::Caller;
 use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::map::NodeId;
 use quorate_protocol::replica::SessionId;
 use quorate_protocol::wire::{Reply, Request};
 
+use crate::Limits;
 use crate::poller::{Poller, Waker};
 use crate::stream::{Failure, Shared, Stream};
 use crate::tls::Tls;
-use crate::{Limits, socket};
 use accept::Listener;
 use connection::{Connection, Phase};
 use dial::Dialler;
-use ready::{Ready, Usage};
+use ready::{Queues, RoundRobin, Usage};
+use room::Places;
+use shares::Account;
 
 /// The poller's name for the listener. Connections are numbered from 1.
 const LISTENER: u64 = 0;
 /// How long a closed session has to take its last replies.
 const LINGER: Duration = Duration::from_secs(2);
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
+/// Reading this many bytes from a caller uses as much of a turn as one request does.
+const BYTES_PER_REQUEST: u64 = 4 << 10;
 
 /// What [`Endpoint::poll`] reports.
 #[derive(Debug)]
@@ -58,6 +66,10 @@ pub struct Traffic {
     pub bytes_received: u64,
     /// Connections ended for a bad handshake, a bad frame, or passing one of the [`Limits`].
     pub dropped: u64,
+    /// Of those, the clients' sessions that gave way at [`Limits::connections`].
+    pub displaced: u64,
+    /// Of those, the handshakes with a release that speaks another wire version.
+    pub other_versions: u64,
 }
 
 /// Sessions, dialled and accepted. No method blocks except [`Endpoint::poll`].
@@ -71,12 +83,11 @@ pub struct Endpoint {
     connections: HashMap<u64, Box<Connection>>,
     last_id: u64,
     deadlines: BTreeSet<(Instant, u64)>,
-    /// Callers that the driver has not trusted, oldest first.
-    strangers: BTreeSet<u64>,
+    places: Places,
     /// Connections with input to serve.
-    ready: Ready,
+    ready: Queues<RoundRobin>,
     /// Connections with output to flush.
-    dirty: Ready,
+    dirty: Queues<VecDeque<u64>>,
     /// When the last wait ended.
     woke: Instant,
     /// Endings to report, at the end of the current poll or in the next.
@@ -85,16 +96,13 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    /// An endpoint that proves `key`. It raises the process's limit on open files.
+    /// An endpoint that proves `key`.
     pub fn new(key: &SecretKey) -> io::Result<Self> {
         Self::with_limits(key, Limits::default())
     }
 
     /// [`Endpoint::new`], with other limits.
-    pub fn with_limits(key: &SecretKey, mut limits: Limits) -> io::Result<Self> {
-        // Callers must not be able to take the descriptors that a store needs.
-        let files = usize::try_from(socket::raise_file_limit()?).unwrap_or(usize::MAX);
-        limits.connections = limits.connections.min(files / 4 * 3);
+    pub fn with_limits(key: &SecretKey, limits: Limits) -> io::Result<Self> {
         Ok(Self {
             limits,
             tls: Tls::new(key).map_err(io::Error::other)?,
@@ -105,9 +113,9 @@ impl Endpoint {
             connections: HashMap::default(),
             last_id: LISTENER,
             deadlines: BTreeSet::new(),
-            strangers: BTreeSet::new(),
-            ready: Ready::default(),
-            dirty: Ready::default(),
+            places: Places::new(),
+            ready: Queues::default(),
+            dirty: Queues::default(),
             woke: Instant::now(),
             ended: Vec::new(),
             buffered: 0,
@@ -141,11 +149,6 @@ impl Endpoint {
         self.queue(session, reply);
     }
 
-    /// Says that a session is no stranger's, so that strangers can't crowd it out.
-    pub fn trust(&mut self, session: SessionId) {
-        self.strangers.remove(&session);
-    }
-
     /// Ends a session after sending what is queued.
     pub fn close(&mut self, session: SessionId) {
         let Some(connection) = self.connections.get_mut(&session) else { return };
@@ -155,15 +158,18 @@ impl Endpoint {
             self.deadlines.insert((connection.deadline, session));
             self.ended.push(Event::Closed(session));
             connection.await_flush(session, self.woke, &mut self.dirty);
+            // Sessions that linger would otherwise let a peer hold more than its few.
+            let stranger = Account::stranger(connection.address);
+            self.charge(session, stranger);
         }
     }
 
     /// Drops every session and stops dialling, with no events. It keeps listening.
     pub fn reset(&mut self) {
-        self.dialler = Dialler::new();
+        self.dialler.reset();
         self.connections.clear();
         self.deadlines.clear();
-        self.strangers.clear();
+        self.places = Places::new();
         self.ended.clear();
         self.buffered = 0;
     }
@@ -190,7 +196,7 @@ impl Endpoint {
         mut handler: impl FnMut(Event),
     ) -> io::Result<()> {
         let now = Instant::now();
-        let busy = !self.ready.is_empty() || !self.dirty.crowd.is_empty() || !self.ended.is_empty();
+        let busy = !self.ready.regulars.is_empty() || self.is_crowded() || !self.ended.is_empty();
         let wakes = [
             busy.then_some(now),
             timeout.map(|timeout| now + timeout.min(LONGEST_WAIT)),
@@ -209,9 +215,10 @@ impl Endpoint {
 
         self.woke = Instant::now();
         // Each queue has its own budget, so that neither can starve the other.
-        let crowd = self.ready.crowd.len().min(self.limits.crowd_per_turn);
-        self.serve_queue(|ready| &mut ready.regulars, usize::MAX, &mut handler);
-        self.serve_queue(|ready| &mut ready.crowd, crowd, &mut handler);
+        self.ready.regulars.take_arrivals();
+        self.ready.crowd.take_arrivals();
+        self.serve_queue(true, usize::MAX, &mut handler);
+        self.serve_queue(false, self.limits.crowd_per_turn, &mut handler);
 
         let now = Instant::now();
         while let Some(&(deadline, id)) = self.deadlines.first()
@@ -230,24 +237,18 @@ impl Endpoint {
         !self.ready.crowd.is_empty() || !self.dirty.crowd.is_empty()
     }
 
-    /// Serves at most so many of those that are in a queue now.
-    fn serve_queue(
-        &mut self,
-        queue: fn(&mut Ready) -> &mut VecDeque<u64>,
-        most: usize,
-        handler: &mut impl FnMut(Event),
-    ) {
-        let mut requests = 0;
-        for _ in 0..queue(&mut self.ready).len().min(most) {
-            if requests < self.limits.total_requests_per_turn
-                && let Some(id) = queue(&mut self.ready).pop_front()
-            {
-                requests += self.serve(id, handler);
-            }
+    /// Serves at most `most` connections of one queue, within the turn's budget.
+    fn serve_queue(&mut self, regulars: bool, most: usize, handler: &mut impl FnMut(Event)) {
+        let (mut served, mut spent) = (0, 0);
+        while served < most
+            && spent < self.limits.total_requests_per_turn
+            && let Some(id) = self.ready.of(regulars).pop()
+        {
+            (served, spent) = (served + 1, spent + self.serve(id, handler));
         }
     }
 
-    /// Gives a connection its share of a turn, and says how many requests that brought.
+    /// Gives a connection its share of a turn, and says what that cost, in requests.
     fn serve(&mut self, id: u64, handler: &mut impl FnMut(Event)) -> usize {
         let Some(connection) = self.connections.get_mut(&id) else { return 0 };
         connection.in_ready = false;
@@ -256,27 +257,37 @@ impl Endpoint {
             requests += usize::from(matches!(event, Event::Request(..)));
             handler(event);
         };
+        let received = self.shared.traffic.bytes_received;
         let result = connection.serve(id, &mut self.shared, &self.limits, &mut handler);
         connection.usage.add(self.woke, requests);
+        let (node, bytes) = (connection.node, self.shared.traffic.bytes_received - received);
         if before != Phase::Open && connection.phase == Phase::Open {
             self.deadlines.remove(&(connection.deadline, id));
+            if let Some(node) = node {
+                self.connected(node, id);
+            }
         }
         self.settle(id, result);
-        requests
+        if node.is_some() { 0 } else { requests.max((bytes / BYTES_PER_REQUEST) as usize).max(1) }
     }
 
     fn add(
         &mut self,
         mut socket: TcpStream,
         tls: rustls::Connection,
+        address: SocketAddr,
         node: Option<NodeId>,
     ) -> io::Result<u64> {
         self.last_id += 1;
         let id = self.last_id;
         self.poller.watch(&mut socket, id)?;
+        let address = address.ip();
+        let account = node.map(Caller::Peer).map_or(Account::stranger(address), Account::of);
         let connection = Connection {
             stream: Stream::new(socket, tls),
             node,
+            address,
+            account,
             phase: Phase::Handshake,
             deadline: Instant::now() + self.limits.handshake,
             counted: 0,
@@ -286,7 +297,7 @@ impl Endpoint {
         };
         self.deadlines.insert((connection.deadline, id));
         self.connections.insert(id, Box::new(connection));
-        self.strangers.extend(node.is_none().then_some(id));
+        self.places.insert(account, id);
         Ok(id)
     }
 
@@ -314,13 +325,8 @@ impl Endpoint {
         if connection.wants_to_read(&self.limits) {
             connection.line_up(id, self.woke, &mut self.ready);
         }
-        while self.buffered > self.limits.max_buffered
-            && let Some((&largest, _)) = self
-                .connections
-                .iter()
-                .max_by_key(|(id, c)| (self.strangers.contains(id) && c.counted > 0, c.counted))
-        {
-            self.fail(largest, Failure::Backlog);
+        if self.buffered > self.limits.max_buffered {
+            self.shed_buffers();
         }
     }
 
@@ -328,7 +334,7 @@ impl Endpoint {
         let connection = self.connections.remove(&id)?;
         self.deadlines.remove(&(connection.deadline, id));
         self.buffered -= connection.counted;
-        self.strangers.remove(&id);
+        self.places.remove(connection.account, id);
         Some(connection)
     }
 
@@ -336,10 +342,12 @@ impl Endpoint {
         let Some(connection) = self.remove(id) else { return };
         if !matches!(failure, Failure::Io(_) | Failure::Closed) {
             self.shared.traffic.dropped += 1;
+            self.shared.traffic.other_versions +=
+                u64::from(matches!(failure, Failure::OtherVersion));
             tracing::debug!(connection = id, %failure, "dropped a connection");
         }
         match (connection.node, connection.phase) {
-            (Some(node), phase) => self.lost(node, phase == Phase::Open, failure),
+            (Some(node), phase) => self.lost(node, id, phase, failure),
             (None, Phase::Greeting | Phase::Open) => self.ended.push(Event::Closed(id)),
             (None, Phase::Handshake | Phase::Closing) => {}
         }

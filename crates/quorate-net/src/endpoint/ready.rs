@@ -3,9 +3,15 @@
 //! Thousands of sessions may each send one request at the same moment. In one queue, a gateway that
 //! carries thousands of requests a second would wait behind all of them for each of its turns. So
 //! the *regulars* have a queue of their own, and each turn serves only a slice of the *crowd*.
+//! Within each queue, namespaces take turns, so that one gains nothing by opening more sessions.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use quorate_protocol::record::Namespace;
+
+use super::shares::Party;
 
 /// A caller is a regular once its requests, at this much each, have run a second ahead of the clock.
 const PER_REQUEST: Duration = Duration::from_millis(50);
@@ -32,19 +38,71 @@ impl Usage {
     }
 }
 
+/// One queue for the regulars and one for the crowd.
 #[derive(Default)]
-pub(super) struct Ready {
-    pub(super) regulars: VecDeque<u64>,
-    pub(super) crowd: VecDeque<u64>,
+pub(super) struct Queues<Q> {
+    pub(super) regulars: Q,
+    pub(super) crowd: Q,
 }
 
-impl Ready {
-    pub(super) fn push(&mut self, id: u64, is_regular: bool) {
-        if is_regular { &mut self.regulars } else { &mut self.crowd }.push_back(id);
+impl<Q> Queues<Q> {
+    pub(super) fn of(&mut self, is_regular: bool) -> &mut Q {
+        if is_regular { &mut self.regulars } else { &mut self.crowd }
+    }
+}
+
+/// The connections that share one turn in a [`RoundRobin`].
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Flow {
+    Strangers,
+    Namespace(Namespace),
+    /// Peers and the operator. The map bounds their number.
+    Cluster,
+}
+
+/// A queue in which flows take turns, and each flow's connections take turns.
+#[derive(Default)]
+pub(super) struct RoundRobin {
+    /// These wait for the next poll, so that none is served twice in one.
+    arrivals: Vec<(Flow, u64)>,
+    turns: VecDeque<Flow>,
+    /// Has no empty queue.
+    flows: HashMap<Flow, VecDeque<u64>>,
+}
+
+impl RoundRobin {
+    pub(super) fn push(&mut self, party: Party, id: u64) {
+        let flow = match party {
+            Party::Strangers(_) => Flow::Strangers,
+            Party::Namespace(namespace) => Flow::Namespace(namespace),
+            Party::Server(_) | Party::Operator => Flow::Cluster,
+        };
+        self.arrivals.push((flow, id));
+    }
+
+    /// Lets [`RoundRobin::pop`] return those that have been pushed so far.
+    pub(super) fn take_arrivals(&mut self) {
+        for (flow, id) in self.arrivals.drain(..) {
+            let queue = self.flows.entry(flow).or_default();
+            self.turns.extend(queue.is_empty().then_some(flow));
+            queue.push_back(id);
+        }
+    }
+
+    pub(super) fn pop(&mut self) -> Option<u64> {
+        let flow = self.turns.pop_front()?;
+        let queue = self.flows.get_mut(&flow)?;
+        let id = queue.pop_front();
+        if queue.is_empty() {
+            self.flows.remove(&flow);
+        } else {
+            self.turns.push_back(flow);
+        }
+        id
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.regulars.is_empty() && self.crowd.is_empty()
+        self.arrivals.is_empty() && self.turns.is_empty()
     }
 }
 
