@@ -79,7 +79,10 @@ impl CertificateLog {
         let mut file = File::options().create(true).append(true).open(&self.path)?;
         let (found, epoch) = (file.metadata()?, map.epoch());
         if !last.is_some_and(|last| last.epoch == epoch && last.is_kept_in(&found)) {
-            lines.insert_str(0, &quorate_files::public_line(quorate_files::MAP, map.signed()));
+            quorate_files::spare_secret(&self.path).map_err(|e| io::Error::other(e.cause))?;
+            // A crash may have left the last line unfinished.
+            let map = quorate_files::public_line(quorate_files::MAP, map.signed());
+            lines.insert_str(0, &format!("{}{map}", if found.len() > 0 { "\n" } else { "" }));
         }
         file.write_all(lines.as_bytes())?;
         let metadata = file.metadata()?;

@@ -2,6 +2,7 @@
 //! temporary files don't delay the client's other operations.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
 use std::time::Duration;
 
@@ -40,6 +41,7 @@ pub(crate) struct Lister {
     /// It leaves out this id and those before it.
     pub(crate) after: Option<Id>,
     pub(crate) max_ids: usize,
+    pub(crate) temp_dir: PathBuf,
 }
 
 /// Waits for room. Fails if the scan has been dropped.
@@ -75,7 +77,7 @@ impl Lister {
     /// that a merge of its files can take.
     fn gather(&self, scan: &Sender<Listed>) -> Result<(Ending, Roll), Reason> {
         let (clerk, inbox) = sync_channel::<Page>(PAGES_WAITING);
-        let mut roll = Roll::new(self.max_ids);
+        let mut roll = Roll::new(self.max_ids, self.temp_dir.clone());
         let keeper = std::thread::Builder::new().name("quorate-roll".into()).spawn(move || {
             inbox.into_iter().try_for_each(|(witness, ids)| roll.add(witness, &ids)).map(|()| roll)
         })?;

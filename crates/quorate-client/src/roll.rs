@@ -8,6 +8,7 @@ use std::collections::binary_heap::PeekMut;
 use std::collections::{BinaryHeap, HashMap};
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+use std::path::{Path, PathBuf};
 
 use ahash::RandomState;
 use quorate_protocol::listing::Witnesses;
@@ -23,6 +24,7 @@ type Sorted = Box<dyn Iterator<Item = io::Result<Mention>>>;
 pub(crate) struct Roll {
     recent: HashMap<Id, Witnesses, RandomState>,
     capacity: usize,
+    directory: PathBuf,
     /// Their ranks never rise.
     runs: Vec<Run>,
 }
@@ -35,8 +37,13 @@ struct Run {
 }
 
 impl Run {
-    fn write(mentions: impl Iterator<Item = io::Result<Mention>>, rank: u32) -> io::Result<Self> {
-        let (mut output, mut length) = (BufWriter::with_capacity(BUFFER, tempfile::tempfile()?), 0);
+    fn write(
+        directory: &Path,
+        mentions: impl Iterator<Item = io::Result<Mention>>,
+        rank: u32,
+    ) -> io::Result<Self> {
+        let file = tempfile::tempfile_in(directory)?;
+        let (mut output, mut length) = (BufWriter::with_capacity(BUFFER, file), 0);
         for mention in mentions {
             let (id, witnesses) = mention?;
             output.write_all(&id.0)?;
@@ -60,12 +67,13 @@ impl Run {
 }
 
 impl Roll {
-    pub(crate) fn new(capacity: usize) -> Self {
+    pub(crate) fn new(capacity: usize, directory: PathBuf) -> Self {
         // Liars pick ids, so the hasher's keys are secret.
         let [a, b, c, d] = rand::random();
         Self {
             recent: HashMap::with_hasher(RandomState::with_seeds(a, b, c, d)),
             capacity,
+            directory,
             runs: Vec::new(),
         }
     }
@@ -93,13 +101,14 @@ impl Roll {
     }
 
     fn spill(&mut self) -> io::Result<()> {
-        let mut run = Run::write(self.take_recent(), 0)?;
+        let recent = self.take_recent();
+        let mut run = Run::write(&self.directory, recent, 0)?;
         while let Some(first) = self.runs.len().checked_sub(FAN_IN - 1)
             && self.runs[first].rank == run.rank
         {
             let rank = run.rank + 1;
             let inputs = self.runs.drain(first..).chain([run]).map(Run::read).collect();
-            run = Run::write(Merge::new(inputs)?, rank)?;
+            run = Run::write(&self.directory, Merge::new(inputs)?, rank)?;
         }
         self.runs.push(run);
         Ok(())
@@ -158,7 +167,8 @@ mod tests {
     #[test]
     fn it_acts_as_a_sorted_map_with_few_ids_in_memory_and_few_files() {
         for capacity in [0, 1, 7, 300, 100_000] {
-            let (mut roll, mut model) = (Roll::new(capacity), BTreeMap::new());
+            let (mut roll, mut model) =
+                (Roll::new(capacity, std::env::temp_dir()), BTreeMap::new());
             for _ in 0..1500 {
                 let witness = 1 << rand::random_range(0..10);
                 let draw = |_| Id((rand::random_range(0..2000_u128) << 100).to_be_bytes());

@@ -1,6 +1,7 @@
 //! Streams every key of a namespace: lists ids a group at a time, and reads each.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::path::PathBuf;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -112,6 +113,7 @@ pub struct Scan {
     /// Leaves out what `group` has done.
     position: ScanPosition,
     max_ids: usize,
+    temp_dir: PathBuf,
     /// Decays, and bounds the window. Ids are hashes, so large values don't come in runs.
     largest: usize,
     group: Option<Group>,
@@ -155,8 +157,18 @@ enum Step {
 
 impl Scan {
     pub(crate) fn new(client: Client, position: ScanPosition) -> Self {
-        let (max_ids, largest) = (DEFAULT_MAX_IDS, crate::MAX_VALUE);
-        Self { client, position, max_ids, largest, group: None, carries: false, skipped: None }
+        let (max_ids, temp_dir, largest) =
+            (DEFAULT_MAX_IDS, std::env::temp_dir(), crate::MAX_VALUE);
+        Self {
+            client,
+            position,
+            max_ids,
+            temp_dir,
+            largest,
+            group: None,
+            carries: false,
+            skipped: None,
+        }
     }
 
     pub(crate) fn carrying(self) -> Self {
@@ -164,9 +176,14 @@ impl Scan {
     }
 
     /// Sets how many ids it keeps in memory, 900,000 by default, at 40 to 70 bytes each. A larger
-    /// group's ids go to unnamed files in [`std::env::temp_dir`].
+    /// group's ids go to unnamed files in [`Scan::temp_dir`].
     pub fn max_ids(self, max_ids: usize) -> Self {
         Self { max_ids, ..self }
+    }
+
+    /// Sets where those files go. The default is [`std::env::temp_dir`].
+    pub fn temp_dir(self, temp_dir: PathBuf) -> Self {
+        Self { temp_dir, ..self }
     }
 
     /// Leaves out [unreadable records](Reason::is_unreadable_record), such as a thief may have
@@ -206,7 +223,8 @@ impl Scan {
             timeout: self.client.timeout_micros(),
         };
         let (key, map) = (access.key.clone(), self.client.map());
-        let lister = Lister { key, map, pass, after: *after, max_ids: self.max_ids };
+        let (max_ids, temp_dir) = (self.max_ids, self.temp_dir.clone());
+        let lister = Lister { key, map, pass, after: *after, max_ids, temp_dir };
         Ok(Group {
             lister: Some(lister.spawn()?),
             slots: SlotSet::from_fn(|_| false),

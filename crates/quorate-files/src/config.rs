@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 
-use crate::{Cause, Error, disk};
+use crate::{Cause, Error, disk, holds_secret, without_data};
 
-/// Reads a TOML file. A mistake is reported with its line, and the line's text is never quoted.
+/// Reads a TOML file. A mistake is reported with its line, and no value is quoted.
 ///
 /// An unknown key is always an error. Give `T` `#[serde(deny_unknown_fields)]` so that the error
 /// also has the line and the keys that are allowed.
@@ -15,6 +15,11 @@ pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     if text.trim_start().starts_with("quorate-") && !text.contains('=') {
         return Err(Cause::Toml("this is a key or map file, but TOML is needed".into()).at(path));
     }
+    // Any setting may end up in a message or a log, so none may be a secret.
+    let is_pasted = |line: &str| !line.trim_start().starts_with('#') && holds_secret(line);
+    if let Some(index) = text.lines().position(is_pasted) {
+        return Err(Error { line: Some(index + 1), ..Cause::SecretAsPath.at(path) });
+    }
     let mut unknown = None;
     let value = toml::Deserializer::parse(&text)
         .and_then(|table| serde_ignored::deserialize(table, |key| unknown = Some(key.to_string())))
@@ -22,7 +27,7 @@ pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
             let before = error.span().and_then(|span| text.get(..span.start));
             Error {
                 line: before.map(|before| before.matches('\n').count() + 1),
-                ..Cause::Toml(error.message().to_owned()).at(path)
+                ..Cause::Toml(without_data(error.message())).at(path)
             }
         })?;
     match unknown {

@@ -10,6 +10,7 @@ use std::path::Path;
 use tempfile::{NamedTempFile, TempPath};
 use zeroize::Zeroizing;
 
+use crate::secrets::has_marker;
 use crate::{Cause, Error};
 
 pub(crate) const MAX_FILE: u64 = 16 << 20;
@@ -32,12 +33,26 @@ pub fn read_text(path: &Path) -> Result<Zeroizing<String>, Error> {
 /// Creates or replaces `path` atomically and durably. Anyone may read it.
 ///
 /// It refuses all but a regular file, since the rename would destroy a device such as `/dev/null`,
-/// or a link such as `/dev/stdout`.
+/// or a link such as `/dev/stdout`. It refuses a secret file too.
 pub fn replace(path: &Path, contents: &[u8]) -> Result<(), Error> {
+    replace_with_mode(path, contents, 0o644)
+}
+
+pub(crate) fn replace_with_mode(path: &Path, contents: &[u8], mode: u32) -> Result<(), Error> {
     if path.symlink_metadata().is_ok_and(|found| !found.is_file()) {
         return Err(Cause::NotRegular.at(path));
     }
-    write(path, || staged(path, contents, 0o644)?.persist(path).map_err(Into::into))
+    spare_secret(path)?;
+    write(path, || staged(path, contents, mode)?.persist(path).map_err(Into::into))
+}
+
+/// Fails if `path` is a secret file, which a mistaken path must not cost its owner.
+pub fn spare_secret(path: &Path) -> Result<(), Error> {
+    let mut start = Zeroizing::new(Vec::with_capacity(1024));
+    let is_secret = path.is_file()
+        && File::open(path).and_then(|file| file.take(512).read_to_end(&mut start)).is_ok()
+        && start.utf8_chunks().any(|chunk| has_marker(chunk.valid()));
+    if is_secret { Err(Cause::Exists.at(path)) } else { Ok(()) }
 }
 
 /// Creates `path` atomically and durably, for its owner alone. Fails if it exists.

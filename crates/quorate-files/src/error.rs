@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 use quorate_protocol::map::MapError;
 
+use crate::holds_secret;
+
 /// A file that could not be read or written, and why. It never quotes a secret.
 #[derive(Debug, thiserror::Error)]
 #[error("{}{}: {cause}", path.display(), line.map(|n| format!(":{n}")).unwrap_or_default())]
@@ -33,6 +35,9 @@ pub enum Cause {
     /// A secret file is in the way.
     #[error("the file exists, and a secret is never overwritten; choose another path")]
     Exists,
+    /// A secret's text stands where its path belongs.
+    #[error("this is a secret's text; give the path of the file that holds the key, not the key")]
+    SecretAsPath,
     /// Something that a rename would destroy is in the way.
     #[error("this is a link or otherwise not a regular file, so it is not replaced")]
     NotRegular,
@@ -72,6 +77,9 @@ pub enum Cause {
 
 impl Cause {
     pub(crate) fn at(self, path: &Path) -> Error {
+        if holds_secret(&path.to_string_lossy()) && path.symlink_metadata().is_err() {
+            return Error { path: "(not shown)".into(), line: None, cause: Self::SecretAsPath };
+        }
         Error { path: path.to_owned(), line: None, cause: self }
     }
 }

@@ -8,6 +8,7 @@ mod disk;
 mod error;
 mod line;
 mod lock;
+mod secrets;
 
 use std::path::Path;
 
@@ -17,10 +18,13 @@ use quorate_protocol::map::Map;
 use zeroize::Zeroizing;
 
 pub use config::{load_toml, relative_to};
-pub use disk::{append, create_dir, create_private, read_text, remove, rename_new, replace};
+pub use disk::{
+    append, create_dir, create_private, read_text, remove, rename_new, replace, spare_secret,
+};
 pub use error::{Cause, Error};
 use line::Secrecy;
 pub use lock::Lock;
+pub use secrets::{holds_secret, is_word, without_data};
 
 /// The kind of a server's key file.
 pub const NODE_KEY: &str = "node-key";
@@ -57,7 +61,12 @@ pub fn write_public(path: &Path, kind: &str, payload: &impl BorshSerialize) -> R
     replace(path, line::encode(Secrecy::Public, kind, payload).as_bytes())
 }
 
-/// Reads what [`write_public`] wrote.
+/// Like [`write_public`], but only the file's owner can read it.
+pub fn write_unshared(path: &Path, kind: &str, payload: &impl BorshSerialize) -> Result<(), Error> {
+    disk::replace_with_mode(path, line::encode(Secrecy::Public, kind, payload).as_bytes(), 0o600)
+}
+
+/// Reads what [`write_public`] or [`write_unshared`] wrote.
 pub fn read_public<T: BorshDeserialize>(path: &Path, kind: &str) -> Result<T, Error> {
     line::decode(Secrecy::Public, kind, &disk::read_text(path)?).map_err(|cause| cause.at(path))
 }

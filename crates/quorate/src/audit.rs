@@ -1,14 +1,15 @@
 //! `audit`: challenges replicas with their own votes, and writes a proof against any that lied.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use quorate_client::admin::{Admin, Problem};
 use quorate_client::keys::Access;
 use quorate_client::{Certificate, ClientConfig, read_certificate_log};
 use quorate_protocol::audit::{Challenge, Finding, MAX_CHALLENGES, weigh};
+use quorate_protocol::crypto::encode;
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use serde::Serialize;
 
@@ -57,7 +58,8 @@ impl Args {
 
         let namespace = access.credential.holder().namespace;
         let (mut cases, mut skipped) = (BTreeMap::<NodeId, Vec<Case>>::new(), logged.unreadable);
-        for certificate in &logged.certificates {
+        let mut seen = HashSet::new();
+        for certificate in logged.certificates.iter().filter(|&each| seen.insert(encode(each))) {
             // A damaged certificate must not make its voters look bad.
             let is_usable = |map: &&Map| {
                 certificate.key.namespace == namespace && certificate.verify(map).is_ok()
@@ -71,6 +73,10 @@ impl Args {
                 cases.entry(vote.node).or_default().push(case);
             }
         }
+        ensure!(
+            skipped == 0 || !cases.is_empty(),
+            "nothing was audited: the log is damaged, or of another namespace or cluster"
+        );
         if skipped > 0 {
             note(format_args!(
                 "skipped {}: damaged, or of another namespace or cluster",
@@ -83,7 +89,15 @@ impl Args {
             |(node, cases): (NodeId, Vec<Case>)| self.examine(&mut admin, timeout, node, &cases);
         let tallies = cases.into_iter().map(examine).collect::<anyhow::Result<Vec<Tally>>>()?;
         if global.json { say(serde_json::to_string(&tallies)?) } else { say(render(&tallies)) }?;
-        Ok(if tallies.iter().any(|tally| tally.proof.is_some()) { Exit::No } else { Exit::Success })
+        if tallies.iter().any(|tally| tally.proof.is_some()) {
+            return Ok(Exit::No);
+        }
+        let has_answered = |tally: &Tally| tally.kept + tally.excused + tally.invalid > 0;
+        if !tallies.is_empty() && !tallies.iter().any(has_answered) {
+            note("error: nothing was audited, since no server answered");
+            return Ok(Exit::Unavailable);
+        }
+        Ok(Exit::Success)
     }
 
     fn examine(

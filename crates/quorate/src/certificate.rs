@@ -102,9 +102,7 @@ pub(crate) fn map_in_history(enclosed: SignedMap, trusted: &Map) -> Result<Map, 
 
 /// Returns the map under which `certificate` is valid.
 fn verify(certificate: &Certificate, enclosed: SignedMap, trusted: &Map) -> anyhow::Result<Map> {
-    let is_trusted =
-        trusted.epoch() == certificate.epoch && trusted.cluster == enclosed.body.cluster;
-    let map = if is_trusted { trusted.clone() } else { map_in_history(enclosed, trusted)? };
+    let map = map_in_history(enclosed, trusted)?;
     certificate.verify(&map)?;
     Ok(map)
 }

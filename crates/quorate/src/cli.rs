@@ -11,7 +11,7 @@ use crate::exit::Exit;
 use crate::logging::{self, ServiceLog};
 use crate::operator::{commands, overrides};
 use crate::output::note;
-use crate::{audit, bulk, certificate, data, dev, keygen, namespace, status};
+use crate::{arguments, audit, bulk, certificate, data, dev, keygen, namespace, status};
 
 /// A key-value store that stays correct and private when servers lie.
 #[derive(Debug, Parser)]
@@ -85,7 +85,7 @@ enum Command {
 
 /// Runs the command that the process's arguments name.
 pub fn main() -> ExitCode {
-    let Cli { global, command } = Cli::parse();
+    let Cli { global, command } = arguments::parse();
     let mut log = None;
     let outcome = start_logging(&command, &global).and_then(|started| {
         log = started;

@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -12,10 +12,10 @@ use clap::ArgGroup;
 use quorate_client::{Certificate, Client, MAX_VALUE};
 use serde_json::{Value, json};
 
-use crate::certificate;
 use crate::cli::Global;
 use crate::exit::Exit;
 use crate::output::{note, say};
+use crate::{certificate, names};
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
@@ -29,6 +29,7 @@ pub(crate) enum Command {
     },
     /// Write a value
     #[command(group = ArgGroup::new("new").required(true).args(["value", "file"]))]
+    #[command(override_usage = "quorate put [OPTIONS] <KEY> <VALUE|--file <PATH>>")]
     Put {
         #[command(flatten)]
         target: Target,
@@ -39,6 +40,8 @@ pub(crate) enum Command {
     Del(Target),
     /// Write or delete only if the key holds what you expect. Exits with 1 if it does not
     #[command(group = ArgGroup::new("new").required(true).args(["value", "file", "delete"]))]
+    #[command(override_usage = "quorate cas [OPTIONS] <KEY> <VALUE|--file <PATH>|--delete> \
+        <--expect <VALUE>|--expect-file <PATH>|--expect-absent>")]
     Cas {
         #[command(flatten)]
         target: Target,
@@ -89,23 +92,25 @@ impl Command {
     pub(crate) fn run(self, global: &Global) -> anyhow::Result<Exit> {
         let client = Client::open(global.config()?)?;
         let (target, certificate) = match self {
-            Self::Get { key, raw } => return show(client.get(key.as_bytes()).wait()?, raw, global),
+            Self::Get { key, raw } => {
+                return show(client.get(names::parse(&key)).wait()?, raw, global);
+            }
             Self::Put { target, new } => {
-                let value = bytes(new.value, new.file)?.context("a value is needed")?;
-                let certificate = client.put(target.key.as_bytes(), value).wait()?;
+                let value = bytes(new.value, new.file, "--file")?.context("a value is needed")?;
+                let certificate = client.put(names::parse(&target.key), value).wait()?;
                 (target, certificate)
             }
             Self::Del(target) => {
-                let certificate = client.delete(target.key.as_bytes()).wait()?;
+                let certificate = client.delete(names::parse(&target.key)).wait()?;
                 (target, certificate)
             }
             Self::Cas { target, new, expected, delete: _ } => {
                 let files = [&new.file, &expected.expect_file];
                 let both_piped = files.iter().all(|file| file.as_deref().is_some_and(is_stdin));
                 ensure!(!both_piped, "only one value can come from standard input");
-                let old = bytes(expected.expect, expected.expect_file)?;
-                let new = bytes(new.value, new.file)?;
-                let key = target.key.as_bytes();
+                let old = bytes(expected.expect, expected.expect_file, "--expect-file")?;
+                let new = bytes(new.value, new.file, "--file")?;
+                let key = names::parse(&target.key);
                 let updated =
                     client.compare_and_swap(key, old.as_deref(), new.as_deref()).wait()?;
                 match updated.certificate {
@@ -182,7 +187,11 @@ fn is_stdin(path: &Path) -> bool {
     path == "-"
 }
 
-fn bytes(argument: Option<OsString>, file: Option<PathBuf>) -> anyhow::Result<Option<Vec<u8>>> {
+fn bytes(
+    argument: Option<OsString>,
+    file: Option<PathBuf>,
+    option: &str,
+) -> anyhow::Result<Option<Vec<u8>>> {
     let Some(path) = file else { return Ok(argument.map(OsString::into_vec)) };
     let read = || {
         let source: Box<dyn Read> =
@@ -192,7 +201,8 @@ fn bytes(argument: Option<OsString>, file: Option<PathBuf>) -> anyhow::Result<Op
         ensure!(value.len() <= MAX_VALUE, "the value is over the limit of {MAX_VALUE} bytes");
         Ok(Some(value))
     };
-    read().with_context(|| path.display().to_string())
+    // What stands in the path's place may be the value itself.
+    read().with_context(|| format!("can't take the value from the path given to {option}"))
 }
 
 #[cfg(test)]

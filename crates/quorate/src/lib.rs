@@ -4,6 +4,7 @@ pub mod cli;
 pub mod dev;
 pub mod operator;
 
+mod arguments;
 mod audit;
 mod bulk;
 mod certificate;
@@ -13,6 +14,7 @@ mod holders;
 mod keygen;
 mod lock;
 mod logging;
+mod names;
 mod namespace;
 mod output;
 mod rotate;

@@ -3,6 +3,10 @@
 #[allow(dead_code)]
 #[path = "../../quorate-client/tests/support/cluster.rs"]
 mod cluster;
+#[path = "bulk/pipes.rs"]
+mod pipes;
+#[path = "bulk/resuming.rs"]
+mod resuming;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -19,10 +23,15 @@ use quorate_protocol::map::GroupId;
 
 type Contents = BTreeMap<Vec<u8>, Vec<u8>>;
 
-fn quorate(cluster: &TestCluster, directory: &Path, arguments: &str) -> Output {
+fn command(cluster: &TestCluster, directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_quorate"));
     command.current_dir(directory).arg("--config").arg(cluster.config());
-    command.args(arguments.split(' ')).output().unwrap()
+    command.args(arguments.split(' '));
+    command
+}
+
+fn quorate(cluster: &TestCluster, directory: &Path, arguments: &str) -> Output {
+    command(cluster, directory, arguments).output().unwrap()
 }
 
 #[track_caller]
@@ -85,7 +94,7 @@ fn list_prints_names_as_text() {
         lines.sort();
         lines
     };
-    assert_eq!(sorted("list --prefix odd"), ["odd é", r"odd\n\x1b\\\xff"]);
+    assert_eq!(sorted("list --prefix odd"), ["odd é", "quorate-escaped:odd%0A%1B%5C%FF"]);
     assert_eq!(
         sorted("list --prefix odd --json"),
         [r#"{"key":"odd é"}"#, r#"{"key_base64":"b2RkChtc/w=="}"#]
@@ -176,7 +185,7 @@ fn import_takes_files_as_people_save_them_and_resumes_after_a_mistake() {
     };
     let long = format!(r#"{{"key":"k","value":"{}"}}"#, "x".repeat(MAX_VALUE + 1));
     for (line, cause) in [
-        (r#"{"key":"k","value":5}"#, "invalid type: integer `5`, expected a string, at column 20"),
+        (r#"{"key":"k","value":5}"#, "invalid type: integer, expected a string, at column 20"),
         (r#"{"key":"k","vaule":""}"#, "unknown field `vaule`"),
         (r#"{"key":"k"}"#, "expected exactly one of `value` and `value_base64`"),
         (r#"{"key_base64":"!","value":""}"#, "`key_base64` is not base64"),

@@ -12,15 +12,15 @@ use std::time::{Duration, Instant};
 use age::secrecy::ExposeSecret;
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_client::{Client, Entry, ScanPosition};
+use quorate_client::{Client, Entry};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
-use super::checkpoint::Checkpoint;
+use super::checkpoint::{Checkpoint, now};
 use super::lines::MAX_LINE;
-use super::source::Reading;
-use super::{Progress, lines, report};
+use super::source::{Reading, Tally, date};
+use super::{Progress, lines};
 use crate::output::note;
 
 pub(super) const FORMAT: u32 = 1;
@@ -37,6 +37,8 @@ pub(super) struct Manifest {
     pub(super) keys: u64,
     /// The SHA-256 of each part's file.
     pub(super) parts: Vec<String>,
+    /// Each key was read between these two times. The first release did not record them.
+    pub(super) period: Option<(String, String)>,
 }
 
 pub(super) fn part_path(directory: &Path, index: usize) -> PathBuf {
@@ -57,9 +59,8 @@ pub(super) fn read_file(path: &Path) -> Result<Vec<u8>> {
 
 /// The one key in a file of age's, which may have comments too.
 pub(super) fn read_key_line(path: &Path) -> Result<String> {
-    // An error would quote the path, and so log the secret.
-    let is_key = ["AGE-SECRET-KEY-", "age1"].iter().any(|k| path.to_string_lossy().starts_with(k));
-    ensure!(!is_key || path.exists(), "give the path of a file that holds the key, not the key");
+    let is_key = path.to_string_lossy().starts_with("age1") && !path.exists();
+    ensure!(!is_key, "give the path of a file that holds the key, not the key");
     let text = quorate_files::read_text(path)?;
     let lines = text.lines().map(str::trim);
     let keys: Vec<&str> = lines.filter(|line| !line.is_empty() && !line.starts_with('#')).collect();
@@ -102,8 +103,7 @@ pub(crate) struct Backup {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct State {
     recipient: String,
-    position: ScanPosition,
-    keys: u64,
+    tally: Tally,
     parts: Vec<String>,
 }
 
@@ -120,26 +120,16 @@ impl Backup {
         lock.try_lock().with_context(|| format!("another backup is writing {directory:?}"))?;
         let mut checkpoint =
             Checkpoint::new(directory.join("checkpoint"), "backup-checkpoint", client);
-        let mut state = match checkpoint.load()? {
-            Some(state) => state,
-            None => {
-                let empty = directory.read_dir()?.next().is_none();
-                ensure!(empty, "{directory:?} is not empty, and a backup never overwrites");
-                State { recipient: key.clone(), ..State::default() }
-            }
-        };
-        ensure!(state.recipient == key, "the backup in {directory:?} was begun with another key");
-        checkpoint.save(&state)?;
+        let mut state = resume(directory, &mut checkpoint, key)?;
 
-        let (mut scan, progress) =
-            (self.reading.start(client, state.position.clone()), Progress::new());
-        let (mut ended, mut keys) = (None, state.keys);
-        let mut save = |(part, position, keys): (Vec<u8>, ScanPosition, u64)| {
+        let mut source = self.reading.start(client, state.tally.clone(), directory)?;
+        let (mut ended, progress) = (None, Progress::new());
+        let mut save = |(part, tally): (Vec<u8>, Tally)| {
             if !part.is_empty() {
                 let path = part_path(directory, state.parts.len());
                 state.parts.push(write_encrypted(&path, &recipient, &part)?);
             }
-            (state.position, state.keys) = (position, keys);
+            state.tally = tally;
             checkpoint.save(&state)
         };
         // Each part is encrypted and written while the next is read.
@@ -149,16 +139,15 @@ impl Backup {
             while ended.is_none() {
                 let (mut part, begun) = (Vec::with_capacity(PART_BYTES + MAX_LINE), Instant::now());
                 while ended.is_none() && part.len() < PART_BYTES && begun.elapsed() < PART_TIME {
-                    match scan.next() {
+                    match source.next() {
                         Ok(Some(Entry { name, value })) => {
                             part.extend(lines::encode(name, Some(value)));
-                            progress.update(keys, || scan.position().progress());
-                            keys += 1;
+                            progress.update(source.keys(), || source.tally().position.progress());
                         }
                         other => ended = Some(other),
                     }
                 }
-                if writer.send((part, scan.position(), keys)).is_err() {
+                if writer.send((part, source.tally())).is_err() {
                     break;
                 }
             }
@@ -168,11 +157,44 @@ impl Backup {
         drop(progress);
         ended.transpose().context("the backup is incomplete; run the command again to go on")?;
 
-        let manifest = Manifest { format: FORMAT, keys: state.keys, parts: state.parts };
+        let State { tally, parts, .. } = state;
+        let period = Some((date(tally.began), date(now())));
+        let manifest = Manifest { format: FORMAT, keys: tally.keys, parts, period };
         write_encrypted(&directory.join(MANIFEST), &recipient, &serde_json::to_vec(&manifest)?)?;
         checkpoint.remove()?;
-        report(json, keys, format_args!("Backed up {keys} keys to {directory:?}."))
+        source.report(json, "Backed up", directory)
     }
+}
+
+/// What earlier runs have written, if all of it is still there. Otherwise it starts anew.
+fn resume(directory: &Path, checkpoint: &mut Checkpoint, recipient: String) -> Result<State> {
+    let entries = directory.read_dir()?.map(|entry| Ok(entry?.file_name()));
+    let names = entries.collect::<Result<Vec<_>>>()?;
+    // The directory may be the root of a new file system.
+    let is_empty = names.iter().all(|name| name == "lost+found");
+    let is_unfinished = checkpoint.exists() && !names.iter().any(|name| name == MANIFEST);
+    ensure!(is_empty || is_unfinished, "{directory:?} is not empty, and a backup never overwrites");
+
+    if let Some(state) = checkpoint.load::<State>()? {
+        ensure!(
+            state.recipient == recipient,
+            "the backup in {directory:?} was begun with another key"
+        );
+        let damaged = state.parts.iter().enumerate().find_map(|(index, expected)| {
+            let path = part_path(directory, index);
+            (!read_file(&path).is_ok_and(|part| hash(&part) == *expected)).then_some(path)
+        });
+        let Some(path) = damaged else { return Ok(state) };
+        note(format_args!("{path:?} is missing or has changed, so the backup starts anew."));
+    }
+    let state = State { recipient, ..State::default() };
+    checkpoint.save(&state)?;
+    let is_part = |name: &&str| name.starts_with("part-") && name.ends_with(".age");
+    for name in names.iter().filter_map(|name| name.to_str()).filter(is_part) {
+        let path = directory.join(name);
+        quorate_files::remove(&path).with_context(|| format!("can't remove {path:?}"))?;
+    }
+    Ok(state)
 }
 
 /// Returns the file's hash.

@@ -1,71 +1,25 @@
-//! `quorate list` and `quorate export`.
+//! `quorate export`.
 
-use std::ffi::OsString;
-use std::fs::{File, OpenOptions};
-use std::io::{BufWriter, Seek, SeekFrom, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs::{File, Metadata};
+use std::io::{self, BufWriter, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_client::{Client, Entry, ScanPosition};
+use quorate_client::Client;
 
 use super::checkpoint::Checkpoint;
-use super::source::{Reading, Source};
-use super::{Progress, lines, report};
-
-/// Print the name of every key, in no useful order
-#[derive(Debug, clap::Args)]
-pub(crate) struct List {
-    /// Print only names that start with this. Servers don't know names, so every key is still read
-    #[arg(long, default_value = "", hide_default_value = true)]
-    prefix: OsString,
-    #[command(flatten)]
-    reading: Reading,
-}
-
-impl List {
-    pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
-        let scan = self.reading.start(client, ScanPosition::default());
-        print(scan, |Entry { name, .. }| match name.starts_with(self.prefix.as_encoded_bytes()) {
-            false => Vec::new(),
-            true if json => lines::encode(name, None),
-            true => escaped_line(&name),
-        })
-    }
-}
-
-/// Escapes backslashes, control characters and bytes that are not UTF-8.
-fn escaped_line(name: &[u8]) -> Vec<u8> {
-    let mut line = Vec::with_capacity(name.len() + 1);
-    for chunk in name.utf8_chunks() {
-        for character in chunk.valid().chars() {
-            let mut buffer = [0; 4];
-            let bytes = character.encode_utf8(&mut buffer).as_bytes();
-            if character.is_control() || character == '\\' {
-                line.extend(bytes.escape_ascii());
-            } else {
-                line.extend(bytes);
-            }
-        }
-        line.extend(chunk.invalid().escape_ascii());
-    }
-    line.push(b'\n');
-    line
-}
-
-fn print(mut scan: Source, format: impl Fn(Entry) -> Vec<u8>) -> Result<()> {
-    let mut output = BufWriter::new(std::io::stdout().lock());
-    while let Some(entry) = scan.next()? {
-        output.write_all(&format(entry))?;
-    }
-    Ok(output.flush()?)
-}
+use super::partial::{Extent, Partial, is_same_file};
+use super::source::{Reading, Source, Tally};
+use super::{Progress, lines};
+use crate::output::note;
 
 /// Write every key and value as unencrypted JSON Lines. Run it again to resume
 #[derive(Debug, clap::Args)]
 pub(crate) struct Export {
-    /// The file to create, or - for standard output
+    /// The file to create, a pipe, or - for standard output
     file: PathBuf,
     #[command(flatten)]
     reading: Reading,
@@ -73,77 +27,100 @@ pub(crate) struct Export {
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct State {
-    position: ScanPosition,
-    /// The durable length of the partial file.
-    length: u64,
-    keys: u64,
+    tally: Tally,
+    written: Extent,
 }
 
 impl Export {
-    pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
-        let Self { file, reading } = self;
-        if file == Path::new("-") {
-            let scan = reading.start(client, ScanPosition::default());
-            return print(scan, |entry| lines::encode(entry.name, Some(entry.value)));
+    pub(super) fn run(self, open: impl FnOnce() -> Result<Client>, json: bool) -> Result<()> {
+        let file = &self.file;
+        let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        let (found, own) = (file.metadata().ok(), stdout.metadata()?);
+        if file == "-" || found.as_ref().is_some_and(|found| is_same_file(found, &own)) {
+            self.write_stream(open, stdout).map(drop)
+        } else if found.as_ref().is_some_and(is_own_stream) {
+            let opened = File::options().write(true).open(file);
+            let stream = opened.with_context(|| format!("can't open {file:?}"))?;
+            ensure!(is_own_stream(&stream.metadata()?), "{file:?} changed as it was opened");
+            self.write_stream(open, stream)?.report(json, "Exported", file)
+        } else {
+            self.write_file(&open()?, json)
         }
-        ensure_absent(&file)?;
-        let partial = file.with_added_extension("partial");
+    }
+
+    /// Whoever reads the stream may not see the exit code, so a failure is written there too.
+    fn write_stream(&self, open: impl FnOnce() -> Result<Client>, stream: File) -> Result<Source> {
+        let (mut output, mut written) = (BufWriter::new(stream), 0);
+        let copy = || {
+            let mut source =
+                self.reading.start(&open()?, Tally::default(), &std::env::temp_dir())?;
+            while let Some(entry) = source.next()? {
+                output.write_all(&lines::export_entry(written, entry))?;
+                written += 1;
+            }
+            anyhow::Ok(source)
+        };
+        let copied = copy();
+        let end = if copied.is_ok() { lines::export_end } else { lines::export_failure };
+        let ended = output.write_all(end(written).as_bytes()).and_then(|()| output.flush());
+        let source = copied?;
+        ended?;
+        Ok(source)
+    }
+
+    fn write_file(&self, client: &Client, json: bool) -> Result<()> {
+        let file = &self.file;
+        ensure_absent(file)?;
+        let path = file.with_added_extension("partial");
         let checkpoint = file.with_added_extension("checkpoint");
         let mut checkpoint = Checkpoint::new(checkpoint, "export-checkpoint", client);
-        let saved = checkpoint.load()?;
-        if saved.is_none() {
+        if !checkpoint.exists() {
             // The checkpoint comes first, so a partial file without one is somebody else's.
-            ensure_absent(&partial)?;
+            ensure_absent(&path)?;
             checkpoint.save(&State::default()).with_context(|| format!("can't create {file:?}"))?;
         }
-        let State { position, length, mut keys } = saved.unwrap_or_default();
-        let mut output = BufWriter::new(reopen(&partial, length)?);
+        let State { mut tally, written } = checkpoint.load()?.unwrap_or_default();
+        let mut partial = Partial::open(&path)?;
+        let unwritable = || format!("can't write {path:?}");
+        if !partial.go_back_to(client, &written).with_context(unwritable)? {
+            note(format_args!("{path:?} has changed, so the export starts anew."));
+            tally = Tally::default();
+        }
 
-        let (mut scan, progress) = (reading.start(client, position), Progress::new());
-        let unwritable = || format!("can't write {partial:?}");
+        let directory = std::path::absolute(file)?.with_file_name("");
+        let (mut source, progress) =
+            (self.reading.start(client, tally, &directory)?, Progress::new());
         let ended = loop {
-            let Entry { name, value } = match scan.next() {
+            let earlier = source.keys();
+            let entry = match source.next() {
                 Ok(Some(entry)) => entry,
                 ended => break ended,
             };
-            output.write_all(&lines::encode(name, Some(value))).with_context(unwritable)?;
-            progress.update(keys, || scan.position().progress());
-            keys += 1;
+            partial.write(&lines::export_entry(earlier, entry)).with_context(unwritable)?;
+            progress.update(earlier, || source.tally().position.progress());
             if checkpoint.is_due() {
-                let length = sync(&mut output).with_context(unwritable)?;
-                checkpoint.save(&State { position: scan.position(), length, keys })?;
+                let written = partial.sync(client).with_context(unwritable)?;
+                checkpoint.save(&State { tally: source.tally(), written })?;
             }
         };
-        let length = sync(&mut output).with_context(unwritable)?;
-        checkpoint.save(&State { position: scan.position(), length, keys })?;
+        let written = partial.sync(client).with_context(unwritable)?;
+        checkpoint.save(&State { tally: source.tally(), written })?;
         ended.context("the export is incomplete; run the command again to go on")?;
         drop(progress);
-        quorate_files::rename_new(&partial, &file)
-            .with_context(|| format!("can't create {file:?}"))?;
+        partial.write(lines::export_end(source.keys()).as_bytes()).with_context(unwritable)?;
+        partial.finish(file).with_context(|| format!("can't create {file:?}"))?;
         checkpoint.remove()?;
-        report(json, keys, format_args!("Exported {keys} keys to {file:?}."))
+        source.report(json, "Exported", file)
     }
+}
+
+/// Whether it is a pipe or a device that no other user can have put there to receive the plaintext.
+fn is_own_stream(found: &Metadata) -> bool {
+    let is_stream = found.file_type().is_fifo() || found.file_type().is_char_device();
+    is_stream && [0, rustix::process::geteuid().as_raw()].contains(&found.uid())
 }
 
 fn ensure_absent(path: &Path) -> Result<()> {
     ensure!(path.symlink_metadata().is_err(), "{path:?} exists, and an export never overwrites");
     Ok(())
-}
-
-/// Opens the partial file, and drops what the last checkpoint does not cover.
-fn reopen(path: &Path, length: u64) -> Result<File> {
-    let opened = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path);
-    let mut file = opened.with_context(|| format!("can't open {path:?}"))?;
-    file.try_lock().with_context(|| format!("another export is writing {path:?}"))?;
-    let whole = file.metadata()?.len() >= length;
-    ensure!(whole, "{path:?} is shorter than its checkpoint says; delete both to start anew");
-    file.set_len(length)?;
-    file.seek(SeekFrom::End(0))?;
-    Ok(file)
-}
-
-fn sync(output: &mut BufWriter<File>) -> std::io::Result<u64> {
-    output.flush()?;
-    output.get_ref().sync_data()?;
-    output.stream_position()
 }

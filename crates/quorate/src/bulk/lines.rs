@@ -1,9 +1,12 @@
 //! JSON Lines: one object a line, with `key` and `value`. Bytes that are not UTF-8 go in
 //! `key_base64` or `value_base64` instead.
+//!
+//! An export marks its first and last entries, so that one which was cut short can be told from a
+//! file that somebody wrote. The marks are fields, so every line of a whole export is an entry.
 
 use std::io::{BufRead, Read};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use quorate_client::{Entry, MAX_NAME, MAX_VALUE, Reason};
 use serde::{Deserialize, Serialize};
@@ -11,7 +14,10 @@ use serde::{Deserialize, Serialize};
 /// Room for the longest name and value, with every byte escaped.
 pub(super) const MAX_LINE: usize = 8 << 20;
 
-#[derive(Serialize, Deserialize)]
+const INCOMPLETE: &str = "this export failed or was cut short; make a new one. To import a part of \
+    an export on purpose, remove `export_start` from its first line";
+
+#[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Line {
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -22,6 +28,12 @@ struct Line {
     value: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     value_base64: Option<String>,
+    #[serde(default, skip_serializing)]
+    export_start: bool,
+    #[serde(default, skip_serializing)]
+    export_end: bool,
+    #[serde(default, skip_serializing)]
+    export_failed: bool,
 }
 
 /// One line, with its newline. Without a value, it has the key only.
@@ -32,42 +44,115 @@ pub(super) fn encode(name: Vec<u8>, value: Option<Vec<u8>>) -> Vec<u8> {
     };
     let ((key, key_base64), (value, value_base64)) =
         (field(name), value.map_or((None, None), field));
-    let line = Line { key, key_base64, value, value_base64 };
+    let line = Line { key, key_base64, value, value_base64, ..Line::default() };
     let mut bytes = serde_json::to_vec(&line).expect("strings always serialize");
     bytes.push(b'\n');
     bytes
 }
 
-/// Parses a line, which may be blank.
-pub(super) fn decode(line: &[u8]) -> Result<Option<Entry>> {
+/// What an export writes for an entry that follows `earlier` others. It leaves the line open, since
+/// this one may be the last.
+pub(super) fn export_entry(earlier: u64, Entry { name, value }: Entry) -> Vec<u8> {
+    let line = encode(name, Some(value));
+    let open = line.strip_suffix(b"}\n").expect("a line is an object");
+    match earlier {
+        0 => [open, br#","export_start":true"#].concat(),
+        _ => [b"}\n", open].concat(),
+    }
+}
+
+/// What follows the last of an export's `entries`.
+pub(super) fn export_end(entries: u64) -> &'static str {
+    if entries == 0 { "" } else { ",\"export_end\":true}\n" }
+}
+
+/// What follows the `entries` of an export that has failed.
+pub(super) fn export_failure(entries: u64) -> &'static str {
+    if entries == 0 { "{\"export_failed\":true}\n" } else { "}\n{\"export_failed\":true}\n" }
+}
+
+/// Decodes a file's lines, and notices an export that is not whole. Exports may have been joined,
+/// and their lines sorted.
+#[derive(Default)]
+pub(super) struct Decoder {
+    starts: u64,
+    ends: u64,
+    has_failed: bool,
+}
+
+impl Decoder {
+    /// Parses a line, which may be blank. No error quotes a name or a value.
+    pub(super) fn decode(&mut self, bytes: &[u8]) -> Result<Option<Entry>> {
+        let is_torn = self.starts > self.ends && !bytes.ends_with(b"\n");
+        let parsed =
+            parse(bytes).map_err(|error| if is_torn { anyhow!(INCOMPLETE) } else { error });
+        let Some(line) = parsed? else { return Ok(None) };
+        self.note_marks(&line);
+        ensure!(!line.export_failed, INCOMPLETE);
+        let name = decode_field("key", line.key, line.key_base64)?;
+        let value = decode_field("value", line.value, line.value_base64)?;
+        ensure!(name.len() <= MAX_NAME, Reason::NameTooLong(name.len()));
+        ensure!(value.len() <= MAX_VALUE, Reason::ValueTooLong(value.len()));
+        Ok(Some(Entry { name, value }))
+    }
+
+    /// Takes only a line's marks, which is much faster than decoding it.
+    pub(super) fn skim(&mut self, bytes: &[u8]) {
+        if str::from_utf8(bytes).is_ok_and(|text| text.contains("\"export_"))
+            && let Ok(Some(line)) = parse(bytes)
+        {
+            self.note_marks(&line);
+        }
+    }
+
+    fn note_marks(&mut self, line: &Line) {
+        self.starts += u64::from(line.export_start);
+        self.ends += u64::from(line.export_end);
+        self.has_failed |= line.export_failed;
+    }
+
+    /// Call it after the last line.
+    pub(super) fn finish(&self) -> Result<()> {
+        ensure!(self.starts <= self.ends && !self.has_failed, INCOMPLETE);
+        Ok(())
+    }
+}
+
+fn parse(line: &[u8]) -> Result<Option<Line>> {
     ensure!(line.len() <= MAX_LINE, "the line is longer than {} MiB", MAX_LINE >> 20);
     let line = str::from_utf8(line).map_err(|_| anyhow!("the line is not UTF-8 text"))?;
     let line = line.trim_start_matches('\u{feff}').trim_ascii_end();
-    if line.is_empty() {
-        return Ok(None);
+    match line.trim_ascii_start().chars().next() {
+        None => return Ok(None),
+        Some('{') => {}
+        Some('[') => bail!(
+            "expected a JSON object on each line, and this is an array; `jq -c '.[]'` converts it"
+        ),
+        Some(_) => {
+            bail!(r#"expected a JSON object on each line, such as {{"key":"k","value":"v"}}"#)
+        }
     }
-    ensure!(
-        line.trim_ascii_start().starts_with('{'),
-        r#"expected a JSON object on each line, such as {{"key":"k","value":"v"}}"#
-    );
-    let line: Line = serde_json::from_str(line).map_err(|error| {
+    serde_json::from_str(line).map(Some).map_err(|error| {
+        if error.is_eof() {
+            return anyhow!(
+                "the object does not end on this line, so the file is cut short or indented. Each \
+                 object needs one line, and `jq -c .` converts indented JSON"
+            );
+        }
         let (message, column) = (error.to_string(), error.column());
         let cause = message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause);
-        anyhow!("{}, at column {column}", cause.replace(char::is_control, "?"))
-    })?;
-    let name = decode_field("key", line.key, line.key_base64)?;
-    let value = decode_field("value", line.value, line.value_base64)?;
-    ensure!(name.len() <= MAX_NAME, Reason::NameTooLong(name.len()));
-    ensure!(value.len() <= MAX_VALUE, Reason::ValueTooLong(value.len()));
-    Ok(Some(Entry { name, value }))
+        // The fields that mark an export are no help to somebody who is writing a file.
+        let cause = quorate_files::without_data(cause);
+        anyhow!("{}, at column {column}", cause.split(", `export_start`").next().unwrap_or(&cause))
+    })
 }
 
 fn decode_field(field: &str, text: Option<String>, base64: Option<String>) -> Result<Vec<u8>> {
     match (text, base64) {
         (Some(text), None) => Ok(text.into()),
-        (None, Some(base64)) => BASE64_STANDARD
-            .decode(base64)
-            .with_context(|| format!("`{field}_base64` is not base64")),
+        (None, Some(base64)) => {
+            BASE64_STANDARD.decode(base64).map_err(|_| anyhow!("`{field}_base64` is not base64"))
+        }
         _ => bail!("expected exactly one of `{field}` and `{field}_base64`"),
     }
 }

@@ -2,26 +2,30 @@
 
 mod backup;
 mod checkpoint;
+mod compare;
 mod export;
 mod import;
 mod lines;
+mod list;
+mod partial;
 mod restore;
 mod source;
 
-use std::fmt::Display;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use quorate_client::Client;
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::cli::Global;
-use crate::output::{note, say};
 
 const WRITE_FAILED: &str = "a write failed; run the command again to go on";
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
-    List(export::List),
+    List(list::List),
     Export(export::Export),
     Import(import::Import),
     BackupKey(backup::BackupKey),
@@ -31,10 +35,11 @@ pub(crate) enum Command {
 
 impl Command {
     pub(crate) fn run(self, global: &Global) -> anyhow::Result<()> {
+        stop_on_signals()?;
         let client = || anyhow::Ok(Client::open(global.config()?)?);
         match self {
             Self::List(list) => list.run(&client()?, global.json),
-            Self::Export(export) => export.run(&client()?, global.json),
+            Self::Export(export) => export.run(client, global.json),
             Self::Import(import) => import.run(&client()?, global.json),
             Self::BackupKey(key) => key.run(),
             Self::Backup(backup) => backup.run(&client()?, global.json),
@@ -43,12 +48,14 @@ impl Command {
     }
 }
 
-/// Says that a command has finished, and how many keys it moved.
-fn report(json: bool, keys: u64, text: impl Display) -> anyhow::Result<()> {
-    if json {
-        return Ok(say(serde_json::json!({ "keys": keys }))?);
+/// A container's first process gets no signal that it has no handler for.
+fn stop_on_signals() -> std::io::Result<()> {
+    if rustix::process::getpid().is_init() {
+        for signal in [SIGINT, SIGTERM] {
+            let always = Arc::new(AtomicBool::new(true));
+            signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, always)?;
+        }
     }
-    note(text);
     Ok(())
 }
 

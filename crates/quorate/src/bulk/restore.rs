@@ -1,15 +1,19 @@
 //! `quorate restore`.
+//!
+//! It keeps no checkpoint. What the namespace holds shows how far an earlier run got.
 
 use std::io::Read;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_client::{Client, Loader};
+use quorate_client::{Client, Entry, Loader};
+use serde_json::json;
 
 use super::backup::{FORMAT, MANIFEST, Manifest, hash, part_path, read_file, read_key_line};
-use super::checkpoint::Checkpoint;
-use super::{Progress, WRITE_FAILED, lines, report};
+use super::compare::{Found, compare};
+use super::lines::Decoder;
+use super::{Progress, WRITE_FAILED};
+use crate::output::{count, note, say};
 
 /// Put each key and value of a backup, into any cluster. Run it again to resume
 #[derive(Debug, clap::Args)]
@@ -22,66 +26,120 @@ pub(crate) struct Restore {
     /// Restore into a namespace that holds keys, replacing those that the backup has too
     #[arg(long)]
     overwrite: bool,
-    /// Where to keep progress [default: DIRECTORY/restore-checkpoint]
-    #[arg(long)]
-    checkpoint: Option<PathBuf>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct State {
-    /// The hash of the manifest's file.
-    backup: String,
-    /// How many parts, and keys in them, are saved.
-    parts: usize,
-    keys: u64,
+/// A finished backup, and the key that opens it.
+struct Opened {
+    directory: PathBuf,
+    identity: age::pq::Identity,
+    manifest: Manifest,
+}
+
+impl Opened {
+    fn part(&self, index: usize) -> Result<Vec<Entry>> {
+        let path = part_path(&self.directory, index);
+        let encrypted = read_file(&path)?;
+        let is_intact = hash(&encrypted) == self.manifest.parts[index];
+        ensure!(is_intact, "{path:?} is damaged, or from another backup");
+        let part = decrypt(&self.identity, &encrypted).with_context(|| format!("{path:?}"))?;
+        let mut decoder = Decoder::default();
+        let decode = |(number, line)| {
+            decoder.decode(line).with_context(|| format!("{}:{number}", path.display())).transpose()
+        };
+        (1u64..).zip(part.split(|&byte| byte == b'\n')).filter_map(decode).collect()
+    }
+
+    /// How many keys a part has, and how many of those have the same value in the namespace.
+    fn compare(&self, client: &Client, index: usize) -> Result<(u64, u64)> {
+        let (mut keys, mut same) = (0, 0);
+        for compared in compare(client, self.part(index)?.into_iter().map(Ok)) {
+            keys += 1;
+            same += u64::from(compared?.1 == Found::Same);
+        }
+        Ok((keys, same))
+    }
+
+    /// Fails unless all that the namespace holds is in the backup too, so that nothing is lost or
+    /// mixed in. Returns the comparison of the parts that it had to read.
+    fn ensure_nothing_else(&self, client: &Client) -> Result<Vec<(u64, u64)>> {
+        let refusal = "the namespace holds keys or values that are not this backup's; use a new \
+            one, or pass --overwrite";
+        let (mut scan, mut held) = (client.scan(), 0);
+        while scan.wait_next().transpose()?.is_some() {
+            held += 1;
+            ensure!(held <= self.manifest.keys, refusal);
+        }
+        let (mut compared, mut explained) = (Vec::new(), 0);
+        while explained < held && compared.len() < self.manifest.parts.len() {
+            let (keys, same) = self.compare(client, compared.len())?;
+            compared.push((keys, same));
+            explained += same;
+        }
+        ensure!(explained == held, refusal);
+        Ok(compared)
+    }
+
+    /// Compares parts up to the first that the namespace does not hold whole.
+    fn compare_leading(&self, client: &Client) -> Result<Vec<(u64, u64)>> {
+        let mut compared: Vec<(u64, u64)> = Vec::new();
+        while compared.len() < self.manifest.parts.len()
+            && compared.last().is_none_or(|(keys, same)| keys == same)
+        {
+            compared.push(self.compare(client, compared.len())?);
+        }
+        Ok(compared)
+    }
 }
 
 impl Restore {
-    pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
-        let directory = &self.directory;
+    fn open(&self) -> Result<Opened> {
+        let directory = self.directory.clone();
         let identity: age::pq::Identity = read_key_line(&self.identity)?.parse().map_err(|_| {
             anyhow!("{:?} is not an age key that starts with `AGE-SECRET-KEY-PQ-`", self.identity)
         })?;
         let path = directory.join(MANIFEST);
         ensure!(path.exists(), "{directory:?} has no {MANIFEST}, so it is not a finished backup");
-        let encrypted = read_file(&path)?;
-        let manifest = decrypt(&identity, &encrypted).and_then(|json| parse_manifest(&json));
+        let manifest =
+            decrypt(&identity, &read_file(&path)?).and_then(|json| parse_manifest(&json));
         let manifest = manifest.with_context(|| format!("can't open {path:?}"))?;
-        let backup = hash(&encrypted);
+        Ok(Opened { directory, identity, manifest })
+    }
 
-        let path = self.checkpoint.unwrap_or_else(|| directory.join("restore-checkpoint"));
-        let mut checkpoint = Checkpoint::new(path, "restore-checkpoint", client);
-        let saved = checkpoint.load::<State>()?.filter(|saved| saved.backup == backup);
-        if saved.is_none() && !self.overwrite {
-            let empty = client.scan().wait_next().transpose()?.is_none();
-            ensure!(empty, "the namespace holds keys; use a new one, or pass --overwrite");
-        }
-        let mut state = saved.unwrap_or(State { backup, parts: 0, keys: 0 });
-        checkpoint.save(&state).context("name a writable place with --checkpoint")?;
+    pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
+        let backup = self.open()?;
+        let Manifest { keys: total, parts, period, .. } = &backup.manifest;
+        let compared = match self.overwrite {
+            true => backup.compare_leading(client)?,
+            false => backup.ensure_nothing_else(client)?,
+        };
 
-        let (mut loader, progress) = (Loader::new(client), Progress::new());
-        for (index, expected) in manifest.parts.iter().enumerate().skip(state.parts) {
-            let path = part_path(directory, index);
-            let encrypted = read_file(&path)?;
-            ensure!(hash(&encrypted) == *expected, "{path:?} is damaged, or from another backup");
-            let part = decrypt(&identity, &encrypted).with_context(|| format!("{path:?}"))?;
-            for (number, line) in (1u64..).zip(part.split(|&byte| byte == b'\n')) {
-                let entry = lines::decode(line);
-                if let Some(entry) =
-                    entry.with_context(|| format!("{}:{number}", path.display()))?
-                {
-                    loader.put(entry).context(WRITE_FAILED)?;
-                    progress.update(state.keys, || state.keys as f64 / manifest.keys as f64);
-                    state.keys += 1;
-                }
+        let (mut loader, progress, mut keys) = (Loader::new(client), Progress::new(), 0);
+        for index in 0..parts.len() {
+            if let Some((held, _)) = compared.get(index).filter(|(keys, same)| keys == same) {
+                keys += held;
+                continue;
+            }
+            for entry in backup.part(index)? {
+                loader.put(entry).context(WRITE_FAILED)?;
+                progress.update(keys, || keys as f64 / *total as f64);
+                keys += 1;
             }
             loader.drain().context(WRITE_FAILED)?;
-            state.parts += 1;
-            checkpoint.save(&state)?;
         }
         drop(progress);
-        checkpoint.remove()?;
-        report(json, state.keys, format_args!("Restored {} keys.", state.keys))
+        ensure!(keys == *total, "the backup's manifest counts {total} keys, and its parts {keys}");
+        if json {
+            return Ok(say(json!({ "keys": keys }))?);
+        }
+        let period = period.as_ref().map(|(began, ended)| {
+            format!(", as they were between {} and {}", began.escape_debug(), ended.escape_debug())
+        });
+        note(format_args!(
+            "Restored {}{}.",
+            count(keys as usize, "key"),
+            period.unwrap_or_default()
+        ));
+        Ok(())
     }
 }
 

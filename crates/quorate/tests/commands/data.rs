@@ -36,7 +36,7 @@ fn values_go_in_and_come_out() {
 
     finish(&mut dev.command("put blob --file -"), &vec![0; (1 << 20) + 1]).fails(2, "limit");
     dev.run(&format!("put {} v", "k".repeat(1025))).fails(2, "limit is 1024");
-    dev.run("put blob --file nowhere").fails(2, "nowhere");
+    dev.run("put blob --file nowhere").fails(2, "given to --file: No such file");
     dev.run("cas blob --file - --expect-file -").fails(2, "only one value");
     dev.run("cas blob v").fails(2, "--expect");
     assert_eq!(dev.run("get blob --raw").stdout, b"\xff\0");

@@ -11,4 +11,5 @@ mod offline;
 mod recovery;
 mod released;
 mod rotation;
+mod slips;
 mod system_calls;

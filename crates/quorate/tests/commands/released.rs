@@ -199,9 +199,12 @@ impl Drop for Site {
 /// The entries of an export in one spelling, without the counters.
 fn entries(export: &str) -> BTreeSet<String> {
     let lines = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
-    let is_entry = |line: &Value| !line["key"].is_null() || !line["key_base64"].is_null();
     let is_counter = |line: &Value| line["key"].as_str().is_some_and(|k| k.starts_with(COUNTERS));
-    lines.filter(|line| is_entry(line) && !is_counter(line)).map(|line| line.to_string()).collect()
+    let unmarked = |mut line: Value| {
+        line.as_object_mut().unwrap().retain(|field, _| !field.starts_with("export_"));
+        line.to_string()
+    };
+    lines.filter(|line| !is_counter(line)).map(unmarked).collect()
 }
 
 /// The servers can't reach each other until the next map, which `apply` signs only once they vote.

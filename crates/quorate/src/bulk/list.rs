@@ -1,0 +1,44 @@
+//! `quorate list`.
+
+use std::ffi::OsString;
+use std::io::{self, BufWriter, Write};
+
+use anyhow::Result;
+use quorate_client::{Client, Entry};
+
+use super::lines;
+use super::source::{Reading, Tally};
+use crate::names;
+
+/// Print the name of every key, in no useful order
+#[derive(Debug, clap::Args)]
+pub(crate) struct List {
+    /// Print only names that start with this. Servers don't know names, so every key is still read
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: OsString,
+    #[command(flatten)]
+    reading: Reading,
+}
+
+impl List {
+    /// A reader that has seen enough, such as `head`, is no failure.
+    pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
+        self.print(client, json).or_else(|error| {
+            let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
+            if kind == Some(io::ErrorKind::BrokenPipe) { Ok(()) } else { Err(error) }
+        })
+    }
+
+    fn print(self, client: &Client, json: bool) -> Result<()> {
+        let mut source = self.reading.start(client, Tally::default(), &std::env::temp_dir())?;
+        let mut output = BufWriter::new(io::stdout().lock());
+        while let Some(Entry { name, .. }) = source.next()? {
+            match name.starts_with(self.prefix.as_encoded_bytes()) {
+                false => {}
+                true if json => output.write_all(&lines::encode(name, None))?,
+                true => writeln!(output, "{}", names::show(&name))?,
+            }
+        }
+        Ok(output.flush()?)
+    }
+}

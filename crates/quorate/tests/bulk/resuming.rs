@@ -1,0 +1,239 @@
+//! Jobs that are run again after their files, or the namespace, have changed.
+
+use std::os::unix::fs::symlink;
+use std::process::Stdio;
+use std::time::SystemTime;
+
+use quorate_protocol::crypto::Cluster;
+use quorate_protocol::record::Namespace;
+use serde_json::Value;
+use sha2::{Digest, Sha256};
+
+use super::*;
+
+const BACKUP: &str = "backup b --recipient key.pub";
+const RESTORE: &str = "restore b --identity key";
+
+fn delete_all(cluster: &TestCluster) {
+    let client = cluster.client();
+    let deletes: Vec<_> = contents(cluster).keys().map(|name| client.delete(name)).collect();
+    deletes.into_iter().for_each(|delete| _ = delete.wait().unwrap());
+}
+
+fn change_all(cluster: &TestCluster) -> Contents {
+    let client = cluster.client();
+    let puts: Vec<_> = contents(cluster).keys().map(|name| client.put(name, "changed")).collect();
+    puts.into_iter().for_each(|put| _ = put.wait().unwrap());
+    contents(cluster)
+}
+
+fn copy(directory: &Path, from: &str, to: &str) {
+    assert!(
+        Command::new("cp")
+            .args(["-a", from, to])
+            .current_dir(directory)
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+/// Moves a checkpoint's time of saving into the past.
+fn age(path: &Path, kind: &str, seconds: u64) {
+    let line = fs::read_to_string(path).unwrap();
+    let mut payload = hex::decode(line.trim().rsplit(':').next().unwrap()).unwrap();
+    payload.truncate(payload.len() - 4);
+    let mut rest = &payload[..];
+    let (subject, saved): ((Cluster, Namespace), u64) =
+        borsh::BorshDeserialize::deserialize(&mut rest).unwrap();
+    assert!(saved.abs_diff(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()) < 600);
+    let payload = [&borsh::to_vec(&(subject, saved - seconds)).unwrap(), rest].concat();
+    let prefix = format!("quorate-public:{kind}:1:");
+    let checksum = Sha256::new_with_prefix(&prefix).chain_update(&payload).finalize();
+    fs::write(path, prefix + &hex::encode(payload) + &hex::encode(&checksum[..4])).unwrap();
+}
+
+fn lines(count: usize) -> String {
+    (0..count).map(|n| format!("{{\"key\":\"k{n}\",\"value\":\"v{n}\"}}\n")).collect()
+}
+
+/// Leaves 50 keys imported, and a checkpoint. The file is then mended.
+fn interrupt_import(cluster: &TestCluster) {
+    let here = cluster.dir.path();
+    fs::write(here.join("in"), lines(50) + "oops").unwrap();
+    fails(quorate(cluster, here, "import in"), "in:51");
+    fs::write(here.join("in"), lines(60)).unwrap();
+}
+
+#[test]
+fn an_import_that_succeeds_has_every_key_though_its_earlier_run_was_undone() {
+    let cluster = TestCluster::start(1);
+    let (client, here) = (cluster.client(), cluster.dir.path());
+    interrupt_import(&cluster);
+    client.delete("k49").wait().unwrap();
+    succeeds(quorate(&cluster, here, "import in"));
+    assert_eq!(contents(&cluster).len(), 60);
+
+    interrupt_import(&cluster);
+    client.put("k7", "newer").wait().unwrap();
+    let said = succeeds(quorate(&cluster, here, "import in --json"));
+    assert!(said.starts_with(r#"{"changed_since":1,"keys":10}"#), "{said}");
+    assert_eq!(client.get("k7").wait().unwrap(), Some("newer".into()));
+}
+
+#[test]
+fn an_import_starts_anew_if_its_checkpoint_is_old_or_cut_short() {
+    let cluster = TestCluster::start(1);
+    let here = cluster.dir.path();
+    let checkpoint = here.join("in.checkpoint");
+    let cut = || fs::write(&checkpoint, &fs::read(&checkpoint).unwrap()[..90]).unwrap();
+    let harms: [&dyn Fn(); 2] = [&cut, &|| age(&checkpoint, "import-checkpoint", 3700)];
+    for harm in harms {
+        interrupt_import(&cluster);
+        harm();
+        assert!(succeeds(quorate(&cluster, here, "import in")).contains("Imported 60 keys"));
+    }
+    fails(quorate(&cluster, here, "import in --checkpoint app.credential"), "kind is `credential`");
+    fails(quorate(&cluster, here, "import in --checkpoint in"), "expected a Quorate");
+}
+
+#[test]
+fn an_imports_checkpoint_is_private_and_confirms_no_guess() {
+    let cluster = TestCluster::start(1);
+    interrupt_import(&cluster);
+    let path = cluster.dir.path().join("in.checkpoint");
+    let hash = hex::encode(Sha256::digest(lines(50)));
+    assert!(!fs::read_to_string(&path).unwrap().contains(&hash[..16]));
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn an_earlier_restore_neither_stands_for_lost_keys_nor_permits_overwriting() {
+    let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
+    let (expected, here) = (fill(&old), new.dir.path());
+    succeeds(quorate(&old, here, "backup-key key"));
+    during_an_outage(&mut old, |old| fails(quorate(old, here, BACKUP), "no quorum"));
+    succeeds(quorate(&old, here, BACKUP));
+    let interrupt = || {
+        delete_all(&new);
+        fs::rename(here.join("b/part-000002.age"), here.join("aside")).unwrap();
+        fails(quorate(&new, here, RESTORE), "part-000002.age");
+        fs::rename(here.join("aside"), here.join("b/part-000002.age")).unwrap();
+        contents(&new)
+    };
+
+    assert!(!interrupt().is_empty());
+    delete_all(&new);
+    succeeds(quorate(&new, here, RESTORE));
+    assert!(contents(&new) == expected);
+
+    let written = interrupt();
+    new.client().delete(written.keys().next().unwrap()).wait().unwrap();
+    succeeds(quorate(&new, here, RESTORE));
+    assert!(contents(&new) == expected);
+
+    let written = interrupt();
+    let unwritten = expected.keys().find(|name| !written.contains_key(*name)).unwrap();
+    for live in [&unwritten[..], b"not in the backup"] {
+        new.client().put(live, "live").wait().unwrap();
+        let before = contents(&new);
+        fails(quorate(&new, here, RESTORE), "--overwrite");
+        assert!(contents(&new) == before);
+        new.client().delete(live).wait().unwrap();
+    }
+
+    change_all(&new);
+    succeeds(quorate(&new, here, &format!("{RESTORE} --overwrite")));
+    assert!(contents(&new) == expected);
+}
+
+#[test]
+fn a_resumed_backup_checks_its_parts_and_says_if_it_is_not_current() {
+    let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
+    let here = new.dir.path();
+    fill(&old);
+    succeeds(quorate(&old, here, "backup-key key"));
+    during_an_outage(&mut old, |old| fails(quorate(old, here, BACKUP), "no quorum"));
+    copy(here, "b", "interrupted");
+    let current = change_all(&old);
+
+    let said = succeeds(quorate(&old, here, &format!("{BACKUP} --json")));
+    let summary: Value = serde_json::from_str(said.lines().next().unwrap()).unwrap();
+    assert!(said.contains("not a current copy") && summary["resumed_from"].is_string(), "{said}");
+    copy(here, "interrupted/checkpoint", "b");
+    fails(quorate(&old, here, BACKUP), "never overwrites");
+
+    let (part, checkpoint) = (here.join("b/part-000001.age"), here.join("b/checkpoint"));
+    let cut = |path: &Path| fs::write(path, &fs::read(path).unwrap()[..100]).unwrap();
+    let harms: [&dyn Fn(); 4] =
+        [&|| fs::remove_file(&part).unwrap(), &|| cut(&part), &|| cut(&checkpoint), &|| {
+            age(&checkpoint, "backup-checkpoint", 3700)
+        }];
+    for harm in harms {
+        fs::remove_dir_all(here.join("b")).unwrap();
+        copy(here, "interrupted", "b");
+        harm();
+        let said = succeeds(quorate(&old, here, BACKUP));
+        delete_all(&new);
+        assert!(succeeds(quorate(&new, here, RESTORE)).contains("as they were between 20"));
+        assert!(contents(&new) == current);
+        assert!(said.contains("starts anew") && !said.contains("not a current copy"), "{said}");
+    }
+}
+
+#[test]
+fn a_resumed_export_writes_only_to_its_own_unchanged_file() {
+    let mut cluster = TestCluster::start(2);
+    let (expected, scratch) = (fill(&cluster), tempfile::tempdir().unwrap());
+    let here = scratch.path();
+    during_an_outage(&mut cluster, |down| fails(quorate(down, here, "export e"), "no quorum"));
+    let (partial, elsewhere) = (here.join("e.partial"), here.join("elsewhere"));
+    fails(quorate(&cluster, here, "import e.partial"), "cut short");
+    let before = fs::read(&partial).unwrap();
+
+    fs::rename(&partial, &elsewhere).unwrap();
+    let make_readable = || {
+        fs::write(&partial, &before).unwrap();
+        fs::set_permissions(&partial, fs::Permissions::from_mode(0o644)).unwrap();
+    };
+    let plants: [&dyn Fn(); 3] = [
+        &|| symlink(&elsewhere, &partial).unwrap(),
+        &|| fs::hard_link(&elsewhere, &partial).unwrap(),
+        &make_readable,
+    ];
+    for plant in plants {
+        plant();
+        fails(quorate(&cluster, here, "export e"), "not the file that this export made");
+        assert!(fs::read(&partial).unwrap() == before);
+        fs::remove_file(&partial).unwrap();
+    }
+
+    fs::write(&elsewhere, String::from_utf8(before).unwrap().replace("balance", "BALANCE"))
+        .unwrap();
+    fs::rename(&elsewhere, &partial).unwrap();
+    assert!(succeeds(quorate(&cluster, here, "export e")).contains("starts anew"));
+    delete_all(&cluster);
+    succeeds(quorate(&cluster, here, "import e"));
+    assert!(contents(&cluster) == expected);
+}
+
+#[test]
+fn copies_of_a_job_that_race_leave_one_whole_result() {
+    let (old, new) = (TestCluster::start(1), TestCluster::start(1));
+    let (expected, here) = (fill(&old), new.dir.path());
+    succeeds(quorate(&old, here, "backup-key key"));
+    let successes = |cluster: &TestCluster, line: &str| {
+        let start = |_| command(cluster, here, line).stderr(Stdio::null()).spawn().unwrap();
+        let copies: Vec<_> = (0..4).map(start).collect();
+        copies
+            .into_iter()
+            .filter_map(|mut copy| copy.wait().unwrap().success().then_some(()))
+            .count()
+    };
+    assert_eq!((successes(&old, "export e"), successes(&old, BACKUP)), (1, 1));
+    assert_eq!(successes(&new, "import e"), 4);
+    assert!(contents(&new) == expected);
+    delete_all(&new);
+    assert!(successes(&new, RESTORE) >= 1);
+    assert!(contents(&new) == expected);
+}
