@@ -14,8 +14,24 @@ pub struct Incarnation {
     pub node: NodeId,
     /// From 1. A higher one supersedes a lower one.
     pub number: u32,
-    /// Random, since a replica that lost its disk may try a number twice.
+    /// Random, since a replica that lost its disk may try a number twice. Its top byte says whether
+    /// the incarnation is provisional.
     pub nonce: u64,
+}
+
+const PROVISIONAL: u64 = 0xff << 56;
+
+impl Incarnation {
+    pub(crate) fn new(node: NodeId, number: u32, random: u64, provisional: bool) -> Self {
+        let nonce = if provisional { random | PROVISIONAL } else { random & (u64::MAX >> 1) };
+        Self { node, number, nonce }
+    }
+
+    /// Whether a replica with a lost disk took this incarnation for its first merge. It never votes
+    /// in one, so a disk that has not heard of it may still hold everything that was voted for.
+    pub fn is_provisional(&self) -> bool {
+        self.nonce & PROVISIONAL == PROVISIONAL
+    }
 }
 
 impl Statement for Incarnation {
@@ -35,6 +51,11 @@ impl Incarnations {
     /// Its number, or 0.
     pub fn number(&self, node: NodeId) -> u32 {
         self.get(node).map_or(0, |known| known.body.number)
+    }
+
+    /// Whether `node`, with this standing, speaks in the latest incarnation of it that is known.
+    pub fn is_latest(&self, node: NodeId, standing: &Standing) -> bool {
+        self.get(node).is_some_and(|latest| latest.body.number == standing.number(node))
     }
 
     /// Takes in `claimed` if it is news and its replica signed it. Returns whether it was.
@@ -111,6 +132,9 @@ pub enum Remedy {
     Vouch,
     /// These silent servers are among the f faulty, so it needs as many fewer peers.
     Declare(Vec<NodeId>),
+    /// It may merge from every other member, however many have lost their disks. A saved write of
+    /// which no honest member has a copy left is then gone for good.
+    Salvage,
 }
 
 /// A remedy for one wait of one replica, which the operator signs.

@@ -54,6 +54,11 @@ pub struct Wait {
     pub missing: Vec<NodeId>,
     /// The members with lost disks, itself included.
     pub lost: Vec<NodeId>,
+    /// Whether it would accept the operator's word that its disk is intact.
+    pub may_vouch: bool,
+    /// Whether more than f members are lost, or swapped in and not yet merged, so that it refuses
+    /// to merge from every member.
+    pub needs_salvage: bool,
 }
 
 /// How far a replica has followed one peer.

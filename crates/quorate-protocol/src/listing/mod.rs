@@ -261,7 +261,7 @@ impl Listing {
             let counts = member.standing.as_ref().is_some_and(|standing| {
                 standing.map == self.map.digest()
                     && standing.condition == Condition::Voting
-                    && standing.number(node) >= self.incarnations.number(node)
+                    && self.incarnations.is_latest(node, standing)
             });
             let restart = match member.state {
                 _ if !counts => {

@@ -21,7 +21,8 @@ pub struct Marker {
     pub incarnation: u64,
     /// Whether that incarnation's merge has finished.
     pub condition: Condition,
-    /// The random name of the last durable commit.
+    /// The random name of the last durable commit, or zero if none is known. Commits to a lost disk
+    /// leave it as it was, so that the real disk is still recognised if it returns.
     pub commit: u64,
 }
 

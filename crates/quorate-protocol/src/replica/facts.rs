@@ -50,8 +50,10 @@ impl<S: Storage> Replica<S> {
         match fact {
             Fact::Proposal(proposal) => self.keep_proposal(*proposal)?,
             Fact::Incarnation(rival) if Some(rival.body.node) == self.next.me => {
-                // This disk has never heard of it, so the disk is an old one.
-                self.next.identity.condition = Condition::Lost;
+                // The server may have voted in an incarnation that this disk has never heard of.
+                if !rival.body.is_provisional() {
+                    self.next.identity.condition = Condition::Lost;
+                }
                 self.reincarnate(rival.body.number);
             }
             fact => self.keep(fact),
@@ -130,9 +132,13 @@ impl<S: Storage> Replica<S> {
 
     /// Stages a new incarnation, numbered above its own and `above`.
     pub(super) fn reincarnate(&mut self, above: u32) {
+        self.stage_incarnation(above, self.next.identity.condition == Condition::Lost);
+    }
+
+    pub(super) fn stage_incarnation(&mut self, above: u32, provisional: bool) {
         let Some(node) = self.next.me else { return };
         let number = self.next.identity.number().max(above).saturating_add(1);
-        let incarnation = Incarnation { node, number, nonce: self.rng.next_u64() };
+        let incarnation = Incarnation::new(node, number, self.rng.next_u64(), provisional);
         let signed = Signed::new(&self.next.map.cluster, &self.key, incarnation);
         self.next.identity.begin(signed, self.records.storage.feed_end());
         self.staging.state(&self.next);
@@ -156,7 +162,8 @@ impl<S: Storage> Replica<S> {
         self.staging.keep_only(self.kept.union(&self.next.kept()));
         let identity = &self.next.identity;
         let missed_a_change = !identity.merged.covers(&self.next.established());
-        if identity.incarnation.is_none() || (self.next.is_voting() && missed_a_change) {
+        let is_unnamed = identity.incarnation.is_none() || self.next.has_new_id();
+        if is_unnamed || (self.next.is_voting() && missed_a_change) {
             self.reincarnate(0);
         }
         self.staging.state(&self.next);
@@ -174,11 +181,18 @@ impl<S: Storage> Replica<S> {
             self.forget(recalled);
         }
         if is_new_life || old.map.digest() != self.state.map.digest() {
-            let declared = std::mem::take(&mut self.followers.declared);
-            self.followers.restart(self.rng.next_u64());
-            // What was declared to a newcomer that copied holds for the merge that follows.
-            if !is_new_life && is_switch_of(&old.map, &self.state.map) {
-                self.followers.declared = declared;
+            self.followers.restart();
+            // A lost disk's two merges are one wait.
+            let is_same_wait = old.identity.is_provisional()
+                && !self.state.identity.is_provisional()
+                && old.map.digest() == self.state.map.digest();
+            if !is_same_wait {
+                let declared = std::mem::take(&mut self.followers.declared);
+                self.followers.begin_wait(self.rng.next_u64());
+                // What was declared to a newcomer that copied holds for the merge that follows.
+                if !is_new_life && is_switch_of(&old.map, &self.state.map) {
+                    self.followers.declared = declared;
+                }
             }
         }
         self.take_up_duties();

@@ -112,23 +112,29 @@ impl<S: Storage> Replica<S> {
         if *since == map.epoch() { 0 } else { fresh.count().min(map.faults()) }
     }
 
+    /// Whether so many disks are gone that a saved write may have no honest copy left, and the
+    /// operator has not accepted that.
+    fn needs_salvage(&self, tally: &Tally) -> bool {
+        tally.lost.len() + self.swapped(tally) > self.state.map.faults()
+            && !self.followers.salvaging
+    }
+
     /// The merges that keep it from voting at all.
     fn unrecovered(&self) -> Vec<Tally> {
-        let faults = self.state.map.faults();
         let tallies = self.homes().into_iter().map(|members| self.tally(&members));
-        tallies
-            .filter(|t| {
-                t.needed > 0 && !(t.has_everyone && t.lost.len() + self.swapped(t) <= faults)
-            })
-            .collect()
+        tallies.filter(|t| t.needed > 0 && (!t.has_everyone || self.needs_salvage(t))).collect()
     }
 
     /// Whether 2f peers have its incarnation, less those declared faulty. Then any later merge of its
     /// own hears of it and takes a higher number, which voids the votes that it is about to cast.
     fn is_fenced(&self) -> bool {
+        // A lost peer may be running on the wrong directory, and forget the fence with it.
+        let is_on_its_disk = |follower: &Follower| {
+            follower.standing.as_ref().is_some_and(|standing| standing.condition != Condition::Lost)
+        };
         let has_it = |peer: &&NodeId| {
             let follower = self.followers.get(**peer).filter(|follower| self.is_current(follower));
-            follower.is_some_and(|follower| follower.fenced.is_some())
+            follower.is_some_and(|follower| follower.fenced.is_some() && is_on_its_disk(follower))
                 || self.followers.declared.contains(peer)
         };
         let enough = 2 * self.state.map.faults();
@@ -156,10 +162,25 @@ impl<S: Storage> Replica<S> {
         }
     }
 
+    /// A provisional incarnation gives way to one that may vote, which fences and merges again. That
+    /// is brief, since the first merge has brought the records.
     fn resume_voting(&mut self) {
+        if self.next.identity.is_provisional() {
+            return self.stage_incarnation(0, false);
+        }
         self.next.identity.condition = Condition::Voting;
         self.next.identity.merged = self.next.identity.merged.union(&self.next.established());
         self.staging.state(&self.next);
+    }
+
+    /// An intact disk is not enough if it never had the slots.
+    fn may_vouch(&self) -> bool {
+        let (identity, established) = (&self.state.identity, self.state.established());
+        // One that was swapped in has still to merge what its group has saved since the switch.
+        let is_newcomer = established.count() == 0 && self.state.is_adopting();
+        identity.condition == Condition::Unproven
+            && identity.merged.covers(&established)
+            && !is_newcomer
     }
 
     pub(super) fn apply_override(&mut self, order: Signed<Override>) -> Outcome {
@@ -172,20 +193,10 @@ impl<S: Storage> Replica<S> {
             && Some(order.body.node) == self.state.me
             && order.body.ticket == self.followers.ticket
             && order.is_by(&map.cluster, &map.cluster.operator);
-        let identity = &self.state.identity;
-        let established = self.state.established();
-        // One that was swapped in has still to merge what its group has saved since the switch.
-        let is_newcomer = established.count() == 0 && self.state.is_adopting();
         match order.body.remedy {
-            // An intact disk is not enough if it never had the slots.
-            Remedy::Vouch
-                if applies
-                    && identity.condition == Condition::Unproven
-                    && identity.merged.covers(&established)
-                    && !is_newcomer =>
-            {
-                self.followers.vouched = true;
-                self.finish_merges();
+            Remedy::Vouch if applies && self.may_vouch() => self.followers.vouched = true,
+            Remedy::Salvage if applies && !self.state.is_voting() => {
+                self.followers.salvaging = true;
             }
             Remedy::Declare(faulty) if applies => {
                 let mut declared = self.followers.declared.clone();
@@ -199,10 +210,10 @@ impl<S: Storage> Replica<S> {
                     return Err(Refusal::Inapplicable.into());
                 }
                 self.followers.declared = declared;
-                self.finish_merges();
             }
             _ => return Err(Refusal::Inapplicable.into()),
         }
+        self.finish_merges();
         Ok(())
     }
 
@@ -221,6 +232,8 @@ impl<S: Storage> Replica<S> {
             needed: open.iter().map(|tally| tally.needed as u32).max().unwrap_or(0),
             missing: union(|tally| &tally.missing),
             lost: union(|tally| &tally.lost),
+            may_vouch: self.may_vouch(),
+            needs_salvage: !self.state.is_voting() && open.iter().any(|t| self.needs_salvage(t)),
         })
     }
 

@@ -220,6 +220,8 @@ pub(super) struct Followers {
     pub(super) recall: Recall,
     /// Whether the operator has vouched for the disk in this wait.
     pub(super) vouched: bool,
+    /// Whether the operator has let it merge from what is left, in this wait.
+    pub(super) salvaging: bool,
     pub(super) behind: bool,
 }
 
@@ -245,6 +247,7 @@ impl Followers {
             declared: BTreeSet::new(),
             recall: Recall::default(),
             vouched: false,
+            salvaging: false,
             behind: true,
         }
     }
@@ -265,11 +268,15 @@ impl Followers {
         self.mates.contains(&peer)
     }
 
-    /// Begins a new wait, in a new epoch or incarnation. Nothing done so far counts toward it.
-    pub(super) fn restart(&mut self, ticket: u64) {
-        self.ticket = ticket;
+    /// Begins a new wait, to which no earlier override applies.
+    pub(super) fn begin_wait(&mut self, ticket: u64) {
+        (self.ticket, self.vouched, self.salvaging) = (ticket, false, false);
+        self.declared.clear();
+    }
+
+    /// Begins to merge in a new epoch or incarnation. No fence or pass so far counts toward it.
+    pub(super) fn restart(&mut self) {
         self.recall = Recall::default();
-        self.vouched = false;
         self.seen_batches.clear();
         for follower in self.each.values_mut().flatten() {
             (follower.fenced, follower.finished, follower.gaps) = (None, None, None);

@@ -7,6 +7,7 @@ use super::state::{Commits, Identity, Name, State};
 use super::writes::OwedVote;
 use super::{Marker, Output, SessionId};
 use crate::crypto::Verified;
+use crate::incarnation::Condition;
 use crate::map::SlotSet;
 use crate::record::{Fingerprint, Hashed, Key, Namespace, Stamp};
 use crate::rotation::Rank;
@@ -92,6 +93,8 @@ pub(super) struct Staging {
     open: Stage,
     flying: Option<(Stage, Marker)>,
     commits: Commits,
+    /// The commit that the marker names.
+    marked: u64,
     /// No commit starts before this.
     hold_until: Micros,
     started: Micros,
@@ -102,12 +105,13 @@ pub(super) struct Staging {
 }
 
 impl Staging {
-    pub(super) fn new(commits: Commits, seed: u64) -> Self {
+    pub(super) fn new(commits: Commits, marked: u64, seed: u64) -> Self {
         let open = Stage::new(seed);
         Self {
             open,
             flying: None,
             commits,
+            marked,
             hold_until: 0,
             started: 0,
             is_busy: false,
@@ -221,7 +225,10 @@ impl Staging {
             self.commits = Commits { last: name, previous: self.commits.last };
             stage.commit.notes.push(Name::Commits.set(&self.commits));
             self.started = now;
-            (stage, identity.marker(name))
+            if identity.condition != Condition::Lost {
+                self.marked = name;
+            }
+            (stage, identity.marker(self.marked))
         });
         Output::Commit(stage.commit.clone(), *marker)
     }

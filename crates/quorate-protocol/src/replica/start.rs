@@ -60,17 +60,22 @@ impl<S: Storage> Replica<S> {
 
         let mut rng = ChaCha12Rng::from_seed(seed);
         let seed = rng.next_u64();
-        let mut staging = Staging::new(notes.commits, seed);
         let number = identity.number();
         if disk.damaged {
             // What is left of the store is no longer a prefix of its history.
             identity = blank;
-            for peer in std::mem::take(&mut notes.bookmarks).into_keys() {
-                staging.note(now.steady, Name::Cursor(peer).delete());
-            }
         }
-        let marker = identity.marker(notes.commits.last);
         let state = State::new(stored.unwrap_or(latest.clone()), identity);
+        let condition = state.identity.condition;
+        let marked = match condition {
+            Condition::Lost => disk.marker.map_or(0, |marker| marker.commit),
+            Condition::Voting | Condition::Unproven => notes.commits.last,
+        };
+        let marker = state.identity.marker(marked);
+        let mut staging = Staging::new(notes.commits, marked, seed);
+        for (peer, _) in notes.bookmarks.extract_if(.., |_, _| disk.damaged) {
+            staging.note(now.steady, Name::Cursor(peer).delete());
+        }
         let standing = Standing::of(&state.map, condition);
         let mut replica = Self {
             key,

@@ -75,6 +75,10 @@ impl Identity {
         self.incarnation.as_ref().map_or(0, |own| own.body.number)
     }
 
+    pub(super) fn is_provisional(&self) -> bool {
+        self.incarnation.as_ref().is_some_and(|own| own.body.is_provisional())
+    }
+
     /// Begins an incarnation, which may not vote until it has merged.
     pub(super) fn begin(&mut self, incarnation: Signed<Incarnation>, feed_end: Position) {
         self.lineage.insert(0, Cursor { issuer: self.nonce(), position: feed_end });
@@ -109,8 +113,21 @@ pub(super) struct State {
 }
 
 impl State {
+    /// A key that was removed and listed again has a new id. Whatever the disk merged under the old
+    /// one, it lacks what was saved in between, so it counts as lost.
     pub(super) fn new(map: Map, identity: Identity) -> Self {
-        Self { me: map.node_with_key(&identity.key), map, identity }
+        let mut state = Self { me: map.node_with_key(&identity.key), map, identity };
+        if state.has_new_id() {
+            state.identity.condition = Condition::Lost;
+            state.identity.merged = SlotSet::from_fn(|_| false);
+        }
+        state
+    }
+
+    /// Whether the map gives its key another id than its incarnation has.
+    pub(super) fn has_new_id(&self) -> bool {
+        let own = self.identity.incarnation.as_ref();
+        own.zip(self.me).is_some_and(|(own, me)| own.body.node != me)
     }
 
     pub(super) fn is_voting(&self) -> bool {
@@ -202,7 +219,7 @@ impl Notes {
         }
         let Some(marker) = disk.marker else { return Condition::Unproven };
         let extends = [self.commits.last, self.commits.previous].contains(&marker.commit);
-        if !extends || marker.condition == Condition::Lost {
+        if !extends && marker.commit != 0 {
             Condition::Lost
         } else if marker == identity.marker(marker.commit) {
             marker.condition

@@ -212,7 +212,14 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
     };
     let status = Status {
         standing: standing.clone(),
-        wait: Some(Wait { ticket: 1, needed: 2, missing: vec![NodeId(3)], lost: vec![NodeId(0)] }),
+        wait: Some(Wait {
+            ticket: 1,
+            needed: 2,
+            missing: vec![NodeId(3)],
+            lost: vec![NodeId(0)],
+            may_vouch: true,
+            needs_salvage: false,
+        }),
         feeds: vec![FeedStatus { peer: NodeId(3), connected: true, lag: 4, lies: 5 }],
         copied: true,
         seconds_left: Some(6),
