@@ -3,6 +3,7 @@
 //! Each leads up to the moment at which a broken rule would do harm, and then ends as a seed does,
 //! with the calm and every check. Background repair is all but off.
 
+mod slips;
 mod turns;
 
 use quorate_protocol::map::NodeId;
@@ -57,6 +58,10 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("swapped-and-wiped", swapped_and_wiped),
     on_four("vouched-in-secret", vouched_in_secret),
     on_four("newcomer-vouched", newcomer_vouched),
+    on_four("newcomer-listed-again", slips::newcomer_listed_again),
+    on_four("volumes-unmounted", |world| slips::volumes_unmounted(world, false)),
+    on_four("volumes-unmounted-at-boot", |world| slips::volumes_unmounted(world, true)),
+    on_four("volume-mounted-too-late", slips::volume_mounted_too_late),
     on_four("old-record-repaired", |world| old_record_resurfaces(world, false)),
     on_four("old-record-merged", |world| old_record_resurfaces(world, true)),
     Schedule { name: "fences-forgotten", faults: 2, play: |world| fences_forgotten(world, false) },

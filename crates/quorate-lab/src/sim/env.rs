@@ -51,6 +51,10 @@ pub enum Task {
     /// A random fault strikes.
     Strike,
     Rewire,
+    /// This server, which runs on an empty directory, restarts on its real disk.
+    Mount(usize),
+    /// The operator lists a removed server again.
+    Relist,
     /// The owner goes on with its rotation.
     Rotate,
 }

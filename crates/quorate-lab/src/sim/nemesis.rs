@@ -41,10 +41,12 @@ pub enum Fault {
     Restore,
     /// A liar becomes two processes, and each session reaches one of them.
     Twin,
+    /// Most of a group starts on empty directories, and later on its real disks.
+    Unmount,
 }
 
 impl Fault {
-    pub const ALL: [Self; 17] = {
+    pub const ALL: [Self; 18] = {
         use Fault::*;
         [
             Stall,
@@ -64,6 +66,7 @@ impl Fault {
             Death,
             Restore,
             Twin,
+            Unmount,
         ]
     };
 
@@ -86,6 +89,7 @@ impl Fault {
             Self::Death => "fault: death",
             Self::Restore => "fault: liar restored with its marker",
             Self::Twin => "fault: liar's twin",
+            Self::Unmount => "slip: started on empty directories",
         }
     }
 }
@@ -101,7 +105,7 @@ pub struct Nemesis {
     pub conspiracy: Option<u64>,
     /// What liars do, if a schedule says.
     pub script: Option<Script>,
-    /// More than f disks of a group have been lost at once, so it may never answer again.
+    /// So many disks of a group have been lost at once that it may never answer again.
     pub overwhelmed: bool,
     /// The host whose next answer springs the trap.
     trap: Option<Host>,
@@ -160,7 +164,7 @@ impl World {
         let allowed = harms.len() <= f || (self.plan.reckless && is_safe);
         if allowed {
             let server = self.server(index);
-            (server.amnesia, server.ever_harmed) = (harm, true);
+            (server.amnesia, server.ever_harmed, server.unmounted) = (harm, true, None);
         }
         allowed
     }
@@ -169,7 +173,9 @@ impl World {
     /// swapped in.
     pub fn count_losses(&mut self, group: GroupId) {
         let is_lost = |server: &&Server| {
-            !server.liar && server.standing.as_ref().is_some_and(|s| s.condition == Condition::Lost)
+            !server.liar
+                && server.unmounted.is_none()
+                && server.standing.as_ref().is_some_and(|s| s.condition == Condition::Lost)
         };
         let lost = self.listed(group).filter(is_lost).count();
         let map = self.operator.map();
@@ -184,7 +190,15 @@ impl World {
             }
             _ => 0,
         };
-        self.nemesis.overwhelmed |= lost > 0 && lost + swapped > usize::from(self.plan.faults);
+        let is_stuck = lost > 0 && lost + swapped > usize::from(self.plan.faults);
+        self.nemesis.overwhelmed |= is_stuck && !self.has_honest_copies(group);
+    }
+
+    /// Whether every saved write of `group` is still on an honest disk, so that salvaging is safe.
+    pub fn has_honest_copies(&self, group: GroupId) -> bool {
+        let faulty = self.members(group).filter(|server| server.is_faulty()).count();
+        let is_harmed = |server: &&Server| !server.is_faulty() && server.amnesia != Amnesia::None;
+        faulty + self.listed(group).filter(is_harmed).count() <= 2 * usize::from(self.plan.faults)
     }
 
     fn hosts(&self) -> Vec<Host> {
@@ -353,6 +367,7 @@ impl World {
                 }
                 self.server(index).store.image.borrow_mut().rotten = Some(key);
             }
+            Fault::Unmount => return self.unmount_group(group, duration),
             Fault::DiskFull => self.server(index).full_until = self.env.now + duration,
             Fault::Compaction => {
                 self.servers[&index].store.image.borrow_mut().shuffle(&mut self.env.rng)

@@ -1,7 +1,7 @@
 //! The operator, who changes the map and overrides waits, knowing only what replicas report.
 //!
-//! It tells the truth in its overrides: it vouches only for an intact disk, and declares only liars
-//! and dead servers faulty.
+//! It tells the truth in its overrides: it vouches only for an intact disk, declares only liars and
+//! dead servers faulty, and salvages only where an honest copy of each write is left.
 
 use std::collections::BTreeSet;
 
@@ -21,9 +21,10 @@ use super::plan::Plan;
 use super::server::{Amnesia, Fate, Server};
 use super::world::World;
 
-/// The request ids of the two overrides, by which their answers are known.
+/// The request ids of the overrides, by which their answers are known.
 const VOUCH: u64 = 1;
 const DECLARE: u64 = 2;
+const SALVAGE: u64 = 3;
 
 pub struct Operator {
     pub key: SecretKey,
@@ -105,6 +106,7 @@ impl World {
                 // It stands for the disk of the member that it replaces.
                 server.amnesia = Amnesia::Evident;
             }
+            self.reuse_machine(&mut server);
             self.servers.insert(id.0 as usize, server);
             let delay = self.env.up_to(self.network.weather.worst);
             self.env.after(delay, Task::Start(Host::Server(id.0 as usize)));
@@ -125,6 +127,9 @@ impl World {
         self.env.trace(Host::Operator, line);
         self.env.count(phase);
         self.operator.maps.push(map);
+        if self.plan.careless && self.nemesis.storming {
+            self.switch_off_leavers();
+        }
         self.provision();
     }
 
@@ -137,7 +142,7 @@ impl World {
         self.apply(&servers, name)
     }
 
-    fn apply(&mut self, servers: &[Node], name: &'static str) -> bool {
+    pub fn apply(&mut self, servers: &[Node], name: &'static str) -> bool {
         let Ok(Some(body)) = placement::revise(self.operator.map(), servers) else { return false };
         let Operator { maps, reports, .. } = &self.operator;
         let signed_at = |epoch| maps.iter().find(|map| map.epoch() == epoch).cloned();
@@ -228,6 +233,7 @@ impl World {
                 self.consider_override(node);
             }
             Packet::Reply(Reply::Done { request: VOUCH }) => self.env.count("override: vouched"),
+            Packet::Reply(Reply::Done { request: SALVAGE }) => self.env.count("override: salvaged"),
             Packet::Reply(Reply::Done { request: DECLARE }) => self.env.count("override: declared"),
             _ => {}
         }
@@ -245,7 +251,9 @@ impl World {
         let (faulty, dead) = (those(Server::is_faulty), those(|s| s.fate == Fate::Dead));
         let is_outnumbered = wait.lost.iter().any(|id| self.servers[&(id.0 as usize)].liar);
         let impatient = self.nemesis.storming && self.plan.impatient;
+        let may_salvage = wait.needs_salvage && self.has_honest_copies(server.group);
         let remedy = match self.env.below(4) {
+            3 if self.nemesis.over && may_salvage => Remedy::Salvage,
             0 if impatient && intact => Remedy::Vouch,
             1 if impatient && !faulty.is_empty() => Remedy::Declare(faulty),
             2 if impatient => {
@@ -263,7 +271,11 @@ impl World {
     }
 
     pub fn order(&mut self, node: NodeId, ticket: u64, remedy: Remedy) {
-        let request = if remedy == Remedy::Vouch { VOUCH } else { DECLARE };
+        let request = match remedy {
+            Remedy::Vouch => VOUCH,
+            Remedy::Declare(_) => DECLARE,
+            Remedy::Salvage => SALVAGE,
+        };
         self.server(node.0 as usize).vouched |= request == VOUCH;
         let Operator { key, maps, orders, .. } = &mut self.operator;
         let body = Override { node, ticket, remedy };
@@ -279,7 +291,8 @@ impl World {
         let is_needed = self.operator.maps.len() > 1
             || self.plan.impatient
             || self.servers.values().any(|s| {
-                s.fate == Fate::Dead || s.liar && self.nemesis.over && s.serves().is_none()
+                let may_be_stuck = (s.liar || s.ever_harmed) && s.serves().is_none();
+                s.fate == Fate::Dead || self.nemesis.over && may_be_stuck
             });
         if !is_needed {
             return;

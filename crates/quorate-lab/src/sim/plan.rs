@@ -46,6 +46,8 @@ pub struct Plan {
     pub map_changes: usize,
     /// Whether the operator overrides waits that would have ended by themselves.
     pub impatient: bool,
+    /// Whether the operator lists removed servers again.
+    pub careless: bool,
     /// Whether stores drop what they may at once.
     pub eager_compaction: bool,
     /// Wall clocks tick this coarsely, so that counters and ballots tie.
@@ -86,7 +88,12 @@ impl Plan {
             mix: env.one_of([[0, 1, 0], [1, 3, 1], [0, 1, 2]]),
             weather: Weather { latency, stragglers: env.one_of([0.0, 0.02]), worst: storm / 20 },
             fsync: latency,
-            menu: vec![Wipe, Rollback, Rollback, env.one_of([Reboot, Kill, Blackout, Damage])],
+            menu: vec![
+                Wipe,
+                Rollback,
+                Rollback,
+                env.one_of([Reboot, Kill, Blackout, Damage, Unmount]),
+            ],
             strikes: env.one_of([3, 6]) * usize::from(self.faults),
             rewirings: env.one_of([3, 6, 12]),
             map_changes: env.one_of([0, 0, 1, 2]),
@@ -158,6 +165,7 @@ impl Plan {
             reckless: env.chance(0.15),
             map_changes: env.one_of([0, 0, 0, 0, 0, 0, 1, 1, 2, 3]),
             impatient: env.chance(0.2),
+            careless: env.chance(0.5),
             eager_compaction: env.chance(0.6),
             clock_grain: env.one_of([1, 1, 1, storm / 4]),
             short_turns: env.chance(0.5),
@@ -201,6 +209,7 @@ impl Plan {
             reckless: false,
             map_changes: 0,
             impatient: false,
+            careless: false,
             directed: true,
             clock_grain: 1,
             short_turns: true,

@@ -97,6 +97,7 @@ impl World {
             self.servers.remove(&twin);
         }
         for index in Vec::from_iter(self.servers.keys().copied()) {
+            self.mount(index, false);
             let server = self.server(index);
             server.full_until = 0;
             // A liar may have outlived its own incarnation, and the scrubber finds any damage.

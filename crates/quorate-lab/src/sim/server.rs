@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use quorate_protocol::crypto::SecretKey;
-use quorate_protocol::incarnation::{Condition, Standing};
+use quorate_protocol::incarnation::{Condition, Incarnation, Standing};
 use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::replica::{self, Config, Disk, Event, Machine, Marker, Output, Replica};
 use quorate_protocol::storage::{Commit, DiskFull};
 use quorate_protocol::time::Micros;
 use rand::RngExt;
 
+use super::careless::Unmounted;
 use super::disk::{Image, Store};
 use super::env::{Host, Task};
 use super::network::{Arrival, End, Packet};
@@ -50,6 +51,8 @@ pub enum Fate {
     Serving,
     /// It will never start again, and so is one of the f faulty.
     Dead,
+    /// It was stopped before it heard that the map had dropped it, so it still has its key.
+    SwitchedOff,
     Retired,
 }
 
@@ -61,6 +64,11 @@ pub struct Server {
     pub fate: Fate,
     pub amnesia: Amnesia,
     pub ever_harmed: bool,
+    /// Its real disk, while it runs on an empty directory.
+    pub unmounted: Option<Unmounted>,
+    pub ever_unmounted: bool,
+    /// Whether its key and disk were those of a removed server.
+    pub is_relisted: bool,
     /// Whether the operator has ever vouched for it, which lets it skip a merge.
     pub vouched: bool,
     /// The map in its configuration file.
@@ -92,6 +100,9 @@ impl Server {
             fate: Fate::Serving,
             amnesia: Amnesia::None,
             ever_harmed: false,
+            unmounted: None,
+            ever_unmounted: false,
+            is_relisted: false,
             vouched: false,
             map,
             store,
@@ -290,7 +301,8 @@ impl World {
         let group = server.group;
         // A liar may have kept an incarnation that this replica lost with a disk. Showing it forces
         // one more merge, which needs the liars again.
-        if !server.liar && server.ever_harmed && server.serves().is_none() && self.nemesis.settled {
+        let has_forgotten = server.ever_harmed || server.ever_unmounted;
+        if !server.liar && has_forgotten && server.serves().is_none() && self.nemesis.settled {
             self.nemesis.settled = false;
             self.restart_liars();
         }
@@ -321,6 +333,11 @@ impl World {
                 let downtime = self.env.between(1, self.plan.weather.worst);
                 self.restart_server(index, downtime);
             }
+            // It heard of its removal first. The operator puts its key back, and starts afresh.
+            Output::Retired if std::mem::take(&mut self.server(index).is_relisted) => {
+                self.restart_server(index, 0);
+                self.server(index).store.image.take();
+            }
             Output::Retired => {
                 self.env.count("replica: retired");
                 let node = self.servers[&index].node;
@@ -337,6 +354,9 @@ impl World {
         self.check_commit(index, &commit);
         let server = self.server(index);
         server.commits += 1;
+        // Once it may vote on the empty directory, the real disk is an old one.
+        let own = Incarnation { node: server.node, number: 0, nonce: marker.incarnation };
+        server.unmounted.take_if(|_| own.nonce != 0 && !own.is_provisional());
         server.in_flight = Some(InFlight { commit, marker, stage: Stage::Issued });
         let task = Task::Commit(index, server.commits);
         let slow = self.env.chance(self.network.weather.stragglers);

@@ -28,6 +28,7 @@ fn seeds_pass_and_reach_the_rare_paths() {
         "operation: not applied",
         "operation: outcome unknown",
         "override: declared",
+        "override: salvaged",
         "override: vouched",
         "replica: found damage",
         "reply: forgotten",
@@ -35,6 +36,8 @@ fn seeds_pass_and_reach_the_rare_paths() {
         "request: prepare in pursuit",
         "request: write-back",
         "run: f = 3 or more",
+        "slip: real disk mounted again",
+        "slip: removed server listed again",
     ] {
         assert!(report.coverage.contains_key(path), "never ran: {path}");
     }

@@ -160,6 +160,11 @@ impl World {
             Task::Rotate => self.rotate(),
             Task::Strike => self.strike_anywhere(),
             Task::Rewire => self.rewire(),
+            Task::Relist => self.relist(),
+            Task::Mount(index) => {
+                let reboots = self.env.chance(0.5);
+                self.mount(index, reboots);
+            }
         }
     }
 
