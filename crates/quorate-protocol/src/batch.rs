@@ -5,7 +5,7 @@ use bytes::Bytes;
 
 use crate::crypto::{Cluster, Digest, SecretKey, Signature, Statement};
 use crate::merkle::Tree;
-use crate::proposal::Bid;
+use crate::proposal::{Bid, Reserve};
 use crate::record::{Id, Key, MAX_CIPHERTEXT, Namespace, Stamp, Version};
 
 /// The most items in a batch.
@@ -62,6 +62,8 @@ pub struct Batch {
     pub items: Vec<Item>,
     /// Over the [`BatchRoot`] of the items' leaves.
     pub signature: Signature,
+    /// The items that are adopted proposals, by index and in order. This is not signed.
+    pub adopted: Vec<(u16, Reserve)>,
 }
 
 impl Batch {
@@ -75,7 +77,7 @@ impl Batch {
 
     /// Signs `items`, given their tree.
     pub fn seal(cluster: &Cluster, key: &SecretKey, items: Vec<Item>, tree: &Tree) -> Self {
-        Self { items, signature: key.sign(cluster, &BatchRoot(tree.root())) }
+        Self { items, signature: key.sign(cluster, &BatchRoot(tree.root())), adopted: Vec::new() }
     }
 
     /// Hashes and signs `items`, and returns their tree too.

@@ -5,6 +5,7 @@ use bytes::Bytes;
 
 use crate::credential::Holder;
 use crate::crypto::{Digest, HashDomain, PublicKey, Statement};
+use crate::map::NodeId;
 use crate::record::{Key, Namespace, Proof, Stamp, Version};
 use crate::time::Micros;
 
@@ -43,6 +44,9 @@ impl Bid {
     }
 }
 
+/// A Paxos instance: a key, and the version whose successor is being chosen.
+pub type Instance = (Key, Version);
+
 /// A proposed successor that nobody has checked yet.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
@@ -63,6 +67,41 @@ impl Proposal {
     pub fn writer(&self) -> Holder {
         Holder { namespace: self.key.namespace, key: self.proof.signer }
     }
+
+    /// Its key and base.
+    pub fn instance(&self) -> Instance {
+        (self.key, self.bid.base)
+    }
+
+    /// About how much memory it takes.
+    pub fn weight(&self) -> usize {
+        self.ciphertext.len() + 2 * size_of::<Self>()
+    }
+}
+
+/// Takes the first of `items`, until their proposals weigh `bytes`. It always takes one.
+pub(crate) fn first_bytes<T>(
+    items: impl Iterator<Item = T>,
+    bytes: usize,
+    weight: impl Fn(&T) -> usize,
+) -> impl Iterator<Item = T> {
+    let mut taken = 0;
+    items.take_while(move |item| {
+        let before = taken;
+        taken += weight(item);
+        before < bytes
+    })
+}
+
+/// The room that an adopted proposal may take at a replica whose namespace has no other.
+///
+/// Each member's offers have their own, or a liar's could fill it for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Reserve {
+    /// The member that offered the proposal.
+    pub member: NodeId,
+    /// Whether it was the first in that offer.
+    pub is_oldest: bool,
 }
 
 /// A writer's bound on the ballots in use in its namespace.

@@ -296,6 +296,9 @@ pub enum Reply {
         request: RequestId,
         notice: Notice,
     },
+    /// Asks a writer to finish these proposals, which have long been open. The oldest is first. It
+    /// replaces the replica's last offer.
+    Abandoned(Vec<Proposal>),
 }
 
 /// What a replica tells a proposer that waits in line.
@@ -324,6 +327,7 @@ impl Reply {
             | Self::Map(_)
             | Self::Writer(_)
             | Self::Denied(_)
+            | Self::Abandoned(_)
             | Self::Rotation { .. } => None,
             Self::Holds { request, .. }
             | Self::Probed { request, .. }
@@ -395,6 +399,8 @@ pub enum Refusal {
     DiskFull,
     #[error("the request does not apply")]
     Inapplicable,
+    #[error("too many of the namespace's updates are unfinished")]
+    Unfinished,
 }
 
 /// Appends the frame of `message` to `buffer`.

@@ -130,6 +130,7 @@ impl From<Tuning> for replica::Tuning {
             page_records: tuning.page_records,
             proposal_memory: tuning.proposal_memory_us,
             max_staged_bytes: tuning.max_staged_bytes.min(MAX_STAGED_BYTES),
+            ..Self::default()
         }
     }
 }

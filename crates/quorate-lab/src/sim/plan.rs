@@ -185,6 +185,7 @@ impl Plan {
                 page_records: env.one_of([1, 1, 2, 3, 2048]),
                 proposal_memory: env.one_of([20 * latency, storm / 2, 10 * SECOND, 10 * SECOND]),
                 max_staged_bytes: env.one_of([2 << 10, 16 << 10, 1 << 27, 1 << 27]),
+                limits: Default::default(),
             },
         }
     }

@@ -10,8 +10,11 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use super::line::{Line, Mail, Suitor, Verdict};
+use super::offers::Offers;
+use super::open_proposals::OpenProposals;
 use super::recall::Recalled;
-use crate::proposal::{Ballot, Bid, Proposal};
+use crate::limits::Limits;
+use crate::proposal::{Ballot, Bid, Instance, Proposal};
 use crate::record::{Key, Namespace, Stamp, Version};
 use crate::table::{Table, table};
 use crate::time::{MILLISECOND, Micros, SECOND};
@@ -19,13 +22,6 @@ use crate::wire::Pursuit;
 
 /// For a proposer whose accept overtook its prepare.
 const DEFAULT_TURN: Micros = 100 * MILLISECOND;
-/// These three are each namespace's own, so that none can use up another's.
-const MAX_SUPERSEDED_BYTES: usize = 64 << 20;
-const MAX_LIVE_BYTES: usize = 64 << 20;
-const MAX_SUITORS: usize = 1 << 17;
-const MAX_IDLE_LINES: usize = 1 << 16;
-/// A promise shows all of a key's live proposals, so none is built on once they weigh this much.
-const MAX_CHAIN_BYTES: usize = 256 << 10;
 
 /// A proposal on a superseded base.
 struct Kept {
@@ -47,15 +43,16 @@ struct Bounds {
 #[derive(Default)]
 struct Share {
     suitors: usize,
-    live_bytes: usize,
     superseded_bytes: usize,
     superseded_order: VecDeque<(Micros, (Key, Version))>,
 }
 
 pub(super) struct Acceptor {
+    limits: Limits,
     lines: Table<Key, Line>,
     bounds: BTreeMap<Namespace, Bounds>,
-    live: BTreeMap<(Key, Version), Proposal>,
+    pub(super) open: OpenProposals,
+    pub(super) offers: Offers,
     superseded: BTreeMap<(Key, Version), Box<Kept>>,
     shares: BTreeMap<Namespace, Share>,
     /// When a line with waiters may be able to move.
@@ -63,17 +60,14 @@ pub(super) struct Acceptor {
     pub(super) mail: Mail,
 }
 
-/// About how much memory it takes.
-pub(super) fn weight(proposal: &Proposal) -> usize {
-    proposal.ciphertext.len() + 2 * size_of::<Proposal>()
-}
-
 impl Acceptor {
-    pub(super) fn new(seed: u64) -> Self {
+    pub(super) fn new(limits: Limits, seed: u64) -> Self {
         Self {
+            limits,
             lines: table(seed),
             bounds: BTreeMap::new(),
-            live: BTreeMap::new(),
+            open: OpenProposals::new(limits),
+            offers: Offers::default(),
             superseded: BTreeMap::new(),
             shares: BTreeMap::new(),
             timers: BinaryHeap::new(),
@@ -89,15 +83,10 @@ impl Acceptor {
         self.shares.entry(namespace).or_default()
     }
 
-    /// Whether the namespace's live proposals have used up their room.
-    pub(super) fn is_full(&self, namespace: &Namespace) -> bool {
-        self.shares.get(namespace).is_some_and(|share| share.live_bytes >= MAX_LIVE_BYTES)
-    }
-
     /// Counts a suitor in, unless its namespace has too many.
     pub(super) fn book(&mut self, namespace: Namespace) -> bool {
-        let suitors = &mut self.share(namespace).suitors;
-        let has_room = *suitors < MAX_SUITORS;
+        let suitors = &mut self.shares.entry(namespace).or_default().suitors;
+        let has_room = *suitors < self.limits.namespace_prepares;
         *suitors += usize::from(has_room);
         has_room
     }
@@ -213,7 +202,8 @@ impl Acceptor {
     /// and can build on it while the first is still storing it.
     pub(super) fn accepted(&mut self, key: &Key, bid: Bid) {
         if self.live(*key, bid.base).is_some_and(|live| live.bid == bid)
-            && self.live_of(*key).map(weight).sum::<usize>() <= MAX_CHAIN_BYTES
+            && self.open.of_key(*key).map(Proposal::weight).sum::<usize>()
+                <= self.limits.chain_bytes
             && let Some(line) = self.lines.get_mut(key)
         {
             line.accepted = Some(bid);
@@ -235,14 +225,6 @@ impl Acceptor {
     /// Promises the proposal's ballot, or returns the higher one that was promised.
     pub(super) fn admit(&mut self, now: Micros, proposal: &Proposal) -> Result<(), Ballot> {
         let ballot = proposal.bid.ballot;
-        // Refusing is always safe. An open instance can still be finished, which makes room.
-        if self.is_full(&proposal.key.namespace)
-            && self
-                .live(proposal.key, proposal.bid.base)
-                .is_none_or(|l| weight(l) < weight(proposal))
-        {
-            return Err(ballot);
-        }
         let line = self.line(now, proposal.key);
         if ballot < line.promised {
             return Err(line.promised);
@@ -257,7 +239,7 @@ impl Acceptor {
 
     /// The proposal on a base that is not superseded.
     pub(super) fn live(&self, key: Key, base: Version) -> Option<&Proposal> {
-        self.live.get(&(key, base))
+        self.open.get(key, base)
     }
 
     /// Those proposals, in order, after `after`.
@@ -265,7 +247,7 @@ impl Acceptor {
         &self,
         after: Option<(Key, Version)>,
     ) -> impl Iterator<Item = &Proposal> {
-        self.live.range((after.map_or(Unbounded, Excluded), Unbounded)).map(|(_, live)| live)
+        self.open.after(after)
     }
 
     /// The proposals on superseded bases, in order, after `after`.
@@ -284,25 +266,16 @@ impl Acceptor {
         known.is_some_and(|known| known.proposal.bid.ballot >= proposal.bid.ballot)
     }
 
-    fn live_of(&self, key: Key) -> impl Iterator<Item = &Proposal> {
-        let from_key = self.live.range((key, Version::ABSENT)..).map(|(_, live)| live);
-        from_key.take_while(move |live| live.key == key)
-    }
-
+    /// Keeps a proposal from its own disk, whose proposer may have died long ago.
     pub(super) fn keep_live(&mut self, proposal: Proposal) {
-        let (namespace, added) = (proposal.key.namespace, weight(&proposal));
-        let replaced = self.live.insert((proposal.key, proposal.bid.base), proposal);
-        let bytes = &mut self.share(namespace).live_bytes;
-        *bytes = *bytes + added - replaced.as_ref().map_or(0, weight);
+        self.open.insert(proposal, None, 0);
     }
 
     /// Drops the live proposals that `is_unwanted` picks, and returns their keys and bases.
-    pub(super) fn drop_live(&mut self, is_unwanted: impl Fn(&Key) -> bool) -> Vec<(Key, Version)> {
-        let mut dropped = Vec::new();
-        for (place, proposal) in self.live.extract_if(.., |(key, _), _| is_unwanted(key)) {
-            self.shares.entry(place.0.namespace).or_default().live_bytes -= weight(&proposal);
-            dropped.push(place);
-        }
+    pub(super) fn drop_live(&mut self, is_unwanted: impl Fn(&Key) -> bool) -> Vec<Instance> {
+        let unwanted = self.open.after(None).filter(|proposal| is_unwanted(&proposal.key));
+        let dropped: Vec<Instance> = unwanted.map(Proposal::instance).collect();
+        dropped.iter().for_each(|instance| drop(self.open.remove(instance)));
         dropped
     }
 
@@ -318,18 +291,18 @@ impl Acceptor {
         }
         let namespace = proposal.key.namespace;
         let share = self.shares.entry(namespace).or_default();
-        share.superseded_bytes += weight(&proposal);
+        share.superseded_bytes += proposal.weight();
         match self.superseded.entry(place) {
             Entry::Occupied(mut kept) => {
                 let lower = std::mem::replace(&mut kept.get_mut().proposal, proposal);
-                share.superseded_bytes -= weight(&lower);
+                share.superseded_bytes -= lower.weight();
             }
             Entry::Vacant(vacancy) => {
                 vacancy.insert(Box::new(Kept { proposal, successor }));
                 share.superseded_order.push_back((now, place));
             }
         }
-        while self.share(namespace).superseded_bytes > MAX_SUPERSEDED_BYTES {
+        while self.share(namespace).superseded_bytes > self.limits.superseded_proposal_bytes {
             self.forget_oldest(namespace);
         }
     }
@@ -338,7 +311,7 @@ impl Acceptor {
         let oldest = self.share(namespace).superseded_order.pop_front();
         if let Some(kept) = oldest.and_then(|(_, place)| self.superseded.remove(&place)) {
             let proposal = kept.proposal;
-            self.share(namespace).superseded_bytes -= weight(&proposal);
+            self.share(namespace).superseded_bytes -= proposal.weight();
             let bounds = self.bounds.entry(proposal.key.namespace).or_default();
             bounds.horizon = bounds.horizon.max(proposal.bid.ballot.time);
             bounds.floor = bounds.floor.max(bounds.horizon);
@@ -350,11 +323,11 @@ impl Acceptor {
 
     /// Notes that a record with `stamp` is durable, and returns the bases that it supersedes.
     pub(super) fn supersede(&mut self, now: Micros, key: Key, stamp: Stamp) -> Vec<Version> {
-        let bases = self.live_of(key).map(|live| live.bid.base);
+        let bases = self.open.of_key(key).map(|live| live.bid.base);
         let bases: Vec<Version> = bases.take_while(|base| *base < stamp.version).collect();
         for base in &bases {
-            if let Some(proposal) = self.live.remove(&(key, *base)) {
-                self.share(key.namespace).live_bytes -= weight(&proposal);
+            if let Some(proposal) = self.open.remove(&(key, *base)) {
+                self.offers.ended(key.namespace);
                 self.keep(now, proposal, stamp.version.follows(base).then_some(stamp));
             }
         }
@@ -365,7 +338,7 @@ impl Acceptor {
     pub(super) fn proposals(&self, key: Key, pursuit: Option<Pursuit>) -> Vec<Proposal> {
         let pursued = pursuit.and_then(|pursuit| self.superseded.get(&(key, pursuit.base)));
         let pursued = pursued.map(|kept| &kept.proposal);
-        self.live_of(key).chain(pursued).cloned().collect()
+        self.open.of_key(key).chain(pursued).cloned().collect()
     }
 
     /// The successor of `base` that it has stored, while it remembers that.
@@ -380,6 +353,18 @@ impl Acceptor {
         let horizon = self.lines.get(&key).map(|line| line.horizon);
         pursuit.since.max(kept.unwrap_or_default()).time
             <= horizon.unwrap_or(self.bounds(&key.namespace).horizon)
+    }
+
+    /// What it holds that must drain once clients are idle.
+    pub(super) fn backlog(&self, namespace: &Namespace) -> [(&'static str, usize); 5] {
+        let sum = |part: fn(&Share) -> usize| self.shares.values().map(part).sum();
+        [
+            ("bytes of open proposals", self.open.bytes_of(namespace)),
+            ("queued prepares", sum(|share| share.suitors)),
+            ("timers of queues", self.timers.len()),
+            ("bytes of superseded proposals", sum(|share| share.superseded_bytes)),
+            ("promises", self.lines.len()),
+        ]
     }
 
     /// Moves the lines whose turns are over.
@@ -411,7 +396,10 @@ impl Acceptor {
     /// Drops the promises that are older than `memory`.
     pub(super) fn sweep(&mut self, now: Micros, memory: Micros) {
         self.expire(now, memory);
-        let memory = if self.lines.len() > MAX_IDLE_LINES { memory.min(SECOND) } else { memory };
+        self.offers.sweep(self.open.namespaces());
+        self.shares.retain(|_, share| share.suitors > 0 || !share.superseded_order.is_empty());
+        let is_crowded = self.lines.len() > self.limits.idle_promises;
+        let memory = if is_crowded { memory.min(SECOND) } else { memory };
         self.lines.retain(|key, line| {
             let idle = line.waiting.is_empty() && line.turn_ends.max(line.used + memory) <= now;
             if idle {

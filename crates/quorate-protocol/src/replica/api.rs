@@ -4,7 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{PublicKey, SecretKey};
 use crate::incarnation::Condition;
+use crate::limits::Limits;
 use crate::map::{Map, MapError, Node, NodeId};
+use crate::record::Namespace;
 use crate::status::Status;
 use crate::storage::{Commit, Damaged, DiskFull};
 use crate::time::{MILLISECOND, Micros, Now};
@@ -63,6 +65,8 @@ pub struct Tuning {
     pub proposal_memory: Micros,
     /// Writes are refused while this many bytes wait for the disk. One session gets a quarter.
     pub max_staged_bytes: usize,
+    /// Its other bounds.
+    pub limits: Limits,
 }
 
 impl Default for Tuning {
@@ -73,6 +77,7 @@ impl Default for Tuning {
             page_records: 2048,
             proposal_memory: 10_000 * MILLISECOND,
             max_staged_bytes: 128 << 20,
+            limits: Limits::default(),
         }
     }
 }
@@ -149,4 +154,10 @@ pub trait Machine {
 
     /// The map that it has on disk.
     fn map(&self) -> &Map;
+
+    /// The name and size of each bounded thing that empties once clients are idle. The simulator
+    /// checks that each does. Open proposals need a writer, so only one namespace's are counted.
+    fn backlog(&self, _namespace: &Namespace) -> Vec<(&'static str, usize)> {
+        Vec::new()
+    }
 }

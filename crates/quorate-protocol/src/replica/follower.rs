@@ -208,7 +208,7 @@ impl<S: Storage> Replica<S> {
     /// room, it lists proposals only once it has reached the end of an honest feed.
     fn must_wait_for_records(&self, fact: &Fact) -> bool {
         let finished = self.followers.iter().filter(|other| other.finished.is_some());
-        matches!(fact, Fact::Proposal(proposal) if self.acceptor.is_full(&proposal.key.namespace))
+        matches!(fact, Fact::Proposal(proposal) if !self.acceptor.open.has_room(&proposal.key.namespace, 0))
             && finished.count() <= self.state.map.faults()
     }
 

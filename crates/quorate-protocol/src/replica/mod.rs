@@ -6,6 +6,7 @@
 //! | `sessions`, `requests` | Who is connected, and what each may ask |
 //! | `inbound`, `lookups`, `reads`, `writes`, `list`, `testimony` | Answers, votes, listings and audits |
 //! | `acceptor`, `line`, `paxos` | Compare-and-swap |
+//! | `open_proposals`, `offers` | Room for proposals, and handing abandoned ones to writers |
 //! | `staging`, `records`, `state` | The disk |
 //! | `cold` | Requests that wait for a record to be read |
 //! | `facts` | Maps, incarnations, credentials and ceilings |
@@ -29,6 +30,8 @@ mod line;
 mod list;
 mod lookups;
 mod merge;
+mod offers;
+mod open_proposals;
 mod paxos;
 mod peers;
 mod reads;
@@ -300,6 +303,7 @@ impl<S: Storage> Machine for Replica<S> {
                 self.inbound.launched();
             }
             self.deliver_verdicts();
+            self.make_offers();
         }
         if self.stopped {
             self.sessions.outputs.truncate(1);
@@ -341,5 +345,10 @@ impl<S: Storage> Machine for Replica<S> {
 
     fn map(&self) -> &Map {
         &self.state.map
+    }
+
+    fn backlog(&self, namespace: &Namespace) -> Vec<(&'static str, usize)> {
+        let staged = ("staged bytes", self.staging.bytes() + self.unchecked_bytes);
+        self.acceptor.backlog(namespace).into_iter().chain([staged]).collect()
     }
 }

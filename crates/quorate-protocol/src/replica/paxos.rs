@@ -1,18 +1,15 @@
 //! Ties the acceptor to sessions, records and the disk.
 
-use super::acceptor::weight;
 use super::line::{Suitor, Verdict};
+use super::open_proposals::Room;
 use super::staging::Waiter;
 use super::state::Name;
 use super::{Outcome, Replica};
 use crate::fact::{Fact, Topic};
-use crate::proposal::{Ballot, Proposal};
+use crate::proposal::{Ballot, Instance, Proposal, Reserve};
 use crate::record::{Key, Stamp};
 use crate::storage::{Damaged, Storage};
 use crate::wire::{Denial, Notice, Refusal, Reply};
-
-/// The most prepares of one session that wait in lines.
-const MAX_IN_LINE: usize = 4096;
 
 impl<S: Storage> Replica<S> {
     /// A ballot may be promised only under a ceiling that is on disk or on its way there.
@@ -30,10 +27,10 @@ impl<S: Storage> Replica<S> {
     pub(super) fn prepare(&mut self, suitor: Suitor) -> Outcome {
         self.check_serves(&suitor.key.id)?;
         self.check_ceiling(&suitor.key, &suitor.prepare.ballot)?;
+        self.check_proposal_room(&suitor)?;
+        let most = self.tuning.limits.session_prepares;
         match self.sessions.get(suitor.session) {
-            Some(session)
-                if session.in_line < MAX_IN_LINE && self.acceptor.book(suitor.key.namespace) =>
-            {
+            Some(session) if session.in_line < most && self.acceptor.book(suitor.key.namespace) => {
                 session.in_line += 1
             }
             _ => return Err(Refusal::Overloaded.into()),
@@ -41,6 +38,18 @@ impl<S: Storage> Replica<S> {
         self.tell_successor(&suitor);
         self.acceptor.prepare(self.now.steady, suitor);
         Ok(())
+    }
+
+    /// An update that could not be accepted is refused before it has signed anything. A pursuit, or
+    /// a prepare that will find a proposal to finish, leads to more room.
+    fn check_proposal_room(&mut self, &Suitor { session, key, prepare, .. }: &Suitor) -> Outcome {
+        let open = &self.acceptor.open;
+        if open.has_room(&key.namespace, 0) {
+            return Ok(());
+        }
+        let is_new = prepare.pursuit.is_none() && open.of_key(key).next().is_none();
+        self.acceptor.offers.waits(key.namespace, session);
+        if is_new { Err(Refusal::Unfinished.into()) } else { Ok(()) }
     }
 
     /// Tells a pursuer how its instance ended, if this replica knows. That needs no turn.
@@ -96,7 +105,7 @@ impl<S: Storage> Replica<S> {
         let answer = self.answer(session, &key, prepare.want)?;
         let proposals = self.acceptor.proposals(key, prepare.pursuit);
         for proposal in &proposals {
-            self.value_bytes += weight(proposal) as u64;
+            self.value_bytes += proposal.weight() as u64;
             self.sessions.introduce(session, proposal.writer(), &self.verifier);
         }
         let forgotten = match prepare.pursuit {
@@ -116,29 +125,55 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
-    /// Accepts a verified proposal, or returns the higher ballot that was promised.
-    pub(super) fn accept(&mut self, proposal: Proposal) -> Outcome<Option<Ballot>> {
+    /// Accepts a verified proposal, or returns the ballot to pass: the higher one that was promised,
+    /// or its own if there is no room. An adopter's accept names a `reserve`.
+    pub(super) fn accept(
+        &mut self,
+        proposal: Proposal,
+        reserve: Option<Reserve>,
+    ) -> Outcome<Option<Ballot>> {
         self.check_ceiling(&proposal.key, &proposal.bid.ballot)?;
+        let layout = &self.state.map.layout;
+        let members = layout.members(layout.group_of(&proposal.key.id));
+        let reserve = reserve.filter(|reserve| members.contains(&reserve.member));
+        let is_superseded = self.records.version(&proposal.key)? > proposal.bid.base;
+        let room = self.acceptor.open.room_for(&proposal, reserve);
+        if room.is_none() && !is_superseded {
+            return Ok(Some(proposal.bid.ballot));
+        }
         if let Err(promised) = self.acceptor.admit(self.now.steady, &proposal) {
             return Ok(Some(promised));
         }
-        self.keep_proposal(proposal)?;
+        self.keep_in(room.flatten(), proposal, is_superseded);
         Ok(None)
     }
 
-    /// Keeps a verified proposal, unless one with a higher ballot is known. Showing a proposal is
-    /// always safe, whether it came by an accept or by a merge.
+    /// Keeps a verified proposal from a merge, whatever room it has. Showing one is always safe.
     pub(super) fn keep_proposal(&mut self, proposal: Proposal) -> Result<(), Damaged> {
-        let (key, base) = (proposal.key, proposal.bid.base);
-        if self.records.version(&key)? > base {
-            self.acceptor.keep_superseded(self.now.steady, proposal);
+        let is_superseded = self.records.version(&proposal.key)? > proposal.bid.base;
+        self.keep_in(None, proposal, is_superseded);
+        Ok(())
+    }
+
+    /// Keeps a proposal, unless one with a higher ballot is known.
+    fn keep_in(&mut self, room: Room, proposal: Proposal, is_superseded: bool) {
+        let (now, (key, base)) = (self.now.steady, proposal.instance());
+        if is_superseded {
+            self.acceptor.keep_superseded(now, proposal);
         } else if self.acceptor.live(key, base).is_none_or(|l| l.bid.ballot < proposal.bid.ballot) {
             self.remember_writer(proposal.writer());
             let fact = Fact::Proposal(Box::new(proposal.clone()));
             self.staging.note(self.now.steady, Name::Fact(fact.topic()).set(&fact));
-            self.acceptor.keep_live(proposal);
+            self.acceptor.open.insert(proposal, room, now + super::offers::ABANDONED_AFTER);
         }
-        Ok(())
+    }
+
+    /// Drops open proposals that nobody can need, from the disk too.
+    pub(super) fn drop_proposals(&mut self, instances: Vec<Instance>) {
+        for (key, base) in instances {
+            self.acceptor.open.remove(&(key, base));
+            self.staging.note(self.now.steady, Name::Fact(Topic::Proposal(key, base)).delete());
+        }
     }
 
     /// Takes off the disk the proposals that a durable record supersedes.

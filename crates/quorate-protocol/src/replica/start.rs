@@ -101,7 +101,7 @@ impl<S: Storage> Replica<S> {
             staging,
             marked_feed_end: 0,
             flying_feed_end: 0,
-            acceptor: Acceptor::new(seed),
+            acceptor: Acceptor::new(tuning.limits, seed),
             sessions: Sessions::new(state.map.clone(), standing, seed),
             supply: Supply::default(),
             followers: Followers::new(now.steady, notes.bookmarks, rng.next_u64(), seed),

@@ -74,7 +74,10 @@ impl<S: Storage> Replica<S> {
         let items = &batch.items;
         let well_formed =
             |item: &Item| is_well_formed(&item.version, item.bid.as_ref(), &item.ciphertext);
-        if !(1..=MAX_ITEMS).contains(&items.len()) || !items.iter().all(well_formed) {
+        if !(1..=MAX_ITEMS).contains(&items.len())
+            || batch.adopted.len() > items.len()
+            || !items.iter().all(well_formed)
+        {
             return Err(Denial::Violation.into());
         }
         items.iter().try_for_each(|item| self.check_serves(&item.id))?;
@@ -166,7 +169,7 @@ impl<S: Storage> Replica<S> {
         }
         let (epoch, root) = (self.state.map.epoch(), tree.root());
         let (mut outbid, mut accepts, mut successors) = (Vec::new(), Vec::new(), Vec::new());
-        let Batch { items, signature } = Arc::unwrap_or_clone(batch);
+        let Batch { items, signature, adopted } = Arc::unwrap_or_clone(batch);
         let receipt = Fingerprint::of(&batch_leaf(&root));
         let has_records = items.iter().any(|item| item.bid.is_none());
         if has_records {
@@ -177,7 +180,12 @@ impl<S: Storage> Replica<S> {
             let key = Key { namespace: writer.namespace, id };
             let proof = Proof { signer: writer.key, signature, path: tree.path(index) };
             if let Some(bid) = bid {
-                match self.accept(Proposal { key, bid, version, ciphertext, proof })? {
+                let adopted = adopted
+                    .binary_search_by_key(&(index as u16), |(index, _)| *index)
+                    .map(|at| adopted[at].1);
+                match self
+                    .accept(Proposal { key, bid, version, ciphertext, proof }, adopted.ok())?
+                {
                     Some(promised) => outbid.push((index as u16, promised)),
                     None => accepts.push((key, bid)),
                 }

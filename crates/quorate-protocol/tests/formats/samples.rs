@@ -11,7 +11,7 @@ use quorate_protocol::fact::{Fact, Topic};
 use quorate_protocol::incarnation::{Condition, Incarnation, Override, Remedy, Standing};
 use quorate_protocol::map::{Epoch, Layout, Map, MapBody, Node, NodeId, Phase, SLOTS, SlotSet};
 use quorate_protocol::merkle::Tree;
-use quorate_protocol::proposal::{Ballot, Bid, Ceiling, Proposal};
+use quorate_protocol::proposal::{Ballot, Bid, Ceiling, Proposal, Reserve};
 use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
 use quorate_protocol::status::{Counters, FeedStatus, Status, Wait};
 use quorate_protocol::wire::{
@@ -92,6 +92,11 @@ pub fn batch() -> (Batch, Tree) {
         item(Id([2; 16]), BASE, None),
     ];
     Batch::sign(&cluster(), &writer(), NAMESPACE, items)
+}
+
+/// The same, by a writer that has adopted the proposal.
+fn adoption() -> Batch {
+    Batch { adopted: vec![(1, Reserve { member: NodeId(2), is_oldest: true })], ..batch().0 }
 }
 
 fn proof(index: usize) -> Proof {
@@ -181,6 +186,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("read", Request::Read { request, id, want: Want::Value }),
         ("probe", Request::Probe { request, id, height: BASE.height() }),
         ("write", Request::Write { request, batch: Arc::new(batch().0) }),
+        ("write-adopted", Request::Write { request, batch: Arc::new(adoption()) }),
         ("write-back", Request::WriteBack { request, record: Box::new(record()) }),
         ("prepare", Request::Prepare { request, prepare }),
         ("hold-reads", Request::HoldReads(true)),
@@ -259,6 +265,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
             },
         ),
         ("notice", Reply::Notice { request, notice: Notice::Decided(record().stamp()) }),
+        ("abandoned", Reply::Abandoned(vec![proposal()])),
         ("outbid", Reply::Outbid { request, promised: BALLOT }),
         ("facts", Reply::Facts { request, facts: facts(), more: true }),
         ("page", Reply::Page { request, page: Box::new(page) }),
