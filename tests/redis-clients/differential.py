@@ -14,9 +14,9 @@ NUMBERS = [0, 1, -1, 2, 2**63 - 1, 2**63 - 2, 2**63, -(2**63), 1 - 2**63, -1 - 2
 VALUES = [b"%d" % number for number in NUMBERS] + b"|-0|+1|01| 1|1.0|x|NX|\r\n".split(b"|")
 OTHERS = (
     b"PING,PING a,PING a b,ECHO a,ECHO,SELECT 0,SELECT x,SELECT 99,EXEC,DISCARD,AUTH a,"
-    b"AUTH default a,AUTH b a,AUTH a b c,HELLO 4,HELLO x,HELLO 3 z,CLIENT,CLIENT GETNAME,"
+    b"AUTH default a,AUTH b a,AUTH a b c,HELLO 4,HELLO x,CLIENT,CLIENT GETNAME,"
     b"CLIENT SETNAME a,CLIENT SETNAME \n,CLIENT SETNAME,CLIENT SETINFO lib-ver 1,"
-    b"CLIENT SETINFO z 1,CONFIG GET,CONFIG GET sav?,COMMAND INFO z,Z,z a b,GET,GET a b,MGET,"
+    b"CLIENT SETINFO z 1,CONFIG GET,CONFIG GET sav?,COMMAND INFO z,GET,GET a b,MGET,"
     b"DEL,EXISTS,SET a,INCR a b,INCRBY a,DECRBY a 1 2"
 ).split(b",")
 

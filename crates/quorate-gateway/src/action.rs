@@ -37,6 +37,14 @@ pub(crate) enum Answer {
     Previous,
 }
 
+/// The kinds of operation that the store has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Method {
+    Get,
+    Put,
+    Update,
+}
+
 /// A key's value as a run of actions goes by.
 pub(crate) struct Cell {
     pub(crate) value: Option<Bytes>,
@@ -48,9 +56,30 @@ impl Action {
         matches!(self, Self::Get | Self::Exists)
     }
 
-    /// Whether neither its effect nor its reply depends on the value before it.
-    pub(crate) fn is_blind(&self) -> bool {
-        matches!(self, Self::Write { condition: Condition::Always, answer: Answer::Status, .. })
+    /// Whether its reply is the key's value.
+    pub(crate) fn returns_value(&self) -> bool {
+        matches!(self, Self::Get | Self::Write { answer: Answer::Previous, .. })
+    }
+
+    /// The length of the value that it stores.
+    pub(crate) fn size(&self) -> usize {
+        if let Self::Write { value: Some(value), .. } = self { value.len() } else { 0 }
+    }
+
+    /// The cheapest operation that serves it.
+    pub(crate) fn method(&self) -> Method {
+        match self {
+            Self::Get | Self::Exists => Method::Get,
+            // Neither its effect nor its reply depends on the value before it.
+            Self::Write { condition: Condition::Always, answer: Answer::Status, .. } => Method::Put,
+            Self::Write { .. } | Self::Add(_) => Method::Update,
+        }
+    }
+
+    /// Whether an operation that serves the actions before this one can serve it too.
+    pub(crate) fn can_ride_on(&self, method: Method) -> bool {
+        // Reads go without the writes behind them, since those may then need no consensus.
+        method != Method::Get || self.is_read()
     }
 }
 
@@ -96,13 +125,4 @@ impl Cell {
         self.written = true;
         std::mem::replace(&mut self.value, value)
     }
-}
-
-/// What `actions` leave of `value`, in order.
-pub(crate) fn fold<'a>(value: Option<Bytes>, actions: impl Iterator<Item = &'a Action>) -> Cell {
-    let mut cell = Cell::new(value);
-    for action in actions {
-        cell.apply(action);
-    }
-    cell
 }

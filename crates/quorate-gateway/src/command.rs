@@ -67,7 +67,7 @@ pub(crate) static COMMANDS: [Command; 27] = {
         command("hello", -1, Local(Session::hello)),
         command("auth", -2, Local(Session::auth)),
         command("client", -2, Local(Session::client)),
-        command("select", 2, Local(session::select)),
+        command("select", 2, Local(Session::select)),
         command("quit", -1, Local(Session::quit)),
         command("reset", 1, Local(Session::reset)),
         command("multi", 1, Local(Session::multi)),
@@ -100,20 +100,14 @@ pub(crate) fn find(name: &[u8]) -> Option<usize> {
 }
 
 /// The reply to a command that is not in the table.
-pub(crate) fn unknown(name: &[u8], arguments: &[Bytes]) -> Reply {
+pub(crate) fn unknown(name: &[u8]) -> Reply {
     for (names, why) in UNSUPPORTED {
         if let Some(name) = names.iter().find(|unsupported| is(name, unsupported)) {
             return Reply::error(format_args!("{} is not supported: {why}", name.to_uppercase()));
         }
     }
-    let mut shown = String::new();
-    for argument in arguments {
-        if shown.len() >= 128 {
-            break;
-        }
-        shown += &(quote(argument) + " ");
-    }
-    Reply::error(format_args!("unknown command {}, with args beginning with: {shown}", quote(name)))
+    // Redis also quotes the arguments. They may be values or a password, and errors get logged.
+    Reply::error(format_args!("unknown command {}", quote(name)))
 }
 
 impl Command {

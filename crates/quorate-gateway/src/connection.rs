@@ -2,61 +2,85 @@
 //! that are ready in one call.
 
 use std::io;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::task::{Context, Poll};
+use std::time::Duration;
 
-use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::time::Sleep;
-use tokio_util::io::poll_read_buf;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::limits::{ALLOWANCE, ANONYMOUS_BYTES, Account, Budget, MAX_FENCES, PATIENCE};
+use crate::admission::Strangers;
+use crate::budget::{Account, Budget};
+use crate::deadlines::{Arrival, Deadlines};
+use crate::heartbeat::Heartbeat;
+use crate::input::Input;
+use crate::lanes::Lanes;
+use crate::limits::{
+    ALLOWANCE, ANONYMOUS_BYTES, DEADLOCK, MAX_FENCES, PATIENCE, PATIENCE_WHILE_SCARCE,
+};
 use crate::metrics::Metrics;
+use crate::output::Output;
 use crate::pipeline::Pipeline;
 use crate::resp::{MAX_REQUEST, Parsed, Parser, Reply};
 use crate::security::Password;
 use crate::session::{Plan, Session};
+use crate::stall::Stall;
 use crate::store::Store;
+use crate::window::{InFlight, Window};
 
-/// The input buffer's usual size.
-const READ_BYTES: usize = 16 << 10;
 /// Reads in one turn, before other connections get theirs.
 const READS_PER_TURN: usize = 8;
 /// How long a closing connection discards input.
 const LINGER: Duration = Duration::from_millis(250);
+/// How often a stalled connection that holds memory looks at the clock and the budget.
+const STALL_CHECK: Duration = Duration::from_millis(250);
 
 /// What all connections share.
 pub(crate) struct Shared<S> {
     pub(crate) store: S,
+    pub(crate) timeout: Duration,
     pub(crate) password: Option<Password>,
     pub(crate) budget: Arc<Budget>,
+    pub(crate) in_flight: Arc<InFlight>,
+    pub(crate) strangers: Strangers,
     pub(crate) metrics: Metrics,
     /// Once cancelled, connections answer the commands that they have taken, and close.
     pub(crate) stopping: CancellationToken,
 }
 
+/// What is known of a connection before it is read.
+pub(crate) struct Accepted {
+    pub(crate) id: i64,
+    /// Of the thread that serves it.
+    pub(crate) heartbeat: Arc<Heartbeat>,
+    /// How long its first input may have waited for it to be accepted.
+    pub(crate) delay: Duration,
+}
+
 pub(crate) async fn serve<S: Store>(
     mut socket: impl AsyncRead + AsyncWrite + Unpin,
-    id: i64,
+    accepted: Accepted,
     shared: &Shared<S>,
 ) -> io::Result<()> {
+    let Accepted { id, heartbeat, delay } = accepted;
+    let deadlines = Deadlines::new(shared.timeout, Instant::now() - delay);
+    let lanes = Lanes::new(shared.store.clone(), deadlines, Window::new(shared.in_flight.clone()));
     let mut connection = Connection {
         socket: &mut socket,
-        metrics: &shared.metrics,
+        id,
+        shared,
+        heartbeat,
+        delay,
         account: Account::new(shared.budget.clone()),
         session: Session::new(id, shared.password.clone()),
-        pipeline: Pipeline::new(shared.store.clone()),
+        is_stranger: true,
+        pipeline: Pipeline::new(lanes),
         parser: Parser::new(),
-        input: BytesMut::new(),
-        input_grew: false,
-        output: Vec::new(),
-        written: 0,
-        flushed: true,
-        peer_moved: false,
-        patience: None,
+        input: Input::default(),
+        output: Output::default(),
+        stall: Stall::default(),
     };
     let stopping = shared.stopping.child_token();
     let mut stopping = pin!(stopping.cancelled());
@@ -80,21 +104,21 @@ pub(crate) async fn serve<S: Store>(
 
 struct Connection<'a, T, S: Store> {
     socket: T,
-    metrics: &'a Metrics,
+    id: i64,
+    shared: &'a Shared<S>,
+    heartbeat: Arc<Heartbeat>,
+    /// The longest pause of the thread that the next request is known to have waited through.
+    delay: Duration,
     account: Account,
     session: Session,
+    /// Whether it has never logged in.
+    is_stranger: bool,
     pipeline: Pipeline<S>,
     parser: Parser,
-    input: BytesMut,
-    input_grew: bool,
-    output: Vec<u8>,
-    /// How much of `output` the socket has taken.
-    written: usize,
-    flushed: bool,
-    /// Whether bytes have passed since `patience` was last looked at.
-    peer_moved: bool,
-    /// Runs while the connection waits for its peer to log in, end a request or take a reply.
-    patience: Option<Pin<Box<Sleep>>>,
+    input: Input,
+    output: Output,
+    /// Lasts while the connection waits for its peer to log in, end a request or take a reply.
+    stall: Stall,
 }
 
 /// Why a connection took no more requests in this turn.
@@ -102,6 +126,8 @@ struct Connection<'a, T, S: Store> {
 enum Intake {
     Drained,
     Full,
+    /// Its backlog is full too, and its peer is not taking replies.
+    Jammed,
     TurnOver,
     Ended,
 }
@@ -109,38 +135,89 @@ enum Intake {
 impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
     fn poll(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         let now = Instant::now();
-        let intake = self.take_requests(cx, now)?;
-        self.pipeline.poll(cx, self.account.ceiling().saturating_sub(self.unwritten()));
-        self.pipeline.answer(&mut self.output, self.metrics, now);
-        let sent = self.poll_write(cx)?.is_ready();
-        self.account.settle(self.held() + self.parser.declared());
-
-        let mid_request = !self.parser.is_between_requests();
+        let pause = self.heartbeat.delay(now);
+        let arrival = Arrival { read: now, earliest: now - pause.max(self.delay) };
+        let mut intake = self.take_requests(cx, arrival)?;
+        let made_room = self.run(cx, arrival)?;
+        let (sent, mid_request) = (self.output.is_sent(), !self.parser.is_between_requests());
+        if intake == Intake::Full && self.is_full() && !sent {
+            intake = self.read_ahead(cx)?;
+        }
+        if mid_request {
+            self.delay = self.delay.max(pause);
+        }
+        if intake != Intake::Drained {
+            self.pipeline.lanes.deadlines.left_unread();
+        }
         match intake {
             Intake::Ended if sent && self.pipeline.is_empty() => return Poll::Ready(Ok(())),
-            Intake::Drained if sent && !mid_request => self.pipeline.caught_up(),
+            Intake::Drained => self.pipeline.drained(arrival, sent && !mid_request),
             Intake::Full if !self.is_full() => cx.waker().wake_by_ref(),
             Intake::TurnOver => cx.waker().wake_by_ref(),
             _ => {}
         }
-        self.poll_patience(cx, !sent || (mid_request && intake == Intake::Drained))
+        if made_room && self.pipeline.wants_room() {
+            cx.waker().wake_by_ref();
+        }
+        if self.session.authenticated && std::mem::take(&mut self.is_stranger) {
+            self.shared.strangers.forget(self.id);
+        }
+        if !self.session.authenticated || !sent || (mid_request && intake == Intake::Drained) {
+            self.bear_stall(cx, now, intake)?;
+        } else {
+            self.stall.end();
+        }
+        Poll::Pending
     }
 
-    fn unwritten(&self) -> usize {
-        self.output.len() - self.written
+    /// Runs the commands and sends their replies. Returns whether any were encoded or sent.
+    fn run(&mut self, cx: &mut Context, arrival: Arrival) -> io::Result<bool> {
+        if !self.output.is_sent() {
+            self.pipeline.lanes.deadlines.replied(arrival.earliest);
+        }
+        self.record_memory();
+        self.pipeline.poll(cx, &mut self.account, self.output.len() < ALLOWANCE);
+        let before = self.output.len();
+        self.pipeline.answer(&mut self.output, &self.shared.metrics, arrival.read);
+        let encoded = self.output.len();
+        if encoded > before {
+            self.pipeline.lanes.deadlines.replied(arrival.earliest);
+        }
+        if self.output.poll_send(cx, &mut self.socket)?.is_ready() && self.pipeline.is_empty() {
+            self.pipeline.stop_refusing();
+            self.output.shrink();
+        }
+        self.peer_moved(encoded - self.output.len());
+        self.record_memory();
+        Ok(encoded > before || self.output.len() < encoded)
     }
 
-    fn held(&self) -> usize {
-        self.pipeline.bytes() + self.unwritten()
+    /// The memory of the request that is being read.
+    fn receiving(&self) -> usize {
+        self.parser.received() + self.input.buffer.capacity()
+    }
+
+    fn record_memory(&mut self) {
+        let other = self.receiving() + self.pipeline.bytes() + self.output.len();
+        self.account.record(self.input.backlog_bytes(), other);
     }
 
     fn is_full(&self) -> bool {
-        let limit =
-            if self.session.authenticated { self.account.read_limit() } else { ANONYMOUS_BYTES };
-        self.pipeline.is_full() || self.held() >= limit
+        let limit = if self.session.authenticated {
+            self.account.pipeline_limit()
+        } else {
+            ANONYMOUS_BYTES
+        };
+        self.pipeline.is_full(limit, self.output.len())
     }
 
-    fn take_requests(&mut self, cx: &mut Context, now: Instant) -> io::Result<Intake> {
+    fn peer_moved(&mut self, bytes: usize) {
+        if self.session.authenticated {
+            self.stall.moved(bytes);
+        }
+    }
+
+    fn take_requests(&mut self, cx: &mut Context, arrival: Arrival) -> io::Result<Intake> {
         let mut reads = 0;
         loop {
             if self.session.ended || self.pipeline.lanes.fences() >= MAX_FENCES {
@@ -150,31 +227,41 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             if self.is_full() {
                 return Ok(Intake::Full);
             }
-            if self.take_request(now) {
+            if self.take_request(arrival) {
+                self.delay = Duration::ZERO;
+                if self.session.authenticated && self.output.is_sent() {
+                    self.stall.end();
+                }
                 continue;
             }
             if reads == READS_PER_TURN {
                 return Ok(Intake::TurnOver);
             }
             reads += 1;
-            match self.poll_read(cx)? {
+            match self.input.poll_fill(cx, &mut self.socket, &self.parser)? {
                 Poll::Ready(0) => self.session.ended = true,
-                Poll::Ready(_) => self.peer_moved = true,
+                Poll::Ready(bytes) => self.peer_moved(bytes),
                 Poll::Pending => return Ok(Intake::Drained),
             }
         }
     }
 
     /// Returns false if the input holds no whole request.
-    fn take_request(&mut self, now: Instant) -> bool {
+    fn take_request(&mut self, arrival: Arrival) -> bool {
+        self.parser.is_anonymous = !self.session.authenticated;
         let room = if self.session.authenticated {
-            self.account.ceiling().min(MAX_REQUEST)
+            self.account.request_room(self.receiving()).min(MAX_REQUEST)
         } else {
             ANONYMOUS_BYTES
         };
         let refusal = |reply| Some(Plan { command: None, work: Err(reply) });
-        let (plan, size) = match self.parser.parse(&mut self.input, room) {
+        let (plan, size) = match self.parser.parse(&mut self.input.buffer, room) {
             Ok(None) => return false,
+            Ok(Some(Parsed::Request(_))) if self.pipeline.is_refusing() => {
+                self.session.skip(self.parser.words());
+                self.pipeline.refuse();
+                return true;
+            }
             Ok(Some(Parsed::Request(size))) => (self.session.interpret(self.parser.words()), size),
             Ok(Some(Parsed::Refused(excess))) => (refusal(Reply::error(excess)), 0),
             Err(violation) => {
@@ -183,63 +270,54 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             }
         };
         if let Some(plan) = plan {
-            self.pipeline.push(plan, size, self.session.protocol, now);
+            self.pipeline.push(plan, size, room, self.session.protocol, arrival);
         }
         true
     }
 
-    fn poll_read(&mut self, cx: &mut Context) -> Poll<io::Result<usize>> {
-        if self.input_grew && self.parser.is_between_requests() {
-            (self.input, self.input_grew) = (BytesMut::new(), false);
+    /// Some clients send a whole pipeline before they read any reply. If the connection stopped
+    /// reading while its replies wait, neither side could go on.
+    fn read_ahead(&mut self, cx: &mut Context) -> io::Result<Intake> {
+        if !self.session.authenticated {
+            return Ok(Intake::Full);
         }
-        if self.input.is_empty() {
-            // Going back to the buffer's start keeps a quiet connection within one page of it.
-            _ = self.input.try_reclaim(READ_BYTES);
-        }
-        let missing = self.parser.wanted().saturating_sub(self.input.len());
-        if self.input.capacity() - self.input.len() < missing.max(READ_BYTES / 8) {
-            self.input.reserve(missing.max(READ_BYTES));
-            self.input_grew |= self.input.capacity() > ALLOWANCE;
-        }
-        poll_read_buf(Pin::new(&mut self.socket), cx, &mut self.input)
-    }
-
-    fn poll_write(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
-        if self.written > self.output.len() / 2 {
-            self.output.drain(..std::mem::take(&mut self.written));
-        }
-        while self.unwritten() > 0 {
-            let rest = &self.output[self.written..];
-            match ready!(Pin::new(&mut self.socket).poll_write(cx, rest))? {
-                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                taken => self.written += taken,
+        for _ in 0..READS_PER_TURN {
+            if !self.account.may_read_ahead() {
+                return Ok(Intake::Jammed);
             }
-            (self.flushed, self.peer_moved) = (false, true);
+            let Poll::Ready(bytes) = self.input.poll_read_ahead(cx, &mut self.socket)? else {
+                return Ok(Intake::Full);
+            };
+            self.peer_moved(bytes);
+            self.record_memory();
         }
-        self.written = 0;
-        self.output.clear();
-        if self.pipeline.is_empty() {
-            self.output.shrink_to(ALLOWANCE);
-        }
-        if !self.flushed {
-            ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
-            self.flushed = true;
-        }
-        Poll::Ready(Ok(()))
+        Ok(Intake::TurnOver)
     }
 
-    /// Fails if the peer has kept the connection waiting for too long, and is pending otherwise.
-    fn poll_patience(&mut self, cx: &mut Context, waiting: bool) -> Poll<io::Result<()>> {
-        let moved = std::mem::take(&mut self.peer_moved);
-        if self.session.authenticated && (moved || !waiting) {
-            self.patience = None;
+    /// Waits for the peer, or fails if that has kept the connection waiting for too long.
+    fn bear_stall(&mut self, cx: &mut Context, now: Instant, intake: Intake) -> io::Result<()> {
+        let (is_jammed, is_charged) = (intake == Intake::Jammed, self.account.is_charged());
+        let period = if is_jammed || is_charged { STALL_CHECK } else { PATIENCE / 4 };
+        let stalled = self.stall.poll(cx, now, period);
+        if is_jammed && stalled >= DEADLOCK {
+            tracing::warn!(
+                connection = self.id,
+                "refusing the rest of a pipeline that is too long to be sent before its replies are read"
+            );
+            self.pipeline.start_refusing();
+            cx.waker().wake_by_ref();
+            return Ok(());
         }
-        if self.session.authenticated && !waiting {
-            return Poll::Pending;
+        let cause = if stalled >= PATIENCE {
+            "the peer did not log in, finish its request or read its replies"
+        } else if stalled >= PATIENCE_WHILE_SCARCE && is_charged && self.shared.budget.is_scarce() {
+            "memory is scarce, and the peer did not finish its request or read its replies"
+        } else {
+            return Ok(());
+        };
+        if self.session.authenticated {
+            tracing::warn!(connection = self.id, cause, "closing a connection");
         }
-        let patience = self.patience.get_or_insert_with(|| Box::pin(tokio::time::sleep(PATIENCE)));
-        ready!(patience.as_mut().poll(cx));
-        let stalled = "the peer did not log in, finish its request or read its replies";
-        Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, stalled)))
+        Err(io::Error::new(io::ErrorKind::TimedOut, cause))
     }
 }

@@ -4,17 +4,32 @@
 //! `action` on some keys. Its `pipeline` keeps the replies in order, and its `lanes` keep each key's
 //! actions in order and run them on the `store`. That is the `router`, which picks one of the
 //! gateway's `clients`.
+//!
+//! | What is bounded | By |
+//! |---|---|
+//! | Connections | `admission`, and `stall` for a peer that keeps one waiting |
+//! | Memory | `budget`. A `batch` reserves its replies' room before it writes |
+//! | Operations in flight | `window` |
+//! | The time to answer | `deadlines`, and `heartbeat` for a thread that was paused |
 
 mod action;
+mod admission;
+mod alarm;
 mod args;
+mod batch;
+mod budget;
 mod clients;
 mod command;
 mod connection;
+mod deadlines;
 mod describe;
+mod heartbeat;
+mod input;
 mod lanes;
 mod limits;
 mod listener;
 mod metrics;
+mod output;
 mod pipeline;
 mod probe;
 mod resp;
@@ -22,10 +37,12 @@ mod router;
 mod security;
 mod server;
 mod session;
+mod stall;
 mod store;
 #[cfg(test)]
 mod tests;
 mod threads;
+mod window;
 
 pub use args::{Args, Listen};
 pub use resp::check_parser;

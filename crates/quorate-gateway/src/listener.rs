@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixSocket, UnixStream};
 use tokio_util::either::Either;
 
@@ -14,6 +15,10 @@ use crate::Listen;
 /// Pools open thousands of connections at once.
 const BACKLOG: u32 = 4096;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// A peer whose machine has vanished is found within 90 s, and its connection's place is freed.
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(60);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const KEEPALIVE_PROBES: u32 = 3;
 
 pub(crate) type Stream = Either<TcpStream, UnixStream>;
 
@@ -29,9 +34,12 @@ impl Listener {
                 let socket =
                     if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
                 socket.set_reuseaddr(true)?;
-                // Accepted sockets inherit these two.
+                // Accepted sockets inherit these options.
                 socket.set_nodelay(true)?;
                 socket.set_keepalive(true)?;
+                sockopt::set_tcp_keepidle(&socket, KEEPALIVE_IDLE)?;
+                sockopt::set_tcp_keepintvl(&socket, KEEPALIVE_INTERVAL)?;
+                sockopt::set_tcp_keepcnt(&socket, KEEPALIVE_PROBES)?;
                 socket.bind(*address)?;
                 socket.listen(BACKLOG).map(Self::Tcp)
             }
@@ -72,6 +80,15 @@ impl Listener {
             Self::Unix(listener, _) => Either::Right(listener.accept().await?.0),
         })
     }
+}
+
+/// Whether bytes wait in the socket. It asks the kernel, since the runtime may not know yet.
+pub(crate) fn has_input(stream: &Stream) -> bool {
+    let waiting = match stream {
+        Either::Left(tcp) => rustix::io::ioctl_fionread(tcp),
+        Either::Right(unix) => rustix::io::ioctl_fionread(unix),
+    };
+    waiting != Ok(0)
 }
 
 /// Takes a stream from its runtime. The function that it returns gives it to the one that calls that.
@@ -125,10 +142,11 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn accepted_connections_send_small_replies_at_once() {
+    async fn accepted_connections_send_small_replies_at_once_and_probe_a_silent_peer() {
         let listener = Listener::bind(&"127.0.0.1:0".parse().unwrap()).await.unwrap();
         let _peer = TcpStream::connect(listener.address().unwrap().to_string()).await.unwrap();
-        let accepted = listener.accept().await.unwrap();
-        assert!(matches!(accepted, Either::Left(stream) if stream.nodelay().unwrap()));
+        let Either::Left(accepted) = listener.accept().await.unwrap() else { panic!("not TCP") };
+        assert!(accepted.nodelay().unwrap() && sockopt::socket_keepalive(&accepted).unwrap());
+        assert_eq!(sockopt::tcp_keepidle(&accepted), Ok(Duration::from_secs(60)));
     }
 }

@@ -2,12 +2,18 @@
 
 use std::collections::VecDeque;
 use std::task::Context;
-use std::time::Instant;
+use std::time::Duration;
 
+use tokio::time::Instant;
+
+use crate::batch::{Step, StepId};
+use crate::budget::Account;
 use crate::command::Gather;
-use crate::lanes::{Lanes, Outcome, StepId};
-use crate::limits::MAX_DEPTH;
+use crate::deadlines::Arrival;
+use crate::lanes::{Lanes, NO_ROOM, Outcome, Turn};
+use crate::limits::{ALLOWANCE, MAX_DEPTH};
 use crate::metrics::Metrics;
+use crate::output::Output;
 use crate::resp::{Protocol, Reply};
 use crate::session::Plan;
 use crate::store::{Failure, Store};
@@ -16,6 +22,7 @@ use crate::store::{Failure, Store};
 const OVERHEAD: usize = 256;
 /// The depth for which an idle connection keeps room.
 const KEPT_DEPTH: usize = 256;
+const TOO_LONG: &str = "the pipeline is too long to be sent before its replies are read";
 
 pub(crate) struct Pipeline<S: Store> {
     pub(crate) lanes: Lanes<S>,
@@ -25,7 +32,11 @@ pub(crate) struct Pipeline<S: Store> {
     answered: StepId,
     /// How many outcomes at the front are known to be present.
     known: usize,
-    bytes: usize,
+    /// The memory of the commands in `slots`, and of the replies in `outcomes`.
+    request_bytes: usize,
+    reply_bytes: usize,
+    /// While it refuses commands: how many refusals follow `slots`. A count takes no memory.
+    refusals: Option<u64>,
 }
 
 struct Slot {
@@ -38,68 +49,119 @@ struct Slot {
 }
 
 impl<S: Store> Pipeline<S> {
-    pub(crate) fn new(store: S) -> Self {
-        let (slots, outcomes) = Default::default();
-        Self { lanes: Lanes::new(store), slots, outcomes, answered: 0, known: 0, bytes: 0 }
+    pub(crate) fn new(lanes: Lanes<S>) -> Self {
+        let (slots, outcomes, answered, known, request_bytes, reply_bytes) = Default::default();
+        Self { lanes, slots, outcomes, answered, known, request_bytes, reply_bytes, refusals: None }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.slots.is_empty()
+        self.slots.is_empty() && self.refusals.unwrap_or(0) == 0
     }
 
-    pub(crate) fn is_full(&self) -> bool {
-        self.slots.len().max(self.outcomes.len()) >= MAX_DEPTH
+    /// Whether it should take no command, if it and `unsent` bytes of replies may hold `limit`.
+    /// Requests take half of that at most, which leaves room for their replies.
+    pub(crate) fn is_full(&self, limit: usize, unsent: usize) -> bool {
+        !self.is_refusing()
+            && (self.slots.len().max(self.outcomes.len()) >= MAX_DEPTH
+                || self.request_bytes >= limit / 2
+                || self.bytes() + unsent >= limit)
+    }
+
+    /// Whether it would get further if replies were sent.
+    pub(crate) fn wants_room(&self) -> bool {
+        self.lanes.wants_room() || self.refusals.unwrap_or(0) > 0
     }
 
     /// The memory that its requests and replies take.
     pub(crate) fn bytes(&self) -> usize {
-        self.bytes
+        self.request_bytes + self.reply_bytes
     }
 
-    /// Adds a request of `size` bytes. Nothing starts before the next `poll`, so that a burst of
-    /// commands on one key goes as one operation.
-    pub(crate) fn push(&mut self, plan: Plan, size: usize, protocol: Protocol, now: Instant) {
-        let Plan { command, work } = plan;
-        let more = work.as_ref().map_or_else(Reply::size, |work| work.keys.len() * OVERHEAD);
+    /// Refuses each command from now on, until the peer has been sent every reply.
+    pub(crate) fn start_refusing(&mut self) {
+        self.refusals.get_or_insert(0);
+    }
+
+    /// Call when it is empty, and every reply has been sent.
+    pub(crate) fn stop_refusing(&mut self) {
+        self.refusals = None;
+    }
+
+    pub(crate) fn is_refusing(&self) -> bool {
+        self.refusals.is_some()
+    }
+
+    pub(crate) fn refuse(&mut self) {
+        *self.refusals.get_or_insert(0) += 1;
+    }
+
+    /// Adds a request of `size` bytes, whose place in the queues may take `room` more. Nothing starts
+    /// before the next `poll`, so that a burst of commands on one key goes as one operation.
+    pub(crate) fn push(
+        &mut self,
+        plan: Plan,
+        size: usize,
+        room: usize,
+        protocol: Protocol,
+        arrival: Arrival,
+    ) {
+        if self.is_refusing() {
+            return self.refuse();
+        }
+        let Plan { command, mut work } = plan;
+        let mut more = work.as_ref().map_or_else(Reply::size, |work| work.keys.len() * OVERHEAD);
+        if more > room {
+            (work, more) = (Err(Failure::not_applied(NO_ROOM).into_reply()), 0);
+        }
         let reply = work.map(|work| {
+            let arrived = self.lanes.deadlines.arrived(arrival, &work.action);
             for key in work.keys {
                 let id = self.answered + self.outcomes.len() as StepId;
-                let refusal = self.lanes.push(key, id, work.action.clone()).err();
-                self.outcomes.push_back(refusal.map(Err));
+                let step = Step { id, action: work.action.clone(), arrived };
+                self.outcomes.push_back(self.lanes.push(key, step).err().map(Err));
             }
             (work.gather, work.keys.len())
         });
         let bytes = size + more + OVERHEAD;
-        self.bytes += bytes;
-        self.slots.push_back(Slot { command, reply, protocol, bytes, began: now });
+        self.request_bytes += bytes;
+        self.slots.push_back(Slot { command, reply, protocol, bytes, began: arrival.read });
     }
 
-    /// Drives the steps. A value's size is known only once it has been read, so one that would
-    /// take the pipeline past `room` bytes is dropped for an error.
-    pub(crate) fn poll(&mut self, cx: &mut Context, room: usize) {
-        self.lanes.poll(cx, |id, could_write, mut outcome| {
-            if matches!(&outcome, Ok(Reply::Bulk(value)) if self.bytes + value.len() > room) {
-                let cause = "the gateway has no memory left for the reply".into();
-                outcome = Err(Failure { outcome_unknown: could_write, cause });
-            }
-            self.bytes += size(&outcome);
+    /// Drives the steps. The oldest command gets more room than the others only if the peer
+    /// `is_reading`.
+    pub(crate) fn poll(&mut self, cx: &mut Context, account: &mut Account, is_reading: bool) {
+        let oldest = self.slots.front().and_then(|slot| slot.reply.as_ref().ok());
+        let steps = oldest.filter(|_| is_reading).map_or(0, |(_, steps)| *steps);
+        let done = &mut |id, outcome| {
+            self.reply_bytes += size(&outcome);
             self.outcomes[(id - self.answered) as usize] = Some(outcome);
-        });
+        };
+        self.lanes
+            .poll(cx, &mut Turn { account, oldest_end: self.answered + steps as StepId, done });
     }
 
     /// Encodes the replies whose turn has come.
-    pub(crate) fn answer(&mut self, output: &mut Vec<u8>, metrics: &Metrics, now: Instant) {
+    pub(crate) fn answer(&mut self, output: &mut Output, metrics: &Metrics, now: Instant) {
         self.known += self.outcomes.range(self.known..).take_while(|step| step.is_some()).count();
         while let Some(slot) = self.slots.pop_front_if(|slot| {
             slot.reply.as_ref().map_or(true, |(_, steps)| *steps <= self.known)
         }) {
-            self.bytes -= slot.bytes;
+            self.request_bytes -= slot.bytes;
             let outcome = match slot.reply {
                 Ok((gather, steps)) => self.gather(gather, steps),
                 Err(reply) => Ok(reply),
             };
             metrics.record(slot.command, &outcome, now - slot.began);
-            outcome.unwrap_or_else(Failure::into_reply).encode(slot.protocol, output);
+            output.push(outcome.unwrap_or_else(Failure::into_reply), slot.protocol);
+        }
+        while let Some(refusals @ 1..) = &mut self.refusals
+            && self.slots.is_empty()
+            && output.len() < ALLOWANCE
+        {
+            *refusals -= 1;
+            let refusal = Failure::not_applied(TOO_LONG);
+            metrics.record(None, &Err(refusal.clone()), Duration::ZERO);
+            output.push(refusal.into_reply(), Protocol::Resp2);
         }
         if self.slots.is_empty() && self.outcomes.capacity().max(self.slots.capacity()) > KEPT_DEPTH
         {
@@ -109,16 +171,20 @@ impl<S: Store> Pipeline<S> {
         }
     }
 
-    /// Call when the peer has been sent every encoded reply, and all that it sent has been read.
-    pub(crate) fn caught_up(&mut self) {
-        self.lanes.lift_fences(self.answered);
+    /// Call when all that the peer has sent has been read. The peer `is_informed` if it has
+    /// been sent every encoded reply, and has begun no request.
+    pub(crate) fn drained(&mut self, at: Arrival, is_informed: bool) {
+        self.lanes.deadlines.drained(at);
+        if is_informed {
+            self.lanes.lift_fences(self.answered);
+        }
     }
 
     fn gather(&mut self, gather: Gather, steps: usize) -> Outcome {
         self.known -= steps;
         self.answered += steps as StepId;
         let mut outcomes = (0..steps).filter_map(|_| {
-            self.outcomes.pop_front().flatten().inspect(|outcome| self.bytes -= size(outcome))
+            self.outcomes.pop_front().flatten().inspect(|outcome| self.reply_bytes -= size(outcome))
         });
         if let Gather::Only = gather {
             return outcomes.next().expect("the command's step is known");

@@ -16,8 +16,8 @@ use quorate_client::{Client, Counters, Reason, Reputation};
 use quorate_protocol::map::NodeId;
 use tokio_util::sync::CancellationToken;
 
+use crate::budget::Budget;
 use crate::clients;
-use crate::limits::Budget;
 
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);

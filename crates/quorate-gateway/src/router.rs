@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU16};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicUsize};
+use std::time::Duration;
 
 use bytes::Bytes;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use quorate_client::Client;
 use quorate_protocol::map::{Layout, SLOTS, slot};
+use tokio::time::Instant;
 
 use crate::clients::{self, Roster, Totals};
 use crate::store::{Call, Operation, Store};
@@ -27,25 +28,33 @@ struct Routes {
     slots: Box<[AtomicU16]>,
     /// Whether the first client is the only one at work.
     is_single: AtomicBool,
+    /// How many replicas the newest map has.
+    replicas: AtomicUsize,
 }
 
 impl Router {
     /// Starts following the map and the clients' load.
     pub(crate) fn start(clients: Vec<Client>, registry: &mut Registry) -> Self {
         let slots = (0..SLOTS).map(|_| 0.into()).collect();
-        let routes = Arc::new(Routes { clients, slots, is_single: true.into() });
+        let replicas = clients::newest_map(&clients).nodes.len().into();
+        let routes = Arc::new(Routes { clients, slots, is_single: true.into(), replicas });
         let working = Gauge::default();
         registry.register("client_threads", "Threads at work with the replicas", working.clone());
         tokio::spawn(routes.clone().keep_current(working));
         Self(routes)
+    }
+
+    /// How many connections to replicas the clients may need.
+    pub(crate) fn links(&self) -> usize {
+        self.0.clients.len() * self.0.replicas.load(Relaxed)
     }
 }
 
 impl Store for Router {
     type Call = Call;
 
-    fn start(&self, key: &Bytes, operation: Operation) -> Call {
-        operation.start(self.0.client(key), key)
+    fn start(&self, key: &Bytes, operation: Operation, deadline: Instant) -> Call {
+        operation.start(&self.0.client(key).with_timeout(deadline - Instant::now()), key)
     }
 }
 
@@ -69,6 +78,7 @@ impl Routes {
                     self.slots[slot].store(client, Relaxed);
                 }
                 self.is_single.store(roster.working() == 1, Relaxed);
+                self.replicas.store(map.nodes.len(), Relaxed);
                 working.set(roster.working() as i64);
             }
             let began = Instant::now();

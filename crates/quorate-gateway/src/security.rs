@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::digest::{Digest, SHA256, digest};
 use rustls::ServerConfig;
@@ -48,7 +48,9 @@ impl Password {
     }
 
     fn load(path: &Path) -> anyhow::Result<Self> {
-        let text = quorate_files::read_text(path)?;
+        // The path is not repeated, since it may be the password itself, given by mistake.
+        let text = quorate_files::read_text(path)
+            .map_err(|error| anyhow!("--password-file: {}", error.cause))?;
         let password = text.trim_matches(['\r', '\n']);
         ensure!(
             (1..=MAX_PASSWORD).contains(&password.len()) && !password.contains(['\r', '\n']),
@@ -70,8 +72,17 @@ fn acceptor(chain_path: &Path, key_path: &Path) -> anyhow::Result<TlsAcceptor> {
             .collect::<Result<_, _>>()
             .with_context(no_chain)?;
     ensure!(!chain.is_empty(), no_chain());
+    let key_text = quorate_files::read_text(key_path)?;
+    ensure!(
+        !["BEGIN ENCRYPTED PRIVATE KEY", "Proc-Type: 4,ENCRYPTED"]
+            .iter()
+            .any(|mark| key_text.contains(mark)),
+        "{}: the private key is encrypted, and the gateway can't ask for a passphrase: \
+         decrypt it with `openssl pkey`",
+        key_path.display()
+    );
     // The parser's error is dropped, because it can quote the file.
-    let key = PrivateKeyDer::from_pem_slice(quorate_files::read_text(key_path)?.as_bytes())
+    let key = PrivateKeyDer::from_pem_slice(key_text.as_bytes())
         .ok()
         .with_context(|| format!("{}: expected a private key in PEM", key_path.display()))?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
@@ -79,10 +90,22 @@ fn acceptor(chain_path: &Path, key_path: &Path) -> anyhow::Result<TlsAcceptor> {
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, key)
+        .map_err(explain)
         .with_context(|| {
             format!("can't serve TLS with {} and {}", chain_path.display(), key_path.display())
         })?;
     Ok(Arc::new(config).into())
+}
+
+/// Rustls words this fault as one of a peer's certificate, and gives it no variant of its own.
+fn explain(error: rustls::Error) -> anyhow::Error {
+    if format!("{error:?}").contains("UnsupportedCertVersion") {
+        anyhow!(
+            "the certificate is X.509 version 1: issue it again as version 3, with a subjectAltName"
+        )
+    } else {
+        error.into()
+    }
 }
 
 #[cfg(test)]
@@ -118,6 +141,24 @@ mod tests {
         };
         for open in [args("0.0.0.0:0", None), args("0.0.0.0:0", Some(file)), tls_only] {
             assert!(refusal(&open).contains("not a loopback address"));
+        }
+    }
+
+    #[test]
+    fn an_encrypted_key_is_named_as_the_cause() {
+        let directory = tempfile::tempdir().unwrap();
+        let [chain, key] = ["chain", "key"].map(|name| directory.path().join(name));
+        let pem = |label, headers| {
+            format!("-----BEGIN {label}-----\n{headers}AAAA\n-----END {label}-----\n")
+        };
+        std::fs::write(&chain, pem("CERTIFICATE", "")).unwrap();
+        let args =
+            Args { tls_cert: Some(chain), tls_key: Some(key.clone()), ..args("[::1]:0", None) };
+        for text in
+            [pem("ENCRYPTED PRIVATE KEY", ""), pem("RSA PRIVATE KEY", "Proc-Type: 4,ENCRYPTED\n\n")]
+        {
+            std::fs::write(&key, text).unwrap();
+            assert!(refusal(&args).contains("the private key is encrypted"));
         }
     }
 

@@ -7,18 +7,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures_util::FutureExt;
 use prometheus_client::registry::Registry;
 use quorate_client::ClientConfig;
 use tokio::io::AsyncWriteExt;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::timeout;
+use tokio::task::coop::{consume_budget, unconstrained};
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::connection::{self, Shared};
-use crate::limits::{Budget, MAX_CONNECTIONS, SHARED_BYTES};
-use crate::listener::{Listener, Stream, detach};
+use crate::admission::{Strangers, max_connections};
+use crate::budget::Budget;
+use crate::connection::{self, Accepted, Shared};
+use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
+use crate::listener::{Listener, Stream, detach, has_input};
 use crate::metrics::Metrics;
 use crate::probe::{Probe, Readings};
 use crate::router::Router;
@@ -26,9 +30,6 @@ use crate::security::Security;
 use crate::threads::Threads;
 use crate::{Args, clients};
 
-/// With its default settings redis-py waits five seconds, and then sends the command again. It
-/// must get an error before that, or a stalled write could be applied twice.
-const DEFAULT_TIMEOUT_MS: NonZeroU64 = NonZeroU64::new(4000).unwrap();
 const TLS_HANDSHAKE: Duration = Duration::from_secs(10);
 const REFUSAL_TIME: Duration = Duration::from_millis(100);
 
@@ -39,16 +40,19 @@ const REFUSAL_TIME: Duration = Duration::from_millis(100);
 pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
     let security = Security::load(&args)?;
     let mut config = ClientConfig::load(client_config)?;
-    config.timeout_ms.get_or_insert(DEFAULT_TIMEOUT_MS);
-    quorate_net::raise_file_limit().context("can't raise the limit on open files")?;
+    config.timeout_ms = config.timeout_ms.or(NonZeroU64::new(DEFAULT_TIMEOUT.as_millis() as u64));
+    let descriptors =
+        quorate_net::raise_file_limit().context("can't raise the limit on open files")?;
     let mut threads = Threads::new(args.threads)?;
-    threads.first().block_on(serve(&config, &args, security, &mut threads))
+    let descriptors = descriptors.try_into().unwrap_or(usize::MAX);
+    threads.first().0.block_on(serve(&config, &args, security, descriptors, &mut threads))
 }
 
 async fn serve(
     config: &ClientConfig,
     args: &Args,
     security: Security,
+    descriptors: usize,
     threads: &mut Threads,
 ) -> anyhow::Result<()> {
     let (mut interrupt, mut terminate) =
@@ -63,7 +67,10 @@ async fn serve(
     let mut registry = Registry::with_prefix("quorate_gateway");
     let shared = Arc::new(Shared {
         store: Router::start(clients.clone(), &mut registry),
+        timeout: config.options().timeout,
         password: security.password,
+        in_flight: Arc::default(),
+        strangers: Strangers::default(),
         budget: Budget::new(SHARED_BYTES),
         metrics: Metrics::new(&mut registry),
         stopping,
@@ -84,11 +91,12 @@ async fn serve(
         http = Some(server);
     }
     let (tls, password) = (security.tls.is_some(), shared.password.is_some());
-    tracing::info!(address = %listener.address()?, tls, password, "gateway listening");
+    let max_connections = max_connections(descriptors, shared.store.links());
+    tracing::info!(address = %listener.address()?, tls, password, max_connections, "gateway listening");
 
     let connections = TaskTracker::new();
     tokio::select! {
-        () = accept(listener, threads, security.tls, &shared, &connections) => {}
+        () = accept(listener, threads, security.tls, descriptors, &shared, &connections) => {}
         () = signalled() => {}
     }
 
@@ -110,12 +118,24 @@ async fn accept(
     listener: Listener,
     threads: &mut Threads,
     tls: Option<TlsAcceptor>,
+    descriptors: usize,
     shared: &Arc<Shared<Router>>,
     connections: &TaskTracker,
 ) {
+    let (heartbeat, mut pause) = (threads.first().1, Duration::ZERO);
     for id in 1.. {
-        let mut stream = listener.next().await;
-        if connections.len() >= MAX_CONNECTIONS {
+        consume_budget().await;
+        // A pause counts until every connection that queued during it has been accepted.
+        let mut stream = match unconstrained(listener.next()).now_or_never() {
+            Some(stream) => stream,
+            None => {
+                pause = Duration::ZERO;
+                listener.next().await
+            }
+        };
+        pause = pause.max(heartbeat.delay(Instant::now()));
+        let is_full = connections.len() >= max_connections(descriptors, shared.store.links());
+        if is_full && !shared.strangers.evict().await {
             shared.metrics.refused_connections.inc();
             if tls.is_none() {
                 let refusal = stream.write_all(b"-ERR max number of clients reached\r\n");
@@ -123,13 +143,26 @@ async fn accept(
             }
             continue;
         }
+        // Under TLS, a peer sends commands only after the gateway has answered it.
+        let has_waited = !pause.is_zero() && tls.is_none() && has_input(&stream);
+        let delay = if has_waited { pause } else { Duration::ZERO };
         let (stream, tls, shared) = (detach(stream), tls.clone(), shared.clone());
-        threads.spawn(connections, async move {
-            shared.metrics.connections.inc();
-            if let Err(error) = async { converse(stream?()?, tls, id, &shared).await }.await {
-                tracing::debug!(connection = id, %error, "connection failed");
+        threads.spawn(connections, |heartbeat| {
+            let (accepted, own) = (Accepted { id, heartbeat, delay }, shared.clone());
+            let may_be_stranger = tls.is_some() || shared.password.is_some();
+            let talk = async move { converse(stream?()?, tls, accepted, &own).await };
+            let talk = shared.strangers.admit(id, talk);
+            if !may_be_stranger {
+                shared.strangers.forget(id);
             }
-            shared.metrics.connections.dec();
+            async move {
+                shared.metrics.connections.inc();
+                if let Some(Err(error)) = talk.await {
+                    tracing::debug!(connection = id, %error, "connection failed");
+                }
+                shared.strangers.forget(id);
+                shared.metrics.connections.dec();
+            }
         });
     }
 }
@@ -137,13 +170,13 @@ async fn accept(
 async fn converse(
     stream: Stream,
     tls: Option<TlsAcceptor>,
-    id: i64,
+    accepted: Accepted,
     shared: &Shared<Router>,
 ) -> io::Result<()> {
-    let Some(tls) = tls else { return connection::serve(stream, id, shared).await };
+    let Some(tls) = tls else { return connection::serve(stream, accepted, shared).await };
     let handshake = Box::pin(timeout(TLS_HANDSHAKE, tls.accept(stream)));
     match shared.stopping.run_until_cancelled(handshake).await {
-        Some(stream) => connection::serve(Box::new(stream??), id, shared).await,
+        Some(stream) => connection::serve(Box::new(stream??), accepted, shared).await,
         None => Ok(()),
     }
 }

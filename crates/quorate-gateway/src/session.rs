@@ -17,6 +17,11 @@ pub(crate) struct Session {
     name: Option<Bytes>,
     /// Between a refused MULTI and its EXEC or DISCARD.
     in_transaction: bool,
+    /// Whether the last SELECT asked for a database that does not exist. Some clients go on after
+    /// the error, and their commands are not meant for this one.
+    wants_other_database: bool,
+    /// Whether the peer has asked to be told when the values that it caches change.
+    wants_tracking: bool,
     pub(crate) authenticated: bool,
     pub(crate) protocol: Protocol,
     /// Set once no further request may be read.
@@ -39,6 +44,8 @@ impl Session {
             password,
             name: None,
             in_transaction: false,
+            wants_other_database: false,
+            wants_tracking: false,
             protocol: Protocol::default(),
             ended: false,
         }
@@ -47,6 +54,7 @@ impl Session {
     /// Interprets a request of one word or more. Returns `None` if it deserves no reply.
     pub(crate) fn interpret<'a>(&mut self, words: &'a [Bytes]) -> Option<Plan<'a>> {
         let (name, arguments) = words.split_first()?;
+        self.note_intent(name, arguments);
         let command = command::find(name);
         let work = match command {
             Some(index) => self.run(&COMMANDS[index], arguments),
@@ -56,9 +64,31 @@ impl Session {
                 self.ended = true;
                 return None;
             }
-            None => Err(command::unknown(name, arguments)),
+            None => Err(command::unknown(name)),
         };
         Some(Plan { command, work })
+    }
+
+    /// Passes over a request that is refused unread, but keeps what it means for later ones.
+    pub(crate) fn skip(&mut self, words: &[Bytes]) {
+        let Some((name, arguments)) = words.split_first() else { return };
+        self.note_intent(name, arguments);
+        if ["multi", "exec", "discard", "quit"].into_iter().any(|known| is(name, known)) {
+            self.interpret(words);
+        }
+    }
+
+    /// Notes a request that would change what later ones mean, for whatever reason it is refused.
+    fn note_intent(&mut self, name: &[u8], arguments: &[Bytes]) {
+        match arguments {
+            _ if is(name, "select") => self.wants_other_database |= arguments != ["0"],
+            [word, mode, ..] if is(name, "client") => {
+                // The peer expects fewer replies than it gets, and would take each for another's.
+                self.ended |= is(word, "reply") && !is(mode, "on");
+                self.wants_tracking |= is(word, "tracking") && !is(mode, "off");
+            }
+            _ => {}
+        }
     }
 
     fn run<'a>(&mut self, command: &Command, arguments: &'a [Bytes]) -> Result<Work<'a>, Reply> {
@@ -83,11 +113,18 @@ impl Session {
             ));
         }
         match &command.handler {
+            Handler::Local(answer) => Err(answer(self, arguments)),
+            _ if self.wants_other_database => Err(Reply::error(
+                "not executed: there is only database 0, and commands are refused until SELECT 0",
+            )),
+            _ if self.wants_tracking => Err(Reply::error(
+                "not executed: tracking is not supported, and commands are refused until CLIENT \
+                 TRACKING OFF",
+            )),
             Handler::Key(parse) => {
                 Work::new(&arguments[..1], parse(&arguments[1..])?, Gather::Only)
             }
             Handler::Keys(action, gather) => Work::new(arguments, action.clone(), *gather),
-            Handler::Local(answer) => Err(answer(self, arguments)),
         }
     }
 
@@ -125,7 +162,7 @@ impl Session {
                 [chosen, rest @ ..] if is(option, "setname") => {
                     (name, options) = (client_name(chosen)?, rest);
                 }
-                _ => Err(Reply::error(format!("Syntax error in HELLO option {}", quote(option))))?,
+                _ => Err(Reply::error("Syntax error in HELLO option"))?,
             }
         }
         if let Some((user, password)) = login {
@@ -168,7 +205,8 @@ impl Session {
 
     pub(crate) fn client(&mut self, arguments: &[Bytes]) -> Reply {
         let (word, rest) = (&arguments[0], &arguments[1..]);
-        let known = ["id", "getname", "setname", "setinfo"].into_iter().find(|name| is(word, name));
+        let known = ["id", "getname", "setname", "setinfo", "reply", "tracking"];
+        let known = known.into_iter().find(|name| is(word, name));
         match (known, rest) {
             (None, _) => unknown_subcommand(word),
             (Some("id"), []) => Reply::Integer(self.id),
@@ -182,7 +220,29 @@ impl Session {
             (Some("setinfo"), [field, _]) => {
                 Reply::error(format_args!("Unrecognized option {}", quote(field)))
             }
+            (Some("reply"), [mode]) if is(mode, "on") => Reply::OK,
+            (Some("reply"), [_, ..]) => {
+                Reply::error("CLIENT REPLY is not supported: every command gets a reply")
+            }
+            (Some("tracking"), [mode]) if is(mode, "off") => {
+                self.wants_tracking = false;
+                Reply::OK
+            }
+            (Some("tracking"), [_, ..]) => Reply::error(
+                "CLIENT TRACKING is not supported: the gateway can't tell when a key changes",
+            ),
             (Some(name), _) => Reply::wrong_arity(&format!("client|{name}")),
+        }
+    }
+
+    pub(crate) fn select(&mut self, arguments: &[Bytes]) -> Reply {
+        match integer(&arguments[0]) {
+            Some(0) => {
+                self.wants_other_database = false;
+                Reply::OK
+            }
+            Some(_) => Reply::error("DB index is out of range"),
+            None => Reply::not_an_integer(),
         }
     }
 
@@ -228,14 +288,6 @@ pub(crate) fn ping(_: &mut Session, arguments: &[Bytes]) -> Reply {
         [] => Reply::Status("PONG"),
         [message] => Reply::Bulk(message.clone()),
         _ => Reply::wrong_arity("ping"),
-    }
-}
-
-pub(crate) fn select(_: &mut Session, arguments: &[Bytes]) -> Reply {
-    match integer(&arguments[0]) {
-        Some(0) => Reply::OK,
-        Some(_) => Reply::error("DB index is out of range"),
-        None => Reply::not_an_integer(),
     }
 }
 

@@ -6,27 +6,28 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use quorate_client::{Certificate, Change, Client, Error, Pending, Updated};
+use tokio::time::Instant;
 
-use crate::action::{Action, Cell, fold};
+use crate::action::Cell;
+use crate::batch::Batch;
 use crate::resp::Reply;
 
 /// The value that an operation found. A put finds nothing.
 pub(crate) type Found = Result<Option<Bytes>, Failure>;
 
-#[derive(Clone, Debug)]
 pub(crate) enum Operation {
     Get,
     /// Stores a value, or deletes the key.
     Put(Option<Bytes>),
-    /// Applies the actions atomically.
-    Update(Arc<[Action]>),
+    /// Applies the batch atomically.
+    Update(Arc<Batch>),
 }
 
 /// The cluster, or in tests a map whose operations end when and how the test chooses.
 pub(crate) trait Store: Clone {
     type Call: Future<Output = Found> + Unpin;
 
-    fn start(&self, key: &Bytes, operation: Operation) -> Self::Call;
+    fn start(&self, key: &Bytes, operation: Operation, deadline: Instant) -> Self::Call;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,18 +41,13 @@ impl Failure {
         Self { outcome_unknown: false, cause: cause.into() }
     }
 
-    /// The same failure, for a step that changes nothing.
-    pub(crate) fn for_read(&self) -> Self {
-        Self { outcome_unknown: false, ..self.clone() }
-    }
-
     /// Redis has neither code, so no stock client retries on them, as some do on TRYAGAIN, LOADING
     /// and CLUSTERDOWN.
     pub(crate) fn into_reply(self) -> Reply {
         Reply::Error(if self.outcome_unknown {
-            format!("UNKNOWN outcome unknown: {}", self.cause)
+            format!("UNKNOWN {}", self.cause)
         } else {
-            format!("NOTAPPLIED not applied: {}", self.cause)
+            format!("NOTAPPLIED {}", self.cause)
         })
     }
 }
@@ -69,14 +65,14 @@ impl Operation {
             Self::Get => Call::Get(client.get(key)),
             Self::Put(Some(value)) => Call::Put(client.put(key, value)),
             Self::Put(None) => Call::Put(client.delete(key)),
-            Self::Update(actions) => Call::Update(client.update(key, function(actions))),
+            Self::Update(batch) => Call::Update(client.update(key, function(batch))),
         }
     }
 }
 
-/// The update that applies `actions`.
-fn function(actions: Arc<[Action]>) -> impl FnMut(Option<&[u8]>) -> Change + Send {
-    move |found| match fold(found.map(Bytes::copy_from_slice), actions.iter()) {
+/// The update that applies `batch`.
+fn function(batch: Arc<Batch>) -> impl FnMut(Option<&[u8]>) -> Change + Send {
+    move |found| match batch.apply(found.map(Bytes::copy_from_slice)) {
         Cell { written: false, .. } => Change::Keep,
         Cell { value: Some(value), .. } => Change::Set(value.into()),
         Cell { value: None, .. } => Change::Delete,

@@ -10,6 +10,8 @@ use std::sync::Arc;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::task::TaskTracker;
 
+use crate::heartbeat::Heartbeat;
+
 /// Unless told otherwise, it uses up to this many threads.
 const MOST: usize = 8;
 /// It starts another when each has this many connections. A thread takes about 40,000 unpipelined
@@ -17,10 +19,16 @@ const MOST: usize = 8;
 const CROWD: usize = 256;
 
 pub(crate) struct Threads {
-    /// Each with a token that its connections hold.
-    runtimes: Vec<(Runtime, Arc<()>)>,
+    threads: Vec<Thread>,
     most: usize,
     crowd: usize,
+}
+
+struct Thread {
+    runtime: Runtime,
+    heartbeat: Arc<Heartbeat>,
+    /// Each of its connections holds a clone.
+    token: Arc<()>,
 }
 
 impl Threads {
@@ -28,31 +36,31 @@ impl Threads {
     pub(crate) fn new(count: Option<NonZeroUsize>) -> io::Result<Self> {
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let (most, crowd) = count.map_or((cores.min(MOST), CROWD), |count| (count.get(), 1));
-        Ok(Self { runtimes: vec![start()?], most, crowd })
+        Ok(Self { threads: vec![start()?], most, crowd })
     }
 
-    /// The thread that also accepts connections.
-    pub(crate) fn first(&self) -> Handle {
-        self.runtimes[0].0.handle().clone()
+    /// The thread that also watches the listening socket.
+    pub(crate) fn first(&self) -> (Handle, Arc<Heartbeat>) {
+        (self.threads[0].runtime.handle().clone(), self.threads[0].heartbeat.clone())
     }
 
     /// Runs a connection on the first thread that has room, or else on the one that has fewest.
-    pub(crate) fn spawn(
+    pub(crate) fn spawn<F: Future<Output = ()> + Send + 'static>(
         &mut self,
         tracker: &TaskTracker,
-        task: impl Future<Output = ()> + Send + 'static,
+        task: impl FnOnce(Arc<Heartbeat>) -> F,
     ) {
-        let load = |(_, token): &&(Runtime, Arc<()>)| Arc::strong_count(token) - 1;
-        let has_room = |runtime: &&(Runtime, Arc<()>)| load(runtime) < self.crowd;
-        if self.runtimes.len() < self.most && self.runtimes.iter().find(has_room).is_none() {
+        let load = |thread: &&Thread| Arc::strong_count(&thread.token) - 1;
+        let has_room = |thread: &&Thread| load(thread) < self.crowd;
+        if self.threads.len() < self.most && self.threads.iter().find(has_room).is_none() {
             match start() {
-                Ok(runtime) => self.runtimes.push(runtime),
+                Ok(thread) => self.threads.push(thread),
                 Err(error) => tracing::warn!(%error, "can't start another thread"),
             }
         }
-        let chosen = self.runtimes.iter().find(has_room).or(self.runtimes.iter().min_by_key(load));
-        let (runtime, token) = chosen.expect("there is a runtime");
-        let token = token.clone();
+        let chosen = self.threads.iter().find(has_room).or(self.threads.iter().min_by_key(load));
+        let Thread { runtime, heartbeat, token } = chosen.expect("there is a thread");
+        let (task, token) = (task(heartbeat.clone()), token.clone());
         let counted = async move {
             task.await;
             drop(token);
@@ -63,11 +71,11 @@ impl Threads {
 
 /// A current-thread runtime would make a system call for every result that a client's thread hands
 /// it. This kind makes one only if its worker sleeps.
-fn start() -> io::Result<(Runtime, Arc<()>)> {
+fn start() -> io::Result<Thread> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(1)
         .thread_name("gateway")
         .enable_all()
         .build()?;
-    Ok((runtime, Arc::default()))
+    Ok(Thread { heartbeat: Heartbeat::start(runtime.handle()), runtime, token: Arc::default() })
 }

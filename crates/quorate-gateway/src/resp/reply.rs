@@ -68,6 +68,16 @@ impl Reply {
         }
     }
 
+    /// Encodes it up to an array's items, and returns those, so that each can be freed in its turn.
+    pub(crate) fn encode_head(self, protocol: Protocol, out: &mut Vec<u8>) -> Vec<Self> {
+        if let Self::Array(items) = self {
+            header(b'*', items.len(), out);
+            return items;
+        }
+        self.encode(protocol, out);
+        Vec::new()
+    }
+
     pub(crate) fn encode(&self, protocol: Protocol, out: &mut Vec<u8>) {
         let resp3 = protocol == Protocol::Resp3;
         match self {
@@ -109,6 +119,7 @@ fn header(kind: u8, number: impl itoa::Integer, out: &mut Vec<u8>) {
 
 fn blob(kind: u8, bytes: &[u8], out: &mut Vec<u8>) {
     header(kind, bytes.len(), out);
+    out.reserve(bytes.len() + 2);
     out.extend_from_slice(bytes);
     out.extend_from_slice(b"\r\n");
 }

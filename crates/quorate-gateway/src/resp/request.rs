@@ -10,6 +10,8 @@ use super::{inline, integer};
 
 /// The most words in a request: a command and 16,384 keys.
 const MAX_WORDS: usize = 1 + (1 << 14);
+/// The most before the password has been given, as in Redis. `HELLO` needs seven.
+const MAX_ANONYMOUS_WORDS: i64 = 10;
 /// The most bytes in a request, counting [`WORD_OVERHEAD`] for each word.
 pub(crate) const MAX_REQUEST: usize = 18 << 20;
 const WORD_OVERHEAD: usize = size_of::<Bytes>();
@@ -42,6 +44,8 @@ pub(crate) enum Excess {
 pub(crate) enum Violation {
     #[error("invalid multibulk length")]
     Count,
+    #[error("unauthenticated multibulk length")]
+    AnonymousCount,
     #[error("invalid bulk length")]
     Length,
     #[error("expected '$', got '{}'", .0.escape_ascii())]
@@ -67,6 +71,8 @@ enum State {
 }
 
 pub(crate) struct Parser {
+    /// Whether the peer has yet to give the password.
+    pub(crate) is_anonymous: bool,
     state: State,
     words: Vec<Bytes>,
     /// Words of this request whose length has not been read.
@@ -78,7 +84,7 @@ pub(crate) struct Parser {
 impl Parser {
     pub(crate) fn new() -> Self {
         let state = State::Start { scanned: 0 };
-        Self { state, words: Vec::new(), awaited: 0, size: 0, refused: false }
+        Self { is_anonymous: false, state, words: Vec::new(), awaited: 0, size: 0, refused: false }
     }
 
     /// The last request. It has at least one word, and lasts until the next call of `parse`.
@@ -91,9 +97,9 @@ impl Parser {
         matches!(self.state, State::Start { scanned: 0 })
     }
 
-    /// The size that the unfinished request has declared so far.
-    pub(crate) fn declared(&self) -> usize {
-        self.size
+    /// The size of the words that it has taken for the unfinished request.
+    pub(crate) fn received(&self) -> usize {
+        if let State::Word(length) = self.state { self.size - length } else { self.size }
     }
 
     /// How many bytes the input must hold for the next word, if that is known.
@@ -149,6 +155,11 @@ impl Parser {
                         return Ok(Some(refusal));
                     }
                 }
+                // Others have taken the room since the word was declared.
+                State::Word(length) if self.size > room => {
+                    self.state = State::Skip(length + 2);
+                    return Ok(Some(self.refuse(Excess::Request(room))));
+                }
                 State::Word(length) => {
                     let Some(terminator) = input.get(length..length + 2) else { return Ok(None) };
                     if terminator != b"\r\n" {
@@ -174,6 +185,9 @@ impl Parser {
     fn begin(&mut self, count: i64) -> Result<Option<Parsed>, Violation> {
         if count > i32::MAX.into() {
             return Err(Violation::Count);
+        }
+        if self.is_anonymous && count > MAX_ANONYMOUS_WORDS {
+            return Err(Violation::AnonymousCount);
         }
         self.awaited = count.max(0) as usize;
         self.state = if count > 0 { State::Length } else { State::Start { scanned: 0 } };
@@ -254,7 +268,7 @@ fn events(data: &[u8], piece: usize, room: usize) -> Vec<Event> {
                 return events;
             }
         }
-        assert!(parser.declared() <= room && input.len() <= MAX_INLINE.max(room));
+        assert!(parser.received() <= room && input.len() <= MAX_INLINE.max(room));
     }
     events
 }

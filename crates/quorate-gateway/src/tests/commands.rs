@@ -114,6 +114,37 @@ async fn nothing_inside_a_refused_transaction_runs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nothing_runs_on_a_connection_that_was_refused_its_database_or_tracking() {
+    let gateway = Gateway::new();
+    for (refused, undo) in [
+        ("SELECT 1", "SELECT 0"),
+        ("SELECT x", "RESET"),
+        ("MULTI|SELECT 1|EXEC", "SELECT 0"),
+        ("CLIENT TRACKING ON", "CLIENT TRACKING OFF"),
+    ] {
+        let mut peer = gateway.connect();
+        assert!(peer.ask(refused).await.starts_with("-ERR "));
+        let replies = peer.ask("GET k|SET k 1|DEL k").await;
+        assert_eq!(replies.matches("-ERR not executed").count(), 3, "{refused}: {replies}");
+        assert!(gateway.started().is_empty());
+        assert!(peer.ask(&format!("{undo}|GET k")).await.ends_with("|$-1|"));
+        gateway.started();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_asks_for_fewer_replies_is_told_and_closed() {
+    let gateway = Gateway::new();
+    for mode in ["SKIP", "off"] {
+        let mut peer = gateway.connect();
+        let replies = peer.ask(&format!("CLIENT REPLY ON|CLIENT REPLY {mode}|SET k 1|GET k")).await;
+        assert_eq!(replies, "+OK|-ERR CLIENT REPLY is not supported: every command gets a reply|");
+        peer.closed().await.unwrap();
+    }
+    assert!(gateway.started().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_password_guards_every_command() {
     let gateway = Gateway::with(|shared| shared.password = Some(Password::new("secret")));
     let no_auth = "-NOAUTH Authentication required.|";
@@ -141,9 +172,9 @@ async fn http_closes_the_connection_before_its_body() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn errors_escape_what_they_quote() {
-    let replies = Gateway::new().connect().ask(r#""a\r\n+OK" "\x1b\xff""#).await;
-    assert_eq!(replies, r"-ERR unknown command 'a\r\n+OK', with args beginning with: '\x1b\xff' |");
+async fn errors_escape_what_they_quote_and_quote_no_value() {
+    let replies = Gateway::new().connect().ask(r#""a\r\n+OK\x1b\xff" secret"#).await;
+    assert_eq!(replies, r"-ERR unknown command 'a\r\n+OK\x1b\xff'|");
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,11 +2,11 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use quorate_client::MAX_VALUE;
-use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
-use super::{Fate, Gateway, request};
-use crate::limits::{Budget, MAX_DEPTH, PATIENCE};
+use super::{Fate, Gateway, each, request};
+use crate::budget::Budget;
+use crate::limits::{CONNECTION_BYTES, MAX_DEPTH, PATIENCE};
 use crate::security::Password;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ async fn the_largest_value_passes_and_a_larger_one_is_refused_before_it_is_sent(
 
 #[tokio::test(start_paused = true)]
 async fn a_pipeline_past_the_depth_waits_and_loses_nothing() {
-    let gateway = Gateway::new();
+    let gateway = Gateway::patient();
     let mut peer = gateway.connect();
     gateway.script([Fate::After(5000)]);
     peer.ask("INCR first").await;
@@ -49,33 +49,121 @@ async fn a_peer_may_send_a_long_pipeline_before_it_reads() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_peer_that_never_reads_is_held_to_the_budget_and_then_dropped() {
-    let gateway = Gateway::with(|shared| shared.budget = Budget::new(1 << 20));
-    let mut peer = gateway.connect();
-    let flood = request(&["ECHO", &"x".repeat(1000)]).repeat(10_000);
-    assert!(timeout(SECOND, peer.stream.write_all(&flood)).await.is_err());
-    assert!((1 << 19..(1 << 20) + 4096).contains(&gateway.0.budget.used()));
-
-    let mut other = gateway.connect();
-    other.send(set(100_000)).await;
-    assert!(other.replies().await.starts_with("-ERR the command has more than"));
-    assert_eq!(other.ask("SET k 1|GET k").await, "+OK|$1|1|");
-
-    assert_eq!(peer.closed().await.unwrap_err().kind(), ErrorKind::TimedOut);
-    assert_eq!(gateway.0.budget.used(), 0);
-    other.send(set(100_000)).await;
-    assert_eq!(other.replies().await, "+OK|");
+async fn a_peer_that_never_reads_is_held_to_its_limit_and_then_dropped() {
+    let gateway = Gateway::new();
+    gateway.fill(4000, MAX_VALUE);
+    for commands in [each("GET", 4000), "GET 0\n".repeat(4000), "SET 0 v NX GET\n".repeat(4000)] {
+        let mut peer = gateway.connect();
+        peer.send(commands).await;
+        sleep(10 * SECOND).await;
+        assert!((MAX_VALUE..CONNECTION_BYTES).contains(&gateway.0.budget.used()));
+        assert!(gateway.started().len() < 64, "it read values that it had no room for");
+        assert_eq!(peer.closed().await.unwrap_err().kind(), ErrorKind::TimedOut);
+        assert_eq!(gateway.0.budget.used(), 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn values_read_past_the_budget_are_dropped_for_an_error() {
-    let gateway = Gateway::with(|shared| shared.budget = Budget::new(1 << 20));
+async fn large_values_wait_for_a_slow_reader_and_keep_their_order() {
+    let gateway = Gateway::new();
+    gateway.fill(100, MAX_VALUE);
     let mut peer = gateway.connect();
-    peer.send(set(600_000)).await;
-    peer.replies().await;
-    let replies = peer.ask("MGET k k").await;
-    assert_eq!(replies, "-NOTAPPLIED not applied: the gateway has no memory left for the reply|");
+    peer.send(each("GET", 100) + &each("GETDEL", 100) + &each("GET", 100)).await;
+    sleep(10 * SECOND).await;
+    assert_eq!(peer.first_lines(300).await, [&["$1048576"; 200][..], &["$-1"; 100]].concat());
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_that_never_read_leave_room_for_others_and_give_way() {
+    const LIMIT: usize = 16 << 20;
+    let gateway = Gateway::with(|shared| shared.budget = Budget::new(LIMIT));
+    gateway.fill(100, MAX_VALUE);
+    let [mut first, mut second, mut other] = [(); 3].map(|()| gateway.connect());
+    first.send(each("GET", 100)).await;
+    second.send(each("GET", 100)).await;
+    sleep(SECOND / 2).await;
+    assert!(gateway.0.budget.is_scarce() && gateway.0.budget.used() < LIMIT);
+    other.send([set(MAX_VALUE), each("GET", 10).into()].concat()).await;
+    assert_eq!(other.first_lines(11).await, [&["+OK"][..], &["$1048576"; 10]].concat());
+    sleep(3 * SECOND).await;
+    assert!(!gateway.0.budget.is_scarce());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_length_that_is_only_declared_takes_no_memory() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    peer.send(&set(MAX_VALUE)[..40]).await;
+    assert_eq!((peer.replies().await, gateway.0.budget.used()), (String::new(), 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_are_declared_together_cannot_overrun_the_budget() {
+    const LIMIT: usize = 4 << 20;
+    let gateway = Gateway::with(|shared| shared.budget = Budget::new(LIMIT));
+    let (mut peers, request) = ([(); 20].map(|()| gateway.connect()), set(MAX_VALUE));
+    for part in [&request[..40], &request[40..MAX_VALUE]] {
+        for peer in &mut peers {
+            peer.send(part).await;
+        }
+        sleep(SECOND / 10).await;
+    }
+    assert!((LIMIT / 2..=LIMIT).contains(&gateway.0.budget.used()));
+    assert!(peers[19].replies().await.starts_with("-ERR the command has more than"));
+    assert_eq!(gateway.connect().ask("SET k 1|GET k").await, "+OK|$1|1|");
+    sleep(SECOND).await;
+    assert!(!gateway.0.budget.is_scarce());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_that_cannot_fit_is_refused_before_its_write() {
+    let gateway = Gateway::with(|shared| shared.budget = Budget::new(1 << 19));
+    gateway.fill(1000, MAX_VALUE);
+    let mut peer = gateway.connect();
+    let refusal = "-NOTAPPLIED the gateway has no memory left for the reply|";
+    let replies = peer.ask("GETDEL 0|GETSET 0 new|MGET 0 0|EXISTS 0").await;
+    assert_eq!(replies, refusal.repeat(3) + ":1|");
+    assert!(gateway.state().values[&b"0"[..]].as_ref().is_some_and(|old| old.len() == MAX_VALUE));
+    gateway.started();
+    assert_eq!(peer.ask(&format!("MGET{}", each("", 1000).replace('\n', ""))).await, refusal);
+    assert!(gateway.started().len() < 64);
     assert_eq!(gateway.0.budget.used(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pipeline_is_answered_though_its_replies_would_not_fit_at_once() {
+    let gateway = Gateway::new();
+    gateway.fill(200_000, 1000);
+    let mut peer = gateway.connect();
+    timeout(SECOND, peer.send(each("GET", 200_000))).await.expect("the gateway reads on");
+    sleep(5 * SECOND).await;
+    assert!(gateway.0.budget.used() < CONNECTION_BYTES);
+    assert!(peer.first_lines(200_000).await.iter().all(|reply| reply == "$1000"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_command_past_the_backlog_is_refused_and_the_connection_lives() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    let echoes = request(&["ECHO", &"x".repeat(10_000)]).repeat(10_000);
+    let sending = peer.send([&echoes[..], b"INCR n\nMULTI\n"].concat());
+    timeout(2 * SECOND, sending).await.expect("the gateway reads on");
+    assert!(gateway.0.budget.used() < CONNECTION_BYTES);
+    let mut replies = peer.first_lines(10_002).await;
+    replies.dedup();
+    let refusal = "-NOTAPPLIED the pipeline is too long to be sent before its replies are read";
+    assert_eq!(replies, ["$10000", refusal]);
+    assert!(peer.ask("INCR n").await.starts_with("-ERR not executed: MULTI"));
+    assert_eq!(peer.ask("DISCARD|INCR n").await, "+OK|:1|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_command_before_the_password_is_not_waited_for() {
+    let gateway = Gateway::with(|shared| shared.password = Some(Password::new("secret")));
+    let mut peer = gateway.connect();
+    assert_eq!(peer.ask("*100").await, "-ERR Protocol error: unauthenticated multibulk length|");
+    peer.closed().await.unwrap();
+    assert_eq!(gateway.connect().ask("AUTH secret|*100").await, "+OK|");
 }
 
 #[tokio::test(start_paused = true)]

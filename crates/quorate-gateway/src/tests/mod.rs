@@ -1,24 +1,26 @@
 //! Whole connections, over an in-memory pipe and a scripted store, in virtual time.
 
 mod commands;
+mod deadlines;
 mod limits;
 mod ordering;
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream};
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::action::fold;
-use crate::connection::{self, Shared};
-use crate::limits::{Budget, SHARED_BYTES};
+use crate::budget::Budget;
+use crate::connection::{self, Accepted, Shared};
+use crate::heartbeat::Heartbeat;
+use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
 use crate::metrics::Metrics;
 use crate::resp::{Protocol, Reply};
 use crate::store::{Failure, Operation, Store};
@@ -30,6 +32,11 @@ pub(crate) fn request(words: &[impl AsRef<[u8]>]) -> Vec<u8> {
     encoded
 }
 
+/// One inline command for each of the keys `0`, `1` and so on.
+fn each(command: &str, keys: usize) -> String {
+    (0..keys).map(|key| format!("{command} {key}\n")).collect()
+}
+
 /// What becomes of one operation.
 #[derive(Clone, Copy, Debug)]
 enum Fate {
@@ -38,13 +45,21 @@ enum Fate {
     NotApplied,
     /// It takes effect, and is reported as unknown.
     Unknown,
+    /// It is reported as unknown at its deadline.
+    Stalled,
+    /// It never ends.
+    Hung,
 }
 
 #[derive(Default)]
 struct State {
     values: HashMap<Bytes, Option<Bytes>>,
-    /// For the next operations to start. Those after them take a millisecond.
+    /// For the next operations to start.
     fates: VecDeque<Fate>,
+    /// For those after them, which otherwise take a millisecond.
+    usual_fate: Option<Fate>,
+    in_flight: usize,
+    most_in_flight: usize,
     started: Vec<&'static str>,
 }
 
@@ -56,23 +71,34 @@ impl Memory {
         &self,
         kind: &'static str,
         key: &[u8],
+        deadline: Instant,
         effect: impl FnOnce(&mut Option<Bytes>) -> Option<Bytes> + Send + 'static,
     ) -> <Self as Store>::Call {
         let (memory, key) = (self.clone(), Bytes::copy_from_slice(key));
         let mut state = self.0.lock().unwrap();
         state.started.push(kind);
-        let fate = state.fates.pop_front().unwrap_or(Fate::After(1));
+        state.in_flight += 1;
+        state.most_in_flight = state.most_in_flight.max(state.in_flight);
+        let fate = state.fates.pop_front().or(state.usual_fate).unwrap_or(Fate::After(1));
         let operation = tokio::spawn(async move {
-            sleep(Duration::from_millis(if let Fate::After(delay) = fate { delay } else { 10 }))
-                .await;
-            let apply = || effect(memory.0.lock().unwrap().values.entry(key).or_default());
+            match fate {
+                Fate::After(delay) => sleep(Duration::from_millis(delay)).await,
+                Fate::NotApplied | Fate::Unknown => sleep(Duration::from_millis(10)).await,
+                Fate::Stalled => sleep_until(deadline).await,
+                Fate::Hung => std::future::pending().await,
+            }
+            let mut state = memory.0.lock().unwrap();
+            state.in_flight -= 1;
+            let apply = || effect(state.values.entry(key).or_default());
+            let unknown = Failure { outcome_unknown: true, cause: "deadline".into() };
             match fate {
                 Fate::After(_) => Ok(apply()),
                 Fate::NotApplied => Err(Failure::not_applied("no\r\nquorum")),
                 Fate::Unknown => {
                     apply();
-                    Err(Failure { outcome_unknown: true, cause: "deadline".into() })
+                    Err(unknown)
                 }
+                Fate::Stalled | Fate::Hung => Err(unknown),
             }
         });
         operation.map(Result::unwrap).boxed()
@@ -82,21 +108,21 @@ impl Memory {
 impl Store for Memory {
     type Call = BoxFuture<'static, Result<Option<Bytes>, Failure>>;
 
-    fn start(&self, key: &Bytes, operation: Operation) -> Self::Call {
+    fn start(&self, key: &Bytes, operation: Operation, deadline: Instant) -> Self::Call {
         match operation {
-            Operation::Get => self.run("get", key, |stored| stored.clone()),
-            Operation::Put(value) => self.run("put", key, |stored| {
+            Operation::Get => self.run("get", key, deadline, |stored| stored.clone()),
+            Operation::Put(value) => self.run("put", key, deadline, |stored| {
                 *stored = value;
                 None
             }),
-            Operation::Update(actions) => self.run("update", key, move |stored| {
-                std::mem::replace(stored, fold(stored.clone(), actions.iter()).value)
+            Operation::Update(batch) => self.run("update", key, deadline, move |stored| {
+                std::mem::replace(stored, batch.apply(stored.clone()).value)
             }),
         }
     }
 }
 
-struct Gateway(Arc<Shared<Memory>>);
+struct Gateway(Arc<Shared<Memory>>, Arc<Heartbeat>);
 
 impl Gateway {
     fn new() -> Self {
@@ -106,28 +132,47 @@ impl Gateway {
     fn with(configure: impl FnOnce(&mut Shared<Memory>)) -> Self {
         let mut shared = Shared {
             store: Memory::default(),
+            timeout: DEFAULT_TIMEOUT,
             password: None,
+            in_flight: Arc::default(),
+            strangers: Default::default(),
             budget: Budget::new(SHARED_BYTES),
             metrics: Metrics::new(&mut Default::default()),
             stopping: Default::default(),
         };
         configure(&mut shared);
-        Self(Arc::new(shared))
+        Self(Arc::new(shared), Heartbeat::start(&tokio::runtime::Handle::current()))
+    }
+
+    /// For tests whose operations take seconds.
+    fn patient() -> Self {
+        Self::with(|shared| shared.timeout = Duration::from_secs(10))
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.store.0.lock().unwrap()
+    }
+
+    /// Gives each of the keys `0`, `1` and so on a value of `length` bytes.
+    fn fill(&self, keys: usize, length: usize) {
+        let value = Some(Bytes::from(vec![b'v'; length]));
+        self.state().values.extend((0..keys).map(|key| (key.to_string().into(), value.clone())));
     }
 
     fn script(&self, fates: impl IntoIterator<Item = Fate>) {
-        self.0.store.0.lock().unwrap().fates.extend(fates);
+        self.state().fates.extend(fates);
     }
 
     /// The operations that have started since it was last asked.
     fn started(&self) -> Vec<&'static str> {
-        std::mem::take(&mut self.0.store.0.lock().unwrap().started)
+        std::mem::take(&mut self.state().started)
     }
 
     fn connect(&self) -> Peer {
         let (stream, theirs) = tokio::io::duplex(1 << 16);
         let shared = self.0.clone();
-        let task = tokio::spawn(async move { connection::serve(theirs, 7, &shared).await });
+        let accepted = Accepted { id: 7, heartbeat: self.1.clone(), delay: Duration::ZERO };
+        let task = tokio::spawn(async move { connection::serve(theirs, accepted, &shared).await });
         Peer { stream, task }
     }
 }
@@ -149,6 +194,22 @@ impl Peer {
             timeout(Duration::from_secs(1), self.stream.read_buf(&mut bytes)).await
         {}
         String::from_utf8(bytes).unwrap().replace("\r\n", "|")
+    }
+
+    /// The first lines of the next `count` replies, none of which may be an array.
+    async fn first_lines(&mut self, count: usize) -> Vec<String> {
+        let (mut reader, mut lines) = (BufReader::new(&mut self.stream), Vec::new());
+        for _ in 0..count {
+            let mut line = String::new();
+            let read = timeout(Duration::from_secs(2), reader.read_line(&mut line)).await;
+            read.expect("a stock client has given up").unwrap();
+            line.truncate(line.trim_end().len());
+            if let Some(Ok(length)) = line.strip_prefix('$').map(str::parse::<usize>) {
+                reader.read_exact(&mut vec![0; length + 2]).await.unwrap();
+            }
+            lines.push(line);
+        }
+        lines
     }
 
     /// Pipelines inline commands, which `|` separates.

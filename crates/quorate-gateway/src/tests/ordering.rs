@@ -7,9 +7,9 @@ use tokio::time::sleep;
 
 use super::{Fate, Gateway};
 
-const UNKNOWN: &str = "-UNKNOWN outcome unknown: deadline|";
+const UNKNOWN: &str = "-UNKNOWN deadline|";
 const FENCED: &str =
-    "-NOTAPPLIED not applied: an earlier write to this key in the pipeline may yet take effect|";
+    "-NOTAPPLIED an earlier write to this key in the pipeline may yet take effect|";
 
 #[tokio::test(start_paused = true)]
 async fn a_burst_on_one_key_takes_the_fewest_and_cheapest_operations() {
@@ -25,7 +25,7 @@ async fn a_burst_on_one_key_takes_the_fewest_and_cheapest_operations() {
 
 #[tokio::test(start_paused = true)]
 async fn a_slow_key_delays_the_replies_of_others_but_not_their_effect() {
-    let gateway = Gateway::new();
+    let gateway = Gateway::patient();
     let mut peer = gateway.connect();
     gateway.script([Fate::After(3500)]);
     assert_eq!(peer.ask("INCR slow").await, "");
@@ -36,7 +36,7 @@ async fn a_slow_key_delays_the_replies_of_others_but_not_their_effect() {
 
 #[tokio::test(start_paused = true)]
 async fn a_read_never_joins_a_round_that_began_before_it() {
-    let gateway = Gateway::new();
+    let gateway = Gateway::patient();
     let mut peer = gateway.connect();
     gateway.script([Fate::After(1500)]);
     assert_eq!(peer.ask("GET k").await, "");
@@ -55,7 +55,7 @@ async fn an_unknown_outcome_fences_its_key_until_the_peer_has_been_told() {
         sleep(Duration::from_millis(2)).await;
     }
     sleep(Duration::from_millis(100)).await;
-    let read = "-NOTAPPLIED not applied: deadline|";
+    let read = "-NOTAPPLIED deadline|";
     assert_eq!(peer.ask("INCR k").await, format!("$-1|{UNKNOWN}{read}{FENCED}:1|{FENCED}"));
     assert_eq!(peer.ask("INCR k").await, ":2|");
 }
@@ -77,7 +77,7 @@ async fn a_write_that_was_not_applied_stops_nothing() {
     gateway.script([Fate::NotApplied]);
     peer.send("INCR k\n").await;
     sleep(Duration::from_millis(2)).await;
-    assert_eq!(peer.ask("INCR k").await, "-NOTAPPLIED not applied: no  quorum|:1|");
+    assert_eq!(peer.ask("INCR k").await, "-NOTAPPLIED no  quorum|:1|");
 }
 
 #[tokio::test(start_paused = true)]
@@ -87,12 +87,12 @@ async fn a_partial_delete_is_never_reported_as_not_applied() {
     peer.ask("SET a 1|SET b 1").await;
     gateway.script([Fate::NotApplied; 3]);
     assert!(peer.ask("DEL a b").await.starts_with("-NOTAPPLIED "));
-    assert!(peer.ask("DEL a b").await.starts_with("-UNKNOWN outcome unknown: 1 of 2 keys"));
+    assert!(peer.ask("DEL a b").await.starts_with("-UNKNOWN 1 of 2 keys"));
 }
 
 #[tokio::test(start_paused = true)]
 async fn commands_in_flight_outlast_a_half_close_and_a_shutdown() {
-    let gateway = Gateway::new();
+    let gateway = Gateway::patient();
     let (mut closing, mut peer) = (gateway.connect(), gateway.connect());
     closing.send("INCR k\nINCR k\nINCR").await;
     closing.stream.shutdown().await.unwrap();

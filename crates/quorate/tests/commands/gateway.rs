@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
 use rustix::process::Signal;
 
-use crate::harness::{Background, Dev, eventually, signal};
+use crate::harness::{Background, Dev, QUORATE, eventually, kill, signal};
 
 struct Peer(BufReader<TcpStream>);
 
@@ -51,12 +52,26 @@ impl Gateway {
     fn with(dev: &Dev, log: &str, flags: &str) -> Self {
         let mut command =
             dev.command(&format!("gateway --listen 127.0.0.1:0 --metrics 127.0.0.1:0 {flags}"));
+        Self::run(dev, log, &mut command)
+    }
+
+    fn run(dev: &Dev, log: &str, command: &mut Command) -> Self {
         command.env("QUORATE_LOG", "debug");
-        let process = Background::start(&mut command, &dev.path(log));
+        let process = Background::start(command, &dev.path(log));
         let logged = |event| logged_address(dev, log, event);
         eventually("the gateway listens", || logged("gateway listening").is_some());
         let (address, http) = (logged("gateway listening"), logged("serving metrics"));
         Self { process, address: address.unwrap(), http: http.unwrap() }
+    }
+
+    /// One that may open only 400 files.
+    fn short_of_descriptors(dev: &Dev, flags: &str) -> Self {
+        let line = format!(
+            "ulimit -n 400 && exec \"$0\" --config cluster/client/client.toml gateway \
+             --listen 127.0.0.1:0 --metrics 127.0.0.1:0 {flags}"
+        );
+        let mut command = Command::new("sh");
+        Self::run(dev, "gateway.log", command.args(["-c", &line, QUORATE]).current_dir(dev.dir()))
     }
 
     fn get(&self, path: &str) -> String {
@@ -139,6 +154,60 @@ fn an_outage_is_reported_and_what_was_not_applied_stays_so() {
 }
 
 #[test]
+fn a_write_that_waited_out_a_frozen_gateway_does_not_replace_a_newer_one() {
+    let dev = Dev::start("");
+    let frozen = Gateway::start(&dev);
+    let mut old = Peer::connect(frozen.address);
+    assert_eq!(old.ask("SET a first"), "+OK");
+
+    signal(frozen.process.0.id(), Signal::STOP);
+    let state = format!("/proc/{}/status", frozen.process.0.id());
+    eventually("it has stopped", || fs::read_to_string(&state).unwrap().contains("(stopped)"));
+    let mut new = Peer::connect(frozen.address);
+    for (peer, command) in [(&mut old, "SET a older"), (&mut new, "SET b older")] {
+        peer.send(command);
+        peer.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    }
+    thread::sleep(Duration::from_secs(2));
+    let saved = ["a", "b"].map(|key| dev.run(&format!("put {key} newer")));
+    signal(frozen.process.0.id(), Signal::CONT);
+
+    for ((key, peer), saved) in [("a", &mut old), ("b", &mut new)].into_iter().zip(saved) {
+        saved.ok();
+        let reply = peer.reply();
+        assert_eq!(dev.run(&format!("get {key}")).ok(), "newer");
+        assert!(reply.starts_with("-NOTAPPLIED "), "{reply}");
+    }
+}
+
+#[test]
+fn a_crowd_of_connections_leaves_descriptors_for_the_replicas() {
+    let dev = Dev::start("");
+    let gateway = Gateway::short_of_descriptors(&dev, "");
+    let mut peer = Peer::connect(gateway.address);
+    assert_eq!(peer.ask("SET key value"), "+OK");
+    let mut crowd: Vec<Peer> = (0..500).map(|_| Peer::connect(gateway.address)).collect();
+    assert_eq!(crowd[499].reply(), "-ERR max number of clients reached");
+
+    let nodes = &dev.manifest().nodes[..2];
+    nodes.iter().for_each(|node| kill(node.pid));
+    let _restarted: Vec<_> = nodes.iter().map(|node| dev.restart(node)).collect();
+    eventually("it reaches the replicas again", || peer.ask("GET key") == "value");
+}
+
+#[test]
+fn connections_that_have_not_logged_in_give_way() {
+    let dev = Dev::start("");
+    fs::write(dev.path("password"), "secret").unwrap();
+    let gateway = Gateway::short_of_descriptors(&dev, "--password-file password");
+    let mut first = Peer::connect(gateway.address);
+    assert_eq!([first.ask("AUTH secret"), first.ask("PING")], ["+OK", "+PONG"]);
+    let mut strangers: Vec<Peer> = (0..500).map(|_| Peer::connect(gateway.address)).collect();
+    assert_eq!(Peer::connect(gateway.address).ask("AUTH secret"), "+OK");
+    assert_eq!([first.ask("PING"), strangers[0].reply()], ["+PONG", ""]);
+}
+
+#[test]
 fn shutdown_finishes_the_commands_in_flight() {
     let dev = Dev::start("");
     let mut gateway = Gateway::start(&dev);
@@ -161,7 +230,9 @@ fn a_gateway_that_cannot_start_says_why() {
     let taken = dev.manifest().gateways[0].address;
     for (flags, cause) in [
         (format!("--listen {taken}"), "Address already in use"),
-        ("--password-file absent".into(), "absent"),
+        ("--password-file absent".into(), "--password-file: No such file"),
+        ("--listen localhost:6380".into(), "a host name can't be listened on"),
+        ("--metrics localhost:9381".into(), "a host name can't be listened on"),
         ("--tls-cert dev.log --tls-key dev.log".into(), "dev.log: expected certificates in PEM"),
     ] {
         let ran = dev.run(&format!("gateway {flags}"));

@@ -1,0 +1,112 @@
+//! When a connection's commands must be answered.
+//!
+//! A command's timeout counts from its arrival. The exception is one that waited for room behind
+//! its own pipeline, since a long pipeline can't be answered within one timeout. Its time counts from
+//! the last reply before it, so the peer still never waits a timeout in silence. The exception ends
+//! with the first command that times out: in an outage, all that was sent is answered at once.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::action::Action;
+use crate::batch::{Step, StepId};
+
+/// When input came.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub(crate) read: Instant,
+    /// Earlier than `read` if the thread has just been paused.
+    pub(crate) earliest: Instant,
+}
+
+pub(crate) struct Deadlines {
+    timeout: Duration,
+    /// When the peer last had a reply to read.
+    replied: Instant,
+    /// The steps that have waited for room.
+    held_back: Range<StepId>,
+    /// When all that the peer had sent had been read.
+    drained: Instant,
+    /// Whether input has been left unread since then.
+    has_unread: bool,
+    lateness: Lateness,
+}
+
+/// Whether the input is likely to have waited behind a step that timed out.
+#[derive(Clone, Copy)]
+enum Lateness {
+    OnTime,
+    Late,
+    /// The socket has been emptied, but the rest of the pipeline may be on its way.
+    Until(Instant),
+}
+
+impl Deadlines {
+    pub(crate) fn new(timeout: Duration, now: Instant) -> Self {
+        let lateness = Lateness::OnTime;
+        Self { timeout, replied: now, held_back: 0..0, drained: now, has_unread: false, lateness }
+    }
+
+    /// When the timeout of a command that has just been parsed begins.
+    pub(crate) fn arrived(&mut self, arrival: Arrival, action: &Action) -> Instant {
+        if matches!(self.lateness, Lateness::Until(end) if end <= arrival.read) {
+            self.caught_up(arrival);
+        }
+        match self.lateness {
+            // A late read harms nobody, so a pause does not count against it.
+            Lateness::OnTime if action.is_read() => arrival.read,
+            Lateness::OnTime => arrival.earliest,
+            Lateness::Late | Lateness::Until(_) => self.drained,
+        }
+    }
+
+    pub(crate) fn of(&self, step: &Step) -> Instant {
+        let is_held_back = self.held_back.contains(&step.id);
+        let start = if is_held_back { step.arrived.max(self.replied) } else { step.arrived };
+        start + self.timeout
+    }
+
+    /// The least time that an operation is started with, since a hurried write is likely to end as
+    /// unknown. An operation that has not ended this long after its deadline is given up.
+    pub(crate) fn margin(&self) -> Duration {
+        self.timeout / 8
+    }
+
+    pub(crate) fn replied(&mut self, at: Instant) {
+        self.replied = self.replied.max(at);
+    }
+
+    pub(crate) fn left_unread(&mut self) {
+        self.has_unread = true;
+    }
+
+    /// Notes that the socket is empty.
+    pub(crate) fn drained(&mut self, at: Arrival) {
+        match self.lateness {
+            Lateness::Late if self.has_unread => {
+                self.lateness = Lateness::Until(at.read + self.margin())
+            }
+            Lateness::Until(end) if at.read < end => {}
+            _ => self.caught_up(at),
+        }
+    }
+
+    fn caught_up(&mut self, at: Arrival) {
+        (self.drained, self.has_unread, self.lateness) = (at.earliest, false, Lateness::OnTime);
+    }
+
+    /// Notes that the steps before `next` wait for room.
+    pub(crate) fn hold_back(&mut self, next: StepId) {
+        self.held_back.end = next;
+    }
+
+    /// Notes that one of the steps before `next` has run out of time.
+    pub(crate) fn timed_out(&mut self, next: StepId) {
+        self.held_back.start = next;
+        if let Lateness::OnTime = self.lateness {
+            self.lateness = Lateness::Late;
+        }
+    }
+}

@@ -1,0 +1,121 @@
+use std::time::Duration;
+
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, advance, sleep};
+
+use super::{Fate, Gateway, each};
+
+/// How long Jedis waits, which is less than go-redis and redis-py do.
+const STOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const EXPIRED: &str = "-NOTAPPLIED the timeout passed before the gateway could start the command|";
+
+/// Sends `commands` at once, and checks that all are answered before a stock client gives up.
+async fn answered_in_time(gateway: &Gateway, commands: String) -> Vec<String> {
+    let (mut peer, began) = (gateway.connect(), Instant::now());
+    peer.send(&commands).await;
+    let replies = peer.first_lines(commands.lines().count()).await;
+    assert!(began.elapsed() < STOCK_TIMEOUT, "{:?}", began.elapsed());
+    replies
+}
+
+fn count(replies: &[String], code: &str) -> usize {
+    replies.iter().filter(|reply| reply.starts_with(code)).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_in_a_keys_line_counts_toward_the_timeout() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::After(1200), Fate::Stalled]);
+    let replies = answered_in_time(&gateway, "GET k\nINCR k\n".into()).await;
+    assert_eq!(count(&replies, "-UNKNOWN"), 1);
+
+    gateway.started();
+    gateway.script([Fate::After(1400)]);
+    let replies = answered_in_time(&gateway, "GET k\nINCR k\n".into()).await;
+    assert_eq!((count(&replies, "-NOTAPPLIED"), gateway.started()), (1, vec!["get"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_answers_a_whole_pipeline_within_one_timeout() {
+    for fate in [Fate::Stalled, Fate::Hung] {
+        let gateway = Gateway::new();
+        gateway.state().usual_fate = Some(fate);
+        let replies = answered_in_time(&gateway, each("INCR", 20_000)).await;
+        let started = gateway.started().len();
+        assert_eq!(count(&replies, "-UNKNOWN"), started);
+        assert_eq!(count(&replies, "-NOTAPPLIED"), 20_000 - started);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_cluster_does_not_stretch_a_short_pipeline() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(1400));
+    answered_in_time(&gateway, each("INCR", 1000)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_works_again_after_a_timeout() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::Stalled]);
+    peer.send("INCR k\n").await;
+    assert_eq!(count(&peer.first_lines(1).await, "-UNKNOWN"), 1);
+    sleep(10 * STOCK_TIMEOUT).await;
+    assert_eq!(peer.ask("INCR k").await, ":1|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn pipelines_that_take_many_timeouts_see_no_error_while_they_advance() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(200));
+    let (began, mut loaders) = (Instant::now(), tokio::task::JoinSet::new());
+    for _ in 0..12 {
+        let mut peer = gateway.connect();
+        loaders.spawn(async move {
+            peer.send(each("INCR", 15_000)).await;
+            count(&peer.first_lines(15_000).await, ":")
+        });
+    }
+    assert_eq!(loaders.join_all().await, [15_000; 12]);
+    assert!(began.elapsed() > STOCK_TIMEOUT);
+    assert!((12_000..25_000).contains(&gateway.state().most_in_flight));
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_lay_in_the_socket_of_a_paused_gateway_are_not_applied() {
+    let gateway = Gateway::new();
+    let (mut gone, mut waiting) = (gateway.connect(), gateway.connect());
+    gone.ask("SET k 1").await;
+    gateway.started();
+    // Nothing yields to the gateway before the clock jumps.
+    gone.send(each("INCR", 5000)).await;
+    gone.stream.shutdown().await.unwrap();
+    waiting.send("GET k\nSET k 2\n").await;
+    advance(Duration::from_secs(20)).await;
+    assert_eq!(waiting.replies().await, format!("$1|1|{EXPIRED}"));
+    assert!(gone.replies().await == EXPIRED.repeat(5000));
+    assert_eq!(gateway.started(), ["get"]);
+    assert_eq!(waiting.ask("SET k 3|QUIT").await, "+OK|+OK|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_was_half_read_when_the_gateway_woke_is_not_applied() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    peer.ask("PING").await;
+    peer.send("SET k").await;
+    advance(Duration::from_secs(20)).await;
+    assert_eq!(peer.replies().await, "");
+    assert_eq!(peer.ask(" 1").await, EXPIRED);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_pause_refuses_nothing() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    peer.ask("PING").await;
+    peer.send("SET k 1\nQUIT\n").await;
+    advance(Duration::from_secs(1)).await;
+    assert_eq!(peer.replies().await, "+OK|+OK|");
+}
