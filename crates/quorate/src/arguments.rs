@@ -63,6 +63,15 @@ fn explain(mut error: Error, command: Command, words: &[OsString]) -> Error {
             let argument = error.get(ContextKind::InvalidArg).unwrap_or(&ContextValue::None);
             return mistake(format_args!("invalid value for '{argument}'"));
         }
+        ErrorKind::MissingRequiredArgument => {
+            // They are listed with the key last, which reads as the order to give them in.
+            if let Some(ContextValue::Strings(mut missing)) = error.remove(ContextKind::InvalidArg)
+            {
+                missing.sort_by_key(|argument| argument != "<KEY>");
+                error.insert(ContextKind::InvalidArg, ContextValue::Strings(missing));
+            }
+            return error;
+        }
         ErrorKind::UnknownArgument => ContextKind::InvalidArg,
         ErrorKind::InvalidSubcommand => ContextKind::InvalidSubcommand,
         ErrorKind::TooManyValues => ContextKind::InvalidValue,

@@ -68,6 +68,16 @@ fn contents(cluster: &TestCluster) -> Contents {
     entries.map(|entry| (entry.name, entry.value)).collect()
 }
 
+/// A writer with other secrets, which the library takes only if the admission names them.
+fn rubbish_writer(cluster: &TestCluster) -> quorate_client::Client {
+    let mut writer = cluster.owner.issue(Role::Writer, None);
+    writer.secrets = NamespaceSecrets::generate();
+    let secrets_check = writer.secrets.check();
+    let admission = Admission { secrets_check, ..writer.credential.admission.body };
+    writer.credential.admission = Signed::new(&writer.cluster, &cluster.operator, admission);
+    cluster.client_with(&writer)
+}
+
 /// Runs `action` while the group that a scan reaches last has no quorum.
 fn during_an_outage(cluster: &mut TestCluster, action: impl FnOnce(&TestCluster)) {
     let layout = &cluster.map.layout;
@@ -148,13 +158,7 @@ fn an_export_takes_no_file_that_it_did_not_make() {
 fn a_writers_rubbish_does_not_keep_the_other_keys_from_being_copied() {
     let cluster = TestCluster::start(1);
     let (count, here) = (fill(&cluster).len(), cluster.dir.path());
-    // A writer with other secrets, which the library takes only if the admission names them.
-    let mut writer = cluster.owner.issue(Role::Writer, None);
-    writer.secrets = NamespaceSecrets::generate();
-    let secrets_check = writer.secrets.check();
-    let admission = Admission { secrets_check, ..writer.credential.admission.body };
-    writer.credential.admission = Signed::new(&writer.cluster, &cluster.operator, admission);
-    cluster.client_with(&writer).put("rubbish", "b").wait().unwrap();
+    rubbish_writer(&cluster).put("rubbish", "b").wait().unwrap();
     cluster.owner.save(&here.join("owner")).unwrap();
     succeeds(quorate(&cluster, here, "backup-key key"));
 

@@ -66,6 +66,11 @@ impl Input {
         read.with_context(|| format!("can't read {:?}", self.path))
     }
 
+    /// Where the line that was just read is.
+    fn place(&self) -> String {
+        format!("{}:{}", self.path.display(), self.lines + 1)
+    }
+
     fn count(&mut self) {
         self.lines += 1;
         self.bytes += self.line.len() as u64;
@@ -75,8 +80,7 @@ impl Input {
     /// The next entry that is not after line `last`. A line with a mistake is not counted.
     fn next(&mut self, last: u64) -> Result<Option<Entry>> {
         while self.lines < last && self.read()? {
-            let place = || format!("{}:{}", self.path.display(), self.lines + 1);
-            let entry = self.decoder.decode(&self.line).with_context(place)?;
+            let entry = self.decoder.decode(&self.line).with_context(|| self.place())?;
             self.count();
             if entry.is_some() {
                 return Ok(entry);
@@ -93,7 +97,8 @@ impl Input {
     /// Refuses a failed export before any of it is imported. It leaves other mistakes for later.
     fn ensure_whole(mut self) -> Result<()> {
         while self.read()? && self.line.len() <= lines::MAX_LINE {
-            self.decoder.skim(&self.line);
+            self.decoder.skim(&self.line).with_context(|| self.place())?;
+            self.lines += 1;
         }
         if self.line.is_empty() { self.finish() } else { Ok(()) }
     }

@@ -77,7 +77,6 @@ pub(super) fn export_failure(entries: u64) -> &'static str {
 pub(super) struct Decoder {
     starts: u64,
     ends: u64,
-    has_failed: bool,
 }
 
 impl Decoder {
@@ -87,8 +86,9 @@ impl Decoder {
         let parsed =
             parse(bytes).map_err(|error| if is_torn { anyhow!(INCOMPLETE) } else { error });
         let Some(line) = parsed? else { return Ok(None) };
-        self.note_marks(&line);
         ensure!(!line.export_failed, INCOMPLETE);
+        self.starts += u64::from(line.export_start);
+        self.ends += u64::from(line.export_end);
         let name = decode_field("key", line.key, line.key_base64)?;
         let value = decode_field("value", line.value, line.value_base64)?;
         ensure!(name.len() <= MAX_NAME, Reason::NameTooLong(name.len()));
@@ -96,24 +96,19 @@ impl Decoder {
         Ok(Some(Entry { name, value }))
     }
 
-    /// Takes only a line's marks, which is much faster than decoding it.
-    pub(super) fn skim(&mut self, bytes: &[u8]) {
-        if str::from_utf8(bytes).is_ok_and(|text| text.contains("\"export_"))
-            && let Ok(Some(line)) = parse(bytes)
-        {
-            self.note_marks(&line);
+    /// Decodes a line only if it may have a mark, which is much faster.
+    pub(super) fn skim(&mut self, bytes: &[u8]) -> Result<()> {
+        let marks = ["\"export_start\"", "\"export_end\"", "\"export_failed\""];
+        let text = str::from_utf8(bytes).unwrap_or_default();
+        if text.contains("\"export_") && marks.iter().any(|mark| text.contains(mark)) {
+            self.decode(bytes)?;
         }
-    }
-
-    fn note_marks(&mut self, line: &Line) {
-        self.starts += u64::from(line.export_start);
-        self.ends += u64::from(line.export_end);
-        self.has_failed |= line.export_failed;
+        Ok(())
     }
 
     /// Call it after the last line.
     pub(super) fn finish(&self) -> Result<()> {
-        ensure!(self.starts <= self.ends && !self.has_failed, INCOMPLETE);
+        ensure!(self.starts <= self.ends, INCOMPLETE);
         Ok(())
     }
 }
@@ -141,6 +136,9 @@ fn parse(line: &[u8]) -> Result<Option<Line>> {
         }
         let (message, column) = (error.to_string(), error.column());
         let cause = message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause);
+        if cause == "trailing characters" {
+            return anyhow!("the line goes on after its object; end each with LF or CRLF");
+        }
         // The fields that mark an export are no help to somebody who is writing a file.
         let cause = quorate_files::without_data(cause);
         anyhow!("{}, at column {column}", cause.split(", `export_start`").next().unwrap_or(&cause))

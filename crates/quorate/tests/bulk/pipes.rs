@@ -114,6 +114,11 @@ fn json_that_is_not_one_object_a_line_is_named() {
     for (text, cause) in [
         ("{\n  \"key\": \"k\",\n  \"value\": \"v\"\n}\n", "indented"),
         ("[\n  {\"key\": \"k\", \"value\": \"v\"}\n]\n", "array"),
+        ("{\"key\":\"k\",\"value\":\"v\"}\r{\"key\":\"l\",\"value\":\"v\"}\r", "LF or CRLF"),
+        (
+            "{\"key\":\"k\",\"value\":\"\",\"export_start\":true}\n{\"export_end\":true,}\n",
+            "2: trailing comma",
+        ),
     ] {
         fs::write(cluster.dir.path().join("in"), text).unwrap();
         fails(quorate(&cluster, cluster.dir.path(), "import in"), cause);

@@ -182,6 +182,22 @@ fn a_resumed_backup_checks_its_parts_and_says_if_it_is_not_current() {
 }
 
 #[test]
+fn a_resumed_job_counts_the_records_that_all_its_runs_left_out() {
+    let (mut cluster, scratch) = (TestCluster::start(2), tempfile::tempdir().unwrap());
+    let (writer, here) = (rubbish_writer(&cluster), scratch.path());
+    (0..60).for_each(|n| _ = writer.put(n.to_string(), "rubbish").wait().unwrap());
+    succeeds(quorate(&cluster, here, "backup-key key"));
+    let jobs = [BACKUP, "export e"].map(|job| format!("{job} --skip-unreadable --json"));
+    during_an_outage(&mut cluster, |down| {
+        jobs.iter().for_each(|job| fails(quorate(down, here, job), "Left out"));
+    });
+    for job in &jobs {
+        let said = succeeds(quorate(&cluster, here, job));
+        assert!(said.contains("Left out 60 ") && said.contains(r#""skipped":60"#), "{said}");
+    }
+}
+
+#[test]
 fn a_resumed_export_writes_only_to_its_own_unchanged_file() {
     let mut cluster = TestCluster::start(2);
     let (expected, scratch) = (fill(&cluster), tempfile::tempdir().unwrap());

@@ -117,6 +117,9 @@ fn usage_is_in_order_and_help_never_passes_for_a_write() {
     for line in ["put --help", "cas -h", "put", "cas k", "put k v w", "cas k v --expect"] {
         let ran = dev.run(line);
         let said = String::from_utf8_lossy(&ran.stdout) + &*ran.stderr;
+        if line == "put" {
+            assert!(said.find("<KEY>") < said.find("VALUE"), "{said}");
+        }
         if let Some(usage) = said.lines().find(|line| line.starts_with("Usage:")) {
             assert!(usage.find("<KEY>").unwrap() < usage.find("VALUE").unwrap(), "{usage}");
         }

@@ -1,0 +1,17 @@
+# Pinning a release's files
+
+Each format had a fixture of its own, but nothing opened a whole cluster that an earlier build had written. A replica's notes, its
+marker and the owner's files could all have changed unnoticed. `crates/quorate/tests/fixtures/make` now runs a release's binary and
+archives what it leaves, in about 330 KB for two clusters.
+
+**Addresses.** Maps are signed, and hold addresses. Listening on those would make parallel runs collide, and a lock would leave every
+later run stuck behind one killed test's servers. A network namespace needs privileges. So the test moves the servers to a random
+loopback address with `cluster apply`, which also shows that the operator can sign the next map. The servers still start on their stored map.
+
+**Markers.** A marker counts only in the boot that wrote it, so the test writes this boot's id into it. The servers can't reach each
+other before the move, and `apply` waits for voters, so the in-place case passes only if the old markers were accepted.
+
+**Open proposals.** A gateway that is killed at a random moment may leave none. The script lengthens the delay before the kill until
+every sixth key reads as absent and is then found set by an update. Looking closes a proposal, so the test uses the keys in between.
+
+The stores have no sealed segment, which would take 4 MiB of ciphertext. The store's own fixture covers that.
