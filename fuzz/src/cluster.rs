@@ -134,6 +134,7 @@ impl Cluster<'_> {
                 client::Output::Send(to, request) => self.send(WRITER, to, request),
                 client::Output::Done(_, result) => self.result = Some(result),
                 client::Output::Disconnect(_) | client::Output::NewMap(_) => {}
+                client::Output::InDoubt(..) => {}
             }
         }
     }

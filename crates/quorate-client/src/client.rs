@@ -195,6 +195,34 @@ impl Client {
         })
     }
 
+    /// Learns how the key's writes of unknown outcome ended, and returns its value.
+    ///
+    /// A read can't do that, since an update that only a few replicas accepted may take effect
+    /// later. This writes the value again as its own successor, or a delete if the key is absent.
+    /// Once it has succeeded, none of these can take effect any more:
+    ///
+    /// - an update of the key whose client had died or answered before this call began;
+    /// - a put or delete of the key that this client had answered by then.
+    ///
+    /// Another client's unknown put still can, and with it any update that built on that put. A
+    /// [`delete`](Self::delete) or [`put`](Self::put) outranks those, unless that client's clock
+    /// was ahead.
+    ///
+    /// It changes no value, so every failure is [`Error::NotApplied`](crate::Error::NotApplied).
+    pub fn settle(&self, name: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
+        let name = name.as_ref();
+        let absent = || Envelope { name, value: None }.encode();
+        self.start(name, [], || (Operation::Settle(absent()), Finish::get(name)))
+    }
+
+    /// Whether it has a put or delete of `name` that ended as unknown, and that it has yet to finish.
+    ///
+    /// A program with several clients should send that key's writes to this one meanwhile, since
+    /// only this one orders them after that put.
+    pub fn has_put_in_doubt(&self, name: impl AsRef<[u8]>) -> bool {
+        self.shared.link.is_in_doubt(|| self.id(name))
+    }
+
     /// Streams the namespace's keys and values, each at most once, in no useful order.
     ///
     /// It gives every key that exists from its start to its end, whatever f liars do. Each value is
@@ -262,7 +290,8 @@ impl Client {
     }
 
     fn write(&self, envelope: Envelope) -> Pending<Certificate> {
-        let prepare = || (Operation::Put(envelope.encode()), Finish::put());
+        let operation = if envelope.value.is_some() { Operation::Put } else { Operation::Delete };
+        let prepare = || (operation(envelope.encode()), Finish::put());
         self.start(envelope.name, [envelope.value], prepare)
     }
 

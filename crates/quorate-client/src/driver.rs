@@ -201,6 +201,7 @@ impl Driver {
                 Output::Connect(id, node) => self.endpoint.connect(id, &node),
                 Output::Disconnect(node) => self.endpoint.disconnect(node),
                 Output::NewMap(map) => new_map = Some(map),
+                Output::InDoubt(id, is_in_doubt) => self.inbox.set_in_doubt(id, is_in_doubt),
                 Output::Done(token, result) => {
                     let (completion, bytes) = self.in_flight.remove(token as u32 as usize);
                     released += bytes;

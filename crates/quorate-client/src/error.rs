@@ -9,8 +9,9 @@ pub enum Error {
     /// It has not taken effect and never will, so it is safe to try again.
     #[error("not applied: {0}")]
     NotApplied(Reason),
-    /// The write may have taken effect, or may yet. Trying again could apply it twice.
-    #[error("outcome unknown: {0}")]
+    /// The write may have taken effect, or may yet. Trying again could apply it twice, and a read
+    /// does not decide it: [`Client::settle`](crate::Client::settle) does.
+    #[error("outcome unknown: {0}. Call `settle` on the key before you repeat the write")]
     OutcomeUnknown(Reason),
 }
 

@@ -1,8 +1,8 @@
 //! What a client's handles share with its thread: a queue one way, and a report the other.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -70,6 +70,9 @@ struct Shared {
     queue: Mutex<Queue>,
     bytes_in_flight: AtomicUsize,
     report: Mutex<Report>,
+    /// The keys that have a put in doubt, and whether there is any, which needs no lock.
+    in_doubt: Mutex<BTreeSet<Id>>,
+    has_doubts: AtomicBool,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -88,7 +91,8 @@ pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
         traffic,
         cpu_time,
     });
-    let shared = Arc::new(Shared { queue: Mutex::default(), bytes_in_flight: 0.into(), report });
+    let (queue, bytes_in_flight, in_doubt, has_doubts) = Default::default();
+    let shared = Arc::new(Shared { queue, bytes_in_flight, report, in_doubt, has_doubts });
     (Link { shared: shared.clone(), waker, budget }, Inbox(shared))
 }
 
@@ -129,6 +133,11 @@ impl Link {
     pub(crate) fn report(&self) -> MutexGuard<'_, Report> {
         lock(&self.shared.report)
     }
+
+    pub(crate) fn is_in_doubt(&self, id: impl FnOnce() -> Id) -> bool {
+        self.shared.has_doubts.load(Ordering::Acquire)
+            && lock(&self.shared.in_doubt).contains(&id())
+    }
 }
 
 impl Drop for Link {
@@ -160,6 +169,12 @@ impl Inbox {
     /// Gives back the budget of operations that have ended.
     pub(crate) fn release(&self, bytes: usize) {
         self.0.bytes_in_flight.fetch_sub(bytes, Ordering::Relaxed);
+    }
+
+    pub(crate) fn set_in_doubt(&self, id: Id, is_in_doubt: bool) {
+        let mut ids = lock(&self.0.in_doubt);
+        _ = if is_in_doubt { ids.insert(id) } else { ids.remove(&id) };
+        self.0.has_doubts.store(!ids.is_empty(), Ordering::Release);
     }
 
     /// The report, to change. A map that the thread replaces stays in [`Report::map_of`].

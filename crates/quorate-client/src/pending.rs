@@ -42,8 +42,8 @@ impl Updated {
 pub(crate) struct Finish<T> {
     name: Name,
     veto: Option<Veto>,
-    /// The error if the client's thread dies.
-    orphaned: fn(Reason) -> Error,
+    /// The error if the operation may have written, or the client's thread dies.
+    uncertain: fn(Reason) -> Error,
     convert: Convert<T>,
 }
 
@@ -51,14 +51,14 @@ type Convert<T> = fn(&[u8], Success) -> Result<T, Reason>;
 
 impl<T> Finish<T> {
     fn write(name: &[u8], veto: Option<Veto>, convert: Convert<T>) -> Self {
-        Self { name: Name::from_slice(name), veto, orphaned: Error::OutcomeUnknown, convert }
+        Self { name: Name::from_slice(name), veto, uncertain: Error::OutcomeUnknown, convert }
     }
 }
 
 impl Finish<Option<Vec<u8>>> {
     pub(crate) fn get(name: &[u8]) -> Self {
         let convert = |name: &[u8], success: Success| envelope::into_value(name, success.found);
-        Self { name: Name::from_slice(name), veto: None, orphaned: Error::NotApplied, convert }
+        Self { name: Name::from_slice(name), veto: None, uncertain: Error::NotApplied, convert }
     }
 
     /// Leaves the envelope on, for a reader that knows no name.
@@ -122,7 +122,12 @@ impl<T> Future for Pending<T> {
             State::Running(receiver, finish) => (receiver, finish),
         };
         let ended = ready!(Pin::new(receiver).poll(context));
-        let success = ended.map_err(|_| (finish.orphaned)(Reason::Stopped))??;
+        let success = match ended.map_err(|_| (finish.uncertain)(Reason::Stopped))? {
+            Err(Failure { outcome_unknown: true, cause }) => {
+                return Poll::Ready(Err((finish.uncertain)(Reason::Protocol(cause))));
+            }
+            result => result?,
+        };
         let veto = finish.veto.take().and_then(|veto| veto.lock().expect("never poisoned").take());
         let output = veto.map_or_else(|| (finish.convert)(&finish.name, success), Err);
         Poll::Ready(output.map_err(Error::NotApplied))

@@ -1,6 +1,8 @@
 //! The checks. Some judge only what users saw. The others watch disks and messages, and fail as
 //! soon as some schedule could give a wrong answer, whether or not this one goes on to.
 
+mod unknown;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
@@ -31,6 +33,8 @@ pub enum Check {
     Listed,
     /// Only an update's last call takes effect, and nothing does that was "not applied".
     AtMostOnce,
+    /// A write of unknown outcome does not take effect once it has been settled.
+    Settled,
     /// A version has one value, and a value one version.
     OneSuccessor,
     /// At most f honest replicas take a ballot below one that 2f+1 have promised.
@@ -69,6 +73,9 @@ pub struct Oracle {
     pub finding: Option<Finding>,
     pub history: Vec<Entry>,
     pub promises: Promises,
+    pub unknowns: unknown::Unknowns,
+    /// The keys on which a settle has begun.
+    pub settling: BTreeSet<Key>,
     pub certificates: Vec<Certificate>,
     ticks: u64,
     /// Every record that a client has sent to be stored.
@@ -103,11 +110,15 @@ impl Oracle {
 
     pub fn note_stored(&mut self, key: Key, stamp: Stamp, values: Lineage) {
         let value = values.last().copied().unwrap_or(Value::MAX);
-        let first = *self.stamps.entry(value).or_insert(stamp);
-        let (rival, _) = *self.stored.entry((key, stamp.version)).or_insert((stamp, values));
-        // A rotation stores each value again.
         let first =
-            if first.version.generation == stamp.version.generation { first } else { stamp };
+            if values.is_empty() { stamp } else { *self.stamps.entry(value).or_insert(stamp) };
+        let (rival, _) = *self.stored.entry((key, stamp.version)).or_insert((stamp, values));
+        // A rotation stores each value again, and so does a settle, a step later.
+        let is_settled = self.settling.contains(&key)
+            && first.version.step != stamp.version.step
+            && Version { step: stamp.version.step, ..first.version } == stamp.version;
+        let is_again = is_settled || first.version.generation != stamp.version.generation;
+        let first = if is_again { stamp } else { first };
         if let Some(other) = [first, rival].into_iter().find(|other| *other != stamp) {
             let detail = format!("value {value} is stored as {stamp:?}, beside {other:?}");
             self.fail(Check::OneSuccessor, detail);

@@ -1,6 +1,6 @@
 //! Drives a client, gives it work, and records what it was asked and what it answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use quorate_protocol::client::{
@@ -8,6 +8,7 @@ use quorate_protocol::client::{
 };
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::{SecretKey, encode};
+use quorate_protocol::record::Id;
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 use rand::RngExt;
@@ -15,7 +16,7 @@ use rand::RngExt;
 use super::env::{Host, Task};
 use super::network::{Arrival, Packet};
 use super::oracle::Check;
-use super::values::{Transparent, lineage, number};
+use super::values::{Lineage, Transparent, lineage, number};
 use super::world::World;
 use crate::history::{Action, Entry, Outcome, Value};
 
@@ -34,6 +35,7 @@ pub enum Kind {
     Swap,
     /// An update that never writes, by which the owner carries a key into a new generation.
     Carry,
+    Settle,
 }
 
 struct Running {
@@ -51,6 +53,8 @@ pub struct User {
     running: BTreeMap<Token, Running>,
     /// By an honest replica, since its last operation began.
     pub was_told_forgotten: bool,
+    /// The keys of the puts that it has yet to finish.
+    pub in_doubt: BTreeSet<Id>,
 }
 
 impl User {
@@ -99,6 +103,7 @@ impl World {
             client: None,
             running: BTreeMap::new(),
             was_told_forgotten: false,
+            in_doubt: BTreeSet::new(),
         });
         self.start_user(index);
     }
@@ -130,6 +135,8 @@ impl World {
             self.env.count("operation: client crashed");
             self.record(running, Outcome::Pending);
         }
+        self.oracle.unknowns.client_died(index as u32);
+        self.users[index].in_doubt.clear();
         let Some(client) = self.users[index].client.take() else { return };
         let [_, two, more] = client.counters().read_rounds;
         self.env.add("read: two rounds", two);
@@ -152,6 +159,7 @@ impl World {
 
     pub fn draw_operation(&mut self) -> Option<(usize, Kind)> {
         let update = self.env.one_of([Kind::Update, Kind::Update, Kind::Swap]);
+        let update = if self.env.chance(0.15) { Kind::Settle } else { update };
         let weighted = [Kind::Get, Kind::Put, update].into_iter().zip(self.plan.mix);
         let kinds: Vec<Kind> = weighted.flat_map(|(kind, weight)| vec![kind; weight]).collect();
         let some_key = self.env.below(self.keys.len());
@@ -171,6 +179,10 @@ impl World {
         let (operation, action) = match kind {
             Kind::Carry => (Operation::Update(Box::new(|_| None)), Action::Get { found: None }),
             Kind::Get => (Operation::Get, Action::Get { found: None }),
+            Kind::Settle => {
+                self.oracle.settling.insert(self.keys[key]);
+                (Operation::Settle(encode(&Lineage::new())), Action::Get { found: None })
+            }
             Kind::Put => (Operation::Put(encode(&[value][..])), Action::Put { value }),
             Kind::Update | Kind::Swap => {
                 let operation = update(token, kind == Kind::Swap, Arc::clone(&last_call));
@@ -232,9 +244,19 @@ impl World {
                 }
                 Output::Done(token, result) => self.finish(index, token, result),
                 Output::NewMap(_) => self.env.count("client: learned a map"),
+                Output::InDoubt(id, is_in_doubt) => self.note_doubt(index, id, is_in_doubt),
             }
         }
         self.maybe_audit(index);
+    }
+
+    fn note_doubt(&mut self, index: usize, id: Id, is_in_doubt: bool) {
+        let ids = &mut self.users[index].in_doubt;
+        if is_in_doubt {
+            ids.insert(id);
+        } else if ids.remove(&id) {
+            self.env.count("client: finished a put in doubt");
+        }
     }
 
     fn finish(&mut self, index: usize, token: Token, result: Result<Success, Failure>) {
@@ -263,19 +285,36 @@ impl World {
         if let Some(rotator) = self.rotator.as_mut().filter(|_| running.kind == Kind::Carry) {
             rotator.carried(running.entry.key as usize);
         }
-        let action = self.record(running, Outcome::Done);
+        let kind = running.kind;
+        let entry = self.record(running, Outcome::Done);
+        self.judge_unknowns(&entry, kind, &success);
+        let action = entry.action;
         let (read, name) = match action {
             Action::Get { found } => (found, "operation: read"),
             Action::Update { read, .. } => (read, "operation: update"),
             _ => (None, "operation: put"),
         };
         self.env.count(name);
-        if read != found || action.is_write() != success.certificate.is_some() {
+        let is_certified = success.certificate.is_some() && kind != Kind::Settle;
+        if read != found || action.is_write() != is_certified {
             self.oracle.fail(Check::Contract, format!("{action:?} returned {success:?}"));
         }
         match &success.certificate {
             Some(certificate) => self.judge_certificate(key, action, certificate),
             None => self.judge_read(key, found),
+        }
+    }
+
+    fn judge_unknowns(&mut self, entry: &Entry, kind: Kind, success: &Success) {
+        let found = success.found.as_deref().map(lineage).unwrap_or_default();
+        if let Some(token) = self.oracle.unknowns.resurrected(entry, &found) {
+            let detail = format!("operation {} found the settled write {token}", entry.start);
+            self.oracle.fail(Check::Settled, detail);
+        }
+        // A put that a completed rotation made void may live on in a proposal to carry it over.
+        if self.rotator.is_none() || success.found.is_some() || success.certificate.is_some() {
+            let settled = self.oracle.unknowns.settle(entry, kind, &found);
+            self.env.add("operation: settled an unknown write", settled);
         }
     }
 
@@ -292,6 +331,7 @@ impl World {
         self.env.count(match failure.cause {
             Cause::Deadline { .. } => "failure: deadline",
             Cause::Unavailable { .. } => "failure: unavailable",
+            Cause::TooManyInDoubt { .. } => "failure: too many puts in doubt",
             Cause::Forgotten => "failure: forgotten",
             Cause::Rotated if self.rotator.is_some() => "failure: caught by a rotation",
             cause => {
@@ -308,14 +348,17 @@ impl World {
 
     fn record(
         &mut self,
-        Running { mut entry, last_call, .. }: Running,
+        Running { mut entry, last_call, kind, .. }: Running,
         outcome: Outcome,
-    ) -> Action {
+    ) -> Entry {
         if let Some(action) = *last_call.lock().expect("a run has one thread") {
             entry.action = action;
         }
-        let end = self.oracle.tick();
-        self.oracle.history.push(Entry { end, outcome, ..entry });
-        entry.action
+        let entry = Entry { end: self.oracle.tick(), outcome, ..entry };
+        self.oracle.history.push(entry);
+        if matches!(outcome, Outcome::Unknown | Outcome::Pending) {
+            self.oracle.unknowns.add(entry, kind);
+        }
+        entry
     }
 }

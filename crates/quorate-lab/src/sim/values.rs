@@ -16,9 +16,9 @@ pub fn lineage(plaintext: &[u8]) -> Lineage {
     borsh::from_slice(plaintext).unwrap_or(vec![Value::MAX])
 }
 
-/// The number of a plaintext, or `None` for an absent key.
+/// The number of a plaintext, or `None` for an absent key. A settle writes an empty lineage for one.
 pub fn number(plaintext: Option<&[u8]>) -> Option<Value> {
-    plaintext.map(|plaintext| lineage(plaintext).last().copied().unwrap_or(Value::MAX))
+    lineage(plaintext?).last().copied()
 }
 
 const NONCE: usize = size_of::<u64>();

@@ -5,8 +5,9 @@ use bytes::Bytes;
 use crate::certificate::Certificate;
 use crate::credential::Credential;
 use crate::crypto::SecretKey;
+use crate::limits::Limits;
 use crate::map::{GroupId, Map, Node, NodeId};
-use crate::record::{Key, Version};
+use crate::record::{Id, Key, Version};
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Denial, Refusal, Reply, Request};
 
@@ -38,8 +39,14 @@ pub enum Operation {
     Get,
     /// Write this plaintext.
     Put(Vec<u8>),
+    /// Write this plaintext, which stands for an absent key. It goes on while puts are refused for
+    /// [`Cause::TooManyInDoubt`].
+    Delete(Vec<u8>),
     /// Read, and write directly after the value read, at most once.
     Update(UpdateFn),
+    /// Read, and write the same plaintext directly after it, so that no earlier proposal can be
+    /// chosen there. If the key has no record, write this plaintext, which stands for an absent key.
+    Settle(Vec<u8>),
 }
 
 /// The caller's name for an operation.
@@ -79,6 +86,8 @@ pub enum Cause {
     ReadOnly,
     #[error("too many operations are in flight")]
     Overloaded,
+    #[error("too many of this client's earlier puts to group {group} have yet to be saved")]
+    TooManyInDoubt { group: GroupId },
     #[error("the replicas no longer remember which proposal was chosen")]
     Forgotten,
     #[error("the record is under key generation {0}, and this client's keys do not open it")]
@@ -139,6 +148,8 @@ pub struct Tuning {
     pub batch_items: usize,
     /// Operations beyond this many in flight are refused.
     pub max_in_flight: usize,
+    /// The bounds on what it holds.
+    pub limits: Limits,
 }
 
 impl Default for Tuning {
@@ -150,6 +161,7 @@ impl Default for Tuning {
             linger: MILLISECOND,
             batch_items: 64,
             max_in_flight: 1 << 17,
+            limits: Limits::default(),
         }
     }
 }
@@ -179,6 +191,9 @@ pub enum Output {
     Done(Token, Result<Success, Failure>),
     /// It has moved to a newer map.
     NewMap(Map),
+    /// Whether it now has a put of this key whose outcome is unknown, and which it will finish. This
+    /// comes before the put's [`Output::Done`].
+    InDoubt(Id, bool),
 }
 
 /// What a client thinks of a replica.

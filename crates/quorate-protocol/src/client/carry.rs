@@ -94,6 +94,13 @@ impl<C: Cipher> Context<C> {
         }
     }
 
+    /// Its own put of `id` whose outcome is unknown, if that is of a closed generation.
+    pub(super) fn stranded_in_doubt(&mut self, id: Id) -> Option<Stranded> {
+        let put = self.in_doubt.get(&id).filter(|put| self.generations.is_old(&put.version))?;
+        let Item { version, ciphertext, .. } = put.clone();
+        self.strand(id, (version, &ciphertext), true).ok()
+    }
+
     pub(super) fn strand(
         &mut self,
         id: Id,
@@ -175,6 +182,9 @@ impl<C: Cipher> Client<C> {
             self.cx.post(job, item);
         } else if self.cx.jobs.is_operation(job) {
             match self.cx.strand(item.id, (item.version, &item.ciphertext), true) {
+                Ok(Stranded { plaintext, .. }) if self.cx.jobs.unsigned_put(job).is_some() => {
+                    self.start_probe(job, item.id, plaintext);
+                }
                 Ok(stranded) => self.updates_of(item.id).push_put(job, stranded),
                 Err(cause) => self.cx.jobs.report(job, News::Failed(cause)),
             }

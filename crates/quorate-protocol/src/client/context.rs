@@ -2,6 +2,7 @@
 
 use rand::rngs::ChaCha12Rng;
 
+use super::in_doubt::InDoubt;
 use super::jobs::{JobId, Jobs};
 use super::links::{Group, Link, Links};
 use super::outbox::Outbox;
@@ -44,6 +45,9 @@ pub(super) struct Context<C> {
     pub(super) generations: Generations,
     /// Gets that can't end until their keys are carried over.
     pub(super) uncarried: Vec<(JobId, Id)>,
+    /// Puts that a rotation left behind for good, with their plaintexts. They begin again.
+    pub(super) lost_puts: Vec<(JobId, Id, Vec<u8>)>,
+    pub(super) in_doubt: InDoubt,
     pub(super) links: Links,
     pub(super) jobs: Jobs,
     pub(super) outbox: Outbox,

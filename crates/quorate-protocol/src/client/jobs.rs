@@ -1,8 +1,13 @@
 //! Who waits for each round, and until when.
 
+use std::sync::Arc;
+
+use super::in_doubt::Put;
 use super::prepare::{Prepared, Rebuff};
 use super::{Cause, Failure, Output, Success, Token};
+use crate::batch::Batch;
 use crate::certificate::Certificate;
+use crate::map::GroupId;
 use crate::record::Id;
 use crate::table::SerialTable;
 use crate::time::Micros;
@@ -27,6 +32,9 @@ pub(super) enum Job {
         patience: Patience,
         /// Whether something has been signed that could make it take effect.
         may_apply: bool,
+        is_delete: bool,
+        /// A put's batch and its index there, once that is signed.
+        signed: Option<(Arc<Batch>, usize)>,
     },
     /// One step of a key's updates.
     Step {
@@ -34,6 +42,8 @@ pub(super) enum Job {
         /// How often to double its wait for the last members.
         doublings: u32,
     },
+    /// A batch of this group's [puts in doubt](super::in_doubt).
+    Resend(GroupId),
 }
 
 /// How a round ended.
@@ -51,24 +61,33 @@ pub(super) enum News {
 pub(super) struct Jobs {
     open: SerialTable<Job>,
     last: JobId,
+    /// How many of the open jobs are operations.
+    operations: usize,
     /// No operation's deadline is earlier.
     pub(super) next_deadline: Micros,
     /// Ended steps, for the updates to act on.
     pub(super) news: Vec<(Id, News)>,
     /// Keys whose updates are advancing in a line.
     pub(super) advancing: Vec<Id>,
+    /// Signed puts that have ended with an unknown outcome.
+    pub(super) failed_puts: Vec<Put>,
+    /// Ended resends, and whether each was saved.
+    pub(super) resent: Vec<(GroupId, bool)>,
     pub(super) done: Vec<Output>,
 }
 
 impl Jobs {
     pub(super) fn new() -> Self {
-        let (news, advancing, done) = Default::default();
+        let (news, advancing, failed_puts, resent, done) = Default::default();
         Self {
             open: SerialTable::default(),
             last: 0,
+            operations: 0,
             next_deadline: Micros::MAX,
             news,
             advancing,
+            failed_puts,
+            resent,
             done,
         }
     }
@@ -77,8 +96,13 @@ impl Jobs {
         self.open.len()
     }
 
+    pub(super) fn operations(&self) -> usize {
+        self.operations
+    }
+
     pub(super) fn open(&mut self, job: Job) -> JobId {
         if let Job::Operation { deadline, .. } = job {
+            self.operations += 1;
             self.next_deadline = self.next_deadline.min(deadline);
         }
         self.last += 1;
@@ -102,15 +126,37 @@ impl Jobs {
         }
     }
 
-    pub(super) fn cancel(&mut self, job: JobId) {
-        self.open.remove(&job);
+    fn close(&mut self, job: JobId) -> Option<Job> {
+        let closed = self.open.remove(&job);
+        self.operations -= usize::from(matches!(closed, Some(Job::Operation { .. })));
+        closed
     }
 
-    /// Records whether an operation may take effect. Returns false if it has ended.
-    pub(super) fn set_may_apply(&mut self, job: JobId, may: bool) -> bool {
-        let Some(Job::Operation { may_apply, .. }) = self.open.get_mut(&job) else { return false };
-        *may_apply = may;
-        true
+    pub(super) fn cancel(&mut self, job: JobId) {
+        self.close(job);
+    }
+
+    /// Records whether an operation may take effect.
+    pub(super) fn set_may_apply(&mut self, job: JobId, may: bool) {
+        if let Some(Job::Operation { may_apply, signed, .. }) = self.open.get_mut(&job) {
+            *may_apply = may;
+            signed.take_if(|_| !may);
+        }
+    }
+
+    /// Notes that the job's item is signed, at `index` of `batch`. Only puts wait for their own items.
+    pub(super) fn sign(&mut self, job: JobId, batch: &Arc<Batch>, index: usize) {
+        if let Some(Job::Operation { may_apply, signed, .. }) = self.open.get_mut(&job) {
+            (*may_apply, *signed) = (true, Some((batch.clone(), index)));
+        }
+    }
+
+    /// For the job of an item: whether it is a delete, if it is a put that has never been signed.
+    pub(super) fn unsigned_put(&self, job: JobId) -> Option<bool> {
+        match self.open.get(&job)? {
+            Job::Operation { signed: None, is_delete, .. } => Some(*is_delete),
+            _ => None,
+        }
     }
 
     /// Gives an operation its timeout anew, as far as its caller allows.
@@ -121,14 +167,22 @@ impl Jobs {
     }
 
     pub(super) fn succeed(&mut self, job: JobId, success: Success) {
-        if let Some(Job::Operation { token, .. }) = self.open.remove(&job) {
+        if let Some(Job::Operation { token, .. }) = self.close(job) {
             self.done.push(Output::Done(token, Ok(success)));
         }
     }
 
     pub(super) fn report(&mut self, job: JobId, news: News) {
-        let (token, outcome_unknown) = match self.open.remove(&job) {
-            Some(Job::Operation { token, may_apply, .. }) => (token, may_apply),
+        let (token, outcome_unknown) = match self.close(job) {
+            Some(Job::Operation { token, may_apply, is_delete, signed, .. }) => {
+                if let (News::Failed(_), Some((batch, index))) = (&news, signed) {
+                    self.failed_puts.push(Put { item: batch.items[index].clone(), is_delete });
+                }
+                (token, may_apply)
+            }
+            Some(Job::Resend(group)) => {
+                return self.resent.push((group, matches!(news, News::Saved(_))));
+            }
             Some(Job::Step { id, .. }) => return self.news.push((id, news)),
             None => return,
         };
@@ -151,7 +205,7 @@ impl Jobs {
                 Job::Operation { deadline, .. } => {
                     self.next_deadline = self.next_deadline.min(deadline)
                 }
-                Job::Step { .. } => {}
+                _ => {}
             }
         }
         overdue

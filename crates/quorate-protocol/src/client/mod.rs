@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `read`, `sightings`, `contended` | get |
 //! | `probe` | The first round of a put |
+//! | `in_doubt` | Finishing puts whose outcome was unknown |
 //! | `update`, `prepare`, `proposer` | compare-and-swap and update |
 //! | `carry` | Following a rotation of the data key |
 //! | `outbox`, `write` | Signed batches, accepts and certificates |
@@ -14,6 +15,7 @@ mod api;
 mod carry;
 mod contended;
 mod context;
+mod in_doubt;
 mod jobs;
 mod links;
 mod outbox;
@@ -36,6 +38,7 @@ use rand::{Rng, SeedableRng};
 
 pub use api::*;
 
+use crate::batch::Item;
 use crate::credential::Role;
 use crate::map::{GroupId, Map, MapError, NodeId, SignedMap};
 use crate::record::Id;
@@ -45,6 +48,7 @@ use crate::verifier::Verifier;
 use crate::wire::{Reply, Request, RequestId};
 use contended::Contended;
 use context::{Ballots, Context};
+use in_doubt::InDoubt;
 use jobs::{Job, JobId, Jobs, News, Patience};
 use links::{Links, Session};
 use prepare::Prepare;
@@ -100,6 +104,8 @@ impl<C: Cipher> Client<C> {
             verifier: Verifier::new(map.cluster, seed),
             generations: Default::default(),
             uncarried: Vec::new(),
+            lost_puts: Vec::new(),
+            in_doubt: InDoubt::new(seed),
             links: Links::new(map),
             jobs: Jobs::new(),
             outbox: outbox::Outbox::default(),
@@ -147,17 +153,32 @@ impl<C: Cipher> Client<C> {
         let (deadline, latest) = deadlines.into_inner();
         let timeout = deadline.saturating_sub(now.steady);
         let patience = Patience { timeout, latest: latest.max(deadline) };
-        let job =
-            self.cx.jobs.open(Job::Operation { token, id, deadline, patience, may_apply: false });
+        let is_delete = matches!(operation, Operation::Delete(_));
+        let (may_apply, signed) = (false, None);
+        let job = self.cx.jobs.open(Job::Operation {
+            token,
+            id,
+            deadline,
+            patience,
+            may_apply,
+            is_delete,
+            signed,
+        });
         let may_write = self.cx.credential.grant.body.role == Role::Writer;
         match operation {
-            _ if self.cx.jobs.count() > self.cx.tuning.max_in_flight => {
+            _ if self.cx.jobs.operations() > self.cx.tuning.max_in_flight => {
                 self.cx.jobs.report(job, News::Failed(Cause::Overloaded));
             }
             Operation::Get => self.read(job, id),
             _ if !may_write => self.cx.jobs.report(job, News::Failed(Cause::ReadOnly)),
-            Operation::Put(plaintext) => self.start_probe(job, id, plaintext),
+            Operation::Put(plaintext) | Operation::Delete(plaintext) => {
+                self.start_probe(job, id, plaintext)
+            }
             Operation::Update(function) => self.updates_of(id).push(job, function),
+            Operation::Settle(absent) => {
+                let rewrite = move |found: Option<&[u8]>| Some(found.unwrap_or(&absent).to_vec());
+                self.updates_of(id).push(job, Box::new(rewrite));
+            }
         }
     }
 
@@ -215,9 +236,14 @@ impl<C: Cipher> Client<C> {
             self.run_updates();
             self.cx.outbox.retain(|job| self.cx.jobs.is_open(job));
         }
-        while let Some((group, items)) = self.cx.outbox.take(now.steady, &self.cx.tuning) {
-            self.start(group, |cx, round| Question::Write(Box::new(Write::new(cx, round, items))));
+        self.cx.keep_failed_puts();
+        while let Some((group, mut items)) = self.cx.outbox.take(now.steady, &self.cx.tuning) {
+            self.cx.refuse_excess_puts(group, &mut items);
+            if !items.is_empty() {
+                self.start_write(group, items);
+            }
         }
+        self.resend_puts();
         self.unsent_reads.clear();
         self.take_outputs(outputs);
     }
@@ -225,13 +251,14 @@ impl<C: Cipher> Client<C> {
     /// Appends the outputs so far, ahead of [`Client::poll`]. A get that is submitted before the
     /// next poll may share a request among them, so none may leave until then.
     pub fn take_outputs(&mut self, outputs: &mut Vec<Output>) {
+        self.cx.keep_failed_puts();
         outputs.append(&mut self.cx.links.outputs);
         outputs.append(&mut self.cx.jobs.done);
     }
 
     /// When to poll if nothing else happens, on the steady clock.
     pub fn next_wake(&self) -> Option<Micros> {
-        let outbox = self.cx.outbox.next_wake(&self.cx.tuning);
+        let outbox = self.cx.outbox.next_wake(&self.cx.tuning).min(self.cx.in_doubt.next_wake());
         let timers = self.next_timeout.min(self.cx.jobs.next_deadline);
         let is_busy = self.cx.jobs.count() > 0 || !self.tasks.is_empty();
         Some(if is_busy { outbox.min(timers) } else { outbox }).filter(|&wake| wake < Micros::MAX)
@@ -314,6 +341,11 @@ impl<C: Cipher> Client<C> {
         self.start(self.cx.group_of(&request.id), |cx, round| {
             Question::Prepare(Box::new(Prepare::new(cx, job, request, retreat, round)))
         });
+    }
+
+    fn start_write(&mut self, group: GroupId, items: Vec<(JobId, Item)>) {
+        self.cx.outbox.started(group, &items);
+        self.start(group, |cx, round| Question::Write(Box::new(Write::new(cx, round, items))));
     }
 
     fn hear(&mut self, node: NodeId, reply: Reply) {
@@ -417,6 +449,9 @@ impl<C: Cipher> Client<C> {
             while let Some((job, id)) = self.cx.uncarried.pop() {
                 self.updates_of(id).push(job, Box::new(|_| None));
             }
+            while let Some((job, id, plaintext)) = self.cx.lost_puts.pop() {
+                self.start_probe(job, id, plaintext);
+            }
             // News comes first: a step that has ended must not be taken for one that is under way.
             let (id, news) = match self.cx.jobs.news.pop() {
                 Some((id, news)) => (id, Some(news)),
@@ -468,6 +503,7 @@ impl<C: Cipher> Client<C> {
 
     /// Asks every question again under a new id, so that no earlier answer counts.
     fn restart_rounds(&mut self) {
+        self.cx.regroup_doubts();
         let mut items = self.cx.outbox.drain();
         for (_, task) in self.tasks.drain().collect::<Vec<_>>() {
             match task.question {
@@ -485,6 +521,7 @@ impl<C: Cipher> Client<C> {
                 Question::Write(write) => items.extend(write.into_items()),
             }
         }
+        items.retain(|(job, _)| self.cx.jobs.is_open(*job));
         items.into_iter().for_each(|(job, item)| self.repost(job, item));
     }
 }

@@ -10,9 +10,6 @@ use crate::map::GroupId;
 use crate::time::Micros;
 use crate::wire::FRAME_BUDGET;
 
-/// Each byte in flight is queued once for every member, so more would only fill memory.
-const BYTES_IN_FLIGHT: usize = 8 << 20;
-
 #[derive(Default)]
 struct Tray {
     items: VecDeque<(JobId, Item)>,
@@ -30,7 +27,7 @@ impl Tray {
     fn due(&self, tuning: &Tuning, groups: usize) -> Micros {
         match self.items.len() {
             0 => Micros::MAX,
-            _ if self.in_flight >= BYTES_IN_FLIGHT => Micros::MAX,
+            _ if self.in_flight >= tuning.limits.batch_bytes_in_flight => Micros::MAX,
             waiting if self.in_flight == 0 || waiting >= tuning.batch_items => 0,
             _ => self.sent + tuning.linger * groups.min(3) as Micros,
         }
@@ -72,9 +69,14 @@ impl Outbox {
         let count =
             tray.items.iter().take(tuning.batch_items.clamp(1, MAX_ITEMS)).take_while(fits).count();
         let items: Vec<_> = tray.items.drain(..count).collect();
-        tray.in_flight += weight(items.iter().map(|(_, item)| item));
         tray.sent = now;
         Some((group, items))
+    }
+
+    /// Counts a batch as in flight, until it has [finished](Self::finished).
+    pub(super) fn started(&mut self, group: GroupId, items: &[(JobId, Item)]) {
+        self.trays.entry(group).or_default().in_flight +=
+            weight(items.iter().map(|(_, item)| item));
     }
 
     pub(super) fn finished(&mut self, group: GroupId, items: &[Item]) {

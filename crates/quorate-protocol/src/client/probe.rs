@@ -24,7 +24,8 @@ pub(super) struct Probe {
 
 impl Probe {
     pub(super) fn new(cx: &Context<impl Cipher>, job: JobId, key: Key, plaintext: Vec<u8>) -> Self {
-        let proposed = Height { generation: cx.cipher.generation(), counter: cx.now.wall.max(1) };
+        let clock = Height { generation: cx.cipher.generation(), counter: cx.now.wall.max(1) };
+        let proposed = clock.max(cx.in_doubt.above(&key.id).unwrap_or_default());
         Self { job, key, plaintext, proposed, answers: SmallVec::new() }
     }
 
@@ -46,6 +47,9 @@ impl Probe {
         round: &Round,
         late: bool,
     ) -> Option<Result<Height, Cause>> {
+        if self.proposed.counter == u64::MAX {
+            return Some(Err(Cause::VersionExhausted));
+        }
         let quorum = cx.quorum();
         while self.answers.len() >= quorum {
             self.answers.sort_by_key(|(_, header)| header.as_ref().map(|shown| shown.0.version));
@@ -95,7 +99,7 @@ impl Probe {
 
     /// From here on the write keeps its version, whatever happens.
     fn store(&self, cx: &mut Context<impl Cipher>, Height { generation, counter }: Height) {
-        if cx.jobs.set_may_apply(self.job, true) {
+        if cx.jobs.is_open(self.job) {
             let version = Version { generation, counter, tag: cx.rng.next_u64(), step: 0 };
             let ciphertext = cx.cipher.seal(&self.key, &version, &self.plaintext);
             cx.post(self.job, Item { id: self.key.id, version, bid: None, ciphertext });

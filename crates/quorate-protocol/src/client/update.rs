@@ -108,6 +108,11 @@ impl Updates {
         if self.riders.is_empty() {
             return Next::Idle;
         }
+        let in_doubt = cx.in_doubt.get(&self.id).filter(|_| self.own.is_none());
+        if let Some(put) = in_doubt.filter(|put| !cx.generations.is_old(&put.version)) {
+            let put = (put.version, put.ciphertext.clone());
+            return self.send(cx, None, put);
+        }
         match self.proposer.prepare(cx, above, self.own.as_ref().map(|own| own.pursuit)) {
             Ok(attempt) => Next::Prepare(attempt),
             Err(cause) => self.fail(cx, cause),
@@ -131,8 +136,7 @@ impl Updates {
     }
 
     fn succeed(&mut self, cx: &mut Context<impl Cipher>, certificate: Option<Certificate>) -> Next {
-        for Rider { job, found, wrote, is_put, .. } in self.riders.drain(..) {
-            let found = found.filter(|_| !is_put);
+        for Rider { job, found, wrote, .. } in self.riders.drain(..) {
             cx.jobs.succeed(
                 job,
                 Success { found, certificate: certificate.clone().filter(|_| wrote) },

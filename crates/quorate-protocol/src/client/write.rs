@@ -53,11 +53,14 @@ impl Write {
     ) -> Self {
         cx.counters.batches += 1;
         cx.counters.items += items.len() as u64;
-        let (jobs, items): (_, Vec<Item>) =
+        let (jobs, items): (Vec<_>, Vec<Item>) =
             items.into_iter().map(|(job, item)| (Some(job), item)).unzip();
         let namespace = cx.credential.holder().namespace;
         let (stamps, tree) = Batch::hash(namespace, &items);
         let batch = Arc::new(Batch::seal(&cx.links.map.cluster, &cx.key, items, &tree));
+        for (index, &job) in jobs.iter().flatten().enumerate() {
+            cx.jobs.sign(job, &batch, index);
+        }
         round.wide = true;
         round.wake += Rebuff::grace(cx, round.group);
         let replies = round.seats.iter().map(|_| None).collect();
@@ -171,6 +174,7 @@ impl Write {
             self.batch.items.iter().enumerate().filter(|(_, item)| item.bid.is_none())
         {
             let Some(job) = self.jobs[index].take() else { continue };
+            cx.end_doubt(item.id, item.version);
             let certificate = Certificate {
                 epoch: cx.links.map.epoch(),
                 key: cx.key_of(item.id),

@@ -10,11 +10,9 @@ use crate::client::prepare::Base;
 use crate::client::{Cause, Cipher};
 
 impl Updates {
-    /// Takes on a put that a rotation caught. If that turns out to be lost, it is done as an update.
+    /// Takes on a put that a rotation caught. If that turns out to be lost, it begins again.
     pub(in crate::client) fn push_put(&mut self, job: JobId, put: Stranded) {
-        let stranded = Arc::new(put);
-        let put = stranded.clone();
-        let rider = Rider::new(job, Box::new(move |_| Some(put.plaintext.clone())));
+        let (stranded, rider) = (Arc::new(put), Rider::new(job, Box::new(|_| None)));
         self.queue.push(Rider { wrote: true, stranded: Some(stranded), is_put: true, ..rider });
     }
 
@@ -55,12 +53,15 @@ impl Updates {
                     cx.jobs.report(rider.job, News::Failed(Cause::Rotated));
                 }
                 Some(_) => {
-                    rider.stranded = None;
                     cx.jobs.set_may_apply(rider.job, false);
+                    if let Some(put) = rider.stranded.take().filter(|_| rider.is_put) {
+                        cx.lost_puts.push((rider.job, self.id, put.plaintext.clone()));
+                    }
                 }
             }
         }
-        self.riders.retain(|rider| cx.jobs.is_open(rider.job));
+        let is_lost_put = |rider: &Rider| rider.is_put && rider.stranded.is_none();
+        self.riders.retain(|rider| cx.jobs.is_open(rider.job) && !is_lost_put(rider));
         let has_covered = self.riders.iter().any(|rider| rider.stranded.is_some());
         if has_covered {
             self.queue.splice(..0, self.riders.extract_if(.., |rider| rider.stranded.is_none()));
@@ -83,10 +84,12 @@ impl Updates {
             return Some(self.send(cx, Some(instance), unfinished));
         }
         let has_covered = self.settle(cx, |stranded| stranded.beside(&base.stamp, generations));
+        let in_doubt = cx.stranded_in_doubt(self.id);
         let stranded = self.riders.iter().filter_map(|rider| rider.stranded.as_deref());
-        let (highest, plaintext) = (stranded.map(|own| (own.stamp, &own.plaintext)))
-            .chain(base.plaintext.as_ref().map(|plaintext| (base.stamp, plaintext)))
-            .max_by_key(|(stamp, _)| *stamp)?;
+        let (highest, plaintext) =
+            (stranded.chain(&in_doubt).map(|own| (own.stamp, &own.plaintext)))
+                .chain(base.plaintext.as_ref().map(|plaintext| (base.stamp, plaintext)))
+                .max_by_key(|(stamp, _)| *stamp)?;
         let version = generations.carried(&highest.version);
         let first = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
         let plaintext = plaintext.clone();

@@ -1,0 +1,126 @@
+//! What becomes of writes whose outcome is unknown.
+
+mod support;
+
+use std::time::{Duration, Instant};
+
+use quorate_client::{Cause, Change, Client, Error, MAX_VALUE, Pending, Reason};
+use quorate_protocol::replica::{Event, Machine, Output};
+use quorate_protocol::time::Now;
+use quorate_protocol::wire::Request;
+use quorate_replica::Replica;
+use support::{Meddled, Meddler, PATIENCE, TestCluster};
+
+/// Loses the requests that it picks.
+struct Loses(fn(&Request) -> bool);
+
+impl Meddler for Loses {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        if !matches!(&event, Event::Request(_, request) if self.0(request)) {
+            replica.handle(now, event);
+        }
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+    }
+}
+
+/// Only the first server takes writes, and it passes none on.
+fn begin_outage(cluster: &mut TestCluster) {
+    let is_pull: fn(&Request) -> bool = |request| matches!(request, Request::Pull { .. });
+    let is_write: fn(&Request) -> bool = |request| matches!(request, Request::Write { .. });
+    for (index, server) in cluster.servers.iter_mut().enumerate() {
+        server.start(move |r| Meddled(r, Loses(if index == 0 { is_pull } else { is_write })));
+    }
+    cluster.wait_until_voting();
+}
+
+/// Restarts every server but `down`, which stops.
+fn run_without(cluster: &mut TestCluster, down: usize) {
+    cluster.servers.iter_mut().for_each(|server| server.stop());
+    let others = cluster.servers.iter_mut().enumerate().filter(|(index, _)| *index != down);
+    others.for_each(|(_, server)| server.start(|replica| replica));
+}
+
+/// Repeats a write, with ever more time, for as long as it is not applied in that time.
+fn fail<T: std::fmt::Debug>(client: &Client, write: impl Fn(&Client) -> Pending<T>) -> Error {
+    let mut timeout = Duration::from_millis(250);
+    loop {
+        match write(&client.with_timeout(timeout)).wait().unwrap_err() {
+            Error::NotApplied(Reason::Protocol(
+                Cause::Deadline { .. } | Cause::Unavailable { .. },
+            )) if timeout < PATIENCE => timeout *= 2,
+            error => return error,
+        }
+    }
+}
+
+fn append(value: Option<&[u8]>) -> Change {
+    Change::Set([value.unwrap_or_default(), b"+"].concat())
+}
+
+#[test]
+fn no_unknown_update_takes_effect_after_a_settle() {
+    let mut cluster = TestCluster::start(1);
+    cluster.client().put("present", "v").wait().unwrap();
+    begin_outage(&mut cluster);
+    for name in ["present", "absent"] {
+        let error = fail(&cluster.client(), |client| client.update(name, append));
+        assert!(error.is_outcome_unknown() && error.to_string().contains("`settle`"), "{error}");
+    }
+
+    run_without(&mut cluster, 0);
+    let client = cluster.client();
+    assert_eq!(client.settle("present").wait(), Ok(Some(b"v".to_vec())));
+    assert_eq!(client.settle("absent").wait(), Ok(None));
+
+    run_without(&mut cluster, 1);
+    let client = cluster.client();
+    assert_eq!(client.update("present", append).wait().unwrap().previous, Some(b"v".to_vec()));
+    assert_eq!(client.update("absent", append).wait().unwrap().previous, None);
+}
+
+#[test]
+fn a_key_that_was_removed_after_an_unknown_put_stays_absent() {
+    let mut cluster = TestCluster::start(1);
+    begin_outage(&mut cluster);
+    let client = cluster.client();
+    assert!(fail(&client, |client| client.put("login", "token")).is_outcome_unknown());
+    assert!(client.has_put_in_doubt("login") && !client.has_put_in_doubt("other"));
+
+    run_without(&mut cluster, 0);
+    let remove = |value: Option<&[u8]>| value.map_or(Change::Keep, |_| Change::Delete);
+    client.update("login", remove).wait().unwrap();
+    assert!(!client.has_put_in_doubt("login"));
+
+    run_without(&mut cluster, 1);
+    assert_eq!(cluster.client().get("login").wait(), Ok(None));
+}
+
+#[test]
+fn unknown_puts_are_bounded_and_finished_in_the_background() {
+    let mut cluster = TestCluster::start(1);
+    begin_outage(&mut cluster);
+    let (client, value) = (cluster.client(), vec![7; MAX_VALUE]);
+    let names: Vec<String> = (0..16).map(|index| format!("key-{index}")).collect();
+    std::thread::scope(|scope| {
+        for name in &names {
+            scope.spawn(|| {
+                assert!(fail(&client, |c| c.put(name.as_str(), &value)).is_outcome_unknown())
+            });
+        }
+    });
+    let refusal = Error::NotApplied(Reason::Protocol(Cause::TooManyInDoubt { group: 0 }));
+    assert_eq!(fail(&client, |client| client.put("one more", "v")), refusal);
+    assert!(fail(&client, |client| client.delete("makes room")).is_outcome_unknown());
+
+    run_without(&mut cluster, 0);
+    let began = Instant::now();
+    while names.iter().any(|name| client.has_put_in_doubt(name)) {
+        assert!(began.elapsed() < PATIENCE, "some puts were never finished");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    client.put("one more", "v").wait().unwrap();
+    assert!(names.iter().all(|name| client.get(name).wait().unwrap().as_ref() == Some(&value)));
+}
