@@ -1,8 +1,23 @@
 # The storage engine
 
 Every write costs ten replicas a commit, and most reads want only a fingerprint. On RocksDB an overwrite took 44 µs of CPU
-and a fingerprint 7.4 µs. A purpose-built log takes 4.4 µs and 0.28 µs, and 40% of the disk, so it is the default. RocksDB
-stays behind a feature, under the same tests. The full figures are in docs/storage.md.
+and a fingerprint 7.4 µs. A purpose-built log takes 4.4 µs and 0.28 µs, and 40% of the disk, so the log won.
+
+RocksDB stayed behind a feature for a while, under the same tests. No server could select it, its C++ took 36 CPU-minutes to
+build, and quotas, durable dropping and a reserve of space would each have had to be written twice. So it was removed. Commit 2c4042e
+has it, with the `engines` example that gave these figures. CPU is that of the store's threads, compaction included, on a quiet
+32-core AMD EPYC virtual machine with ext4. 64 records shared a signature, and 200 a commit. The log then had 4 KiB blocks and 12 B fingerprints.
+
+| 1 million 300 B values, median of 3 runs | Log | RocksDB |
+|---|---|---|
+| CPU to write a new key | 1.7 µs | 14 µs |
+| CPU to overwrite, third round | 4.4 µs | 44 µs |
+| CPU to overwrite, with `--keys 30000 --commit 10 --batch 1 --rounds 1` | 9.2 µs | 36 µs |
+| Commit p99 under overwrites at full speed | 3.6 ms | 16 ms |
+| Fingerprint | 0.28 µs | 7.4 µs |
+| Record, cached and not | 3.2 and 47 µs | 20 and 100 µs |
+| Feed entry, recent and old | 10 and 250 ns | 260 and 390 ns |
+| Disk a key, loaded and overwritten | 501 and 743 B | 969 and 1,831 B |
 
 ## Existing crates
 

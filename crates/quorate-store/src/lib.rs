@@ -5,8 +5,6 @@
 mod background;
 mod directory;
 mod log;
-#[cfg(feature = "rocksdb")]
-mod rocks;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -21,22 +19,9 @@ use crate::directory::Directory;
 /// The longest commit that is sure to be taken. A longer one may fail, and poison the writer.
 pub const MAX_COMMIT_BYTES: usize = 512 << 20;
 
-/// How a store lays out its files.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Engine {
-    /// An append-only log with an index in memory.
-    #[default]
-    Log,
-    /// RocksDB, kept for comparison. It needs a C++ compiler and libclang.
-    #[cfg(feature = "rocksdb")]
-    RocksDb,
-}
-
 /// How to open a store. Start from `Options::default()`.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Must be the engine that created the store.
-    pub engine: Engine,
     /// How fast the background scrub reads. Zero turns it off.
     pub scrub_bytes_per_second: u64,
     /// The size of the log's files while the store is small. Space is reclaimed a file at a time.
@@ -45,11 +30,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self {
-            engine: Engine::default(),
-            scrub_bytes_per_second: 4 << 20,
-            min_segment_bytes: 4 << 20,
-        }
+        Self { scrub_bytes_per_second: 4 << 20, min_segment_bytes: 4 << 20 }
     }
 }
 
@@ -70,7 +51,7 @@ pub enum OpenError {
     /// It is open already.
     #[error("the store in {0:?} is in use by another process")]
     Locked(PathBuf),
-    /// Another engine or version made it.
+    /// Another version made it.
     #[error("the store in {dir:?} has the format {found:?}, but this server reads {expected:?}")]
     Format {
         /// The store's directory.
@@ -110,7 +91,7 @@ pub enum CommitError {
 /// How large a store is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
-    /// How many keys have a record. RocksDB only estimates it.
+    /// How many keys have a record.
     pub keys: u64,
     /// The size of the files.
     pub disk_bytes: u64,
@@ -118,36 +99,12 @@ pub struct Stats {
     pub index_bytes: u64,
 }
 
-/// An engine's reading half.
-trait Source: Storage + Send + Sync {
-    fn stats(&self) -> Stats;
-}
-
-/// An engine's writing half.
-trait Sink: Send {
-    /// Makes `commit` durable, calls `on_durable`, and then shows it to readers.
-    fn commit(
-        &mut self,
-        commit: &Commit,
-        on_durable: &mut dyn FnMut() -> io::Result<()>,
-    ) -> Result<(), CommitError>;
-}
-
-/// What an engine's `open` returns.
-type Halves = (Arc<dyn Source>, Box<dyn Sink>);
-
 /// Opens the store in `dir`, or creates one if `dir` is empty or missing.
 ///
 /// Everything that the reader will show is durable by the time this returns.
 pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Opened, OpenError> {
-    type Open = fn(&Arc<Directory>, &Options) -> io::Result<Halves>;
-    let (format, open): (_, Open) = match options.engine {
-        Engine::Log => (log::FORMAT, log::open),
-        #[cfg(feature = "rocksdb")]
-        Engine::RocksDb => (rocks::FORMAT, rocks::open),
-    };
-    let directory = Arc::new(Directory::open(dir.as_ref(), format)?);
-    let (source, sink) = open(&directory, &options)
+    let directory = Arc::new(Directory::open(dir.as_ref(), log::FORMAT)?);
+    let (source, sink) = log::open(&directory, &options)
         .map_err(|cause| OpenError::Io { dir: dir.as_ref().into(), cause })?;
     let damaged = directory.is_flagged();
     Ok(Opened {
@@ -160,7 +117,7 @@ pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Opened, OpenError
 /// Reads a store. Clones are cheap, and all see the same commits.
 #[derive(Clone)]
 pub struct Reader {
-    source: Arc<dyn Source>,
+    source: Arc<log::State>,
     directory: Arc<Directory>,
 }
 
@@ -219,7 +176,7 @@ impl Storage for Reader {
 
 /// Writes a store. Its calls block, so it belongs on a thread of its own.
 pub struct Writer {
-    sink: Box<dyn Sink>,
+    sink: log::Writer,
     directory: Arc<Directory>,
     poisoned: bool,
     owes_all_clear: bool,

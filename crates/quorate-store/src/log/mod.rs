@@ -1,4 +1,4 @@
-//! The log engine: an append-only log, which is also the change feed, and an index in memory.
+//! An append-only log, which is also the change feed, and an index in memory.
 
 mod appender;
 mod block;
@@ -23,30 +23,32 @@ use parking_lot::{Mutex, MutexGuard};
 use quorate_protocol::storage::Commit;
 
 use self::appender::Appender;
+pub use self::state::State;
 use crate::background::Background;
 use crate::directory::Directory;
-use crate::{CommitError, Halves, Options, Sink};
+use crate::{CommitError, Options};
 
 pub const FORMAT: &str = "log-1";
 
-struct Writer {
+pub struct Writer {
     /// Declared first, so that they end before the appender closes the log.
     _threads: Vec<Background>,
     appender: Arc<Mutex<Appender>>,
 }
 
-pub fn open(directory: &Arc<Directory>, options: &Options) -> io::Result<Halves> {
+pub fn open(directory: &Arc<Directory>, options: &Options) -> io::Result<(Arc<State>, Writer)> {
     let state = Arc::new(recovery::recover(directory)?);
     let appender = Arc::new(Mutex::new(Appender::new(state.clone(), options)?));
     let mut threads = vec![reclaim::spawn(state.clone(), appender.clone())?];
     if options.scrub_bytes_per_second > 0 {
         threads.push(scrub::spawn(state.clone(), options.scrub_bytes_per_second)?);
     }
-    Ok((state, Box::new(Writer { _threads: threads, appender })))
+    Ok((state, Writer { _threads: threads, appender }))
 }
 
-impl Sink for Writer {
-    fn commit(
+impl Writer {
+    /// Makes `commit` durable, calls `on_durable`, and then shows it to readers.
+    pub fn commit(
         &mut self,
         commit: &Commit,
         on_durable: &mut dyn FnMut() -> io::Result<()>,

@@ -16,8 +16,8 @@ use super::heights::Heights;
 use super::index::{Index, Location};
 use super::segment::Segment;
 use super::summary::{Entry, Summary};
+use crate::Stats;
 use crate::directory::Directory;
-use crate::{Source, Stats};
 
 pub type Notes = BTreeMap<Vec<u8>, Vec<u8>>;
 /// A name, and its value unless it is deleted.
@@ -200,8 +200,8 @@ impl Storage for State {
     }
 }
 
-impl Source for State {
-    fn stats(&self) -> Stats {
+impl State {
+    pub fn stats(&self) -> Stats {
         let disk_bytes = self.segments.read().disk_bytes();
         Stats { keys: self.index.keys(), disk_bytes, index_bytes: self.index.bytes() }
     }

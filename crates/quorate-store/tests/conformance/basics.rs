@@ -7,14 +7,15 @@ use std::{fs, io, thread};
 use quorate_protocol::map::{SlotSet, slot};
 use quorate_protocol::record::MAX_CIPHERTEXT;
 use quorate_protocol::storage::{Commit, Storage};
-use quorate_store::{CommitError, Engine, OpenError};
+use quorate_store::{CommitError, OpenError};
 
 use crate::author::{Author, key};
 use crate::harness::{Model, eventually, follow, listing, open, options, puts};
 
-pub fn a_commit_is_hidden_until_its_marker_is_written(engine: Engine) {
+#[test]
+fn a_commit_is_hidden_until_its_marker_is_written() {
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
-    let (mut store, mut model) = (open(&dir.path().join("not/yet"), engine), Model::default());
+    let (mut store, mut model) = (open(&dir.path().join("not/yet")), Model::default());
     assert!(!store.damaged);
     for round in 0..3 {
         let (commit, mut marked) = (puts(&mut author, round..round + 5, 10), false);
@@ -30,9 +31,10 @@ pub fn a_commit_is_hidden_until_its_marker_is_written(engine: Engine) {
     }
 }
 
-pub fn a_failed_commit_poisons_the_writer(engine: Engine) {
+#[test]
+fn a_failed_commit_poisons_the_writer() {
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
-    let (mut store, mut model) = (open(dir.path(), engine), Model::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
     model.commit(&mut store, &puts(&mut author, 0..5, 10));
     let commit = puts(&mut author, 3..9, 10);
     // The commit is on disk by now, so this must not pass for a full disk that changed nothing.
@@ -42,33 +44,33 @@ pub fn a_failed_commit_poisons_the_writer(engine: Engine) {
     model.check(&store.reader);
     drop(store);
     model.apply(&commit);
-    model.check(&open(dir.path(), engine).reader);
+    model.check(&open(dir.path()).reader);
 }
 
-pub fn only_one_opens_a_store(engine: Engine) {
+#[test]
+fn only_one_opens_a_store() {
     let dir = tempfile::tempdir().unwrap();
-    let reader = open(dir.path(), engine).reader;
-    assert!(matches!(quorate_store::open(&dir, options(engine)), Err(OpenError::Locked(_))));
+    let reader = open(dir.path()).reader;
+    assert!(matches!(quorate_store::open(&dir, options()), Err(OpenError::Locked(_))));
     drop(reader);
-    open(dir.path(), engine);
+    open(dir.path());
 }
 
-pub fn foreign_files_are_refused(engine: Engine) {
-    let other_engine = if engine == Engine::Log { "format-rocksdb-1" } else { "format-log-1" };
-    for (file, cause) in
-        [(other_engine, "has the format"), ("format-log-2", "\"log-2\""), ("a.jpg", "nor a store")]
-    {
+#[test]
+fn foreign_files_are_refused() {
+    for (file, cause) in [("format-log-2", "\"log-2\""), ("a.jpg", "nor a store")] {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join(file), "+").unwrap();
-        let error = quorate_store::open(&dir, options(engine)).err().unwrap().to_string();
+        let error = quorate_store::open(&dir, options()).err().unwrap().to_string();
         assert!(error.contains(cause), "{error}");
         assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);
     }
 }
 
-pub fn the_largest_records_fit(engine: Engine) {
+#[test]
+fn the_largest_records_fit() {
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
-    let (mut store, mut model) = (open(dir.path(), engine), Model::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
     for _ in 0..4 {
         let lengths = [MAX_CIPHERTEXT, 0, MAX_CIPHERTEXT, 4000, 1].into_iter().chain([0; 251]);
         let notes = vec![(Vec::new(), Some(vec![9; MAX_CIPHERTEXT]))];
@@ -77,12 +79,13 @@ pub fn the_largest_records_fit(engine: Engine) {
         model.check(&store.reader);
     }
     drop(store);
-    model.check(&open(dir.path(), engine).reader);
+    model.check(&open(dir.path()).reader);
 }
 
-pub fn unwanted_slots_are_dropped(engine: Engine) {
+#[test]
+fn unwanted_slots_are_dropped() {
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
-    let (mut store, mut model) = (open(dir.path(), engine), Model::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
     for start in (0..600).step_by(20) {
         model.commit(&mut store, &puts(&mut author, start..start + 20, 100));
     }
@@ -101,14 +104,15 @@ pub fn unwanted_slots_are_dropped(engine: Engine) {
     }
     model.check(&store.reader);
     drop(store);
-    model.check(&open(dir.path(), engine).reader);
+    model.check(&open(dir.path()).reader);
 }
 
 /// A merge relies on this: reaching the feed's end lists every key, however records move meanwhile.
-pub fn a_follower_misses_nothing_under_churn(engine: Engine) {
+#[test]
+fn a_follower_misses_nothing_under_churn() {
     const KEYS: u64 = 300;
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
-    let (mut store, mut model) = (open(dir.path(), engine), Model::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
     model.commit(&mut store, &puts(&mut author, 0..KEYS, 100));
     let (reader, done) = (store.reader.clone(), AtomicBool::new(false));
     thread::scope(|scope| {

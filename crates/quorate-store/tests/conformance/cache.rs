@@ -5,7 +5,6 @@ use std::task::Poll;
 
 use quorate_protocol::record::MAX_CIPHERTEXT;
 use quorate_protocol::storage::Storage;
-use quorate_store::Engine;
 use rustix::fs::{Advice, fadvise};
 
 use crate::author::{Author, key};
@@ -14,7 +13,7 @@ use crate::harness::{Image, Model, eventually, open, puts};
 #[test]
 fn a_record_that_is_tried_for_comes_without_a_blocking_read() {
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
-    let (mut store, mut model) = (open(dir.path(), Engine::Log), Model::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
     model.commit(&mut store, &puts(&mut author, 0..50, 300));
     model.commit(&mut store, &puts(&mut author, [50], MAX_CIPHERTEXT));
     for (name, _) in Image::of(dir.path()).data_files() {
@@ -32,7 +31,7 @@ fn a_record_that_is_tried_for_comes_without_a_blocking_read() {
 #[test]
 fn a_try_past_the_end_of_a_cut_file_reports_damage() {
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
-    let mut store = open(dir.path(), Engine::Log);
+    let mut store = open(dir.path());
     Model::default().commit(&mut store, &puts(&mut author, [0], 300));
     for (name, _) in Image::of(dir.path()).data_files() {
         File::create(dir.path().join(name)).unwrap();

@@ -6,15 +6,15 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use quorate_protocol::storage::{Commit, Storage};
-use quorate_store::{Engine, Options};
+use quorate_store::Options;
 
 use crate::author::Author;
 use crate::harness::{Image, Model, as_child, child_dir, open, options, puts};
 
 /// Tears one commit at every offset. `tear` gets the old bytes, the new bytes and the offset.
-fn tear_everywhere(engine: Engine, tear: impl Fn(&[u8], &[u8], usize) -> Vec<u8>) {
+fn tear_everywhere(tear: impl Fn(&[u8], &[u8], usize) -> Vec<u8>) {
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
-    let (mut store, mut model) = (open(dir.path(), engine), Model::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
     model.commit(&mut store, &puts(&mut author, 0..3, 20));
     let before = Image::of(dir.path());
     store.writer.commit(&puts(&mut author, 2..4, 20), || Ok(())).unwrap();
@@ -29,29 +29,30 @@ fn tear_everywhere(engine: Engine, tear: impl Fn(&[u8], &[u8], usize) -> Vec<u8>
         let mut image = after.clone();
         image.0.insert(name.clone(), tear(&old, new, cut));
         let (dir, mut model) = (image.restore(), model.clone());
-        let mut store = open(dir.path(), engine);
+        let mut store = open(dir.path());
         assert!(!store.damaged, "cut at {cut}");
         model.check(&store.reader);
         model.commit(&mut store, &next);
         drop(store);
-        let store = open(dir.path(), engine);
+        let store = open(dir.path());
         assert!(!store.damaged, "cut at {cut}");
         model.check(&store.reader);
     }
 }
 
-pub fn a_torn_commit_is_dropped_whole(engine: Engine) {
-    tear_everywhere(engine, |_, new, cut| new[..cut].to_vec());
+#[test]
+fn a_torn_commit_is_dropped_whole() {
+    tear_everywhere(|_, new, cut| new[..cut].to_vec());
 }
 
 #[test]
 fn the_log_drops_a_commit_whose_end_is_still_zeros() {
-    tear_everywhere(Engine::Log, |old, new, cut| [&new[..cut], &old[cut..]].concat());
+    tear_everywhere(|old, new, cut| [&new[..cut], &old[cut..]].concat());
 }
 
 #[test]
 fn the_log_drops_a_commit_whose_start_is_still_zeros() {
-    tear_everywhere(Engine::Log, |old, new, cut| [&old[..cut], &new[cut..]].concat());
+    tear_everywhere(|old, new, cut| [&old[..cut], &new[cut..]].concat());
 }
 
 const BATCH: u64 = 8;
@@ -67,8 +68,8 @@ fn saved_counter(store: &impl Storage) -> u64 {
     notes.first().map_or(0, |(_, value)| u64::from_le_bytes(value[..].try_into().unwrap()))
 }
 
-fn commit_for_ever(dir: &Path, engine: Engine) {
-    let mut store = quorate_store::open(dir, options(engine)).unwrap();
+fn commit_for_ever(dir: &Path) {
+    let mut store = quorate_store::open(dir, options()).unwrap();
     let mut author = Author::default();
     author.counter = saved_counter(&store.reader);
     loop {
@@ -78,9 +79,10 @@ fn commit_for_ever(dir: &Path, engine: Engine) {
 }
 
 /// Each child starts with a backlog of garbage, and is killed while it commits and compacts.
-pub fn nothing_saved_is_lost_to_kill_9(engine: Engine) {
+#[test]
+fn nothing_saved_is_lost_to_kill_9() {
     if let Some(dir) = child_dir() {
-        return commit_for_ever(&dir, engine);
+        return commit_for_ever(&dir);
     }
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
     let mut model = Model::default();
@@ -95,7 +97,7 @@ pub fn nothing_saved_is_lost_to_kill_9(engine: Engine) {
         child.wait().unwrap();
         let acknowledged = saved.last().unwrap_or(first);
 
-        let checking = Options { scrub_bytes_per_second: 1 << 40, ..options(engine) };
+        let checking = Options { scrub_bytes_per_second: 1 << 40, ..options() };
         let store = quorate_store::open(&dir, checking).unwrap();
         assert!(!store.damaged);
         let found = saved_counter(&store.reader);

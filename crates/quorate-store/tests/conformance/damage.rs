@@ -6,28 +6,28 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use quorate_protocol::storage::{Commit, Storage};
-use quorate_store::{Engine, Options};
+use quorate_store::Options;
 
 use crate::author::Author;
 use crate::harness::{Image, Model, eventually, listing, open, options, puts};
 
 /// A closed store of several files, none of which needs compacting.
-fn filled(engine: Engine) -> (Image, Model) {
+fn filled() -> (Image, Model) {
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
-    let (mut store, mut model) = (open(dir.path(), engine), Model::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
     for start in (0..100).step_by(5) {
         model.commit(&mut store, &puts(&mut author, start..start + 6, 200));
     }
     drop(store);
-    // Opening writes whatever summaries or tables are due.
-    open(dir.path(), engine);
+    // Opening writes whatever summaries are due.
+    open(dir.path());
     (Image::of(dir.path()), model)
 }
 
 /// Checks that a store either holds all of `model` or owns up, and that it can then be refilled.
 /// Returns how many records it lost, if it owned up.
-fn check_honest(dir: &Path, engine: Engine, model: &Model) -> Option<usize> {
-    let store = open(dir, engine);
+fn check_honest(dir: &Path, model: &Model) -> Option<usize> {
+    let store = open(dir);
     if !store.damaged {
         for (key, record) in &model.records {
             assert!(store.reader.record(key).map_or(true, |found| found.as_ref() == Some(record)));
@@ -40,8 +40,8 @@ fn check_honest(dir: &Path, engine: Engine, model: &Model) -> Option<usize> {
         }
     }
     drop(store);
-    assert!(open(dir, engine).damaged);
-    let mut store = open(dir, engine);
+    assert!(open(dir).damaged);
+    let mut store = open(dir);
     assert!(store.damaged, "the damage was forgotten before a commit recorded it");
 
     let mut left =
@@ -53,7 +53,7 @@ fn check_honest(dir: &Path, engine: Engine, model: &Model) -> Option<usize> {
     author.counter = 1000;
     left.commit(&mut store, &puts(&mut author, 0..50, 10));
     drop(store);
-    let store = open(dir, engine);
+    let store = open(dir);
     assert!(!store.damaged);
     for (key, record) in &left.records {
         assert_eq!(store.reader.record(key).unwrap().as_ref(), Some(record));
@@ -68,39 +68,39 @@ fn flipped(image: &Image, name: &PathBuf, at: usize) -> tempfile::TempDir {
     image.restore()
 }
 
-pub fn damage_is_never_read_as_absence(engine: Engine) {
-    let (image, model) = filled(engine);
+#[test]
+fn damage_is_never_read_as_absence() {
+    let (image, model) = filled();
     let mut losses = Vec::new();
     for (name, bytes) in image.data_files() {
-        for at in (0..bytes.len()).step_by(if engine == Engine::Log { 97 } else { 997 }) {
-            losses.extend(check_honest(flipped(&image, name, at).path(), engine, &model));
+        for at in (0..bytes.len()).step_by(97) {
+            losses.extend(check_honest(flipped(&image, name, at).path(), &model));
         }
     }
     assert!(losses.len() > 10);
-    if engine == Engine::Log {
-        assert!(losses.iter().all(|&lost| lost <= 6), "more than one commit was lost");
-    }
+    assert!(losses.iter().all(|&lost| lost <= 6), "more than one commit was lost");
 }
 
-pub fn damage_among_the_latest_commits_is_not_read_as_the_end(engine: Engine) {
+#[test]
+fn damage_among_the_latest_commits_is_not_read_as_the_end() {
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
-    let (mut store, mut model) = (open(dir.path(), engine), Model::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
     for number in 0..3 {
         model.commit(&mut store, &puts(&mut author, [number], 40));
     }
     let image = Image::of(dir.path());
     let (name, bytes) = image.data_files().max_by_key(|(_, bytes)| bytes.len()).unwrap();
     let value = bytes.windows(40).position(|window| window == [1; 40]).unwrap();
-    // RocksDB does read a commit whose length is damaged as torn, so it is spared the framing.
-    for at in if engine == Engine::Log { 0..value + 80 } else { value..value + 40 } {
-        assert!(check_honest(flipped(&image, name, at).path(), engine, &model).is_some());
+    for at in 0..value + 80 {
+        assert!(check_honest(flipped(&image, name, at).path(), &model).is_some());
     }
 }
 
-pub fn the_scrub_finds_damage_and_the_next_open_honours_it(engine: Engine) {
-    let (image, model) = filled(engine);
+#[test]
+fn the_scrub_finds_damage_and_the_next_open_honours_it() {
+    let (image, model) = filled();
     let dir = image.restore();
-    let scrubbing = Options { scrub_bytes_per_second: 1 << 30, ..options(engine) };
+    let scrubbing = Options { scrub_bytes_per_second: 1 << 30, ..options() };
     let mut store = quorate_store::open(&dir, scrubbing).unwrap();
     assert!(!store.damaged && store.reader.damage().is_none());
     let holding = |bytes: &Vec<u8>| bytes.windows(200).position(|window| window == [3; 200]);
@@ -111,45 +111,45 @@ pub fn the_scrub_finds_damage_and_the_next_open_honours_it(engine: Engine) {
     // A commit clears only the damage that was there at the open.
     store.writer.commit(&Commit::default(), || Ok(())).unwrap();
     drop(store);
-    assert!(open(dir.path(), engine).damaged);
-    assert!(check_honest(dir.path(), engine, &model).unwrap() > 0);
+    assert!(open(dir.path()).damaged);
+    assert!(check_honest(dir.path(), &model).unwrap() > 0);
 }
 
 #[test]
 fn the_log_notices_any_missing_segment() {
-    let (image, model) = filled(Engine::Log);
+    let (image, model) = filled();
     assert!(image.data_files().count() > 3);
     for (name, _) in image.data_files() {
         let mut image = image.clone();
         image.0.remove(name);
-        assert!(check_honest(image.restore().path(), Engine::Log, &model).is_some());
+        assert!(check_honest(image.restore().path(), &model).is_some());
     }
 }
 
 #[test]
 fn the_log_notices_a_sealed_segment_cut_anywhere() {
-    let (image, model) = filled(Engine::Log);
+    let (image, model) = filled();
     let (name, bytes) = image.data_files().next().unwrap();
     let frames = (0..bytes.len() - 8).filter(|&at| bytes[at..at + 8] == bytes[..8]);
     for cut in frames.chain((0..bytes.len()).step_by(211)) {
         let mut image = image.clone();
         image.0.get_mut(name).unwrap().truncate(cut);
-        check_honest(image.restore().path(), Engine::Log, &model);
+        check_honest(image.restore().path(), &model);
     }
 }
 
 #[test]
 fn the_log_takes_a_garbled_flag_as_raised() {
-    let (image, model) = filled(Engine::Log);
+    let (image, model) = filled();
     let dir = flipped(&image, &"format-log-1".into(), 0);
-    assert_eq!(check_honest(dir.path(), Engine::Log, &model), Some(0));
+    assert_eq!(check_honest(dir.path(), &model), Some(0));
 }
 
 /// A summary leaves out superseded records, so losing what superseded them is more than a tear.
 #[test]
 fn the_log_notices_a_lost_tail_that_a_summary_relies_on() {
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
-    let (mut store, mut model) = (open(dir.path(), Engine::Log), Model::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
     model.commit(&mut store, &puts(&mut author, 0..60, 600));
     let before = model.clone();
     let frames_length = Image::of(dir.path()).data_files().next().unwrap().1.len();
@@ -159,5 +159,5 @@ fn the_log_notices_a_lost_tail_that_a_summary_relies_on() {
     let mut image = Image::of(dir.path());
     let newest = image.data_files().last().unwrap().0.clone();
     image.0.get_mut(&newest).unwrap().truncate(200);
-    check_honest(image.restore().path(), Engine::Log, &before);
+    check_honest(image.restore().path(), &before);
 }

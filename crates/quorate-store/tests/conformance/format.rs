@@ -3,7 +3,6 @@
 use std::path::Path;
 
 use quorate_protocol::storage::Commit;
-use quorate_store::Engine;
 
 use crate::author::Author;
 use crate::harness::{Image, Model, eventually, open, puts};
@@ -25,7 +24,7 @@ fn version_1_still_opens() {
     let image = Image::of(Path::new(FIXTURE));
     let (dir, mut model) = (image.restore(), Model::default());
     history().iter().for_each(|commit| model.apply(commit));
-    let store = open(dir.path(), Engine::Log);
+    let store = open(dir.path());
     assert!(!store.damaged);
     model.check(&store.reader);
     let (name, sealed) = image.data_files().next().unwrap();
@@ -36,9 +35,9 @@ fn version_1_still_opens() {
 #[ignore = "writes the fixture for a new version"]
 fn write_fixture() {
     assert!(!Path::new(FIXTURE).exists());
-    let (mut store, mut model) = (open(Path::new(FIXTURE), Engine::Log), Model::default());
+    let (mut store, mut model) = (open(Path::new(FIXTURE)), Model::default());
     history().iter().for_each(|commit| model.commit(&mut store, commit));
     eventually(|| store.reader.stats().disk_bytes < 20_000);
     drop(store);
-    open(Path::new(FIXTURE), Engine::Log);
+    open(Path::new(FIXTURE));
 }

@@ -8,17 +8,17 @@ use std::time::{Duration, Instant};
 
 use quorate_protocol::record::{Fingerprint, Height, Key, Record};
 use quorate_protocol::storage::{Commit, Position, Storage};
-use quorate_store::{Engine, Opened, Options, Reader};
+use quorate_store::{Opened, Options, Reader};
 
 use crate::author::{Author, key};
 
 /// Segments are tiny, so that a few commits seal and compact some.
-pub fn options(engine: Engine) -> Options {
-    Options { engine, scrub_bytes_per_second: 0, min_segment_bytes: 8 << 10 }
+pub fn options() -> Options {
+    Options { scrub_bytes_per_second: 0, min_segment_bytes: 8 << 10 }
 }
 
-pub fn open(dir: &Path, engine: Engine) -> Opened {
-    quorate_store::open(dir, options(engine)).unwrap()
+pub fn open(dir: &Path) -> Opened {
+    quorate_store::open(dir, options()).unwrap()
 }
 
 #[derive(Clone, Default)]
@@ -123,7 +123,7 @@ impl Image {
 
     /// The files that hold records.
     pub fn data_files(&self) -> impl Iterator<Item = (&PathBuf, &Vec<u8>)> {
-        let is_data = |name: &Path| name.extension().is_some_and(|e| e == "log" || e == "sst");
+        let is_data = |name: &Path| name.extension().is_some_and(|e| e == "log");
         self.0.iter().filter(move |(name, _)| is_data(name))
     }
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use quorate_protocol::storage::{Commit, Storage};
-use quorate_store::Engine;
 
 use crate::author::Author;
 use crate::harness::{Model, follow, open};
@@ -33,14 +32,15 @@ fn step() -> impl Strategy<Value = Step> {
     ]
 }
 
-pub fn the_store_acts_as_a_map(engine: Engine) {
+#[test]
+fn the_store_acts_as_a_map() {
     let config = ProptestConfig { cases: 24, failure_persistence: None, ..Default::default() };
-    proptest!(config, |(steps in vec(step(), 0..100))| run(engine, steps));
+    proptest!(config, |(steps in vec(step(), 0..100))| run(steps));
 }
 
-fn run(engine: Engine, steps: Vec<Step>) {
+fn run(steps: Vec<Step>) {
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
-    let (mut store, mut model) = (open(dir.path(), engine), Model::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
     let (mut cursor, mut seen) = (0, BTreeMap::new());
     for step in steps {
         let end = store.reader.feed_end();
@@ -55,7 +55,7 @@ fn run(engine: Engine, steps: Vec<Step>) {
             }
             Step::Reopen => {
                 drop(store);
-                store = open(dir.path(), engine);
+                store = open(dir.path());
                 assert!(!store.damaged);
             }
             Step::Follow => {

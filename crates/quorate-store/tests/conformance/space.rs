@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::process::Command;
 
-use quorate_store::{CommitError, Engine, Options};
+use quorate_store::{CommitError, Options};
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
 use crate::author::Author;
@@ -31,21 +31,19 @@ fn on_a_small_disk(size: &str, test: impl FnOnce(&Path)) {
     assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
 }
 
-pub fn a_full_disk_refuses_commits_and_recovers(engine: Engine) {
-    let size = if engine == Engine::Log { "size=4m" } else { "size=1g" };
-    on_a_small_disk(size, |disk| fill_and_free(disk, engine));
+#[test]
+fn a_full_disk_refuses_commits_and_recovers() {
+    on_a_small_disk("size=4m", fill_and_free);
 }
 
-fn fill_and_free(disk: &Path, engine: Engine) {
+fn fill_and_free(disk: &Path) {
     let (dir, ballast) = (disk.join("store"), disk.join("ballast"));
     let (mut author, mut model) = (Author::default(), Model::default());
-    // RocksDB can't open without some room.
-    let spare = if engine == Engine::Log { 0 } else { 400 << 20 };
-    for round in 0..if engine == Engine::Log { 12 } else { 2 } {
-        let mut store = open(&dir, engine);
+    for round in 0..12 {
+        let mut store = open(&dir);
         model.commit(&mut store, &puts(&mut author, 0..10, 300));
         let space = statvfs(disk).unwrap();
-        let length = space.f_bavail * space.f_frsize - spare - (32 << 10) - round * 4096;
+        let length = space.f_bavail * space.f_frsize - (32 << 10) - round * 4096;
         fallocate(File::create(&ballast).unwrap(), FallocateFlags::empty(), 0, length).unwrap();
         let refused = loop {
             let start = author.counter;
@@ -59,10 +57,8 @@ fn fill_and_free(disk: &Path, engine: Engine) {
         model.check(&store.reader);
         if round % 2 == 0 {
             drop(store);
-            if spare == 0 {
-                fs::write(disk.join("rest"), vec![0; 1 << 20]).unwrap_err();
-            }
-            store = open(&dir, engine);
+            fs::write(disk.join("rest"), vec![0; 1 << 20]).unwrap_err();
+            store = open(&dir);
             assert!(!store.damaged);
             model.check(&store.reader);
             let _ = fs::remove_file(disk.join("rest"));
@@ -77,7 +73,7 @@ fn fill_and_free(disk: &Path, engine: Engine) {
 fn the_spare_makes_way_on_a_full_disk() {
     on_a_small_disk("size=1m", |disk| {
         let (dir, mut author) = (disk.join("store"), Author::default());
-        let (mut store, mut model) = (open(&dir, Engine::Log), Model::default());
+        let (mut store, mut model) = (open(&dir), Model::default());
         let spare = dir.join("segment.spare");
         let segments = || Vec::from_iter(Image::of(&dir).data_files().map(|file| file.0.clone()));
         model.commit(&mut store, &puts(&mut author, 0..20, 500));
@@ -95,7 +91,7 @@ fn the_spare_makes_way_on_a_full_disk() {
         model.check(&store.reader);
 
         drop(store);
-        let store = open(&dir, Engine::Log);
+        let store = open(&dir);
         assert!(!store.damaged);
         model.check(&store.reader);
     });
@@ -106,7 +102,7 @@ fn the_log_stays_within_half_again_of_its_records() {
     const KEYS: u64 = 4096;
     const VALUE: usize = 300;
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
-    let small = Options { min_segment_bytes: 64 << 10, ..options(Engine::Log) };
+    let small = Options { min_segment_bytes: 64 << 10, ..options() };
     let (mut store, mut model) = (quorate_store::open(&dir, small).unwrap(), Model::default());
     let size = || {
         let files = fs::read_dir(&dir).unwrap();
@@ -129,8 +125,7 @@ fn the_log_stays_within_half_again_of_its_records() {
 #[test]
 fn a_small_log_is_small() {
     let dir = tempfile::tempdir().unwrap();
-    let mut store =
-        quorate_store::open(&dir, Options { engine: Engine::Log, ..Options::default() }).unwrap();
+    let mut store = quorate_store::open(&dir, Options::default()).unwrap();
     Model::default().commit(&mut store, &puts(&mut Author::default(), 0..3, 100));
     assert!(Image::of(dir.path()).0.values().map(Vec::len).sum::<usize>() <= 8 << 10);
     assert!(store.reader.stats().index_bytes <= 256 << 10);
@@ -140,7 +135,7 @@ fn a_small_log_is_small() {
 #[test]
 fn what_a_reused_file_held_is_never_read_again() {
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
-    let (mut store, mut model) = (open(dir.path(), Engine::Log), Model::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
     let spare = dir.path().join("segment.spare");
     model.commit(&mut store, &puts(&mut author, 0..20, 500));
     let first = Image::of(dir.path()).data_files().next().unwrap().1.len();
@@ -157,7 +152,7 @@ fn what_a_reused_file_held_is_never_read_again() {
     let crashed = Image::of(dir.path());
     assert!(crashed.data_files().last().unwrap().1.len() >= first);
     let dir = crashed.restore();
-    let store = open(dir.path(), Engine::Log);
+    let store = open(dir.path());
     assert!(!store.damaged);
     model.check(&store.reader);
 }

@@ -1,4 +1,4 @@
-//! Measures one engine: a load, overwrites, lookups, the feed, and a restart.
+//! Measures the store: a load, overwrites, lookups, the feed, and a restart.
 //!
 //! CPU times cover the store's own threads, and leave out the making of records.
 
@@ -13,11 +13,11 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use quorate_protocol::record::{Height, Key};
 use quorate_protocol::storage::{Commit, Storage};
-use quorate_store::{Engine, Opened, Options, Reader, Writer};
+use quorate_store::{Opened, Options, Reader, Writer};
 use rustix::fs::{Advice, fadvise};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
@@ -34,9 +34,6 @@ const SEALING: usize = 44;
 struct Arguments {
     /// A directory to create, and to remove afterwards
     dir: PathBuf,
-    /// `log`, or `rocksdb` if built with that feature
-    #[arg(long, default_value = "log")]
-    engine: String,
     #[arg(long, default_value_t = 1_000_000)]
     keys: u64,
     /// Bytes of name and value
@@ -182,15 +179,9 @@ fn read(arguments: &Arguments, reader: &Reader) -> Result<()> {
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let (dir, keys) = (&arguments.dir, arguments.keys);
-    let engine = match arguments.engine.as_str() {
-        "log" => Engine::Log,
-        #[cfg(feature = "rocksdb")]
-        "rocksdb" => Engine::RocksDb,
-        other => bail!("this build has no engine {other:?}"),
-    };
     ensure!((1..=keys / 2).contains(&arguments.commit), "--commit must be 1 to half of --keys");
     fs::create_dir(dir).with_context(|| format!("can't create {dir:?}"))?;
-    let open = || quorate_store::open(dir, Options { engine, ..Options::default() });
+    let open = || quorate_store::open(dir, Options::default());
     let memory = |reader: &Reader| -> Result<String> {
         let process = reading("status", "RssAnon:")? * 1024.0 / keys as f64;
         let index = reader.stats().index_bytes as f64 / keys as f64;
