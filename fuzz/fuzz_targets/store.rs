@@ -28,7 +28,7 @@ static COMMITS: LazyLock<Vec<Commit>> = LazyLock::new(|| {
         let mut rng = rand::rngs::ChaCha8Rng::seed_from_u64(0);
         let records = verifier.records(vec![Record { key, version, ciphertext, proof }], &mut rng);
         let records = records.unwrap().into_iter().map(Arc::new).collect();
-        Commit { records, notes: vec![(vec![number], Some(vec![number]))], keep_only: None }
+        Commit { records, notes: vec![(vec![number], Some(vec![number]))], ..Commit::default() }
     };
     (0..8).map(commit).collect()
 });

@@ -26,10 +26,9 @@ byte_string!(
     16
 );
 byte_string!(
-    /// The first 96 bits of a record's leaf. Passing one record off as another with the same
-    /// fingerprint takes a second preimage.
+    /// A record's whole leaf. A shorter one would let a writer search for two records that share it.
     Fingerprint,
-    12
+    24
 );
 
 /// What a replica files a record under.
@@ -131,7 +130,7 @@ impl Stamp {
 impl Fingerprint {
     /// The fingerprint of the record with this leaf.
     pub fn of(leaf: &Digest) -> Self {
-        Self(*leaf.0.first_chunk().expect("a digest is longer than a fingerprint"))
+        Self(leaf.0)
     }
 }
 

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::task::Poll;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::crypto::Verified;
 use crate::map::SlotSet;
-use crate::record::{Fingerprint, Hashed, Height, Key, Record};
+use crate::record::{Fingerprint, Hashed, Height, Key, Namespace, Record};
 
 /// A place in a store's change feed. The feed starts at 0.
 pub type Position = u64;
@@ -22,6 +24,56 @@ pub struct Damaged(pub String);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the disk is full")]
 pub struct DiskFull;
+
+/// What a record is allowed on disk beyond its ciphertext.
+const OVERHEAD: u64 = 256;
+
+/// How many bytes a record with a ciphertext of this length counts for, on every replica.
+///
+/// It is a multiple of 16 with six significant bits, so that an index can hold it in nine.
+pub fn size(ciphertext: usize) -> u64 {
+    let bytes = ciphertext as u64 + OVERHEAD;
+    bytes.next_multiple_of(1 << (bytes.ilog2() - 5).max(4))
+}
+
+/// What a namespace's current records take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// How many keys have a record. A delete is a record too.
+    pub keys: u64,
+    /// The sum of their [`size`]s.
+    pub bytes: u64,
+}
+
+/// How much room a store has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Space {
+    /// The disk is down to the store's reserve, so only [essential](Commit::is_essential) commits
+    /// can be expected to succeed. Other commits may find it so before this is set.
+    pub is_full: bool,
+    /// What is free on the disk, apart from the reserve.
+    pub free_bytes: u64,
+    /// How much of the reserve essential commits may take, when it is whole.
+    pub reserve_size: u64,
+    /// How much of that is left, as of the last commit or later.
+    pub reserve_left: u64,
+}
+
+impl Space {
+    /// The room of a store in memory.
+    pub const UNLIMITED: Self =
+        Self { is_full: false, free_bytes: 1 << 60, reserve_size: 1 << 30, reserve_left: 1 << 30 };
+}
+
+/// Which of a namespace's records a store keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Retain {
+    /// Those of this generation and later ones. The others stay readable until the store gets round
+    /// to dropping them. A lower generation than before changes nothing.
+    From(u32),
+    /// None, from this commit on, until a [`Retain::From`] starts the namespace afresh.
+    Nothing,
+}
 
 /// A stretch of the change feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -66,11 +118,28 @@ pub trait Storage {
     /// The feed's end.
     fn feed_end(&self) -> Position;
 
+    /// The [`size`] of the current record. It needs no read.
+    fn size(&self, key: &Key) -> Option<u64>;
+
+    /// What a namespace's records take. Dropped records count until the store has swept them out of
+    /// its index, which it starts on at once.
+    fn usage(&self, namespace: &Namespace) -> Usage;
+
+    /// The same for every namespace that has a record, in order.
+    fn usages(&self) -> Vec<(Namespace, Usage)>;
+
+    /// How much room is left. It is cheap, and may be a moment out of date.
+    fn space(&self) -> Space;
+
     /// Every note, as a name and a value. Read once, at start-up.
     fn notes(&self) -> Result<Vec<Note>, Damaged>;
 }
 
 /// Changes that become durable together or not at all.
+///
+/// `keep_only` and `retain` change the store's retention rules, which last across restarts and apply
+/// to this commit's records too. A dropped record never returns, even once its rule is lifted, and
+/// its space comes back.
 #[derive(Clone, Debug, Default)]
 pub struct Commit {
     /// Each is higher than its key's current record, and replaces it. No key occurs twice.
@@ -79,7 +148,10 @@ pub struct Commit {
     /// Small named values, to set or to delete, in order. Few are live at once, but they change
     /// often, and one may be as long as a record.
     pub notes: Vec<(Vec<u8>, Option<Vec<u8>>)>,
-    /// If present, records outside these slots are no longer needed, and the store may drop them
-    /// at leisure, until a later commit names other slots. It need not survive a restart.
+    /// If present, records outside these slots are dropped, until a later commit names other slots.
     pub keep_only: Option<SlotSet>,
+    /// New rules for namespaces, in order.
+    pub retain: Vec<(Namespace, Retain)>,
+    /// Whether it may use the space that the store holds in reserve for a full disk.
+    pub is_essential: bool,
 }

@@ -38,13 +38,8 @@ impl<'scope> DiskThread<'scope> {
                 let outcome = match writer.commit(&commit, || file.write(marker)) {
                     Ok(()) => Ok(()),
                     Err(CommitError::Full) => Err(DiskFull),
-                    Err(fatal) => {
-                        // After a failed fsync, the page cache may show what the disk lacks.
-                        if let Err(error) = file.condemn() {
-                            tracing::error!(%error, "can't record the failed commit");
-                        }
-                        return Err(fatal);
-                    }
+                    // The disk is not lost: the next open shows only what is durable.
+                    Err(fatal) => return Err(fatal),
                 };
                 let _ = report.send(outcome);
                 waker.wake();

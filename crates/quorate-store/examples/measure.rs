@@ -2,6 +2,7 @@
 //!
 //! CPU times cover the store's own threads, and leave out the making of records.
 
+#[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/conformance/author.rs"]
 mod author;
 
@@ -98,7 +99,7 @@ fn write(
             let batch = |keys: &[u64]| author.batch(keys.iter().map(|&key| (key, length)));
             let records = keys.chunks(arguments.batch).flat_map(batch).collect();
             let notes = vec![(b"marker".to_vec(), Some(first.to_le_bytes().to_vec()))];
-            if sender.send(Commit { records, notes, keep_only: None }).is_err() {
+            if sender.send(Commit { records, notes, ..Commit::default() }).is_err() {
                 break;
             }
         }

@@ -1,11 +1,11 @@
 //! A background thread that ends when its handle is dropped.
 
 use std::io;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-pub struct Background(Option<(Sender<()>, JoinHandle<()>)>);
+pub struct Background(Option<(SyncSender<()>, JoinHandle<()>)>);
 
 /// The handle was dropped.
 pub struct Stopped;
@@ -18,11 +18,18 @@ impl Background {
         name: &str,
         work: impl FnOnce(&Pacer) -> Result<(), Stopped> + Send + 'static,
     ) -> io::Result<Self> {
-        let (alive, watch) = mpsc::channel();
+        let (alive, watch) = mpsc::sync_channel(1);
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
             let _ = work(&Pacer(watch));
         })?;
         Ok(Self(Some((alive, thread))))
+    }
+
+    /// Cuts the thread's current or next sleep short.
+    pub fn wake(&self) {
+        if let Some((alive, _)) = &self.0 {
+            _ = alive.try_send(());
+        }
     }
 }
 

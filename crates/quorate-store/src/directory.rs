@@ -1,7 +1,8 @@
-//! A store's directory: its lock, its format, and its damage flag.
+//! A store's directory: its lock, its format and identity, and its damage flag.
 //!
-//! The format is in a file's name, where a bad sector can't change it. That file's one byte is the
-//! flag, which is overwritten in place so that it can be raised on a full disk.
+//! The format and the identity are in a file's name, where a bad sector can't change them. That
+//! file holds the flag, and then a [`Mark`] with its checksum. Both are overwritten in place, so
+//! that they can be written on a full disk.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -11,27 +12,79 @@ use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use quorate_files::Lock;
+use quorate_protocol::crypto::encode;
 use quorate_protocol::storage::Damaged;
 
 use crate::OpenError;
+use crate::name::{self, Name};
 
 const PREFIX: &str = "format-";
+const FORMAT: &str = "log-2";
+const OLD_FORMAT: &str = "log-1";
 /// The format file, until it is complete.
 const DRAFT: &str = "creating";
-/// Anything else in the format file counts as a raised flag.
+/// What a directory may hold and still count as empty.
+const IGNORED: [&str; 5] = [DRAFT, name::DRAFT, name::SPARE, name::RESERVE, "lost+found"];
+/// Anything else at the start of the format file counts as a raised flag.
 const INTACT: &[u8] = b"+";
 const FLAGGED: &[u8] = b"!";
 
+/// A segment's number and a length, which the log has durably reached.
+pub type Mark = (u64, u64);
+
 pub struct Directory {
     pub path: PathBuf,
+    /// The store's identity. It is random, and its segments' names hold it.
+    pub store: u64,
+    /// The segments that it held when it was opened, oldest first.
+    pub segments: Vec<Name>,
     handle: Lock,
     flag_file: File,
     flagged: Mutex<bool>,
     damage: OnceLock<Damaged>,
 }
 
+fn format_file(store: u64) -> String {
+    format!("{PREFIX}{FORMAT}-{store:016x}")
+}
+
+/// The identity in a format file's name. The old format has none.
+fn identity(dir: &Path, file: &str) -> Result<Option<u64>, OpenError> {
+    let store = file.rsplit('-').next().and_then(|last| u64::from_str_radix(last, 16).ok());
+    match (&file[PREFIX.len()..], store) {
+        (OLD_FORMAT, _) => Ok(None),
+        (_, Some(store)) if format_file(store) == file => Ok(Some(store)),
+        (found, _) => {
+            Err(OpenError::Format { dir: dir.into(), found: found.into(), expected: FORMAT })
+        }
+    }
+}
+
+/// Refuses the `segments` that can't be part of `store`, going by their names.
+fn check_names(dir: &Path, store: Option<u64>, segments: &[Name]) -> Result<(), OpenError> {
+    if let Some(name) = segments.iter().find(|name| !name.is_log1() && name.store != store) {
+        return Err(foreign(dir, name, "another store wrote it"));
+    }
+    for [older, newer] in segments.array_windows() {
+        let suspect = if older.is_log1() { older } else { newer };
+        if older.number == newer.number {
+            let other = if suspect == older { newer } else { older };
+            let why = format!("it has the same number as {other}");
+            return Err(foreign(dir, suspect, &why));
+        }
+        if newer.is_log1() && !older.is_log1() {
+            return Err(foreign(dir, newer, "it comes after a segment of a later format"));
+        }
+    }
+    Ok(())
+}
+
+fn foreign(dir: &Path, file: &impl ToString, why: &str) -> OpenError {
+    OpenError::Foreign { file: dir.join(file.to_string()), why: why.into() }
+}
+
 impl Directory {
-    pub fn open(path: &Path, format: &'static str) -> Result<Self, OpenError> {
+    pub fn open(path: &Path) -> Result<Self, OpenError> {
         let io = |cause| OpenError::Io { dir: path.into(), cause };
         quorate_files::create_dir(path, 0o700).map_err(io)?;
         let handle = Lock::take(File::open(path).map_err(io)?).map_err(|error| match error {
@@ -39,21 +92,40 @@ impl Directory {
             TryLockError::Error(cause) => io(cause),
         })?;
 
-        let flag_path = path.join(format!("{PREFIX}{format}"));
         let mut names = names_in(path).map_err(io)?;
-        names.retain(|name| name != DRAFT && name != "lost+found");
-        let mut formats = names.iter().filter_map(|name| name.strip_prefix(PREFIX));
-        if let Some(found) = formats.clone().find(|found| *found != format) {
-            let (dir, found) = (path.into(), found.into());
-            return Err(OpenError::Format { dir, found, expected: format });
-        }
-        if formats.next().is_none() {
-            if !names.is_empty() {
-                return Err(OpenError::NotAStore(path.into()));
+        names.retain(|name| !IGNORED.contains(&name.as_str()));
+        names.sort();
+        let mut segments = Vec::from_iter(names.iter().filter_map(|name| Name::parse(name)));
+        segments.sort();
+        let formats = Vec::from_iter(names.iter().filter(|name| name.starts_with(PREFIX)));
+        let identities = formats.iter().map(|file| identity(path, file));
+        let found = match identities.collect::<Result<Vec<_>, _>>()?[..] {
+            [] => segments.iter().find_map(|name| name.store),
+            [store] => store,
+            _ => {
+                let why = format!("{} is there too", formats[1]);
+                return Err(foreign(path, formats[0], &why));
             }
-            let draft = File::create(path.join(DRAFT)).map_err(io)?;
-            draft.write_all_at(INTACT, 0).and_then(|()| draft.sync_all()).map_err(io)?;
-            fs::rename(path.join(DRAFT), &flag_path).map_err(io)?;
+        };
+        check_names(path, found, &segments)?;
+
+        let store = found.unwrap_or_else(rand::random);
+        let flag_path = path.join(format_file(store));
+        match formats.first() {
+            // Earlier releases must refuse the store before any segment changes.
+            Some(old) if found.is_none() => fs::rename(path.join(old), &flag_path).map_err(io)?,
+            Some(_) => {}
+            None if names.is_empty() => {
+                let draft = File::create(path.join(DRAFT)).map_err(io)?;
+                draft.write_all_at(INTACT, 0).and_then(|()| draft.sync_all()).map_err(io)?;
+                fs::rename(path.join(DRAFT), &flag_path).map_err(io)?;
+            }
+            None if segments.is_empty() => return Err(OpenError::NotAStore(path.into())),
+            None => {
+                // The flag may have been up. An empty file says so, and needs no room.
+                tracing::warn!("the store is damaged: its format file is missing");
+                File::create(&flag_path).map_err(io)?;
+            }
         }
         handle.sync_all().map_err(io)?;
 
@@ -61,7 +133,29 @@ impl Directory {
         let mut flag = [0];
         let flagged = flag_file.read_exact_at(&mut flag, 0).is_err() || flag != INTACT;
         let (path, flagged) = (path.into(), flagged.into());
-        Ok(Self { path, handle, flag_file, flagged, damage: OnceLock::new() })
+        Ok(Self { path, store, segments, handle, flag_file, flagged, damage: OnceLock::new() })
+    }
+
+    /// Makes [`crate::open`] refuse the store because of this segment.
+    pub fn refuse(&self, segment: Name, why: &str) -> io::Error {
+        io::Error::other(foreign(&self.path, &segment, why))
+    }
+
+    /// The last mark that reached the disk whole.
+    pub fn mark(&self) -> Option<Mark> {
+        let mut bytes = [0; size_of::<Mark>() + size_of::<u32>()];
+        self.flag_file.read_exact_at(&mut bytes, INTACT.len() as u64).ok()?;
+        let (mark, sum): (Mark, u32) = borsh::from_slice(&bytes).ok()?;
+        (sum == self.checksum(mark)).then_some(mark)
+    }
+
+    pub fn set_mark(&self, mark: Mark) -> io::Result<()> {
+        self.flag_file.write_all_at(&encode(&(mark, self.checksum(mark))), INTACT.len() as u64)?;
+        self.flag_file.sync_data()
+    }
+
+    fn checksum(&self, mark: Mark) -> u32 {
+        crc32fast::hash(&encode(&(self.store, mark)))
     }
 
     /// Makes created, renamed and removed files durable.
@@ -110,6 +204,6 @@ impl Directory {
     }
 }
 
-pub fn names_in(path: &Path) -> io::Result<Vec<String>> {
+fn names_in(path: &Path) -> io::Result<Vec<String>> {
     fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
 }

@@ -5,14 +5,15 @@
 mod background;
 mod directory;
 mod log;
+mod name;
 
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::Poll;
 
-use quorate_protocol::record::{Fingerprint, Height, Key, Record};
-use quorate_protocol::storage::{Commit, Damaged, FeedPage, Position, Storage};
+use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record};
+use quorate_protocol::storage::{Commit, Damaged, FeedPage, Position, Space, Storage, Usage};
 
 use crate::directory::Directory;
 
@@ -24,7 +25,8 @@ pub const MAX_COMMIT_BYTES: usize = 512 << 20;
 pub struct Options {
     /// How fast the background scrub reads. Zero turns it off.
     pub scrub_bytes_per_second: u64,
-    /// The size of the log's files while the store is small. Space is reclaimed a file at a time.
+    /// The size of the log's files while the store is small. Space is reclaimed a file at a time,
+    /// and a little over twice this much is held in reserve.
     pub min_segment_bytes: u64,
 }
 
@@ -64,6 +66,15 @@ pub enum OpenError {
     /// The directory holds something else.
     #[error("{0:?} is neither empty nor a store; choose another directory, or empty this one")]
     NotAStore(PathBuf),
+    /// A file is from another store, or from another time in this one's history. No record or note
+    /// was changed.
+    #[error("{file:?} does not fit in this store: {why}; move the stray file out, and start again")]
+    Foreign {
+        /// The file.
+        file: PathBuf,
+        /// How the store can tell.
+        why: String,
+    },
     /// The disk failed.
     #[error("can't open the store in {dir:?}: {cause}")]
     Io {
@@ -77,10 +88,12 @@ pub enum OpenError {
 /// Why a commit failed.
 #[derive(Debug, thiserror::Error)]
 pub enum CommitError {
-    /// Nothing changed. A later commit may work once there is space, and a file descriptor.
+    /// Nothing changed. A later commit may work once there is space, a file descriptor, and leave
+    /// to write in the directory.
     #[error("the disk is full")]
     Full,
-    /// The commit may or may not be on disk. Readers don't see it, and the writer is poisoned.
+    /// The commit may or may not be on disk. Readers don't see it, and the writer is poisoned. The
+    /// next open shows every earlier commit, and this one only if it is durable.
     #[error("a commit failed: {0}")]
     Failed(#[from] io::Error),
     /// An earlier commit failed. Only opening the store again tells what is on disk.
@@ -93,7 +106,7 @@ pub enum CommitError {
 pub struct Stats {
     /// How many keys have a record.
     pub keys: u64,
-    /// The size of the files.
+    /// The size of the log's files.
     pub disk_bytes: u64,
     /// The memory that the index takes.
     pub index_bytes: u64,
@@ -101,11 +114,13 @@ pub struct Stats {
 
 /// Opens the store in `dir`, or creates one if `dir` is empty or missing.
 ///
+/// A store of the format `log-1` is upgraded, and earlier releases then refuse it.
 /// Everything that the reader will show is durable by the time this returns.
 pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Opened, OpenError> {
-    let directory = Arc::new(Directory::open(dir.as_ref(), log::FORMAT)?);
-    let (source, sink) = log::open(&directory, &options)
-        .map_err(|cause| OpenError::Io { dir: dir.as_ref().into(), cause })?;
+    let directory = Arc::new(Directory::open(dir.as_ref())?);
+    let (source, sink) = log::open(&directory, &options).map_err(|cause| {
+        cause.downcast().unwrap_or_else(|cause| OpenError::Io { dir: dir.as_ref().into(), cause })
+    })?;
     let damaged = directory.is_flagged();
     Ok(Opened {
         reader: Reader { source, directory: directory.clone() },
@@ -167,6 +182,22 @@ impl Storage for Reader {
 
     fn feed_end(&self) -> Position {
         self.source.feed_end()
+    }
+
+    fn size(&self, key: &Key) -> Option<u64> {
+        self.source.size(key)
+    }
+
+    fn usage(&self, namespace: &Namespace) -> Usage {
+        self.source.usage(namespace)
+    }
+
+    fn usages(&self) -> Vec<(Namespace, Usage)> {
+        self.source.usages()
+    }
+
+    fn space(&self) -> Space {
+        self.source.space()
     }
 
     fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {

@@ -8,8 +8,10 @@ use std::task::Poll;
 
 use quorate_protocol::crypto::Verified;
 use quorate_protocol::map::{SlotSet, slot};
-use quorate_protocol::record::{Fingerprint, Hashed, Height, Key, Record, Stamp};
-use quorate_protocol::storage::{Commit, Damaged, FeedPage, Position, Storage};
+use quorate_protocol::record::{Fingerprint, Hashed, Height, Key, Namespace, Record, Stamp};
+use quorate_protocol::storage::{
+    self, Commit, Damaged, FeedPage, Position, Retain, Space, Storage, Usage,
+};
 use rand::{Rng, RngExt};
 
 /// All that a disk holds. A clone is a snapshot.
@@ -20,6 +22,7 @@ pub struct Image {
     end: Position,
     notes: BTreeMap<Vec<u8>, Rc<[u8]>>,
     keep_only: Option<SlotSet>,
+    rules: BTreeMap<Namespace, Retain>,
     /// A record that fails its checksum.
     pub rotten: Option<Key>,
     /// Whether damage has been dropped since the last commit.
@@ -43,7 +46,6 @@ impl Image {
 
     pub fn apply(&mut self, commit: &Commit) {
         self.salvaged = false;
-        commit.records.iter().for_each(|record| self.append(record.clone()));
         for (name, value) in &commit.notes {
             match value {
                 Some(value) => self.notes.insert(name.clone(), value[..].into()),
@@ -53,13 +55,35 @@ impl Image {
         if commit.keep_only.is_some() {
             self.keep_only.clone_from(&commit.keep_only);
         }
+        for &(namespace, mut rule) in &commit.retain {
+            match (rule, self.rules.get(&namespace)) {
+                (Retain::From(new), Some(Retain::From(old))) => rule = Retain::From(new.max(*old)),
+                (Retain::Nothing, _) => self.records.retain(|key, _| key.namespace != namespace),
+                _ => {}
+            }
+            self.rules.insert(namespace, rule);
+        }
+        commit.records.iter().for_each(|record| self.append(record.clone()));
+        // Only old generations stay until the next compaction.
+        let is_hidden = |key: &Key| {
+            self.keep_only.as_ref().is_some_and(|slots| !slots.contains(slot(&key.id)))
+                || self.rules.get(&key.namespace) == Some(&Retain::Nothing)
+        };
+        self.records.retain(|key, _| !is_hidden(key));
+        self.feed.retain(|_, (key, _)| !is_hidden(key));
+    }
+
+    /// Drops the records of old generations.
+    fn sweep(&mut self) {
+        self.records.retain(|key, (_, held)| match self.rules.get(&key.namespace) {
+            Some(Retain::From(oldest)) => held.stamp.version.generation >= *oldest,
+            _ => true,
+        });
     }
 
     /// Drops records that are no longer needed, and the feed's superseded entries.
     pub fn compact(&mut self) {
-        if let Some(slots) = &self.keep_only {
-            self.records.retain(|key, _| slots.contains(slot(&key.id)));
-        }
+        self.sweep();
         self.feed.retain(|at, (key, _)| self.records.get(key).is_some_and(|(now, _)| now == at));
     }
 
@@ -74,7 +98,7 @@ impl Image {
     /// Opens the store after a stop. Returns whether it has dropped damage since its last commit.
     /// That takes the rotten record and whatever lay near it.
     pub fn reopen(&mut self, rng: &mut impl Rng) -> bool {
-        self.keep_only = None;
+        self.sweep();
         let Some(rotten) = self.rotten.take() else { return self.salvaged };
         self.salvaged = true;
         let spread = if rng.random() { 0.3 } else { 0.0 };
@@ -142,6 +166,30 @@ impl Storage for Store {
 
     fn feed_end(&self) -> Position {
         self.image.borrow().end
+    }
+
+    fn size(&self, key: &Key) -> Option<u64> {
+        let image = self.image.borrow();
+        image.records.get(key).map(|(_, held)| storage::size(held.record.ciphertext.len()))
+    }
+
+    fn usage(&self, namespace: &Namespace) -> Usage {
+        let found = self.usages().into_iter().find(|(other, _)| other == namespace);
+        found.map_or_else(Usage::default, |(_, usage)| usage)
+    }
+
+    fn usages(&self) -> Vec<(Namespace, Usage)> {
+        let mut usages = BTreeMap::<_, Usage>::new();
+        for key in self.image.borrow().records.keys() {
+            let usage = usages.entry(key.namespace).or_default();
+            usage.keys += 1;
+            usage.bytes += self.size(key).unwrap_or(0);
+        }
+        usages.into_iter().collect()
+    }
+
+    fn space(&self) -> Space {
+        Space::UNLIMITED
     }
 
     fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {

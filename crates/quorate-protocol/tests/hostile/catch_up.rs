@@ -51,7 +51,7 @@ fn a_false_feed_does_not_hold_up_a_merge() {
     group.script = Box::new(move |from, _, reply| {
         if let (0, Reply::Page { page, .. }) = (from, reply) {
             page.keys.push(Key { namespace, id: id(1 << 30) });
-            page.fingerprints = vec![Fingerprint([7; 12]); page.keys.len()];
+            page.fingerprints = vec![Fingerprint([7; 24]); page.keys.len()];
         }
         MILLISECOND
     });

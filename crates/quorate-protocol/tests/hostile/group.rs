@@ -13,12 +13,14 @@ use quorate_protocol::credential::{Admission, Credential, Grant, Role};
 use quorate_protocol::crypto::{Cluster, Digest, PublicKey, SecretKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Incarnation;
-use quorate_protocol::map::{Map, Node, NodeId};
+use quorate_protocol::map::{Map, Node, NodeId, SlotSet, slot};
 use quorate_protocol::placement::first_map;
 use quorate_protocol::proposal::{Ballot, Bid, Ceiling, Proposal};
 use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Proof, Record, Version};
 use quorate_protocol::replica::{self, Disk, Event, Machine, Output, Replica, SessionId, Tuning};
-use quorate_protocol::storage::{Commit, Damaged, DiskFull, FeedPage, Note, Position, Storage};
+use quorate_protocol::storage::{
+    self, Commit, Damaged, DiskFull, FeedPage, Note, Position, Retain, Space, Storage, Usage,
+};
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -28,6 +30,8 @@ struct Contents {
     /// Each key's last place in the log.
     places: BTreeMap<Key, usize>,
     notes: BTreeMap<Vec<u8>, Vec<u8>>,
+    slots: Option<SlotSet>,
+    rules: BTreeMap<Namespace, Retain>,
     is_stalled: bool,
     waits: usize,
 }
@@ -38,11 +42,25 @@ pub struct Memory(Rc<RefCell<Contents>>);
 impl Memory {
     fn commit(&self, commit: Commit) {
         let mut contents = self.0.borrow_mut();
-        let Contents { log, places, .. } = &mut *contents;
+        let Contents { log, places, slots, rules, .. } = &mut *contents;
         for held in commit.records {
             places.insert(held.record.key, log.len());
             log.push((held.record.clone(), held.fingerprint));
         }
+        *slots = commit.keep_only.or(slots.take());
+        for (namespace, mut rule) in commit.retain {
+            if let (Retain::From(new), Some(Retain::From(old))) = (rule, rules.get(&namespace)) {
+                rule = Retain::From(new.max(*old));
+            }
+            rules.insert(namespace, rule);
+        }
+        places.retain(|key, place| {
+            let generation = log[*place].0.version.generation;
+            slots.as_ref().is_none_or(|slots| slots.contains(slot(&key.id)))
+                && (rules.get(&key.namespace)).is_none_or(
+                    |rule| matches!(rule, Retain::From(oldest) if generation >= *oldest),
+                )
+        });
         for (name, value) in commit.notes {
             match value {
                 Some(value) => contents.notes.insert(name, value),
@@ -112,6 +130,29 @@ impl Storage for Memory {
 
     fn feed_end(&self) -> Position {
         self.0.borrow().log.len() as Position
+    }
+
+    fn size(&self, key: &Key) -> Option<u64> {
+        self.find(key).map(|record| storage::size(record.ciphertext.len()))
+    }
+
+    fn usage(&self, namespace: &Namespace) -> Usage {
+        let found = self.usages().into_iter().find(|(other, _)| other == namespace);
+        found.map_or_else(Usage::default, |(_, usage)| usage)
+    }
+
+    fn usages(&self) -> Vec<(Namespace, Usage)> {
+        let mut usages = BTreeMap::<_, Usage>::new();
+        for key in self.0.borrow().places.keys() {
+            let usage = usages.entry(key.namespace).or_default();
+            usage.keys += 1;
+            usage.bytes += self.size(key).unwrap_or(0);
+        }
+        usages.into_iter().collect()
+    }
+
+    fn space(&self) -> Space {
+        Space::UNLIMITED
     }
 
     fn notes(&self) -> Result<Vec<Note>, Damaged> {

@@ -34,7 +34,7 @@ fn a_liar_cannot_keep_a_key_from_being_fetched() {
 
     group.script = Box::new(move |from, to, reply| match reply {
         Reply::Page { page, .. } if (from, to) == (0, 3) => {
-            (page.keys, page.fingerprints) = (vec![key; 1000], vec![Fingerprint([7; 12]); 1000]);
+            (page.keys, page.fingerprints) = (vec![key; 1000], vec![Fingerprint([7; 24]); 1000]);
             MILLISECOND
         }
         Reply::Fetched { records, covered, .. } if from == 0 => {

@@ -3,28 +3,25 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Once};
+use std::sync::Arc;
 
-use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::{Fingerprint, Record};
 use quorate_protocol::storage::{Commit, Storage};
-use rustix::fs::{FallocateFlags, fallocate};
-use rustix::io::{Errno, retry_on_intr};
+use rustix::io::Errno;
 
-use super::budget::Budget;
+use super::budget::Pressure;
 use super::frame::{self, Checkpoint, Meta};
-use super::index::{MAX_OFFSET, MAX_SEGMENTS, WEIGHT_UNIT};
-use super::segment::{Name, Segment};
+use super::index::{MAX_OFFSET, MAX_SEGMENTS};
+use super::retention::Change;
+use super::room::{self, Claim, Room};
+use super::segment::Segment;
 use super::state::{self, State};
+use super::summary::{self, Summary};
+use crate::name::{DRAFT, Name, SPARE};
 use crate::{CommitError, MAX_COMMIT_BYTES, Options};
 
-/// A new segment, until its first frame is durable.
-pub const DRAFT: &str = "segment.draft";
-/// A retired segment's file. Overwriting it takes no new pages or extents, and a sync then updates
-/// no metadata. What it held has another salt, so it is never read as part of the new segment.
-pub const SPARE: &str = "segment.spare";
-
 const MAX_SEGMENT_BYTES: u64 = 128 << 20;
+const MAX_FOR_ESSENTIALS: u64 = 1 << 30;
 /// Bounds the memory that a segment's entries take.
 const MAX_SEGMENT_RECORDS: usize = 1 << 18;
 /// Syncing bytes that overwrite zeros updates no metadata, which halves its cost. Frames shorter
@@ -40,116 +37,191 @@ pub struct Appender {
     active: Arc<Segment>,
     /// How much of the active segment's file has space on the disk.
     allocated: u64,
+    /// The length of the active segment's checkpoint, if it was written since the store opened.
+    pub checkpoint_bytes: u64,
     /// The active segment is sealed once it is this long.
-    limit: u64,
+    pub limit: u64,
     min_limit: u64,
     buffer: Vec<u8>,
     /// A write or a sync has failed.
     failed: bool,
-    /// Whether a frame has been written since the store opened.
-    written: bool,
+    /// Why commits are being refused, if it is not for lack of space.
+    obstacle: Option<Errno>,
+    /// Whether a segment has been started since the store opened.
+    rolled: bool,
     /// Opening found damage, which is still there to be found again. No background work may run.
     pub salvaged: bool,
-    pub keep_only: Option<Arc<SlotSet>>,
     /// A moving average of commits' lengths.
     pub commit_bytes: usize,
-    pub budget: Budget,
-    pub has_spare: bool,
+    pub room: Room,
+    /// Segments that have left the log, until their files are durably gone.
+    pub retired: Vec<Name>,
 }
 
-/// Sorts an error from a step that has changed nothing. A lack of room must not count as a failure,
-/// which costs a replica its disk: a group's members all run out at about the same time.
-fn refusal(error: io::Error) -> CommitError {
-    static WARNING: Once = Once::new();
-    match Errno::from_io_error(&error) {
-        Some(Errno::NOSPC | Errno::DQUOT) => CommitError::Full,
-        Some(Errno::MFILE | Errno::NFILE) => {
-            WARNING.call_once(|| tracing::error!(%error, "the store counts this as a full disk"));
-            CommitError::Full
-        }
-        _ => CommitError::Failed(error),
-    }
+/// A segment that is about to follow the newest, with its first frame.
+struct Draft {
+    name: Name,
+    place: usize,
+    frame: Vec<u8>,
+    summary: Summary,
 }
 
-/// Starts a segment that holds a checkpoint, and seals the one before it.
-fn start_segment(state: &State, has_spare: bool) -> Result<Arc<Segment>, CommitError> {
-    let segments = state.segments.read();
-    let (number, place) =
-        (segments.order.last().map_or(0, |s| s.name.number + 1), segments.free_place());
-    let sealed = segments.order.iter().map(|s| (s.name.number, s.length())).collect();
-    drop(segments);
-    if place == MAX_SEGMENTS {
-        return Err(CommitError::Full);
+impl Draft {
+    fn new(state: &State, retired: &[Name]) -> Self {
+        let segments = state.segments.read();
+        let checkpoint = Checkpoint {
+            keys: state.index.keys(),
+            sealed: segments.order.iter().map(|segment| segment.seal()).collect(),
+            retired: retired.iter().map(|name| (name.number, name.salt)).collect(),
+            retention: state.rules.checkpoint(segments.order.first().map_or(0, |s| s.name.first)),
+        };
+        let name = Name {
+            number: segments.order.last().map_or(0, |newest| newest.name.number + 1),
+            first: state.feed_end(),
+            salt: rand::random(),
+            store: Some(state.directory.store),
+        };
+        let notes = state.notes.lock().iter().map(|(k, v)| (k.clone(), Some(v.clone()))).collect();
+        let meta = Meta { checkpoint: Some(checkpoint), notes, ..Meta::default() };
+        let mut frame = Vec::new();
+        let summary = frame::encode(&mut frame, (name, 0, name.first), &meta, std::iter::empty());
+        Self { name, place: segments.free_place(), frame, summary }
     }
-    let name = Name { number, first: state.feed_end(), salt: rand::random() };
-    let meta = Meta {
-        checkpoint: Some(Checkpoint { keys: state.index.keys(), sealed }),
-        retired: None,
-        notes: state.notes.lock().iter().map(|(k, v)| (k.clone(), Some(v.clone()))).collect(),
-    };
-    let mut bytes = Vec::new();
-    let nothing = frame::encode(&mut bytes, (name, 0, name.first), &meta, std::iter::empty());
 
-    let (dir, draft) =
-        (&state.directory.path, state.directory.path.join(if has_spare { SPARE } else { DRAFT }));
-    let file =
-        File::options().read(true).write(true).create(true).truncate(!has_spare).open(&draft);
-    let file = file.map_err(refusal)?;
-    file.write_all_at(&bytes, 0).map_err(refusal)?;
-    file.sync_all()?;
-    fs::rename(draft, dir.join(name.to_string())).map_err(refusal)?;
-    state.directory.sync()?;
+    /// Puts its file in place. If that fails, the log is unchanged.
+    fn write(&self, state: &State, in_spare: bool) -> io::Result<File> {
+        let dir = &state.directory.path;
+        let path = dir.join(if in_spare { SPARE } else { DRAFT });
+        let file =
+            File::options().read(true).write(true).create(true).truncate(!in_spare).open(&path)?;
+        file.write_all_at(&self.frame, 0)?;
+        file.sync_all()?;
+        fs::rename(path, dir.join(self.name.to_string()))?;
+        Ok(file)
+    }
 
-    let segment = Arc::new(Segment::new(name, place, file));
-    segment.expect_random_reads();
-    segment.extend(&nothing, bytes.len() as u64);
-    state.segments.write().push(segment.clone());
-    Ok(segment)
+    /// Makes it the newest segment, which seals the one before it.
+    fn install(self, state: &State, file: File) -> io::Result<Arc<Segment>> {
+        state.directory.sync()?;
+        let segment = Arc::new(Segment::new(self.name, self.place, file));
+        segment.expect_random_reads();
+        segment.extend(&self.summary, self.frame.len() as u64);
+        state.segments.write().push(segment.clone());
+        Ok(segment)
+    }
 }
 
 impl Appender {
-    pub fn new(state: Arc<State>, options: &Options) -> io::Result<Self> {
+    pub fn new(state: Arc<State>, retired: Vec<Name>, options: &Options) -> io::Result<Self> {
         let newest = state.segments.read().order.last().cloned();
-        let active =
-            newest.map_or_else(|| start_segment(&state, false), Ok).map_err(io::Error::other)?;
+        let start = || {
+            let draft = Draft::new(&state, &retired);
+            draft.write(&state, false).and_then(|file| draft.install(&state, file))
+        };
+        let active = newest.map_or_else(start, Ok)?;
         let mut appender = Self {
             allocated: active.length(),
+            checkpoint_bytes: 0,
             limit: 0,
             min_limit: options.min_segment_bytes,
             buffer: Vec::new(),
             failed: false,
-            written: false,
+            obstacle: None,
+            rolled: false,
             salvaged: state.directory.is_flagged(),
-            keep_only: None,
             commit_bytes: 0,
-            budget: Budget::default(),
-            has_spare: false,
+            room: Room::new(&state.directory.path),
+            retired,
             active,
             state,
         };
-        appender.set_limit(0);
+        appender.set_limits();
+        appender.room.open();
+        // Only a checkpoint of the new format names the older segments. If there is no room for
+        // one, the first commit tries again.
+        if appender.active.name.is_log1()
+            && !appender.salvaged
+            && let Err(CommitError::Failed(error)) = appender.seal(Claim::Essential)
+        {
+            return Err(error);
+        }
+        appender.survey(true);
         Ok(appender)
     }
 
     /// Segments grow with the store, so that a small store wastes little and a large one has few
     /// files. They also dwarf their checkpoints, or compaction would make garbage without end.
-    fn set_limit(&mut self, checkpoint_bytes: u64) {
-        let share = self.state.segments.read().live_bytes() / 32;
-        let limit = share.max(self.min_limit).min(MAX_SEGMENT_BYTES);
-        self.limit = limit.max(8 * checkpoint_bytes).min(MAX_OFFSET - MAX_COMMIT_BYTES as u64);
+    pub fn set_limits(&mut self) {
+        let segments = self.state.segments.read();
+        let live = segments.live_bytes();
+        let limit = (live / 32).max(self.min_limit).min(MAX_SEGMENT_BYTES);
+        self.limit = limit.max(8 * self.checkpoint_bytes).min(MAX_OFFSET - MAX_COMMIT_BYTES as u64);
+        let longest = segments.order.iter().map(|s| s.length()).fold(self.limit, u64::max);
+        drop(segments);
+        self.room.resize(longest, (live / 256).min(MAX_FOR_ESSENTIALS).max(self.min_limit));
     }
 
-    fn roll(&mut self) -> Result<(), CommitError> {
-        self.active = start_segment(&self.state, self.has_spare)?;
-        self.has_spare = false;
-        self.allocated = self.active.file.metadata()?.len();
-        self.set_limit(self.active.length());
+    /// Tells readers how much room there is. A disk does not begin to count as full while
+    /// compaction is making room, unless it `is_stuck`.
+    pub fn survey(&mut self, is_stuck: bool) {
+        self.room.survey();
+        self.publish(is_stuck);
+    }
+
+    fn publish(&self, is_stuck: bool) {
+        let mut space = self.state.space.lock();
+        space.is_full = self.room.is_full() && (is_stuck || space.is_full);
+        space.free_bytes = self.room.free;
+        (space.reserve_left, space.reserve_size) = self.room.essential_part();
+    }
+
+    /// Sorts an error from a step that has changed nothing. A passing obstacle must not stop a
+    /// replica: a group's members may all meet it at about the same time.
+    fn refusal(&mut self, error: io::Error) -> CommitError {
+        match Errno::from_io_error(&error) {
+            Some(Errno::NOSPC | Errno::DQUOT) => {}
+            errno @ Some(
+                Errno::MFILE | Errno::NFILE | Errno::ACCESS | Errno::PERM | Errno::ROFS,
+            ) => {
+                if std::mem::replace(&mut self.obstacle, errno) != errno {
+                    tracing::error!(%error, "the store can't write, and counts its disk as full");
+                }
+            }
+            _ => return CommitError::Failed(error),
+        }
+        CommitError::Full
+    }
+
+    /// Seals the active segment now.
+    pub fn seal(&mut self, claim: Claim) -> Result<(), CommitError> {
+        self.unless_failed(|this| this.roll(claim))
+    }
+
+    fn roll(&mut self, claim: Claim) -> Result<(), CommitError> {
+        let draft = Draft::new(&self.state, &self.retired);
+        if draft.place == MAX_SEGMENTS {
+            return Err(CommitError::Full);
+        }
+        let length = draft.frame.len() as u64;
+        let file = self.room.spend(claim, length, |in_spare| draft.write(&self.state, in_spare));
+        let file = file.map_err(|error| self.refusal(error))?;
+        self.active = draft.install(&self.state, file)?;
+        (self.room.has_spare, self.rolled, self.obstacle) = (false, true, None);
+        (self.allocated, self.checkpoint_bytes) = (self.active.file.metadata()?.len(), length);
+        self.set_limits();
+        // A mark that stays behind only notices less.
+        _ = self.mark();
         Ok(())
+    }
+
+    /// Records how far the log reaches, so that losing its end can't pass for a torn write.
+    fn mark(&self) -> io::Result<()> {
+        self.state.directory.set_mark((self.active.name.number, self.active.length()))
     }
 
     /// Whether a retired file of this size would do for the next segment.
     pub fn wants_spare(&self, bytes: u64) -> bool {
-        !self.has_spare && bytes <= 2 * self.limit
+        !self.room.has_spare && bytes <= 2 * self.limit && self.room.pressure() == Pressure::None
     }
 
     pub fn commit(
@@ -157,34 +229,37 @@ impl Appender {
         commit: &Commit,
         on_durable: &mut dyn FnMut() -> io::Result<()>,
     ) -> Result<(), CommitError> {
+        let claim = if commit.is_essential { Claim::Essential } else { Claim::Ordinary };
         if self.salvaged {
-            self.unless_failed(Self::leave_damage_behind)?;
+            self.unless_failed(|this| this.leave_damage_behind(claim))?;
         }
-        for Record { key, version, .. } in commit.records.iter().map(|hashed| &hashed.record) {
-            self.state.heights.cover(key, version.height());
-        }
-        let meta = Meta { notes: (&commit.notes).into(), ..Meta::default() };
+        let rules = Change { keep_only: commit.keep_only.clone(), retain: commit.retain.clone() };
+        let meta = Meta { notes: (&commit.notes).into(), rules, ..Meta::default() };
         let records = commit.records.iter().map(|hashed| (&hashed.record, hashed.fingerprint));
-        let bytes = self.append(&meta, records, on_durable)?;
+        let state = self.state.clone();
+        let bytes = self.append(claim, &meta, records.clone(), &mut || {
+            on_durable().map(|()| state.namespaces.cover(records.clone().map(|(record, _)| record)))
+        })?;
         self.commit_bytes = (self.commit_bytes * 7 + bytes) / 8;
-        if let Some(slots) = &commit.keep_only
-            && self.keep_only.as_deref() != Some(slots)
-        {
-            self.keep_only = Some(Arc::new(slots.clone()));
-        }
+        self.publish(false);
         Ok(())
     }
 
     /// Once every salvaged segment has a summary that skips its damage, the next open finds none.
-    fn leave_damage_behind(&mut self) -> Result<(), CommitError> {
-        if !self.written {
-            self.roll()?;
-            self.written = true;
+    fn leave_damage_behind(&mut self, claim: Claim) -> Result<(), CommitError> {
+        if !self.rolled {
+            self.roll(claim)?;
         }
         let sealed = self.state.segments.read().sealed().to_vec();
         for segment in sealed.iter().filter(|segment| !segment.is_summarized()) {
-            segment.summarize(|| self.state.feed_end()).map_err(refusal)?;
+            let summarize = |_| segment.summarize(|| self.state.feed_end());
+            let written = self.room.spend(claim, summary::size(segment.count()), summarize);
+            written.map_err(|error| self.refusal(error))?;
         }
+        // The log may now end before its old mark.
+        let mark = (self.active.name.number, self.active.length());
+        let marked = self.room.spend(claim, PAGE, |_| self.state.directory.set_mark(mark));
+        marked.map_err(|error| self.refusal(error))?;
         self.salvaged = false;
         Ok(())
     }
@@ -204,79 +279,79 @@ impl Appender {
     /// Writes a frame, syncs it, calls `on_durable`, and shows it. Returns its length.
     pub fn append<'a>(
         &mut self,
+        claim: Claim,
         meta: &Meta,
         records: impl Iterator<Item = (&'a Record, Fingerprint)>,
         on_durable: &mut dyn FnMut() -> io::Result<()>,
     ) -> Result<usize, CommitError> {
         self.unless_failed(|this| {
-            if this.active.length() >= this.limit || this.active.count() >= MAX_SEGMENT_RECORDS {
-                this.roll()?;
+            this.room.admit(claim).map_err(|error| this.refusal(error))?;
+            let active = &this.active;
+            if active.length() >= this.limit
+                || active.count() >= MAX_SEGMENT_RECORDS
+                || active.name.is_log1()
+            {
+                this.roll(claim)?;
             }
             let at = (this.active.name, this.active.length(), this.active.end());
-            let mut ciphertexts = 0;
-            let records = records.inspect(|(record, _)| ciphertexts += record.ciphertext.len());
             let added = frame::encode(&mut this.buffer, at, meta, records);
-            let blocks: usize =
-                added.entries.iter().map(|e| (e.weight * WEIGHT_UNIT) as usize).sum();
-            this.budget.observe(added.entries.len(), blocks - ciphertexts);
             let length = this.buffer.len();
-            this.write_buffer()?;
+            this.write_buffer(claim)?;
             on_durable()?;
-            this.state.show(&this.active, &added, at.1 + length as u64);
+            this.state.show(&this.active, &meta.rules, &added, at.1 + length as u64);
             state::apply(&mut this.state.notes.lock(), &meta.notes);
+            this.room.cover(this.active.length());
             Ok(length)
         })
     }
 
-    /// Gives the active segment's file space up to `end`. On a full disk the spare makes way.
-    fn allocate(&mut self, end: u64) -> Result<(), CommitError> {
-        let (mode, length) = (FallocateFlags::empty(), end - self.allocated);
-        let reserve =
-            || retry_on_intr(|| fallocate(&self.active.file, mode, self.allocated, length));
-        let mut reserved = reserve();
-        if reserved.is_err() && std::mem::take(&mut self.has_spare) {
-            fs::remove_file(self.state.directory.path.join(SPARE))?;
-            reserved = reserve();
-        }
-        reserved.map_err(|errno| refusal(errno.into()))?;
-        self.allocated = end;
-        Ok(())
-    }
-
-    fn write_buffer(&mut self) -> Result<(), CommitError> {
+    fn write_buffer(&mut self, claim: Claim) -> Result<(), CommitError> {
         let start = self.active.length();
         let end = start + self.buffer.len() as u64;
         if end > MAX_OFFSET {
             return Err(io::Error::other("a commit may have at most 512 MiB").into());
         }
+        let mut padded = end.next_multiple_of(PAGE);
         if end > self.allocated {
-            let mut wanted = end;
-            if self.buffer.len() < SMALL_FRAME {
+            padded = end;
+            if self.buffer.len() < SMALL_FRAME && self.room.pressure() == Pressure::None {
                 let zeros = (end / 2).min(MAX_ZEROS).min(self.limit.saturating_sub(end));
-                wanted = (end + zeros).next_multiple_of(PAGE);
-                self.buffer.resize((wanted - start) as usize, 0);
+                padded = (end + zeros).next_multiple_of(PAGE);
             }
-            self.allocate(wanted)?;
-        } else {
-            // Writing part of a page that is not cached would read it first.
-            let padded = end.next_multiple_of(PAGE).min(self.allocated);
-            self.buffer.resize((padded - start) as usize, 0);
+            let allocate = |_| room::allocate(&self.active.file, self.allocated, padded);
+            let allocated = self.room.spend(claim, padded - self.allocated, allocate);
+            allocated.map_err(|error| self.refusal(error))?;
+            self.allocated = padded;
         }
-        self.written = true;
-        self.active.file.write_all_at(&self.buffer, start)?;
-        self.active.file.sync_data()?;
+        // Writing part of a page that is not cached would read it first.
+        self.buffer.resize((padded.min(self.allocated) - start) as usize, 0);
+        let file = &self.active.file;
+        let written = file.write_all_at(&self.buffer, start).and_then(|()| file.sync_data());
         if self.buffer.capacity() > MAX_IDLE_BUFFER {
             self.buffer = Vec::new();
         }
-        Ok(())
+        written.map_err(|error| self.undo(error))
+    }
+
+    /// After a failed write or sync, the page cache may show a frame that the disk lacks, and another
+    /// sync would do nothing about it. Cutting the frame off makes the two agree again.
+    fn undo(&mut self, error: io::Error) -> CommitError {
+        let file = &self.active.file;
+        self.allocated = self.active.length();
+        match file.set_len(self.allocated).and_then(|()| file.sync_all()) {
+            Ok(()) if room::is_no_space(&error) => {
+                self.room.has_refused = true;
+                CommitError::Full
+            }
+            _ => CommitError::Failed(error),
+        }
     }
 }
 
 impl Drop for Appender {
-    /// Ends the log with an empty frame, so that damage to the last commit can't pass for a tear.
     fn drop(&mut self) {
-        if self.written {
-            let _ = self.append(&Meta::default(), std::iter::empty(), &mut || Ok(()));
+        if !self.salvaged {
+            _ = self.mark();
         }
     }
 }

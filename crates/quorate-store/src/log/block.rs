@@ -10,7 +10,7 @@ use quorate_protocol::merkle::{MAX_DEPTH, Path};
 use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
 
 use super::checksum;
-use super::index::WEIGHT_UNIT;
+use super::index::Size;
 
 /// Only a block of one record is longer. Reading a record copies this much.
 const MAX_SHARED: usize = 2048;
@@ -37,19 +37,15 @@ fn shared(record: &Record) -> Shared {
     (record.key.namespace, record.proof.signer, record.proof.signature)
 }
 
-/// How many bytes to read, to be sure of the block that holds a record of this weight.
-pub fn extent(weight: u32) -> usize {
-    ((weight * WEIGHT_UNIT) as usize).max(MAX_SHARED)
-}
-
-/// The weight of each record in a block.
-fn weight(length: usize, records: usize) -> u32 {
-    (length.div_ceil(records) as u32).div_ceil(WEIGHT_UNIT)
+/// How many bytes to read, to be sure of the block that holds a record of this size.
+pub fn extent(size: Size) -> u64 {
+    let framing = PREFIX + size_of::<Shared>() + HEADER + MAX_DEPTH * size_of::<Digest>();
+    (size.bytes() - Size::of(0).bytes() + framing as u64).max(MAX_SHARED as u64)
 }
 
 /// Appends a block of the first few `records`, of which there must be one. Returns how many it
-/// took, and the weight of each.
-pub fn encode(out: &mut Vec<u8>, seed: u64, records: &[&Record]) -> (usize, u32) {
+/// took.
+pub fn encode(out: &mut Vec<u8>, seed: u64, records: &[&Record]) -> usize {
     let (start, common) = (out.len(), shared(records[0]));
     super::append(out, &([0_u8; PREFIX], common));
     let (mut taken, mut previous) = (0, &[][..]);
@@ -80,7 +76,7 @@ pub fn encode(out: &mut Vec<u8>, seed: u64, records: &[&Record]) -> (usize, u32)
     block[4..PREFIX].copy_from_slice(&(length as u32).to_le_bytes());
     let sum = checksum(seed, &block[4..]);
     block[..4].copy_from_slice(&sum.to_le_bytes());
-    (taken, weight(length, taken))
+    taken
 }
 
 /// Walks through a block whose checksum holds.
@@ -142,14 +138,13 @@ impl<'a> Block<'a> {
         }
     }
 
-    /// Every record, and the weight of each.
-    pub fn records(mut self) -> Option<(Vec<Record>, u32)> {
+    /// Every record.
+    pub fn records(mut self) -> Option<Vec<Record>> {
         let mut records = Vec::new();
         while records.is_empty() || !self.rest.is_empty() {
             let (header, ciphertext) = self.step()?;
             records.push(self.build(&header, ciphertext)?);
         }
-        let weight = weight(self.length, records.len());
-        Some((records, weight))
+        Some(records)
     }
 }

@@ -12,10 +12,12 @@ use quorate_protocol::record::{Fingerprint, Record};
 use quorate_protocol::storage::Position;
 
 use super::block::{self, Block};
-use super::segment::Name;
+use super::retention::{Change, Retention};
+use super::segment::Segment;
 use super::state::NoteChange;
 use super::summary::{Entry, Summary};
-use super::{append, checksum};
+use super::{append, checksum, log1};
+use crate::name::Name;
 
 /// The encoded size of a [`Header`] and its checksum.
 const HEADER: usize = 28;
@@ -38,14 +40,30 @@ pub struct Meta<'a> {
     /// The number of a segment that is about to be removed.
     pub retired: Option<u64>,
     pub notes: Cow<'a, [NoteChange]>,
+    pub rules: Change,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+/// What a segment follows.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
     /// How many keys to make room for when loading.
     pub keys: u64,
-    /// The number and length of every older segment, so that a missing or short one is noticed.
-    pub sealed: Vec<(u64, u64)>,
+    /// Every older segment of the log, so that a missing, short or swapped one is noticed.
+    pub sealed: Vec<Seal>,
+    /// The number and salt of each retired segment whose file may not be gone yet.
+    pub retired: Vec<(u64, u64)>,
+    pub retention: Retention,
+}
+
+/// Identifies a sealed segment and its contents.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    pub number: u64,
+    pub salt: u64,
+    /// Where its frames end.
+    pub length: u64,
+    /// The sum of its frames' checksums.
+    pub checksums: u64,
 }
 
 /// Fills `out` with the frame that goes at `offset`, and returns its records' entries.
@@ -64,9 +82,10 @@ pub fn encode<'a>(
         && done < records.len()
     {
         let at = offset + out.len() as u64;
-        let (taken, weight) = block::encode(out, name.seed(at), &records[done..]);
+        let taken = block::encode(out, name.seed(at), &records[done..]);
+        summary.totals.blocks += offset + out.len() as u64 - at;
         for n in done..done + taken {
-            summary.push(records[n], fingerprints[n], at as u32, weight);
+            summary.push(records[n], fingerprints[n], at as u32);
         }
     }
     let (seed, (front, body)) = (name.seed(offset), out.split_at_mut(HEADER));
@@ -75,6 +94,7 @@ pub fn encode<'a>(
     let fields = Header { salt: name.salt, position, body_length, body_sum };
     fields.serialize(&mut &mut *header).expect("a header has a fixed size");
     sum.copy_from_slice(&checksum(seed, header).to_le_bytes());
+    summary.totals.checksums = body_sum.into();
     summary
 }
 
@@ -82,7 +102,8 @@ pub fn encode<'a>(
 #[derive(Default)]
 pub struct Scan {
     pub summary: Summary,
-    pub metas: Vec<Meta<'static>>,
+    /// Each with its frame's position.
+    pub metas: Vec<(Position, Meta<'static>)>,
     /// Where the last whole frame lies.
     pub last: Range<usize>,
     /// Whether a frame before the last was bad, or the first was.
@@ -101,11 +122,19 @@ pub fn scan(name: Name, bytes: &Bytes) -> Scan {
         let hole = Entry::hole(scan.last.end as u32);
         scan.summary.entries.resize((header.position - name.first) as usize, hole);
         scan.summary.extend(&found);
-        scan.metas.push(meta);
+        scan.metas.push((header.position, meta));
         scan.last = start..from;
     }
     scan.damaged |= scan.metas.is_empty();
     scan
+}
+
+/// Reads only a segment's first frame.
+pub fn first(segment: &Segment) -> Option<Meta<'static>> {
+    let read = |length| segment.read(0..length as u64, Vec::new()).ok();
+    let (_, header) = next_header(segment.name, &read(HEADER)?, 0)?;
+    let bytes = read(HEADER + header.body_length as usize)?.into();
+    decode(segment.name, &bytes, 0, &header).map(|(meta, _)| meta)
 }
 
 fn next_header(name: Name, bytes: &[u8], from: usize) -> Option<(usize, Header)> {
@@ -128,15 +157,16 @@ fn decode(
     let end = start + HEADER + header.body_length as usize;
     let mut body = bytes.get(start + HEADER..end)?;
     (checksum(name.seed(start as u64), body) == header.body_sum).then_some(())?;
-    let meta = Meta::deserialize(&mut body).ok()?;
-    let mut summary = Summary::default();
+    let meta = if name.is_log1() { log1::meta(&mut body) } else { Meta::deserialize(&mut body) };
+    let (meta, mut summary) = (meta.ok()?, Summary::default());
+    summary.totals.checksums = header.body_sum.into();
     while !body.is_empty() {
         let at = end - body.len();
         let block = Block::open(bytes, at, name.seed(at as u64))?;
         body = body.get(block.length..)?;
-        let (records, weight) = block.records()?;
-        for record in &records {
-            summary.push(record, record.fingerprint(), at as u32, weight);
+        summary.totals.blocks += block.length as u64;
+        for record in &block.records()? {
+            summary.push(record, record.fingerprint(), at as u32);
         }
     }
     Some((meta, summary))

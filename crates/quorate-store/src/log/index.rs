@@ -1,4 +1,4 @@
-//! The in-memory index: 32 bytes a key, in tables that are 80% to 92% full.
+//! The in-memory index: 44 bytes a key, in tables that are 86% to 93% full.
 //!
 //! It holds a hash of each key and not the key. The hash is SipHash under a secret drawn at every
 //! open, so a client can't aim for a collision or crowd a shard, and 108 of its bits tell keys
@@ -11,22 +11,23 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytemuck::{Pod, Zeroable};
 use parking_lot::Mutex;
 use quorate_protocol::record::{Fingerprint, Key};
+use quorate_protocol::storage;
 use siphasher::sip128::SipHasher13;
 use smallvec::SmallVec;
 
 use super::cells::Cells;
 
-/// Enough that regrowing one, which blocks its readers, copies 4 MB at 500 million keys.
+/// Enough that regrowing one, which blocks its readers, copies 6 MB at 500 million keys.
 const SHARDS: usize = 1 << 12;
 /// How many lookups [`Index::visit`] overlaps.
 const OVERLAP: usize = 32;
 /// The same for a [`Loader`], which needs only one lock for them.
 const LOAD_OVERLAP: usize = 128;
+/// Cells after the start of a search, one for each line of the processor's cache.
+const FETCHED: [usize; 6] = [0, 1, 3, 4, 6, 7];
 /// Enough for one shard's part of a full segment, which is 64 records on average.
 const LOAD_ROOM: usize = 96;
 
-/// How many bytes one unit of a record's weight stands for.
-pub const WEIGHT_UNIT: u32 = 16;
 /// How many segments can be open.
 pub const MAX_SEGMENTS: usize = 1 << 17;
 /// How long a segment can be.
@@ -35,19 +36,45 @@ pub const MAX_OFFSET: u64 = 1 << 30;
 /// The bits of a record's ordinal in its segment that a location holds.
 pub const ORDINAL_MASK: usize = 0xff;
 
+/// A record's [`storage::size`], as a floating-point number of nine bits. Zero is no record's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Size(u16);
+
+impl Size {
+    pub const BITS: u32 = 9;
+    const UNIT: u64 = 16;
+
+    pub fn of(ciphertext: usize) -> Self {
+        let units = storage::size(ciphertext) / Self::UNIT;
+        let exponent = (units | 32).ilog2() - 5;
+        Self(exponent as u16 * 32 + (units >> exponent) as u16)
+    }
+
+    /// From the low bits of `word`.
+    pub fn from_bits(word: u32) -> Self {
+        Self((word % (1 << Self::BITS)) as u16)
+    }
+
+    pub fn bits(self) -> u32 {
+        self.0.into()
+    }
+
+    pub fn bytes(self) -> u64 {
+        let exponent = (self.0 / 32).saturating_sub(1);
+        (u64::from(self.0 - exponent * 32) * Self::UNIT) << exponent
+    }
+}
+
 /// Where a record is: its segment's place in the table (17 bits), its block's offset (30), the end
-/// of its ordinal (8), and its weight (9), which is its share of the block's length and never zero.
-/// The weight is a floating-point number with six significant bits, rounded up.
+/// of its ordinal (8), and its size (9).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(transparent)]
 pub struct Location(u64);
 
 impl Location {
-    pub fn new(place: usize, offset: u32, ordinal: usize, weight: u32) -> Self {
-        let exponent = (weight | 32).ilog2() - 5;
-        let weight = u64::from(exponent * 32 + weight.div_ceil(1 << exponent));
-        let ordinal = (ordinal & ORDINAL_MASK) as u64;
-        Self((place as u64) << 47 | u64::from(offset) << 17 | ordinal << 9 | weight)
+    pub fn new(place: usize, offset: u32, ordinal: usize, size: Size) -> Self {
+        let (ordinal, size) = ((ordinal & ORDINAL_MASK) as u64, u64::from(size.bits()));
+        Self((place as u64) << 47 | u64::from(offset) << 17 | ordinal << 9 | size)
     }
 
     pub fn place(self) -> usize {
@@ -62,10 +89,8 @@ impl Location {
         (self.0 >> 9) as usize & ORDINAL_MASK
     }
 
-    pub fn weight(self) -> u32 {
-        let code = (self.0 & 0x1ff) as u32;
-        let exponent = (code / 32).saturating_sub(1);
-        (code - exponent * 32) << exponent
+    pub fn size(self) -> Size {
+        Size::from_bits(self.0 as u32)
     }
 }
 
@@ -78,15 +103,15 @@ pub struct Digest {
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
+#[repr(C, packed(4))]
 struct Cell {
     high: u64,
     low: u32,
-    fingerprint: [u8; 12],
+    fingerprint: [u8; 24],
     location: Location,
 }
 
-const _: () = assert!(size_of::<Cell>() == 32);
+const _: () = assert!(size_of::<Cell>() == 44);
 
 impl Cell {
     fn new(digest: Digest, fingerprint: Fingerprint, location: Location) -> Self {
@@ -95,15 +120,15 @@ impl Cell {
 
     /// Sorts after every key, so it ends a search.
     const EMPTY: Self =
-        Self { high: u64::MAX, low: u32::MAX, fingerprint: [0; 12], location: Location(0) };
+        Self { high: u64::MAX, low: u32::MAX, fingerprint: [0; 24], location: Location(0) };
 
     fn is_empty(&self) -> bool {
-        self.location == Self::EMPTY.location
+        self.location.0 == 0
     }
 }
 
 /// Linear probing with the cells kept in hash order. Searches stay short when the table is nearly
-/// full, and resizing is one sequential pass, so it can afford to grow by a tenth at a time.
+/// full, and resizing is one sequential pass, so it can afford to grow by a twentieth at a time.
 #[derive(Default)]
 struct Shard {
     /// The home cells, and then whatever spilled past the last of them.
@@ -117,12 +142,13 @@ impl Shard {
         ((u128::from(high) * self.homes as u128) >> 64) as usize
     }
 
-    /// Brings the start of each cell's search into the processor's cache, which holds two cells a
-    /// line. The inner loop is tight, so that the processor runs far ahead in it.
-    fn fetch(&self, wanted: &[Cell]) {
+    /// Brings the start of each cell's search into the processor's cache. The inner loop is tight,
+    /// so that the processor runs far ahead in it.
+    fn fetch(&self, wanted: &[(Cell, u32)]) {
         let cells = &*self.cells;
-        for step in [0, 2, 4] {
-            let nearby = wanted.iter().filter_map(|cell| cells.get(self.home(cell.high) + step));
+        for step in &FETCHED[..4] {
+            let homes = wanted.iter().map(|(cell, _)| self.home(cell.high));
+            let nearby = homes.filter_map(|home| cells.get(home + step));
             black_box(nearby.fold(0, |touched, cell| touched ^ cell.high));
         }
     }
@@ -168,7 +194,7 @@ impl Shard {
         self.cells.copy_within(at..gap, at + 1);
         self.cells[at] = cell;
         self.keys += 1;
-        if self.keys * 100 > self.homes * 92 {
+        if self.keys * 100 > self.homes * 93 {
             self.resize(self.keys);
         }
     }
@@ -193,13 +219,13 @@ impl Shard {
     }
 
     fn trim(&mut self) {
-        if (self.keys + 1) * 100 < self.homes * 80 {
+        if (self.keys + 1) * 100 < self.homes * 86 {
             self.resize(self.keys);
         }
     }
 
     fn resize(&mut self, keys: usize) {
-        self.homes = (keys * 100).div_ceil(84);
+        self.homes = (keys * 100).div_ceil(88);
         let room = self.homes + (self.homes / 128).min(64);
         let old = std::mem::replace(&mut self.cells, Cells::filled(Cell::EMPTY, room));
         let mut free = 0;
@@ -262,7 +288,7 @@ impl Index {
         let locked: SmallVec<[_; OVERLAP]> = locked.collect();
         let runs = locked.iter().map(|(shard, one)| &shard.cells[shard.home(one.high)..]);
         let runs: SmallVec<[_; OVERLAP]> = runs.collect();
-        for step in [0, 2, 4, 6] {
+        for step in FETCHED {
             let nearby = runs.iter().filter_map(|run| run.get(step));
             black_box(nearby.fold(0, |touched, cell| touched ^ cell.high));
         }
@@ -291,7 +317,7 @@ impl Index {
     pub fn remove(&self, key: &Key, location: Location) -> bool {
         let digest = self.digest(key);
         let mut shard = self.shards[digest.shard as usize].lock();
-        let at = shard.find(digest).ok().filter(|&at| shard.cells[at].location == location);
+        let at = shard.find(digest).ok().filter(|&at| shard.cells[at].location.0 == location.0);
         at.inspect(|&at| {
             shard.remove_at(at);
             self.keys.fetch_sub(1, Relaxed);
@@ -324,7 +350,8 @@ pub struct Loader<'a> {
     index: &'a Index,
     /// How many keys a shard is expected to end with.
     share: usize,
-    waiting: Vec<Vec<Cell>>,
+    /// Each with its tag.
+    waiting: Vec<Vec<(Cell, u32)>>,
 }
 
 impl<'a> Loader<'a> {
@@ -335,14 +362,14 @@ impl<'a> Loader<'a> {
         Self { index, share, waiting }
     }
 
-    pub fn push(&mut self, key: &Key, fingerprint: Fingerprint, location: Location) {
+    pub fn push(&mut self, key: &Key, fingerprint: Fingerprint, location: Location, tag: u32) {
         let digest = self.index.digest(key);
-        self.waiting[digest.shard as usize].push(Cell::new(digest, fingerprint, location));
+        self.waiting[digest.shard as usize].push((Cell::new(digest, fingerprint, location), tag));
     }
 
     /// Puts what was pushed in the index. Of a key's locations the greatest stays, and the others
-    /// are returned.
-    pub fn flush(&mut self) -> Vec<Location> {
+    /// are returned, each with the tag that its key was pushed with this time.
+    pub fn flush(&mut self) -> Vec<(Location, u32)> {
         let (mut losers, mut offered) = (Vec::new(), 0);
         // Loaders would follow each other from lock to lock, so a busy shard is left until last.
         for wait in [false, true] {
@@ -357,7 +384,10 @@ impl<'a> Loader<'a> {
                 }
                 for cells in cells.chunks(LOAD_OVERLAP) {
                     shard.fetch(cells);
-                    let offer = |&cell: &Cell| shard.offer(cell, |old| old > cell.location);
+                    let offer = |&(cell, tag): &(Cell, u32)| {
+                        let new = cell.location;
+                        Some((shard.offer(cell, |old| old > new)?, tag))
+                    };
                     losers.extend(cells.iter().filter_map(offer));
                 }
                 offered += cells.len();
@@ -374,7 +404,7 @@ mod tests {
     use std::collections::HashMap;
 
     use proptest::prelude::*;
-    use quorate_protocol::record::{Id, Namespace};
+    use quorate_protocol::record::{Id, MAX_CIPHERTEXT, Namespace};
 
     use super::*;
 
@@ -396,7 +426,7 @@ mod tests {
                     prop_assert_eq!(location, model.get(&(high, low)).copied());
                     match found {
                         Err(at) if add => {
-                            let location = Location::new(0, step as u32, 0, 1);
+                            let location = Location::new(0, step as u32, 0, Size::of(0));
                             model.insert((high, low), location);
     let Digest { high, low, .. } = wanted;
                             shard.insert_at(at, Cell { high, low, location, ..Cell::EMPTY });
@@ -413,17 +443,25 @@ mod tests {
         }
 
     #[test]
+    fn a_location_holds_any_records_size() {
+        for length in 0..=MAX_CIPHERTEXT {
+            let location = Location::new(MAX_SEGMENTS - 1, 1, ORDINAL_MASK, Size::of(length));
+            assert_eq!(location.size().bytes(), storage::size(length));
+        }
+    }
+
+    #[test]
     fn loaders_keep_each_keys_greatest_location_and_return_the_others() {
         const KEYS: u32 = 50_000;
         let key = |n| Key { namespace: Namespace([1; 8]), id: Id(u128::from(n).to_le_bytes()) };
-        let at = |place, n| Location::new(place, n, 0, 1);
+        let at = |place, n| Location::new(place, n, 0, Size::of(0));
         for expected in [0, KEYS, 10 * KEYS] {
             let index = Index::new();
             let load = |places: [usize; 2]| {
                 let mut loader = Loader::new(&index, expected.into());
                 let losers = places.map(|place| {
-                    let fingerprint = Fingerprint([place as u8; 12]);
-                    (0..KEYS).for_each(|n| loader.push(&key(n), fingerprint, at(place, n)));
+                    let fingerprint = Fingerprint([place as u8; 24]);
+                    (0..KEYS).for_each(|n| loader.push(&key(n), fingerprint, at(place, n), n));
                     loader.flush()
                 });
                 losers.concat()
@@ -434,23 +472,23 @@ mod tests {
             });
             index.settle();
             losers.sort();
-            let older = (0..5).flat_map(|place| (0..KEYS).map(move |n| at(place, n)));
+            let older = (0..5).flat_map(|place| (0..KEYS).map(move |n| (at(place, n), n)));
             assert!(losers.into_iter().eq(older));
             assert!(
-                (0..KEYS).all(|n| index.get(&key(n)) == Some((Fingerprint([5; 12]), at(5, n))))
+                (0..KEYS).all(|n| index.get(&key(n)) == Some((Fingerprint([5; 24]), at(5, n))))
             );
             assert_eq!(index.keys(), KEYS.into());
         }
     }
 
     #[test]
-    fn a_key_takes_at_most_40_bytes() {
+    fn a_key_takes_at_most_52_bytes() {
         let index = Index::new();
         for n in 1..=3_000_000_u128 {
             let key = Key { namespace: Namespace([1; 8]), id: Id(n.to_le_bytes()) };
-            index.offer(index.digest(&key), Fingerprint([0; 12]), Location(1));
+            index.offer(index.digest(&key), Fingerprint([0; 24]), Location(1));
             if n >= 1_000_000 && n % 100_000 == 0 {
-                assert!(u128::from(index.bytes()) <= 40 * n, "{} at {n}", index.bytes());
+                assert!(u128::from(index.bytes()) <= 52 * n, "{} at {n}", index.bytes());
             }
         }
     }

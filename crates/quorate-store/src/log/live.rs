@@ -13,8 +13,8 @@ pub struct Live {
     /// The offset of each word's first record.
     offsets: Vec<u32>,
     count: usize,
-    /// The weights of the current records.
-    pub weight: u64,
+    /// The sum of the current records' sizes.
+    pub size: u64,
 }
 
 impl Live {
@@ -26,22 +26,27 @@ impl Live {
                 self.words.push(0);
                 self.offsets.push(entry.offset);
             }
-            self.words[self.count / WORD] |= u128::from(!entry.is_hole()) << (self.count % WORD);
-            self.weight += u64::from(Location::new(0, 0, 0, entry.weight).weight());
+            self.words[self.count / WORD] |= u128::from(!entry.is_hole) << (self.count % WORD);
+            self.size += if entry.is_hole { 0 } else { entry.size.bytes() };
             self.count += 1;
         }
         first
     }
 
-    /// Notes that a current record no longer is. Its offset gives its ordinal to within a word and
-    /// a block, and the location holds the low bits.
-    pub fn release(&mut self, location: Location) {
+    /// A record's offset gives its ordinal to within a word and a block, and its location holds the
+    /// low bits.
+    pub fn ordinal(&self, location: Location) -> usize {
         let word = self.offsets.partition_point(|&first| first < location.offset());
         let least = word.saturating_sub(1) * WORD;
-        let ordinal = least + (location.ordinal().wrapping_sub(least) & ORDINAL_MASK);
+        least + (location.ordinal().wrapping_sub(least) & ORDINAL_MASK)
+    }
+
+    /// Notes that a current record no longer is.
+    pub fn release(&mut self, location: Location) {
+        let ordinal = self.ordinal(location);
         assert!(!self.is_released(ordinal), "a record was released twice");
         self.words[ordinal / WORD] &= !(1 << (ordinal % WORD));
-        self.weight -= u64::from(location.weight());
+        self.size -= location.size().bytes();
     }
 
     /// False for a record that has yet to be counted.
@@ -55,29 +60,31 @@ mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
 
+    use super::super::index::Size;
     use super::*;
 
     proptest! {
         #[test]
         fn a_location_releases_its_own_record(
-            blocks in vec((1..40_usize, 1..70_000_u32), 1..80),
+            blocks in vec((1..40_usize, 0..1_000_000_usize), 1..80),
             every in 1..9_usize,
         ) {
-            let block = |(n, (records, weight))| vec![Entry { weight, ..Entry::hole(n) }; records];
+            let block = |(n, (records, length))| {
+                vec![Entry { size: Size::of(length), is_hole: false, ..Entry::hole(n) }; records]
+            };
             let entries: Vec<Entry> = (0..).zip(blocks).flat_map(block).collect();
-            let (mut live, mut weight) = (Live::default(), 0);
+            let (mut live, mut size) = (Live::default(), 0);
             live.extend(&entries);
             for (ordinal, entry) in entries.iter().enumerate() {
-                let location = Location::new(0, entry.offset, ordinal, entry.weight);
-                prop_assert!((entry.weight..=entry.weight * 33 / 32).contains(&location.weight()));
+                let location = Location::new(0, entry.offset, ordinal, entry.size);
                 if ordinal % every == 0 {
                     live.release(location);
                 } else {
-                    weight += u64::from(location.weight());
+                    size += entry.size.bytes();
                 }
             }
             prop_assert!((0..entries.len()).all(|n| live.is_released(n) == (n % every == 0)));
-            prop_assert_eq!(live.weight, weight);
+            prop_assert_eq!(live.size, size);
         }
     }
 }

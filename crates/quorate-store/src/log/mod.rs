@@ -5,11 +5,15 @@ mod block;
 mod budget;
 mod cells;
 mod frame;
-mod heights;
 mod index;
+mod ledger;
 mod live;
+mod log1;
+mod namespaces;
 mod reclaim;
 mod recovery;
+mod retention;
+mod room;
 mod scrub;
 mod segment;
 mod state;
@@ -17,10 +21,11 @@ mod summary;
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
-use parking_lot::{Mutex, MutexGuard};
-use quorate_protocol::storage::Commit;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use quorate_protocol::storage::{Commit, Storage};
 
 use self::appender::Appender;
 pub use self::state::State;
@@ -28,22 +33,42 @@ use crate::background::Background;
 use crate::directory::Directory;
 use crate::{CommitError, Options};
 
-pub const FORMAT: &str = "log-1";
+/// How long a commit that finds no space waits for compaction to make some.
+const MAX_WAIT_FOR_SPACE: Duration = Duration::from_secs(2);
+
+/// What commits and compaction share.
+struct Log {
+    state: Arc<State>,
+    appender: Mutex<Appender>,
+    /// Signalled after each step of compaction.
+    reclaimed: Condvar,
+}
+
+impl Log {
+    /// Commits and compaction alternate when both are waiting, so neither starves the other.
+    fn take_turn<T>(&self, work: impl FnOnce(&mut MutexGuard<Appender>) -> T) -> T {
+        let mut guard = self.appender.lock();
+        let result = work(&mut guard);
+        MutexGuard::unlock_fair(guard);
+        result
+    }
+}
 
 pub struct Writer {
-    /// Declared first, so that they end before the appender closes the log.
-    _threads: Vec<Background>,
-    appender: Arc<Mutex<Appender>>,
+    reclaimer: Background,
+    _scrubber: Option<Background>,
+    /// Declared last, so that the threads end before the appender closes the log.
+    log: Arc<Log>,
 }
 
 pub fn open(directory: &Arc<Directory>, options: &Options) -> io::Result<(Arc<State>, Writer)> {
-    let state = Arc::new(recovery::recover(directory)?);
-    let appender = Arc::new(Mutex::new(Appender::new(state.clone(), options)?));
-    let mut threads = vec![reclaim::spawn(state.clone(), appender.clone())?];
-    if options.scrub_bytes_per_second > 0 {
-        threads.push(scrub::spawn(state.clone(), options.scrub_bytes_per_second)?);
-    }
-    Ok((state, Writer { _threads: threads, appender }))
+    let (state, retired) = recovery::recover(directory)?;
+    let state = Arc::new(state);
+    let appender = Appender::new(state.clone(), retired, options)?.into();
+    let log = Arc::new(Log { state: state.clone(), appender, reclaimed: Condvar::new() });
+    let rate = options.scrub_bytes_per_second;
+    let _scrubber = (rate > 0).then(|| scrub::spawn(state.clone(), rate)).transpose()?;
+    Ok((state, Writer { reclaimer: reclaim::spawn(log.clone())?, _scrubber, log }))
 }
 
 impl Writer {
@@ -53,16 +78,26 @@ impl Writer {
         commit: &Commit,
         on_durable: &mut dyn FnMut() -> io::Result<()>,
     ) -> Result<(), CommitError> {
-        take_turn(&self.appender, |appender| appender.commit(commit, on_durable))
+        let (Log { state, reclaimed, .. }, deadline) =
+            (&*self.log, Instant::now() + MAX_WAIT_FOR_SPACE);
+        self.log.take_turn(|appender| {
+            loop {
+                let result = appender.commit(commit, on_durable);
+                if !matches!(result, Err(CommitError::Full)) {
+                    return result;
+                }
+                self.reclaimer.wake();
+                // On a disk that is known to be full, waiting would only hold up essential commits.
+                if (state.space().is_full && !commit.is_essential)
+                    || !reclaim::can_make_room(state, appender)
+                    || reclaimed.wait_until(appender, deadline).timed_out()
+                {
+                    appender.survey(true);
+                    return result;
+                }
+            }
+        })
     }
-}
-
-/// Commits and compaction alternate when both are waiting, so neither starves the other.
-fn take_turn<T>(appender: &Mutex<Appender>, work: impl FnOnce(&mut Appender) -> T) -> T {
-    let mut guard = appender.lock();
-    let result = work(&mut guard);
-    MutexGuard::unlock_fair(guard);
-    result
 }
 
 fn checksum(seed: u64, bytes: &[u8]) -> u32 {

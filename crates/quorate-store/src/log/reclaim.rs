@@ -1,28 +1,34 @@
-//! Background upkeep: writes summaries, drops unwanted slots, and compacts the emptiest segments.
+//! Background upkeep: sweeps dropped records, writes summaries, and compacts the emptiest segments.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use parking_lot::Mutex;
-use quorate_protocol::map::{SLOTS, SlotSet, slot};
 use quorate_protocol::record::Record;
 use quorate_protocol::storage::{Damaged, Storage};
 
-use super::appender::{Appender, SPARE};
-use super::budget::{Budget, Pressure};
+use super::Log;
+use super::appender::Appender;
+use super::budget::{self, Pressure};
 use super::frame::Meta;
-use super::index::WEIGHT_UNIT;
+use super::retention::Scope;
+use super::room::{self, Claim};
 use super::segment::Segment;
 use super::state::State;
 use super::summary::Entry;
-use super::take_turn;
 use crate::CommitError;
 use crate::background::{Background, Pacer, Stopped};
+use crate::name::SPARE;
 
 /// A fuller segment is not worth moving. A checkpoint alone can be an eighth of one.
 const MAX_LIVE_PERCENT: u64 = 80;
+/// On a disk that is nearly full, a segment is worth moving if at most this much of its records is.
+const MAX_LIVE_PERCENT_WHEN_LOW: u64 = 95;
+/// A segment is always compacted once one part in this many of its records is dropped. With no such
+/// threshold, a namespace with a record in each segment could have the whole log rewritten at will.
+const DROPPED_SHARE: u64 = 32;
 /// Unless it is overdue, compaction rests this many times as long as it has worked.
 const REST: u32 = 4;
 /// One read covers at most this many times the bytes that are to be moved.
@@ -49,31 +55,32 @@ enum Interrupted {
 }
 
 struct Reclaimer<'a> {
-    state: Arc<State>,
-    appender: Arc<Mutex<Appender>>,
+    log: &'a Log,
+    state: &'a State,
     pacer: &'a Pacer,
-    /// The slots of the last sweep that finished.
-    swept: Option<Arc<SlotSet>>,
     /// For reading what is to be moved.
     buffer: Vec<u8>,
+    last_warning: String,
 }
 
-pub fn spawn(state: Arc<State>, appender: Arc<Mutex<Appender>>) -> io::Result<Background> {
+pub(super) fn spawn(log: Arc<Log>) -> io::Result<Background> {
     Background::spawn("store-reclaim", move |pacer| {
-        let mut reclaimer = Reclaimer { state, appender, pacer, swept: None, buffer: Vec::new() };
-        let mut last_error = String::new();
+        let (log, state) = (&*log, &*log.state);
+        let mut reclaimer =
+            Reclaimer { log, state, pacer, buffer: Vec::new(), last_warning: String::new() };
         loop {
-            match reclaimer.step() {
+            let stepped = reclaimer.step();
+            log.take_turn(|appender| appender.survey(!matches!(stepped, Ok(true))));
+            log.reclaimed.notify_all();
+            match stepped {
                 Ok(busy) => pacer.sleep(if busy { Duration::ZERO } else { IDLE })?,
                 Err(Interrupted::Stopped | Interrupted::Commit(CommitError::Poisoned)) => break,
                 Err(Interrupted::Damaged(damage)) => {
-                    reclaimer.state.directory.report(&damage);
+                    state.directory.report(&damage);
                     break;
                 }
                 Err(error) => {
-                    if std::mem::replace(&mut last_error, error.to_string()) != last_error {
-                        tracing::warn!(%error, "can't reclaim space");
-                    }
+                    reclaimer.warn(&error);
                     pacer.sleep(AFTER_ERROR)?;
                 }
             }
@@ -82,31 +89,77 @@ pub fn spawn(state: Arc<State>, appender: Arc<Mutex<Appender>>) -> io::Result<Ba
     })
 }
 
+/// Whether a commit that found no space may gain by waiting.
+pub fn can_make_room(state: &State, appender: &Appender) -> bool {
+    let has_work = || !appender.retired.is_empty() || victim(state, appender).is_some();
+    appender.room.has_refused && !appender.salvaged && (state.rules.is_sweeping() || has_work())
+}
+
+fn pressure(state: &State, appender: &Appender) -> Pressure {
+    appender.room.pressure().max(budget::pressure(state))
+}
+
+fn is_worth_compacting(segment: &Segment, pressure: Pressure) -> bool {
+    let (live, all) = (segment.live_size(), segment.totals.lock().sizes);
+    live == 0
+        || segment.dropped.load(Acquire) * DROPPED_SHARE >= all
+        || (pressure >= Pressure::Due
+            && segment.live_bytes() * 100 <= segment.length() * MAX_LIVE_PERCENT)
+        || (pressure >= Pressure::Low && live * 100 <= all * MAX_LIVE_PERCENT_WHEN_LOW)
+        || (pressure == Pressure::Critical && live < all)
+}
+
+/// The emptiest segment that is worth compacting. The newest is the last resort, and only for
+/// dropped records or a disk that is nearly full.
+fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
+    let (pressure, segments) = (pressure(state, appender), state.segments.read());
+    let (newest, sealed) = segments.order.split_last()?;
+    let worthwhile = sealed.iter().filter(|segment| is_worth_compacting(segment, pressure));
+    let emptiest = worthwhile.min_by_key(|s| (s.live_bytes() << 20) / s.length().max(1));
+    let gain = match pressure >= Pressure::Low {
+        true => newest.length().saturating_sub(appender.checkpoint_bytes + newest.live_bytes()),
+        false => newest.dropped.load(Acquire),
+    };
+    let will_do = gain * DROPPED_SHARE >= appender.limit && is_worth_compacting(newest, pressure);
+    emptiest.or(will_do.then_some(newest)).cloned()
+}
+
 impl Reclaimer<'_> {
     /// Returns whether there may be more to do.
     fn step(&mut self) -> Result<bool, Interrupted> {
-        let (salvaged, keep_only, budget) =
-            take_turn(&self.appender, |a| (a.salvaged, a.keep_only.clone(), a.budget));
-        if salvaged {
+        if self.log.take_turn(|appender| appender.salvaged) {
             return Ok(false);
         }
-        if let Some(slots) = keep_only.filter(|slots| Some(slots) != self.swept.as_ref())
-            && self.sweep(&slots)?
-        {
-            self.swept = Some(slots);
+        self.state.rules.sweep(|scope| self.sweep(scope))?;
+        // Compaction must go on if these fail, since it may be what makes room for them.
+        for error in [self.remove_retired(), self.summarize()].into_iter().filter_map(Result::err) {
+            self.warn(&error);
         }
-        // A segment with nothing to move goes first: that needs no room, and may make some.
-        let victim = self.victim(budget);
-        if victim.as_ref().is_none_or(|victim| victim.live_bytes() > 0) {
-            self.summarize()?;
-        }
+        let victim = self.log.take_turn(|appender| {
+            let victim = victim(self.state, appender);
+            let newest = self.state.segments.read().order.last().map(|newest| newest.name);
+            match &victim {
+                Some(victim) if Some(victim.name) == newest => appender.seal(Claim::Compaction)?,
+                Some(_) => {}
+                None => appender.room.has_refused = false,
+            }
+            Ok::<_, CommitError>(victim)
+        })?;
         let Some(victim) = victim else {
             self.buffer = Vec::new();
             return Ok(false);
         };
-        self.compact(&victim, budget)?;
-        self.dispose(victim)?;
+        self.compact(&victim)?;
+        if let Err(error) = self.keep_as_spare(victim).and(self.remove_retired()) {
+            self.warn(&error);
+        }
         Ok(true)
+    }
+
+    fn warn(&mut self, error: &impl std::fmt::Display) {
+        if std::mem::replace(&mut self.last_warning, error.to_string()) != self.last_warning {
+            tracing::warn!(%error, "can't reclaim space");
+        }
     }
 
     fn sleep(&self, time: Duration) -> Result<(), Interrupted> {
@@ -116,7 +169,7 @@ impl Reclaimer<'_> {
     fn summarize(&self) -> io::Result<()> {
         let (end, sealed) = (self.state.feed_end(), self.state.segments.read().sealed().to_vec());
         for segment in sealed {
-            if !segment.is_summarized() {
+            if !segment.is_summarized() && segment.live_size() > 0 {
                 segment.summarize(|| self.state.settled_end())?;
             }
             if segment.end() + RECENT_ENTRIES <= end {
@@ -126,49 +179,33 @@ impl Reclaimer<'_> {
         Ok(())
     }
 
-    /// Drops the records outside `slots`. Returns false if a commit named other slots meanwhile.
-    fn sweep(&self, slots: &Arc<SlotSet>) -> Result<bool, Interrupted> {
-        if slots.count() == SLOTS {
-            return Ok(true);
-        }
-        let segments = self.state.segments.read().order.clone();
+    /// Takes the records that the rules drop out of the index.
+    fn sweep(&self, scope: &Scope) -> Result<(), Interrupted> {
+        // A commit that is being shown may have brought the rule, and some of its records.
+        let segments = self.log.take_turn(|_| self.state.segments.read().order.clone());
         for segment in segments {
+            if !self.state.rules.retention().touches(scope, &segment) {
+                continue;
+            }
+            let mut dropped = 0;
             for page in segment.pages() {
                 self.sleep(Duration::ZERO)?;
-                let mut entries = current(&segment, page)?;
-                entries.retain(|(_, entry)| !slots.contains(slot(&entry.key.id)));
-                let evict = |appender: &mut Appender| {
-                    let in_force = appender.keep_only.as_ref() == Some(slots);
-                    if in_force {
-                        entries.iter().for_each(|(n, entry)| self.state.evict(&segment, *n, entry));
-                    }
-                    in_force
-                };
-                if !entries.is_empty() && !take_turn(&self.appender, evict) {
-                    return Ok(false);
+                let mut entries = Vec::from_iter(page.clone().zip(segment.entries(page)?));
+                let retention = self.state.rules.retention();
+                entries.retain(|(n, entry)| retention.drops(entry, segment.name.first + *n as u64));
+                drop(retention);
+                if !entries.is_empty() {
+                    let entries = entries.iter().map(|(ordinal, entry)| (*ordinal, entry));
+                    dropped += self.log.take_turn(|_| self.state.sweep(&segment, entries));
                 }
             }
+            segment.dropped.fetch_max(dropped, Release);
         }
-        Ok(true)
-    }
-
-    fn pressure(&self, budget: Budget) -> Pressure {
-        let segments = self.state.segments.read();
-        budget.pressure(segments.disk_bytes(), segments.live_bytes(), self.state.index.keys())
-    }
-
-    /// The emptiest sealed segment, if it is worth compacting.
-    fn victim(&self, budget: Budget) -> Option<Arc<Segment>> {
-        let is_due = self.pressure(budget) != Pressure::None;
-        let segments = self.state.segments.read();
-        let sealed = segments.sealed().iter();
-        let emptiest = sealed.min_by_key(|s| (s.live_bytes() << 20) / s.length().max(1))?;
-        let most = if is_due { emptiest.length() * MAX_LIVE_PERCENT / 100 } else { 0 };
-        (emptiest.live_bytes() <= most).then(|| emptiest.clone())
+        Ok(())
     }
 
     /// Moves a segment's current records to the end of the log, and takes it out of the log.
-    fn compact(&mut self, victim: &Segment, budget: Budget) -> Result<(), Interrupted> {
+    fn compact(&mut self, victim: &Segment) -> Result<(), Interrupted> {
         let (mut run, mut bytes, mut quota) = (Vec::<(usize, Entry)>::new(), 0, MIN_MOVE);
         for page in victim.pages().take_while(|_| victim.live_bytes() > 0) {
             for (ordinal, entry) in current(victim, page)? {
@@ -178,11 +215,12 @@ impl Reclaimer<'_> {
                     quota = self.relocate(victim, &run, None)?;
                     run.clear();
                     bytes = 0;
-                    let is_overdue = self.pressure(budget) == Pressure::Overdue;
+                    let is_overdue =
+                        self.log.take_turn(|a| pressure(self.state, a)) >= Pressure::Overdue;
                     self.sleep(if is_overdue { Duration::ZERO } else { began.elapsed() * REST })?;
                 }
                 run.push((ordinal, entry));
-                bytes += (entry.weight * WEIGHT_UNIT) as usize;
+                bytes += entry.size.bytes() as usize;
             }
         }
         self.relocate(victim, &run, Some(victim.name.number)).map(drop)
@@ -199,7 +237,9 @@ impl Reclaimer<'_> {
         let read = || victim.span(&entries, victim.length(), std::mem::take(&mut self.buffer));
         let span = (!run.is_empty()).then(read).transpose()?;
         let records = span.as_ref().map_or(Ok(Vec::new()), |span| span.records(&entries))?;
-        let quota = take_turn(&self.appender, |appender| {
+        let quota = self.log.take_turn(|appender| {
+            // Moving a dropped record would take it past the positions that its rule covers.
+            self.state.sweep(victim, run.iter().map(|(ordinal, entry)| (*ordinal, entry)));
             let live = victim.live.lock();
             let moving: Vec<(&Record, _)> = (records.iter().zip(run))
                 .filter(|(_, (ordinal, _))| !live.is_released(*ordinal))
@@ -207,10 +247,13 @@ impl Reclaimer<'_> {
                 .collect();
             drop(live);
             let meta = Meta { retired, ..Meta::default() };
-            appender.append(&meta, moving.into_iter(), &mut || Ok(()))?;
+            let moved =
+                appender.append(Claim::Compaction, &meta, moving.into_iter(), &mut || Ok(()))?;
+            appender.room.moved += moved as u64;
             if retired.is_some() {
                 assert_eq!(victim.live_bytes(), 0, "compaction left a record behind");
                 self.state.segments.write().remove(victim);
+                appender.retired.push(victim.name);
             }
             Ok::<_, CommitError>((appender.commit_bytes * 4).clamp(MIN_MOVE, MAX_MOVE))
         })?;
@@ -219,24 +262,38 @@ impl Reclaimer<'_> {
         Ok(quota)
     }
 
-    /// Keeps a retired segment's file for the next segment to overwrite, or else removes it.
-    fn dispose(&self, retired: Arc<Segment>) -> io::Result<()> {
+    /// Keeps a retired segment's file for the next segment to overwrite, if that is of use.
+    fn keep_as_spare(&self, retired: Arc<Segment>) -> io::Result<()> {
         let dir = &self.state.directory;
         let (path, bytes) = (dir.path.join(retired.name.to_string()), retired.disk_bytes());
         // A reader that still holds it must find it unchanged.
         let is_unread = Arc::into_inner(retired).is_some();
-        if !is_unread || !take_turn(&self.appender, |appender| appender.wants_spare(bytes)) {
-            return fs::remove_file(path);
+        if is_unread && self.log.take_turn(|appender| appender.wants_spare(bytes)) {
+            fs::rename(path, dir.path.join(SPARE))?;
+            self.log.take_turn(|appender| appender.room.has_spare = true);
         }
-        fs::rename(path, dir.path.join(SPARE))?;
-        dir.sync()?;
-        take_turn(&self.appender, |appender| appender.has_spare = true);
         Ok(())
+    }
+
+    /// Removes the files of retired segments. Those that it can't are left for the next call.
+    fn remove_retired(&self) -> io::Result<()> {
+        let (dir, mut result) = (&self.state.directory, Ok(()));
+        for name in self.log.take_turn(|appender| appender.retired.clone()) {
+            match room::remove(&dir.path.join(name.to_string())).and_then(|()| dir.sync()) {
+                Ok(()) => self.log.take_turn(|appender| {
+                    appender.retired.retain(|other| *other != name);
+                    (appender.room.moved, appender.room.has_refused) = (0, false);
+                    appender.set_limits();
+                }),
+                Err(error) => result = Err(error),
+            }
+        }
+        result
     }
 }
 
 /// The current records among these, with their ordinals.
 fn current(segment: &Segment, page: Range<usize>) -> Result<Vec<(usize, Entry)>, Damaged> {
     let entries = segment.entries(page.clone())?;
-    Ok(page.zip(entries).filter(|(_, entry)| !entry.is_hole()).collect())
+    Ok(page.zip(entries).filter(|(_, entry)| !entry.is_hole).collect())
 }

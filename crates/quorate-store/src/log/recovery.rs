@@ -1,6 +1,5 @@
 //! Opens a log: drops a torn tail, salvages round damage, and loads the index.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -11,16 +10,19 @@ use std::thread;
 use bytes::Bytes;
 use quorate_protocol::storage::{Damaged, Storage};
 
-use super::appender::SPARE;
-use super::frame::{self, Meta, Scan};
-use super::heights::Heights;
+use super::frame::{self, Scan};
 use super::index::{Index, Loader};
-use super::segment::{self, Name, Segment};
-use super::state::{self, Notes, Segments, State};
-use super::summary::{Bounds, Entry, Summary, Trailer};
-use crate::directory::{self, Directory};
+use super::ledger::{Ledger, Verdict};
+use super::log1;
+use super::namespaces::{Delta, Namespaces};
+use super::retention::Rules;
+use super::segment::{self, Segment};
+use super::state::{Segments, State};
+use super::summary::{Entry, Summary, Trailer};
+use crate::directory::Directory;
+use crate::name::{DRAFT, Name, SPARE};
 
-/// Each loading thread holds one segment's summary in three forms, of up to 12 MB each, or rarely
+/// Each loading thread holds one segment's summary in three forms, of up to 16 MB each, or rarely
 /// its frames.
 const MAX_THREADS: usize = 6;
 /// While one thread waits for the disk, another has work for its core.
@@ -28,64 +30,48 @@ const THREADS_PER_CORE: usize = 2;
 /// How much of a segment one unreadable sector takes with it.
 const READ_STEP: u64 = 256 << 10;
 
-/// What the newest checkpoint, and the frames after it, say.
-#[derive(Default)]
-struct Ledger {
-    notes: Notes,
-    keys: u64,
-    /// Each sealed segment's number and length.
-    sealed: BTreeMap<u64, u64>,
-}
-
-impl Ledger {
-    fn replay(&mut self, metas: &[Meta]) {
-        for meta in metas {
-            if let Some(checkpoint) = &meta.checkpoint {
-                let sealed = checkpoint.sealed.iter().copied().collect();
-                *self = Self { notes: Notes::new(), keys: checkpoint.keys, sealed };
-            }
-            if let Some(number) = meta.retired {
-                self.sealed.remove(&number);
-            }
-            state::apply(&mut self.notes, &meta.notes);
-        }
+/// Also returns the retired segments whose files are still there.
+pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
+    for leftover in [SPARE, DRAFT] {
+        _ = fs::remove_file(directory.path.join(leftover));
     }
-}
-
-pub fn recover(directory: &Arc<Directory>) -> io::Result<State> {
-    _ = fs::remove_file(directory.path.join(SPARE));
-    let mut names: Vec<Name> =
-        directory::names_in(&directory.path)?.iter().filter_map(|name| Name::parse(name)).collect();
-    names.sort();
     // Places follow the log's order for now, so of two locations the greater is the newer.
     let mut order = Vec::new();
-    for (place, name) in names.into_iter().enumerate() {
+    for (place, &name) in directory.segments.iter().enumerate() {
         let path = directory.path.join(name.to_string());
         let file = File::options().read(true).write(true).open(path)?;
         order.push(Arc::new(Segment::new(name, place, file)));
     }
-    let ledger = read_newest(directory, &mut order)?;
+    let (mut ledger, retired) = read_newest(directory, &mut order)?;
+    if order.last().map(|newest| (newest.name.number, newest.length())) < directory.mark() {
+        tracing::warn!("the store is damaged: its log is shorter than it once was");
+        directory.raise_flag()?;
+    }
 
     let mut segments = Segments::default();
     order.iter().for_each(|segment| segments.push(segment.clone()));
-    let mut state = State {
+    let state = State {
         showing: ().into(),
         end: order.last().map_or(0, |newest| newest.end()).into(),
         segments: segments.into(),
+        rules: Rules::new(std::mem::take(&mut ledger.retention)),
         index: Index::new(),
-        notes: ledger.notes.into(),
+        notes: std::mem::take(&mut ledger.notes).into(),
         directory: directory.clone(),
-        heights: Heights::default(),
+        namespaces: Namespaces::default(),
+        space: Default::default(),
     };
-    let (next, suspect) = (AtomicUsize::new(0), directory.is_flagged());
+    if ledger.is_log1 {
+        tracing::info!("upgrading the store from the format log-1, which reads all of it once");
+    }
+    let (taken, suspect) = (AtomicUsize::new(0), directory.is_flagged());
     let load = || -> io::Result<()> {
         let mut loader = Loader::new(&state.index, ledger.keys);
         // Newest first, so that a superseded record mostly belongs to the segment in hand.
-        while let Some(segment) = order.iter().nth_back(next.fetch_add(1, Relaxed)) {
-            let mut stored = None;
-            if segment.place != order[order.len() - 1].place {
-                let length = ledger.sealed.get(&segment.name.number).copied();
-                stored = read_sealed(&state, segment, length, suspect)?;
+        while let Some(at) = order.len().checked_sub(taken.fetch_add(1, Relaxed) + 1) {
+            let (segment, mut stored) = (&order[at], None);
+            if let Some(next) = order.get(at + 1) {
+                stored = read_sealed(&state, &ledger, (segment, next), suspect)?;
             }
             if let Err(damage) = index(&state, &mut loader, segment, stored) {
                 directory.raise_flag()?;
@@ -102,10 +88,8 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<State> {
         loaders.into_iter().try_for_each(|loader| loader.join().expect("loading doesn't panic"))
     })?;
     state.index.settle();
-    let mut bounds = Bounds::default();
-    order.iter().for_each(|segment| bounds.cover(&segment.bounds.lock()));
-    state.heights = Heights::new(bounds);
-    Ok(state)
+    state.namespaces.settle();
+    Ok((state, retired))
 }
 
 /// Puts a segment's records in the index. Its entries are `stored`, if those have just been read.
@@ -115,14 +99,39 @@ fn index(
     segment: &Segment,
     stored: Option<Vec<Entry>>,
 ) -> Result<(), Damaged> {
-    let entries = stored.map_or_else(|| segment.entries(0..segment.count()), Ok)?;
-    segment.live.lock().extend(&entries);
-    for (ordinal, entry) in entries.iter().enumerate().filter(|(_, entry)| !entry.is_hole()) {
-        loader.push(&entry.key, entry.fingerprint, segment.location(ordinal, entry));
+    let mut entries = stored.map_or_else(|| segment.entries(0..segment.count()), Ok)?;
+    let (retention, totals) = (state.rules.retention(), segment.totals.lock().clone());
+    let (mut deltas, mut dropped) = (vec![Delta::default(); totals.bounds.len()], 0);
+    for (ordinal, entry) in entries.iter_mut().enumerate() {
+        if retention.drops(entry, segment.name.first + ordinal as u64) {
+            dropped += entry.size.bytes();
+            entry.is_hole = true;
+        } else if !entry.is_hole {
+            let tag = totals.find(entry.key.namespace).expect("a summary bounds its namespaces");
+            deltas[tag].add(entry.size);
+            loader.push(
+                &entry.key,
+                entry.fingerprint,
+                segment.location(ordinal, entry),
+                tag as u32,
+            );
+        }
     }
-    drop(entries);
-    state.release(loader.flush());
+    segment.live.lock().extend(&entries);
+    segment.dropped.store(dropped, Relaxed);
+    drop((entries, retention));
+    let losers = loader.flush().into_iter().map(|(loser, tag)| {
+        deltas[tag as usize].remove(loser.size());
+        loser
+    });
+    state.release(losers.collect());
+    state.namespaces.load(&totals.bounds, &deltas);
     Ok(())
+}
+
+fn refuse_pair(directory: &Directory, older: &Segment, newer: &Segment) -> io::Error {
+    let why = format!("{} does not follow from it", newer.name);
+    directory.refuse(older.name, &why)
 }
 
 fn lose(directory: &Directory, segment: &Segment, what: &str) -> io::Result<()> {
@@ -143,23 +152,45 @@ fn scan(segment: &Segment) -> io::Result<(Scan, Bytes)> {
     Ok((scan, bytes))
 }
 
-/// Recovers the newest segment, and removes any that it says are retired.
-fn read_newest(directory: &Directory, order: &mut Vec<Arc<Segment>>) -> io::Result<Ledger> {
-    let mut ledger = Ledger::default();
-    let Some((newest, older)) = order.split_last() else { return Ok(ledger) };
+/// Recovers the newest segment. Takes out of `order`, and returns, those that it says are retired.
+fn read_newest(
+    directory: &Directory,
+    order: &mut Vec<Arc<Segment>>,
+) -> io::Result<(Ledger, Vec<Name>)> {
+    let (mut ledger, mut retired) = (Ledger::default(), Vec::new());
+    let Some((newest, older)) = order.split_last() else { return Ok((ledger, retired)) };
     let (found, bytes) = scan(newest)?;
-    if found.damaged {
-        lose(directory, newest, "some commits are unreadable")?;
-    }
-    if newest.trailer().is_some() {
-        lose(directory, newest, "the segment after this one is missing")?;
-    }
-    if found.metas.first().is_none_or(|meta| meta.checkpoint.is_none())
-        && let Some(previous) = older.last()
-    {
+    let has_checkpoint = found.metas.first().is_some_and(|(_, meta)| meta.checkpoint.is_some());
+    if !has_checkpoint && let Some(previous) = older.last() {
         ledger.replay(&scan(previous)?.0.metas);
     }
     ledger.replay(&found.metas);
+    ledger.is_log1 = newest.name.is_log1();
+    // A damaged store of the old format has loaded whatever it found, and may still need it.
+    let is_exact = has_checkpoint && !(ledger.is_log1 && directory.is_flagged());
+    for [segment, next] in order.array_windows().filter(|_| is_exact) {
+        match ledger.judge(segment.name) {
+            Verdict::Sealed => {}
+            Verdict::Retired(seal) => {
+                if ledger.is_log1 {
+                    let (found, _) = scan(segment)?;
+                    let is_as_long = found.damaged || found.last.end as u64 == seal.length;
+                    if !is_as_long || !log1::can_follow(segment, &found, next) {
+                        return Err(refuse_pair(directory, segment, newest));
+                    }
+                }
+                retired.push(segment.name);
+            }
+            Verdict::Unknown => return Err(refuse_pair(directory, segment, newest)),
+        }
+    }
+
+    if found.damaged {
+        lose(directory, newest, "some commits are unreadable")?;
+    }
+    if newest.trailer().is_some() || log1::trailer(newest).is_some() {
+        lose(directory, newest, "the segment after this one is missing")?;
+    }
     let is_present = |n: &u64| older.binary_search_by_key(n, |segment| segment.name.number).is_ok();
     if !ledger.sealed.keys().all(is_present) {
         lose(directory, newest, "an older segment is missing")?;
@@ -172,57 +203,70 @@ fn read_newest(directory: &Directory, order: &mut Vec<Arc<Segment>>) -> io::Resu
     newest.file.sync_all()?;
     newest.extend(&found.summary, found.last.end as u64);
 
-    if !directory.is_flagged() {
-        let newest = newest.name.number;
-        let is_kept = |number| number == newest || ledger.sealed.contains_key(&number);
-        for retired in order.extract_if(.., |segment| !is_kept(segment.name.number)) {
-            fs::remove_file(directory.path.join(retired.name.to_string()))?;
-        }
-    }
-    Ok(ledger)
+    order.retain(|segment| !retired.contains(&segment.name));
+    Ok((ledger, retired))
 }
 
-/// Finds a sealed segment's entries, in its summary or else in its frames, which should end at
-/// `length`. If the store is `suspect`, checks every block too. Returns a sound summary's entries.
+/// Finds a sealed segment's entries, in its summary or else in its frames. If the store is `suspect`,
+/// checks every block too. Returns a sound summary's entries.
 fn read_sealed(
     state: &State,
-    segment: &Segment,
-    length: Option<u64>,
+    ledger: &Ledger,
+    (segment, next): (&Segment, &Segment),
     suspect: bool,
 ) -> io::Result<Option<Vec<Entry>>> {
     let (directory, feed_end) = (&*state.directory, state.feed_end());
-    let trailer = segment.trailer();
-    if trailer.as_ref().is_some_and(|trailer| trailer.feed_end > feed_end) {
-        lose(directory, segment, "commits that came after this segment are missing")?;
-    }
-    let stored = trailer.filter(|trailer| trailer.feed_end <= feed_end).and_then(|trailer| {
+    let (trailer, old_trailer) = (segment.trailer(), log1::trailer(segment));
+    let relies_on =
+        trailer.as_ref().map(|t| t.feed_end).or(old_trailer.as_ref().map(|t| t.feed_end));
+    let is_usable = relies_on <= Some(feed_end);
+    let stored = trailer.filter(|_| is_usable).and_then(|trailer| {
         let count = trailer.entries as usize;
         Some((segment.read_summary(trailer.length, count, 0..count).ok()?, trailer))
     });
+    let mut sound = None;
     if let Some((mut entries, trailer)) = stored {
         if !suspect || !drop_damaged(segment, &trailer, &mut entries) {
-            segment.adopt(&trailer);
-            return Ok(Some(entries));
+            segment.adopt(trailer);
+            sound = Some(entries);
+        } else {
+            lose(directory, segment, "some records are unreadable")?;
+            segment.extend(&Summary { entries, totals: trailer.totals }, trailer.length);
         }
-        lose(directory, segment, "some records are unreadable")?;
-        segment.extend(&Summary { entries, bounds: trailer.bounds }, trailer.length);
     } else {
-        let (found, _) = scan(segment)?;
-        if found.damaged || length != Some(found.last.end as u64) {
+        let (mut found, bytes) = scan(segment)?;
+        if ledger.is_log1 && !suspect {
+            let listed = ledger.sealed.get(&segment.name.number).map(|seal| seal.length);
+            if old_trailer.as_ref().is_some_and(|trailer| Some(trailer.length) != listed)
+                || !log1::can_follow(segment, &found, next)
+            {
+                return Err(refuse_pair(directory, segment, next));
+            }
+        }
+        if let Some(trailer) = old_trailer.filter(|_| is_usable) {
+            log1::reconcile(segment, &trailer, &bytes, &mut found);
+        }
+        if found.damaged {
             lose(directory, segment, "some commits are unreadable")?;
         }
         segment.extend(&found.summary, found.last.end as u64);
     }
+    if !is_usable {
+        lose(directory, segment, "commits that came after this segment are missing")?;
+    }
+    if !ledger.confirms(segment.seal()) {
+        lose(directory, segment, "it is cut short, or is another copy than the log went on from")?;
+    }
     // If this fails, as on a full disk, the entries stay in memory and it is tried again later.
-    if segment.summarize(|| feed_end).is_ok() {
+    if sound.is_none() && segment.summarize(|| feed_end).is_ok() {
         segment.forget_recent();
     }
-    Ok(None)
+    Ok(sound)
 }
 
 /// Turns the entries of unreadable blocks into holes, and says whether there were any.
 fn drop_damaged(segment: &Segment, trailer: &Trailer, entries: &mut [Entry]) -> bool {
-    let present: Vec<Entry> = entries.iter().copied().filter(|entry| !entry.is_hole()).collect();
+    let present: Vec<Entry> = entries.iter().copied().filter(|entry| !entry.is_hole).collect();
     let mut bad = Vec::new();
     for run in segment::runs(&present) {
         let span = segment.span(run, trailer.length, Vec::new());

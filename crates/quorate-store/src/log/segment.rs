@@ -1,6 +1,5 @@
 //! Segments: the files that the log is cut into. Only the newest is appended to.
 
-use std::fmt;
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::num::NonZeroU64;
@@ -14,49 +13,22 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_protocol::record::{Key, Record};
 use quorate_protocol::storage::{Damaged, Position};
-use rustix::fs::{Advice, fadvise};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::io::{Errno, ReadWriteFlags, preadv2, retry_on_intr};
 
 use super::block::{self, Block};
-use super::index::{Location, WEIGHT_UNIT};
+use super::frame::Seal;
+use super::index::Location;
 use super::live::Live;
-use super::summary::{self, Bounds, CHUNK, Entry, Summary, TRAILER, Trailer};
+use super::summary::{self, CHUNK, Entry, Summary, TRAILER_END, Totals, Trailer};
+use crate::name::Name;
 
 /// How many entries background work takes at a time.
 const PAGE: usize = 8 * CHUNK;
 /// About how many bytes of blocks it reads at a time.
 const SPAN: u32 = 256 << 10;
-
-/// A segment's file name. It stands in for a header, which could be damaged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Name {
-    /// Counts segments from 0.
-    pub number: u64,
-    /// The position of its first record.
-    pub first: Position,
-    /// Random.
-    pub salt: u64,
-}
-
-impl Name {
-    pub fn parse(name: &str) -> Option<Self> {
-        let mut fields = name.strip_suffix(".log")?.split('-');
-        let mut field = || u64::from_str_radix(fields.next()?, 16).ok();
-        let parsed = Self { number: field()?, first: field()?, salt: field()? };
-        (parsed.to_string() == name).then_some(parsed)
-    }
-
-    /// Starts the checksum of whatever is at `offset`, so that misplaced bytes fail it.
-    pub fn seed(&self, offset: u64) -> u64 {
-        self.salt.wrapping_add(offset)
-    }
-}
-
-impl fmt::Display for Name {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:010x}-{:012x}-{:016x}.log", self.number, self.first, self.salt)
-    }
-}
+/// More than a trailer takes if each record of the largest commit has a namespace of its own.
+const MAX_TRAILER: u64 = 128 << 20;
 
 pub struct Segment {
     pub name: Name,
@@ -69,7 +41,9 @@ pub struct Segment {
     pub live: Mutex<Live>,
     /// Whether its summary is on disk.
     summarized: AtomicBool,
-    pub bounds: Mutex<Bounds>,
+    pub totals: Mutex<Totals>,
+    /// The sizes of its records that the retention rules drop, current or not.
+    pub dropped: AtomicU64,
     /// Its entries, until they are on disk and too old to be in demand.
     recent: Mutex<Option<Vec<Entry>>>,
 }
@@ -84,7 +58,8 @@ impl Segment {
             count: 0.into(),
             live: Mutex::default(),
             summarized: false.into(),
-            bounds: Mutex::default(),
+            totals: Mutex::default(),
+            dropped: 0.into(),
             recent: Mutex::new(Some(Vec::new())),
         }
     }
@@ -108,8 +83,20 @@ impl Segment {
         self.name.first + self.count() as u64
     }
 
+    /// The sum of its current records' sizes.
+    pub fn live_size(&self) -> u64 {
+        self.live.lock().size
+    }
+
+    /// About how much of its length its current records take. It is zero only if there are none.
     pub fn live_bytes(&self) -> u64 {
-        self.live.lock().weight * u64::from(WEIGHT_UNIT)
+        let (live, totals) = (self.live_size(), self.totals.lock());
+        (live * totals.blocks).div_ceil(totals.sizes.max(1))
+    }
+
+    pub fn seal(&self) -> Seal {
+        let Name { number, salt, .. } = self.name;
+        Seal { number, salt, length: self.length(), checksums: self.totals.lock().checksums }
     }
 
     pub fn is_summarized(&self) -> bool {
@@ -121,12 +108,12 @@ impl Segment {
     }
 
     pub fn location(&self, ordinal: usize, entry: &Entry) -> Location {
-        Location::new(self.place, entry.offset, ordinal, entry.weight)
+        Location::new(self.place, entry.offset, ordinal, entry.size)
     }
 
     /// Takes in frames that end at `length`.
     pub fn extend(&self, added: &Summary, length: u64) {
-        self.bounds.lock().cover(&added.bounds);
+        self.totals.lock().add(&added.totals);
         self.recent.lock().get_or_insert_default().extend_from_slice(&added.entries);
         self.length.store(length, Release);
         self.count.fetch_add(added.entries.len() as u64, Release);
@@ -155,7 +142,7 @@ impl Segment {
         };
         let live = self.live.lock();
         for (ordinal, entry) in range.zip(&mut entries) {
-            entry.weight *= u32::from(!live.is_released(ordinal));
+            entry.is_hole |= live.is_released(ordinal);
         }
         Ok(entries)
     }
@@ -180,14 +167,22 @@ impl Segment {
 
     /// Its trailer, if it has a sound one.
     pub fn trailer(&self) -> Option<Trailer> {
+        let (last, _) = self.tail(TRAILER_END)?;
+        let length = u64::from(u32::from_le_bytes(*last.first_chunk()?));
+        let (bytes, seed) = self.tail(length.min(MAX_TRAILER))?;
+        Trailer::decode(&bytes, seed)
+    }
+
+    /// The last bytes of its file, and the seed of their checksum.
+    pub fn tail(&self, length: u64) -> Option<(Vec<u8>, u64)> {
         let end = self.file.metadata().ok()?.len();
-        let start = end.checked_sub(TRAILER as u64)?;
-        Trailer::decode(&self.read(start..end, Vec::new()).ok()?, self.name.seed(start))
+        let start = end.checked_sub(length)?;
+        Some((self.read(start..end, Vec::new()).ok()?, self.name.seed(start)))
     }
 
     /// Takes the summary on disk as its own.
-    pub fn adopt(&self, trailer: &Trailer) {
-        *self.bounds.lock() = trailer.bounds;
+    pub fn adopt(&self, trailer: Trailer) {
+        *self.totals.lock() = trailer.totals;
         *self.recent.lock() = None;
         self.length.store(trailer.length, Release);
         self.count.store(trailer.entries, Release);
@@ -197,21 +192,24 @@ impl Segment {
     /// Writes its summary after its frames. It must be sealed. A failure spoils nothing.
     pub fn summarize(&self, feed_end: impl FnOnce() -> Position) -> io::Result<()> {
         let (mut bytes, mut at) = (Vec::new(), self.length());
+        // On a full disk this fails before an older summary is cut off.
+        let room = summary::size(self.count()) + TRAILER_END;
+        retry_on_intr(|| fallocate(&self.file, FallocateFlags::KEEP_SIZE, at, room))?;
         self.file.set_len(at)?;
         for page in self.pages() {
-            summary::encode(
-                &mut bytes,
-                self.name.seed(at),
-                &self.entries(page).map_err(io::Error::other)?,
-            );
+            let entries = self.entries(page).map_err(io::Error::other)?;
+            summary::encode(&mut bytes, self.name.seed(at), &entries);
             self.file.write_all_at(&bytes, at)?;
             at += bytes.len() as u64;
             bytes.clear();
         }
-        let (length, entries, bounds) = (self.length(), self.count() as u64, *self.bounds.lock());
-        Trailer { length, entries, feed_end: feed_end(), bounds }
-            .encode(&mut bytes, self.name.seed(at));
-        self.file.write_all_at(&bytes, at)?;
+        // After a failed sync the page cache may show entries that the disk lacks. No later open
+        // will trust them, since they have no trailer.
+        self.file.sync_data()?;
+        let totals = self.totals.lock().clone();
+        let (length, entries) = (self.length(), self.count() as u64);
+        let trailer = Trailer { length, entries, feed_end: feed_end(), totals };
+        self.file.write_all_at(&trailer.encode(self.name.seed(at)), at)?;
         self.file.sync_data()?;
         self.summarized.store(true, Release);
         Ok(())
@@ -220,7 +218,7 @@ impl Segment {
     /// The bytes that are sure to hold the block at `location`.
     fn extent(&self, location: Location) -> Range<u64> {
         let start = u64::from(location.offset());
-        start..self.length().min(start + block::extent(location.weight()) as u64)
+        start..self.length().min(start + block::extent(location.size()))
     }
 
     pub fn record(&self, key: &Key, location: Location) -> Result<Record, Damaged> {
@@ -260,11 +258,11 @@ impl Segment {
         buffer: Vec<u8>,
     ) -> Result<Span<'_>, Damaged> {
         let (start, last) = (entries[0].offset, entries[entries.len() - 1]);
-        let end = length.min(u64::from(last.offset) + block::extent(last.weight) as u64);
+        let end = length.min(u64::from(last.offset) + block::extent(last.size));
         Ok(Span { segment: self, start, bytes: self.read(start.into()..end, buffer)?.into() })
     }
 
-    fn read(&self, range: Range<u64>, mut bytes: Vec<u8>) -> Result<Vec<u8>, Damaged> {
+    pub fn read(&self, range: Range<u64>, mut bytes: Vec<u8>) -> Result<Vec<u8>, Damaged> {
         bytes.resize((range.end - range.start) as usize, 0);
         let read = self.file.read_exact_at(&mut bytes, range.start);
         read.map_err(|error| Damaged(format!("{} at {}: {error}", self.name, range.start)))?;

@@ -9,11 +9,12 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::task::Poll;
 
 use parking_lot::{Mutex, RwLock};
-use quorate_protocol::record::{Fingerprint, Height, Key, Record};
-use quorate_protocol::storage::{Damaged, FeedPage, Position, Storage};
+use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record};
+use quorate_protocol::storage::{Damaged, FeedPage, Position, Space, Storage, Usage};
 
-use super::heights::Heights;
 use super::index::{Index, Location};
+use super::namespaces::{Changes, Namespaces};
+use super::retention::{Change, Rules};
 use super::segment::Segment;
 use super::summary::{Entry, Summary};
 use crate::Stats;
@@ -29,10 +30,12 @@ pub struct State {
     /// The feed's end, as of the last commit that was shown whole.
     pub end: AtomicU64,
     pub segments: RwLock<Segments>,
+    pub rules: Rules,
     pub index: Index,
     pub notes: Mutex<Notes>,
     pub directory: Arc<Directory>,
-    pub heights: Heights,
+    pub namespaces: Namespaces,
+    pub space: Mutex<Space>,
 }
 
 #[derive(Default)]
@@ -87,10 +90,14 @@ pub fn apply(notes: &mut Notes, changes: &[NoteChange]) {
 
 impl State {
     /// Shows a durable frame, which ends at `length` in the newest segment.
-    pub fn show(&self, segment: &Segment, added: &Summary, length: u64) {
+    pub fn show(&self, segment: &Segment, rules: &Change, added: &Summary, length: u64) {
         let _showing = self.showing.lock();
+        self.rules.apply(rules, segment.end());
+        let first = segment.count();
         segment.extend(added, length);
         self.admit(segment, &added.entries);
+        let dropped = self.sweep(segment, (first..).zip(&added.entries));
+        segment.dropped.fetch_add(dropped, Release);
         self.end.store(segment.end(), Release);
     }
 
@@ -103,19 +110,18 @@ impl State {
     /// Makes the segment's next `entries` current.
     fn admit(&self, segment: &Segment, entries: &[Entry]) {
         let mut ordinal = segment.live.lock().extend(entries);
-        let (mut losers, mut new_keys) = (Vec::with_capacity(entries.len()), 0);
+        let (mut losers, mut changes) = (Vec::with_capacity(entries.len()), Changes::default());
         self.index.visit(entries, Entry::key, |entry, digest| {
             let new = segment.location(ordinal, entry);
             ordinal += 1;
-            if entry.is_hole() {
-                return;
-            }
-            match self.index.offer(digest, entry.fingerprint, new) {
-                Some(loser) => losers.push(loser),
-                None => new_keys += 1,
+            changes.of(entry.key.namespace).add(entry.size);
+            if let Some(loser) = self.index.offer(digest, entry.fingerprint, new) {
+                changes.of(entry.key.namespace).remove(loser.size());
+                losers.push(loser);
             }
         });
-        self.index.count(new_keys);
+        self.index.count((entries.len() - losers.len()) as u64);
+        self.namespaces.adjust(&changes);
         self.release(losers);
     }
 
@@ -129,24 +135,65 @@ impl State {
         }
     }
 
-    /// Drops a record, if it is current.
-    pub fn evict(&self, segment: &Segment, ordinal: usize, entry: &Entry) {
-        let location = segment.location(ordinal, entry);
-        if self.index.remove(&entry.key, location) {
-            segment.live.lock().release(location);
+    /// Takes out of the index those of a segment's `entries` that the retention rules drop. Returns
+    /// the sum of their sizes, current or not. The caller must hold the appender.
+    pub fn sweep<'a>(
+        &self,
+        segment: &Segment,
+        entries: impl Iterator<Item = (usize, &'a Entry)>,
+    ) -> u64 {
+        let (mut dropped, mut changes) = (0, Changes::default());
+        let retention = self.rules.retention();
+        for (ordinal, entry) in entries {
+            if !retention.drops(entry, segment.name.first + ordinal as u64) {
+                continue;
+            }
+            dropped += entry.size.bytes();
+            let location = segment.location(ordinal, entry);
+            if !entry.is_hole && self.index.remove(&entry.key, location) {
+                segment.live.lock().release(location);
+                changes.of(entry.key.namespace).remove(entry.size);
+            }
         }
+        self.namespaces.adjust(&changes);
+        dropped
+    }
+
+    /// The key's current record, unless it is dropped and only waits to be swept.
+    fn find(&self, key: &Key) -> Option<(Fingerprint, Location)> {
+        if !self.rules.is_sweeping() {
+            return self.index.get(key);
+        }
+        self.find_in(&self.segments.read(), key)
+    }
+
+    fn find_in(&self, segments: &Segments, key: &Key) -> Option<(Fingerprint, Location)> {
+        // A sweep that ends after this is read has yet to hide what the index may still show.
+        let is_sweeping = self.rules.is_sweeping();
+        self.index.get(key).filter(|&(_, location)| {
+            !is_sweeping || {
+                let segment = segments.at(location);
+                let ordinal = segment.live.lock().ordinal(location);
+                !self.rules.retention().hides(key, segment.name.first + ordinal as u64)
+            }
+        })
     }
 
     fn locate(&self, key: &Key) -> Option<(Arc<Segment>, Location)> {
         let segments = self.segments.read();
-        let (_, location) = self.index.get(key)?;
+        let (_, location) = self.find_in(&segments, key)?;
         Some((segments.at(location).clone(), location))
+    }
+
+    pub fn stats(&self) -> Stats {
+        let disk_bytes = self.segments.read().disk_bytes();
+        Stats { keys: self.index.keys(), disk_bytes, index_bytes: self.index.bytes() }
     }
 }
 
 impl Storage for State {
     fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
-        Ok(self.index.get(key).map(|(fingerprint, _)| fingerprint))
+        Ok(self.find(key).map(|(fingerprint, _)| fingerprint))
     }
 
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
@@ -165,12 +212,13 @@ impl Storage for State {
     }
 
     fn is_surely_below(&self, key: &Key, height: Height) -> bool {
-        if self.heights.is_below(key, height) {
+        if self.namespaces.is_below(key, height) {
             return true;
         }
         let segments = self.segments.read();
-        let bound = |location| segments.at(location).bounds.lock().of(key.namespace);
-        self.index.get(key).is_none_or(|(_, location)| bound(location) < height)
+        let bound = |location| segments.at(location).totals.lock().bound(key.namespace);
+        let is_below = |location| bound(location).is_some_and(|bound| bound.highest() < height);
+        self.index.get(key).is_none_or(|(_, location)| is_below(location))
     }
 
     fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {
@@ -184,8 +232,13 @@ impl Storage for State {
             let start = from.saturating_sub(segment.name.first) as usize;
             (segment.clone(), start..segment.count().min(start.saturating_add(limit)))
         };
-        let current = segment.entries(range.clone())?.into_iter().filter(|entry| !entry.is_hole());
-        let entries = current.map(|entry| (entry.key, entry.fingerprint)).collect();
+        let is_sweeping = self.rules.is_sweeping();
+        let is_hidden = |key, position| is_sweeping && self.rules.retention().hides(key, position);
+        let listed = segment.entries(range.clone())?;
+        let entries = ((segment.name.first + range.start as u64..).zip(&listed))
+            .filter(|(position, entry)| !entry.is_hole && !is_hidden(&entry.key, *position))
+            .map(|(_, entry)| (entry.key, entry.fingerprint))
+            .collect();
         // Read again, so that it covers whatever superseded the entries that were left out.
         let end = self.settled_end();
         Ok(FeedPage { entries, next: segment.name.first + range.end as u64, end })
@@ -195,14 +248,23 @@ impl Storage for State {
         self.end.load(Acquire)
     }
 
+    fn size(&self, key: &Key) -> Option<u64> {
+        self.find(key).map(|(_, location)| location.size().bytes())
+    }
+
+    fn usage(&self, namespace: &Namespace) -> Usage {
+        self.namespaces.usage(namespace)
+    }
+
+    fn usages(&self) -> Vec<(Namespace, Usage)> {
+        self.namespaces.usages()
+    }
+
+    fn space(&self) -> Space {
+        *self.space.lock()
+    }
+
     fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {
         Ok(self.notes.lock().clone().into_iter().collect())
-    }
-}
-
-impl State {
-    pub fn stats(&self) -> Stats {
-        let disk_bytes = self.segments.read().disk_bytes();
-        Stats { keys: self.index.keys(), disk_bytes, index_bytes: self.index.bytes() }
     }
 }

@@ -7,13 +7,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Record};
 use quorate_protocol::storage::Position;
 
+use super::index::Size;
 use super::{append, checksum};
 
 /// How many entries share a checksum.
 pub const CHUNK: usize = 256;
-const ENTRY: usize = 44;
-pub const TRAILER: usize = 24 + BOUNDS * 12 + 4;
-pub const BOUNDS: usize = 16;
+const ENTRY: usize = 56;
+/// An entry's last word holds its size, then this flag, and then its generation.
+const HOLE: u32 = 1 << Size::BITS;
+const GENERATION_SHIFT: u32 = Size::BITS + 1;
+/// An entry records any later generation as this one.
+pub const MAX_GENERATION: u32 = u32::MAX >> GENERATION_SHIFT;
+/// A trailer ends with its length and its checksum.
+pub const TRAILER_END: u64 = 8;
 
 /// One record of a segment, and one position of the feed.
 #[derive(Clone, Copy)]
@@ -22,22 +28,26 @@ pub struct Entry {
     pub fingerprint: Fingerprint,
     /// Of its block. Offsets never fall along a summary.
     pub offset: u32,
-    /// Zero if the record is known to be superseded or lost.
-    pub weight: u32,
+    pub generation: u32,
+    pub size: Size,
+    /// The record is known to be superseded, dropped or lost.
+    pub is_hole: bool,
 }
 
 impl Entry {
+    /// Stands for a lost record.
     pub fn hole(offset: u32) -> Self {
-        let key = Key { namespace: Namespace([0; 8]), id: Id([0; 16]) };
-        Self { key, fingerprint: Fingerprint([0; 12]), offset, weight: 0 }
+        Self { offset, is_hole: true, ..Self::decode(&[0; ENTRY]) }
     }
 
     pub fn key(&self) -> &Key {
         &self.key
     }
 
-    pub fn is_hole(&self) -> bool {
-        self.weight == 0
+    fn encode(&self, out: &mut Vec<u8>) {
+        let hole = u32::from(self.is_hole) * HOLE;
+        let word = self.generation << GENERATION_SHIFT | hole | self.size.bits();
+        append(out, &(self.key, self.fingerprint, self.offset, word));
     }
 
     /// Written out by hand because start-up decodes one for every record.
@@ -45,50 +55,102 @@ impl Entry {
         fn at<const N: usize>(bytes: &[u8; ENTRY], start: usize) -> [u8; N] {
             *bytes[start..].first_chunk().expect("fields lie within an entry")
         }
+        let word = u32::from_le_bytes(at(bytes, 52));
         Self {
             key: Key { namespace: Namespace(at(bytes, 0)), id: Id(at(bytes, 8)) },
             fingerprint: Fingerprint(at(bytes, 24)),
-            offset: u32::from_le_bytes(at(bytes, 36)),
-            weight: u32::from_le_bytes(at(bytes, 40)),
+            offset: u32::from_le_bytes(at(bytes, 48)),
+            generation: word >> GENERATION_SHIFT,
+            size: Size::from_bits(word),
+            is_hole: word & HOLE != 0,
         }
     }
 }
 
-/// The greatest heights in a segment. Namespaces are spread over several, since one that has
-/// rotated its key more often, or has a fast clock, would otherwise spoil the bound for all.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub struct Bounds([Height; BOUNDS]);
+/// The range of one namespace's versions in a segment.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Bound {
+    pub namespace: Namespace,
+    pub oldest_generation: u32,
+    generation: u32,
+    counter: u64,
+}
 
-impl Bounds {
-    pub fn class(namespace: Namespace) -> usize {
-        usize::from(namespace.0[0]) % BOUNDS
+impl Bound {
+    pub fn highest(&self) -> Height {
+        Height { generation: self.generation, counter: self.counter }
+    }
+}
+
+/// What a run of frames adds up to, superseded records included.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Totals {
+    /// The sum of the frames' checksums. It tells apart two copies of a segment that grew apart.
+    pub checksums: u64,
+    /// The blocks' lengths.
+    pub blocks: u64,
+    /// The records' sizes.
+    pub sizes: u64,
+    /// Sorted by namespace.
+    pub bounds: Vec<Bound>,
+}
+
+impl Totals {
+    /// Where the namespace's bound is, or where it belongs.
+    pub fn find(&self, namespace: Namespace) -> Result<usize, usize> {
+        let number = |namespace: Namespace| u64::from_be_bytes(namespace.0);
+        self.bounds.binary_search_by_key(&number(namespace), |bound| number(bound.namespace))
     }
 
-    pub fn of(&self, namespace: Namespace) -> Height {
-        self.0[Self::class(namespace)]
+    pub fn bound(&self, namespace: Namespace) -> Option<Bound> {
+        self.find(namespace).ok().map(|at| self.bounds[at])
     }
 
-    pub fn cover(&mut self, other: &Self) {
-        self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours = theirs.max(*ours));
+    fn cover(&mut self, new: Bound) {
+        match self.find(new.namespace) {
+            Ok(at) => {
+                let old = self.bounds[at];
+                let oldest_generation = old.oldest_generation.min(new.oldest_generation);
+                let higher = if old.highest() < new.highest() { new } else { old };
+                self.bounds[at] = Bound { oldest_generation, ..higher };
+            }
+            Err(at) => self.bounds.insert(at, new),
+        }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.checksums += other.checksums;
+        self.blocks += other.blocks;
+        self.sizes += other.sizes;
+        other.bounds.iter().for_each(|&bound| self.cover(bound));
+    }
+
+    /// Counts a record in the block at `offset`, and returns its entry.
+    pub fn count(&mut self, record: &Record, fingerprint: Fingerprint, offset: u32) -> Entry {
+        let (key, size) = (record.key, Size::of(record.ciphertext.len()));
+        let Height { generation, counter } = record.version.height();
+        let namespace = key.namespace;
+        self.cover(Bound { namespace, oldest_generation: generation, generation, counter });
+        self.sizes += size.bytes();
+        let generation = generation.min(MAX_GENERATION);
+        Entry { key, fingerprint, offset, generation, size, is_hole: false }
     }
 }
 
 #[derive(Default)]
 pub struct Summary {
     pub entries: Vec<Entry>,
-    pub bounds: Bounds,
+    pub totals: Totals,
 }
 
 impl Summary {
-    pub fn push(&mut self, record: &Record, fingerprint: Fingerprint, offset: u32, weight: u32) {
-        self.entries.push(Entry { key: record.key, fingerprint, offset, weight });
-        let bound = &mut self.bounds.0[Bounds::class(record.key.namespace)];
-        *bound = record.version.height().max(*bound);
+    pub fn push(&mut self, record: &Record, fingerprint: Fingerprint, offset: u32) {
+        self.entries.push(self.totals.count(record, fingerprint, offset));
     }
 
     pub fn extend(&mut self, other: &Self) {
         self.entries.extend_from_slice(&other.entries);
-        self.bounds.cover(&other.bounds);
+        self.totals.add(&other.totals);
     }
 }
 
@@ -100,18 +162,21 @@ pub struct Trailer {
     pub entries: u64,
     /// The feed's end at the time. Records superseded before it may be holes.
     pub feed_end: Position,
-    pub bounds: Bounds,
+    pub totals: Totals,
 }
 
 impl Trailer {
-    pub fn encode(&self, out: &mut Vec<u8>, seed: u64) {
-        let start = out.len();
-        append(out, self);
-        seal(out, start, seed);
+    pub fn encode(&self, seed: u64) -> Vec<u8> {
+        let mut out = Vec::new();
+        append(&mut out, self);
+        let length = out.len() as u32 + TRAILER_END as u32;
+        append(&mut out, &length);
+        seal(&mut out, 0, seed);
+        out
     }
 
     pub fn decode(bytes: &[u8], seed: u64) -> Option<Self> {
-        borsh::from_slice(unseal(bytes, seed)?).ok()
+        borsh::from_slice(unseal(bytes, seed)?).ok().map(|(trailer, _length): (_, u32)| trailer)
     }
 }
 
@@ -125,9 +190,7 @@ pub fn encode(out: &mut Vec<u8>, seed: u64, entries: &[Entry]) {
     let first = out.len();
     for chunk in entries.chunks(CHUNK) {
         let start = out.len();
-        for entry in chunk {
-            append(out, &(entry.key, entry.fingerprint, entry.offset, entry.weight));
-        }
+        chunk.iter().for_each(|entry| entry.encode(out));
         seal(out, start, seed.wrapping_add((start - first) as u64));
     }
 }
@@ -147,7 +210,7 @@ fn seal(out: &mut Vec<u8>, start: usize, seed: u64) {
     append(out, &sum);
 }
 
-fn unseal(bytes: &[u8], seed: u64) -> Option<&[u8]> {
+pub fn unseal(bytes: &[u8], seed: u64) -> Option<&[u8]> {
     let (body, sum) = bytes.split_last_chunk()?;
     (checksum(seed, body) == u32::from_le_bytes(*sum)).then_some(body)
 }

@@ -9,7 +9,9 @@ use quorate_protocol::crypto::{Cluster, Digest, HashDomain, SecretKey, Signed, V
 use quorate_protocol::record::{Hashed, Id, Key, Namespace, Proof, Record, Version};
 use quorate_protocol::verifier::Verifier;
 
-const NAMESPACE: Namespace = Namespace([7; 8]);
+pub const NAMESPACE: Namespace = Namespace([7; 8]);
+/// It differs only in its last byte.
+pub const OTHER: Namespace = Namespace([7, 7, 7, 7, 7, 7, 7, 8]);
 
 pub fn key(number: u64) -> Key {
     let digest = Digest::of(HashDomain::Record, &number);
@@ -20,14 +22,22 @@ pub struct Author {
     cluster: Cluster,
     secret: SecretKey,
     verifier: Verifier,
+    namespace: Namespace,
+    pub generation: u32,
     /// Of the last record made.
     pub counter: u64,
 }
 
 impl Default for Author {
     fn default() -> Self {
+        Self::new(NAMESPACE)
+    }
+}
+
+impl Author {
+    pub fn new(namespace: Namespace) -> Self {
         let secret = SecretKey::from_seed([1; 32]);
-        let (namespace, public) = (NAMESPACE, secret.public());
+        let public = secret.public();
         let cluster = Cluster { operator: public, nonce: 1 };
         let admission = Admission { namespace, owner: public, secrets_check: Digest([0; 24]) };
         let grant = Grant { namespace, holder: public, role: Role::Writer, expires: None };
@@ -36,11 +46,9 @@ impl Default for Author {
             admission: Signed::new(&cluster, &secret, admission),
             grant: Signed::new(&cluster, &secret, grant),
         }));
-        Self { cluster, secret, verifier, counter: 0 }
+        Self { cluster, secret, verifier, namespace, generation: 1, counter: 0 }
     }
-}
 
-impl Author {
     /// Signs one batch, given each record's key number and ciphertext length.
     pub fn batch(
         &mut self,
@@ -48,7 +56,12 @@ impl Author {
     ) -> Vec<Arc<Verified<Hashed>>> {
         let item = |(number, length)| {
             self.counter += 1;
-            let version = Version { generation: 1, counter: self.counter, tag: number, step: 0 };
+            let version = Version {
+                generation: self.generation,
+                counter: self.counter,
+                tag: number,
+                step: 0,
+            };
             let ciphertext = Bytes::from(vec![self.counter as u8 | 1; length]);
             Item { id: key(number).id, version, bid: None, ciphertext }
         };
@@ -56,10 +69,10 @@ impl Author {
         if items.is_empty() {
             return Vec::new();
         }
-        let (batch, tree) = Batch::sign(&self.cluster, &self.secret, NAMESPACE, items);
+        let (batch, tree) = Batch::sign(&self.cluster, &self.secret, self.namespace, items);
         let (signer, signature) = (self.secret.public(), batch.signature);
         let record = |(index, item): (usize, Item)| Record {
-            key: Key { namespace: NAMESPACE, id: item.id },
+            key: Key { namespace: self.namespace, id: item.id },
             version: item.version,
             ciphertext: item.ciphertext,
             proof: Proof { signer, signature, path: tree.path(index) },

@@ -58,7 +58,7 @@ fn only_one_opens_a_store() {
 
 #[test]
 fn foreign_files_are_refused() {
-    for (file, cause) in [("format-log-2", "\"log-2\""), ("a.jpg", "nor a store")] {
+    for (file, cause) in [("format-log-3", "\"log-3\""), ("a.jpg", "nor a store")] {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join(file), "+").unwrap();
         let error = quorate_store::open(&dir, options()).err().unwrap().to_string();
@@ -75,7 +75,7 @@ fn the_largest_records_fit() {
         let lengths = [MAX_CIPHERTEXT, 0, MAX_CIPHERTEXT, 4000, 1].into_iter().chain([0; 251]);
         let notes = vec![(Vec::new(), Some(vec![9; MAX_CIPHERTEXT]))];
         let records = author.batch((0..).zip(lengths));
-        model.commit(&mut store, &Commit { records, notes, keep_only: None });
+        model.commit(&mut store, &Commit { records, notes, ..Commit::default() });
         model.check(&store.reader);
     }
     drop(store);
@@ -94,7 +94,7 @@ fn unwanted_slots_are_dropped() {
     model.records.retain(|key, _| slot(&key.id).is_multiple_of(4));
     eventually(|| {
         model.commit(&mut store, &Commit::default());
-        listing(&store.reader) == model.fingerprints()
+        store.reader.usages() == model.usages()
     });
     model.check(&store.reader);
 

@@ -44,8 +44,8 @@ fn check_honest(dir: &Path, model: &Model) -> Option<usize> {
     let mut store = open(dir);
     assert!(store.damaged, "the damage was forgotten before a commit recorded it");
 
-    let mut left =
-        Model { notes: store.reader.notes().unwrap().into_iter().collect(), ..Model::default() };
+    let mut left = Model::default();
+    left.notes.extend(store.reader.notes().unwrap());
     left.records
         .extend(model.records.keys().filter_map(|k| Some((*k, store.reader.record(k).unwrap()?))));
     let lost = model.records.iter().filter(|(k, v)| left.records.get(k) != Some(v)).count();
@@ -141,7 +141,7 @@ fn the_log_notices_a_sealed_segment_cut_anywhere() {
 #[test]
 fn the_log_takes_a_garbled_flag_as_raised() {
     let (image, model) = filled();
-    let dir = flipped(&image, &"format-log-1".into(), 0);
+    let dir = flipped(&image, image.format_file(), 0);
     assert_eq!(check_honest(dir.path(), &model), Some(0));
 }
 

@@ -2,15 +2,16 @@
 
 use std::path::Path;
 
-use quorate_protocol::storage::Commit;
+use quorate_protocol::map::{SlotSet, slot};
+use quorate_protocol::storage::{Commit, Retain};
 
-use crate::author::Author;
-use crate::harness::{Image, Model, eventually, open, puts};
+use crate::author::{Author, NAMESPACE, OTHER, key};
+use crate::harness::{Image, Model, RESERVE, eventually, open, puts};
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/log-1");
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/log-2");
 
 /// Leaves a retired segment, a sealed one with a summary, and a deleted note.
-fn history() -> Vec<Commit> {
+pub fn history() -> Vec<Commit> {
     let mut author = Author::default();
     let mut commits = vec![puts(&mut author, 0..2, 5000)];
     commits[0].notes.extend([b"kept", b"gone"].map(|name| (name.to_vec(), Some(vec![5]))));
@@ -19,16 +20,24 @@ fn history() -> Vec<Commit> {
     commits
 }
 
+/// Drops too little for any segment to be compacted, so the fixture needs the rule.
+fn rules() -> Commit {
+    let mut author = Author::new(OTHER);
+    let keep_only = Some(SlotSet::from_fn(|kept| kept != slot(&key(29).id)));
+    let retain = vec![(NAMESPACE, Retain::From(1)), (OTHER, Retain::Nothing)];
+    Commit { records: author.batch([(0, 10)]), keep_only, retain, ..Commit::default() }
+}
+
 #[test]
-fn version_1_still_opens() {
+fn version_2_still_opens() {
     let image = Image::of(Path::new(FIXTURE));
     let (dir, mut model) = (image.restore(), Model::default());
-    history().iter().for_each(|commit| model.apply(commit));
+    history().iter().chain([&rules()]).for_each(|commit| model.apply(commit));
     let store = open(dir.path());
     assert!(!store.damaged);
     model.check(&store.reader);
     let (name, sealed) = image.data_files().next().unwrap();
-    assert_eq!(&Image::of(dir.path()).0[name], sealed, "the summary had to be rebuilt");
+    assert!(Image::of(dir.path()).0[name] == *sealed, "the summary had to be rebuilt");
 }
 
 #[test]
@@ -36,8 +45,11 @@ fn version_1_still_opens() {
 fn write_fixture() {
     assert!(!Path::new(FIXTURE).exists());
     let (mut store, mut model) = (open(Path::new(FIXTURE)), Model::default());
-    history().iter().for_each(|commit| model.commit(&mut store, commit));
+    history().iter().chain([&rules()]).for_each(|commit| model.commit(&mut store, commit));
     eventually(|| store.reader.stats().disk_bytes < 20_000);
     drop(store);
-    open(Path::new(FIXTURE));
+    drop(open(Path::new(FIXTURE)));
+    for leftover in [RESERVE, "segment.spare"] {
+        _ = std::fs::remove_file(Path::new(FIXTURE).join(leftover));
+    }
 }

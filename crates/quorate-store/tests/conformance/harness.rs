@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::record::{Fingerprint, Height, Key, Record};
-use quorate_protocol::storage::{Commit, Position, Storage};
+use quorate_protocol::map::{SlotSet, slot};
+use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record};
+use quorate_protocol::storage::{self, Commit, Position, Retain, Storage, Usage};
 use quorate_store::{Opened, Options, Reader};
 
 use crate::author::{Author, key};
@@ -25,6 +26,10 @@ pub fn open(dir: &Path) -> Opened {
 pub struct Model {
     pub records: BTreeMap<Key, Record>,
     pub notes: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// The highest ever written.
+    generation: u32,
+    slots: Option<SlotSet>,
+    rules: BTreeMap<Namespace, Retain>,
 }
 
 impl Model {
@@ -36,6 +41,32 @@ impl Model {
                 None => self.notes.remove(&name),
             };
         }
+        let generations = commit.records.iter().map(|held| held.record.version.generation);
+        self.generation = generations.fold(self.generation, u32::max);
+        self.slots = commit.keep_only.clone().or(self.slots.take());
+        for &(namespace, mut rule) in &commit.retain {
+            if let (Retain::From(new), Some(Retain::From(old))) = (rule, self.rules.get(&namespace))
+            {
+                rule = Retain::From(new.max(*old));
+            }
+            self.rules.insert(namespace, rule);
+        }
+        self.records.retain(|key, record| {
+            self.slots.as_ref().is_none_or(|slots| slots.contains(slot(&key.id)))
+                && self.rules.get(&key.namespace).is_none_or(|rule| {
+                    matches!(rule, Retain::From(oldest) if record.version.generation >= *oldest)
+                })
+        });
+    }
+
+    pub fn usages(&self) -> Vec<(Namespace, Usage)> {
+        let mut usages = BTreeMap::<_, Usage>::new();
+        for (key, record) in &self.records {
+            let usage = usages.entry(key.namespace).or_default();
+            usage.keys += 1;
+            usage.bytes += storage::size(record.ciphertext.len());
+        }
+        usages.into_iter().collect()
     }
 
     pub fn commit(&mut self, store: &mut Opened, commit: &Commit) {
@@ -53,10 +84,13 @@ impl Model {
             assert_eq!(reader.record(key).unwrap().as_ref(), Some(record));
             assert_eq!(reader.fingerprint(key), Ok(Some(record.fingerprint())));
             assert!(!reader.is_surely_below(key, record.version.height()));
-            assert!(reader.is_surely_below(key, Height { generation: 2, counter: 0 }));
+            let generation = self.generation.max(1) + 1;
+            assert!(reader.is_surely_below(key, Height { generation, counter: 0 }));
+            assert_eq!(reader.size(key), Some(storage::size(record.ciphertext.len())));
         }
         assert_eq!(reader.record(&key(u64::MAX)), Ok(None));
         assert_eq!(reader.fingerprint(&key(u64::MAX)), Ok(None));
+        assert_eq!(reader.usages(), self.usages());
         assert_eq!(listing(reader), self.fingerprints());
         assert_eq!(BTreeMap::from_iter(reader.notes().unwrap()), self.notes);
         assert_eq!(reader.damage(), None);
@@ -90,10 +124,12 @@ pub fn listing(reader: &Reader) -> BTreeMap<Key, Fingerprint> {
 pub fn puts(author: &mut Author, keys: impl IntoIterator<Item = u64>, length: usize) -> Commit {
     let records = author.batch(keys.into_iter().map(|number| (number, length)));
     let notes = vec![(b"counter".to_vec(), Some(author.counter.to_le_bytes().to_vec()))];
-    Commit { records, notes, keep_only: None }
+    Commit { records, notes, ..Commit::default() }
 }
 
-/// The contents of every file under a directory.
+pub const RESERVE: &str = "reserve";
+
+/// The contents of every file in a directory, apart from the reserve.
 #[derive(Clone)]
 pub struct Image(pub BTreeMap<PathBuf, Vec<u8>>);
 
@@ -102,9 +138,7 @@ impl Image {
         let mut files = BTreeMap::new();
         for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
             let name = PathBuf::from(entry.file_name());
-            if entry.path().is_dir() {
-                files.extend(Self::of(&entry.path()).0.into_iter().map(|(k, v)| (name.join(k), v)));
-            } else {
+            if name != Path::new(RESERVE) {
                 files.insert(name, fs::read(entry.path()).unwrap());
             }
         }
@@ -114,11 +148,13 @@ impl Image {
     pub fn restore(&self) -> tempfile::TempDir {
         let dir = tempfile::tempdir().unwrap();
         for (name, bytes) in &self.0 {
-            let path = dir.path().join(name);
-            fs::create_dir_all(path.parent().unwrap()).unwrap();
-            fs::write(path, bytes).unwrap();
+            fs::write(dir.path().join(name), bytes).unwrap();
         }
         dir
+    }
+
+    pub fn format_file(&self) -> &PathBuf {
+        self.0.keys().find(|name| name.to_string_lossy().starts_with("format-")).unwrap()
     }
 
     /// The files that hold records.

@@ -9,3 +9,4 @@ mod format;
 mod harness;
 mod model;
 mod space;
+mod upgrade;

@@ -51,7 +51,7 @@ fn run(steps: Vec<Step>) {
                 let note =
                     |(name, length): (u8, Option<_>)| (vec![name], length.map(|n| vec![1; n]));
                 let notes = notes.into_iter().map(note).collect();
-                model.commit(&mut store, &Commit { records, notes, keep_only: None });
+                model.commit(&mut store, &Commit { records, notes, ..Commit::default() });
             }
             Step::Reopen => {
                 drop(store);

@@ -8,7 +8,7 @@ use quorate_store::{CommitError, Options};
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
 use crate::author::Author;
-use crate::harness::{Image, Model, as_child, child_dir, eventually, open, options, puts};
+use crate::harness::{Image, Model, RESERVE, as_child, child_dir, eventually, open, options, puts};
 
 /// Runs `test` in a child that has a small file system of its own, which needs user namespaces.
 fn on_a_small_disk(size: &str, test: impl FnOnce(&Path)) {
@@ -16,16 +16,9 @@ fn on_a_small_disk(size: &str, test: impl FnOnce(&Path)) {
         return test(&dir);
     }
     let dir = tempfile::tempdir().unwrap();
-    let in_small_disk = || {
-        let mut command = Command::new("unshare");
-        let script = r#"mount -t tmpfs -o "$1" tmpfs "$2" && shift 2 && exec "$@""#;
-        command.args(["-Urm", "sh", "-c", script, "sh", size]).arg(dir.path());
-        command
-    };
-    if !in_small_disk().arg("true").status().is_ok_and(|status| status.success()) {
-        return eprintln!("skipped: this user can't mount a tmpfs with `unshare -Urm`");
-    }
-    let mut command = in_small_disk();
+    let mut command = Command::new("unshare");
+    let script = r#"mount -t tmpfs -o "$1" tmpfs "$2" && shift 2 && exec "$@""#;
+    command.args(["-Urm", "sh", "-c", script, "sh", size]).arg(dir.path());
     command.arg(std::env::current_exe().unwrap());
     let output = as_child(&mut command, dir.path()).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
@@ -105,8 +98,9 @@ fn the_log_stays_within_half_again_of_its_records() {
     let small = Options { min_segment_bytes: 64 << 10, ..options() };
     let (mut store, mut model) = (quorate_store::open(&dir, small).unwrap(), Model::default());
     let size = || {
-        let files = fs::read_dir(&dir).unwrap();
-        files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum::<u64>()
+        let files =
+            fs::read_dir(&dir).unwrap().flatten().filter(|file| file.file_name() != RESERVE);
+        files.filter_map(|file| Some(file.metadata().ok()?.len())).sum::<u64>()
     };
     let budget = KEYS * (VALUE as u64 + 300);
     for start in (0..KEYS).step_by(64) {
@@ -118,6 +112,7 @@ fn the_log_stays_within_half_again_of_its_records() {
         model.commit(&mut store, &puts(&mut author, keys.iter().map(|n| n as u64), VALUE + 44));
     }
     eventually(|| size() <= budget * 3 / 2);
+    assert!(fs::metadata(dir.path().join(RESERVE)).unwrap().len() <= 256 << 10);
     assert_eq!(store.reader.stats().keys, KEYS);
     model.check(&store.reader);
 }
@@ -128,6 +123,7 @@ fn a_small_log_is_small() {
     let mut store = quorate_store::open(&dir, Options::default()).unwrap();
     Model::default().commit(&mut store, &puts(&mut Author::default(), 0..3, 100));
     assert!(Image::of(dir.path()).0.values().map(Vec::len).sum::<usize>() <= 8 << 10);
+    assert!(fs::metadata(dir.path().join(RESERVE)).unwrap().len() <= 9 << 20);
     assert!(store.reader.stats().index_bytes <= 256 << 10);
 }
 

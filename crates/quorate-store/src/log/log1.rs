@@ -1,0 +1,114 @@
+//! Reads the format `log-1`.
+//!
+//! Its frames and blocks are like today's, and stay as they are until compaction moves their records.
+//! Its summaries hold only half of each fingerprint, so the first open hashes every record again and
+//! writes a new summary over the old. Its segments don't say whose they are, so that open also checks
+//! that they fit together.
+
+use std::borrow::Cow;
+use std::io;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use quorate_protocol::record::{Height, Key};
+use quorate_protocol::storage::Position;
+
+use super::block::Block;
+use super::frame::{self, Checkpoint, Meta, Scan, Seal};
+use super::ledger::Ledger;
+use super::segment::Segment;
+use super::state::NoteChange;
+use super::summary::{self, CHUNK, Entry};
+
+const ENTRY: usize = 44;
+const TRAILER: u64 = 220;
+
+/// The key count, and the number and length of each older segment.
+type OldCheckpoint = (u64, Vec<(u64, u64)>);
+
+/// Reads what a frame holds besides records.
+pub fn meta(body: &mut &[u8]) -> io::Result<Meta<'static>> {
+    let (checkpoint, retired, notes) =
+        <(Option<OldCheckpoint>, Option<u64>, Vec<NoteChange>)>::deserialize(body)?;
+    let seal = |(number, length)| Seal { number, length, ..Seal::default() };
+    let checkpoint = checkpoint.map(|(keys, sealed)| {
+        let sealed = sealed.into_iter().map(seal).collect();
+        Checkpoint { keys, sealed, ..Checkpoint::default() }
+    });
+    Ok(Meta { checkpoint, retired, notes: Cow::Owned(notes), ..Meta::default() })
+}
+
+#[derive(BorshDeserialize)]
+pub struct Trailer {
+    /// Where the frames end and the summary starts.
+    pub length: u64,
+    entries: u64,
+    pub feed_end: Position,
+    _bounds: [Height; 16],
+}
+
+#[derive(BorshDeserialize)]
+struct OldEntry {
+    key: Key,
+    _fingerprint: [u8; 12],
+    offset: u32,
+    /// Zero for a hole.
+    weight: u32,
+}
+
+/// The segment's trailer, if it has a sound one of this format.
+pub fn trailer(segment: &Segment) -> Option<Trailer> {
+    let (bytes, seed) = segment.tail(TRAILER).filter(|_| segment.name.is_log1())?;
+    borsh::from_slice(summary::unseal(&bytes, seed)?).ok()
+}
+
+fn entries(segment: &Segment, trailer: &Trailer, bytes: &[u8]) -> Option<Vec<OldEntry>> {
+    let end = bytes.len().checked_sub(TRAILER as usize)?;
+    let (mut entries, mut at) = (Vec::new(), trailer.length);
+    for chunk in bytes.get(at as usize..end)?.chunks(CHUNK * ENTRY + size_of::<u32>()) {
+        for entry in summary::unseal(chunk, segment.name.seed(at))?.chunks(ENTRY) {
+            entries.push(borsh::from_slice(entry).ok()?);
+        }
+        at += chunk.len() as u64;
+    }
+    (entries.len() as u64 == trailer.entries).then_some(entries)
+}
+
+/// Makes a scan of the segment's `bytes` agree with its old summary, if that is sound. The summary
+/// says which records still count, so damage that touches none of them is no loss.
+pub fn reconcile(segment: &Segment, trailer: &Trailer, bytes: &Bytes, scan: &mut Scan) {
+    let Some(listed) = entries(segment, trailer, bytes) else { return };
+    let summary = &mut scan.summary;
+    (scan.damaged, scan.last.end) = (false, trailer.length as usize);
+    summary.entries.resize(listed.len(), Entry::hole(0));
+    for (entry, OldEntry { key, offset, weight, .. }) in summary.entries.iter_mut().zip(listed) {
+        if entry.is_hole && weight > 0 {
+            // Its frame is bad, but its own block may not be.
+            let block = Block::open(bytes, offset as usize, segment.name.seed(offset.into()));
+            match block.and_then(|mut block| block.seek(&key)) {
+                Some(record) => {
+                    *entry = summary.totals.count(&record, record.fingerprint(), offset);
+                    summary.totals.blocks += entry.size.bytes();
+                }
+                None => scan.damaged = true,
+            }
+        }
+        (entry.offset, entry.is_hole) = (offset, entry.is_hole || weight == 0);
+    }
+}
+
+/// Whether `next` can follow the scanned segment in one log. If it was started right after it, its
+/// checkpoint has the notes that the segment ended with, and no two replicas have the same.
+pub fn can_follow(segment: &Segment, scan: &Scan, next: &Segment) -> bool {
+    if segment.name.first + scan.summary.entries.len() as u64 > next.name.first {
+        return false;
+    }
+    let is_adjacent = next.name.number == segment.name.number + 1;
+    let Some(first) = frame::first(next).filter(|_| is_adjacent) else { return true };
+    let (mut ended, mut began) = (Ledger::default(), Ledger::default());
+    ended.replay(&scan.metas);
+    began.replay(&[(next.name.first, first)]);
+    // A segment that has lost frames since then no longer shows how it ended.
+    let length = began.sealed.get(&segment.name.number).map(|seal| seal.length);
+    scan.damaged || length != Some(scan.last.end as u64) || ended.notes == began.notes
+}

@@ -1,0 +1,226 @@
+//! Disk space that the store holds back, so that it can get out of a full disk.
+//!
+//! The reserve is a file, so other programs can't take its space. It has two parts: enough to compact
+//! any one segment, and some more for essential commits. Ordinary commits are refused until both are
+//! whole again.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use rustix::io::{Errno, retry_on_intr};
+
+use super::budget::Pressure;
+use crate::name::{RESERVE, SPARE};
+
+const PAGE: u64 = 4096;
+
+/// Who wants space, which decides how much of the reserve they may take.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Claim {
+    Ordinary,
+    Essential,
+    Compaction,
+}
+
+pub fn is_no_space(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::NOSPC | Errno::DQUOT))
+}
+
+pub fn allocate(file: &File, start: u64, end: u64) -> io::Result<()> {
+    Ok(retry_on_intr(|| fallocate(file, FallocateFlags::empty(), start, end - start))?)
+}
+
+/// Removes a file, unless it is gone already.
+pub fn remove(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+#[derive(Default)]
+pub struct Room {
+    dir: PathBuf,
+    reserve: Option<File>,
+    /// How much space the reserve has.
+    held: u64,
+    for_compaction: u64,
+    for_essentials: u64,
+    /// What compaction has written since it last freed a segment. It needs that much less.
+    pub moved: u64,
+    /// Set if the store opened with its reserve short. Essential commits may take it down to here,
+    /// or a replica could never record its recovery.
+    opening_floor: Option<u64>,
+    /// What the disk had free when it was last asked.
+    pub free: u64,
+    /// Something has found no space since compaction last made some.
+    pub has_refused: bool,
+    pub has_spare: bool,
+}
+
+impl Room {
+    pub fn new(dir: &Path) -> Self {
+        Self { dir: dir.into(), ..Self::default() }
+    }
+
+    /// Takes what it can of the reserve, once that has been sized.
+    pub fn open(&mut self) {
+        if self.refill().is_err() {
+            self.opening_floor = Some(self.held.saturating_sub(self.margin()));
+        }
+    }
+
+    /// Sizes the reserve for a log whose segments take up to `segment` bytes.
+    pub fn resize(&mut self, segment: u64, for_essentials: u64) {
+        (self.for_compaction, self.for_essentials) = (0, for_essentials);
+        self.cover(segment);
+        if self.held > 2 * self.target() {
+            _ = self.shrink_to(self.target());
+        }
+    }
+
+    /// Raises the reserve for a segment of this length. Moved records share less with their new
+    /// neighbours, and may need a new segment with its checkpoint.
+    pub fn cover(&mut self, segment: u64) {
+        self.for_compaction = self.for_compaction.max(segment + segment / 4);
+        _ = self.refill();
+    }
+
+    fn target(&self) -> u64 {
+        (self.for_compaction + self.for_essentials).next_multiple_of(PAGE)
+    }
+
+    /// A disk with less than this free is as good as full.
+    fn margin(&self) -> u64 {
+        (self.for_essentials / 16).max(2 * PAGE)
+    }
+
+    /// What `claim` must leave in the reserve.
+    fn floor(&self, claim: Claim) -> u64 {
+        let floor = match claim {
+            Claim::Ordinary => self.target(),
+            Claim::Essential => self.for_compaction.min(self.opening_floor.unwrap_or(u64::MAX)),
+            Claim::Compaction => 0,
+        };
+        floor.saturating_sub(self.moved)
+    }
+
+    fn is_short(&self) -> bool {
+        self.held < self.floor(Claim::Ordinary)
+    }
+
+    /// Whether ordinary commits have no room, as of the last [`Room::survey`].
+    pub fn is_full(&self) -> bool {
+        self.is_short() || (self.free < self.margin() && !self.has_spare)
+    }
+
+    /// How much of the reserve essential commits may take now, and when it is whole.
+    pub fn essential_part(&self) -> (u64, u64) {
+        let left = self.held.saturating_sub(self.floor(Claim::Essential));
+        (left.min(self.for_essentials), self.for_essentials)
+    }
+
+    pub fn pressure(&self) -> Pressure {
+        if self.held + self.moved < self.for_compaction + self.for_essentials / 2 {
+            Pressure::Critical
+        } else if self.has_refused || self.is_short() || self.free < self.for_compaction {
+            Pressure::Low
+        } else {
+            Pressure::None
+        }
+    }
+
+    /// Refills the reserve if it can, and learns how much else is free.
+    pub fn survey(&mut self) {
+        _ = self.refill();
+        self.measure();
+    }
+
+    fn measure(&mut self) {
+        self.free = statvfs(&self.dir).map_or(self.free, |disk| disk.f_bavail * disk.f_frsize);
+    }
+
+    /// Makes the reserve whole, or else as large as the disk allows.
+    fn refill(&mut self) -> io::Result<()> {
+        let wanted = self.floor(Claim::Ordinary).next_multiple_of(PAGE);
+        if !self.is_short() {
+            return Ok(());
+        }
+        let mut grown = self.grow_to(wanted);
+        if grown.is_err() && self.drop_spare() {
+            grown = self.grow_to(wanted);
+        }
+        if grown.is_ok() {
+            self.opening_floor = None;
+        } else {
+            self.measure();
+            _ = self.grow_to((self.held + self.free).clamp(PAGE, wanted));
+        }
+        grown
+    }
+
+    fn grow_to(&mut self, length: u64) -> io::Result<()> {
+        let mut options = File::options();
+        let open = || options.write(true).create(true).open(self.dir.join(RESERVE));
+        let file = self.reserve.take().map_or_else(open, Ok)?;
+        let file = self.reserve.insert(file);
+        let allocated = allocate(file, 0, length);
+        // A copy of the file may have holes, and a failure may have allocated a part.
+        let found = file.metadata()?;
+        self.held = found.len().min(if allocated.is_ok() { length } else { found.blocks() * 512 });
+        allocated
+    }
+
+    fn shrink_to(&mut self, length: u64) -> io::Result<()> {
+        self.reserve.as_ref().map_or(Ok(()), |file| file.set_len(length))?;
+        self.held = length;
+        Ok(())
+    }
+
+    fn drop_spare(&mut self) -> bool {
+        let is_dropped = self.has_spare && remove(&self.dir.join(SPARE)).is_ok();
+        self.has_spare &= !is_dropped;
+        is_dropped
+    }
+
+    /// Fails if the reserve is too short for `claim`, and can't be refilled.
+    pub fn admit(&mut self, claim: Claim) -> io::Result<()> {
+        match self.refill() {
+            Err(error) if self.held < self.floor(claim) => {
+                self.has_refused |= is_no_space(&error);
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Runs `work`, which needs about `bytes` and is told whether there is a spare. While it finds
+    /// no space, the spare makes way, and then as much of the reserve as `claim` may take.
+    pub fn spend<T>(
+        &mut self,
+        claim: Claim,
+        bytes: u64,
+        mut work: impl FnMut(bool) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut step = bytes.max(PAGE);
+        loop {
+            let error = match work(self.has_spare) {
+                Err(error) if is_no_space(&error) => error,
+                result => return result,
+            };
+            self.has_refused = true;
+            if self.drop_spare() {
+                continue;
+            }
+            let floor = self.floor(claim);
+            if claim == Claim::Ordinary || self.held <= floor {
+                return Err(error);
+            }
+            self.shrink_to(self.held.saturating_sub(step).max(floor))?;
+            step *= 2;
+        }
+    }
+}
