@@ -3,6 +3,8 @@
 //! They are values and not constants so that the simulator can shrink them until its runs reach
 //! them. No answer may depend on one, and whatever fills one must drain once its cause has gone.
 
+use crate::time::{Micros, SECOND};
+
 /// The product always runs with [`Limits::default`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
@@ -10,6 +12,8 @@ pub struct Limits {
     pub open_proposal_bytes: usize,
     /// The bytes of all namespaces' open proposals.
     pub total_proposal_bytes: usize,
+    /// How long a proposal stays open before a replica offers it to a writer, and then to another.
+    pub abandoned_after: Micros,
     /// The bytes of abandoned proposals that a replica offers to a writer at once.
     pub offer_bytes: usize,
     /// The bytes of one key's open proposals, past which no proposer builds on them.
@@ -44,6 +48,7 @@ impl Default for Limits {
         Self {
             open_proposal_bytes: 64 << 20,
             total_proposal_bytes: 384 << 20,
+            abandoned_after: 2 * SECOND,
             offer_bytes: 1 << 20,
             chain_bytes: 256 << 10,
             superseded_proposal_bytes: 64 << 20,

@@ -144,6 +144,7 @@ impl<C: Cipher> Client<C> {
             updates.strand(cx);
             resumed.push(id);
         }
+        self.close_adoptions();
         self.restart_rounds();
         resumed.sort_unstable();
         for id in resumed {

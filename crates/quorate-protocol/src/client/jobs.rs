@@ -7,7 +7,8 @@ use super::prepare::{Prepared, Rebuff};
 use super::{Cause, Failure, Output, Success, Token};
 use crate::batch::Batch;
 use crate::certificate::Certificate;
-use crate::map::GroupId;
+use crate::map::{GroupId, NodeId};
+use crate::proposal::Reserve;
 use crate::record::Id;
 use crate::table::SerialTable;
 use crate::time::Micros;
@@ -36,11 +37,13 @@ pub(super) enum Job {
         /// A put's batch and its index there, once that is signed.
         signed: Option<(Arc<Batch>, usize)>,
     },
-    /// One step of a key's updates.
+    /// One step of a key's updates, or of an adoption.
     Step {
         id: Id,
         /// How often to double its wait for the last members.
         doublings: u32,
+        /// Present in an adoption: whose offer it is.
+        reserve: Option<Reserve>,
     },
     /// A batch of this group's [puts in doubt](super::in_doubt).
     Resend(GroupId),
@@ -67,6 +70,8 @@ pub(super) struct Jobs {
     pub(super) next_deadline: Micros,
     /// Ended steps, for the updates to act on.
     pub(super) news: Vec<(Id, News)>,
+    /// Ended steps of adoptions, each with the member that made the offer.
+    pub(super) adoption_news: Vec<(NodeId, Id, News)>,
     /// Keys whose updates are advancing in a line.
     pub(super) advancing: Vec<Id>,
     /// Signed puts that have ended with an unknown outcome.
@@ -78,13 +83,14 @@ pub(super) struct Jobs {
 
 impl Jobs {
     pub(super) fn new() -> Self {
-        let (news, advancing, failed_puts, resent, done) = Default::default();
+        let (news, adoption_news, advancing, failed_puts, resent, done) = Default::default();
         Self {
             open: SerialTable::default(),
             last: 0,
             operations: 0,
             next_deadline: Micros::MAX,
             news,
+            adoption_news,
             advancing,
             failed_puts,
             resent,
@@ -123,6 +129,14 @@ impl Jobs {
         match self.open.get(&job) {
             Some(Job::Step { doublings, .. }) => grace << doublings,
             _ => grace,
+        }
+    }
+
+    /// The reserve that the job's accept may use, while it is a step of an adoption.
+    pub(super) fn reserve(&self, job: JobId) -> Option<Reserve> {
+        match self.open.get(&job)? {
+            Job::Step { reserve, .. } => *reserve,
+            _ => None,
         }
     }
 
@@ -182,6 +196,9 @@ impl Jobs {
             }
             Some(Job::Resend(group)) => {
                 return self.resent.push((group, matches!(news, News::Saved(_))));
+            }
+            Some(Job::Step { id, reserve: Some(Reserve { member, .. }), .. }) => {
+                return self.adoption_news.push((member, id, news));
             }
             Some(Job::Step { id, .. }) => return self.news.push((id, news)),
             None => return,

@@ -6,11 +6,13 @@
 //! | `probe` | The first round of a put |
 //! | `in_doubt` | Finishing puts whose outcome was unknown |
 //! | `update`, `prepare`, `proposer` | compare-and-swap and update |
+//! | `adoption` | Finishing proposals that other clients abandoned |
 //! | `carry` | Following a rotation of the data key |
 //! | `outbox`, `write` | Signed batches, accepts and certificates |
 //! | `round`, `task`, `jobs` | Asking a group, and who waits for the answer |
 //! | `links`, `repute`, `ranking` | Whose answers count, and whom to ask first |
 
+mod adoption;
 mod api;
 mod carry;
 mod contended;
@@ -46,6 +48,7 @@ use crate::table::{SerialTable, Table, table};
 use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
 use crate::wire::{Reply, Request, RequestId};
+use adoption::Adoptions;
 use contended::Contended;
 use context::{Ballots, Context};
 use in_doubt::InDoubt;
@@ -84,6 +87,7 @@ pub struct Client<C> {
     unsent_reads: Table<Id, RequestId>,
     contended: Contended,
     updates: Table<Id, Updates>,
+    adoptions: Adoptions,
     /// Keys whose updates may need to be started.
     stirred: Vec<Id>,
     with_votes: Vec<RequestId>,
@@ -122,6 +126,7 @@ impl<C: Cipher> Client<C> {
             unsent_reads: table(seed),
             contended: Contended::new(seed),
             updates: table(seed),
+            adoptions: Adoptions::default(),
             stirred: Vec::new(),
             with_votes: Vec::new(),
         }
@@ -185,6 +190,9 @@ impl<C: Cipher> Client<C> {
     /// Takes in an event.
     pub fn handle(&mut self, now: Now, event: Event) {
         self.cx.now = now;
+        if let Event::Connected(node) | Event::Disconnected(node, _) = event {
+            self.adoptions.lapse(&mut self.cx, node);
+        }
         let links = &mut self.cx.links;
         match event {
             Event::Connected(node) => {
@@ -219,6 +227,9 @@ impl<C: Cipher> Client<C> {
             Event::Reply(node, Reply::Rotation { decree, frozen }) => {
                 self.told_rotation(node, &decree, frozen)
             }
+            Event::Reply(node, Reply::Abandoned(proposals)) => {
+                self.adoptions.offered(&self.cx, node, proposals)
+            }
             Event::Reply(node, reply) => self.hear(node, reply),
         }
     }
@@ -236,6 +247,7 @@ impl<C: Cipher> Client<C> {
             self.run_updates();
             self.cx.outbox.retain(|job| self.cx.jobs.is_open(job));
         }
+        self.run_adoptions();
         self.cx.keep_failed_puts();
         while let Some((group, mut items)) = self.cx.outbox.take(now.steady, &self.cx.tuning) {
             self.cx.refuse_excess_puts(group, &mut items);
@@ -259,6 +271,7 @@ impl<C: Cipher> Client<C> {
     /// When to poll if nothing else happens, on the steady clock.
     pub fn next_wake(&self) -> Option<Micros> {
         let outbox = self.cx.outbox.next_wake(&self.cx.tuning).min(self.cx.in_doubt.next_wake());
+        let outbox = outbox.min(self.adoptions.next_wake());
         let timers = self.next_timeout.min(self.cx.jobs.next_deadline);
         let is_busy = self.cx.jobs.count() > 0 || !self.tasks.is_empty();
         Some(if is_busy { outbox.min(timers) } else { outbox }).filter(|&wake| wake < Micros::MAX)

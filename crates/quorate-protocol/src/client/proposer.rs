@@ -6,7 +6,7 @@ use super::context::Context;
 use super::jobs::{Job, JobId};
 use super::prepare::{Rebuff, Retreat};
 use super::{Cause, Cipher};
-use crate::proposal::Ballot;
+use crate::proposal::{Ballot, Reserve};
 use crate::record::Id;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::wire::{self, Pursuit, Want};
@@ -26,6 +26,8 @@ pub(super) struct Attempt {
 
 pub(super) struct Proposer {
     id: Id,
+    /// Present if it finishes another client's proposal.
+    reserve: Option<Reserve>,
     /// The round under way.
     step: Option<JobId>,
     /// The last ballot, while it may have a turn or a place in line.
@@ -40,7 +42,12 @@ pub(super) struct Proposer {
 
 impl Proposer {
     pub(super) fn new(id: Id) -> Self {
-        Self { id, step: None, ballot: None, rebuffs: 0, overruns: 0, losses: 0 }
+        Self { id, reserve: None, step: None, ballot: None, rebuffs: 0, overruns: 0, losses: 0 }
+    }
+
+    /// Makes its next rounds those of an adoption.
+    pub(super) fn adopt_for(&mut self, reserve: Reserve) {
+        self.reserve = Some(reserve);
     }
 
     pub(super) fn ballot(&self) -> Option<Ballot> {
@@ -51,7 +58,7 @@ impl Proposer {
     pub(super) fn begin_step(&mut self, cx: &mut Context<impl Cipher>) -> JobId {
         // With a fixed wait, a liar's rebuffs would beat a slow honest member every time.
         let doublings = self.overruns.max(self.rebuffs.saturating_sub(QUICK_REBUFFS)).min(8);
-        *self.step.insert(cx.jobs.open(Job::Step { id: self.id, doublings }))
+        *self.step.insert(cx.jobs.open(Job::Step { id: self.id, doublings, reserve: self.reserve }))
     }
 
     /// Stops waiting for the round under way, if it has not ended.

@@ -11,7 +11,7 @@ use crate::batch::{Batch, Item};
 use crate::certificate::{Certificate, Vote, VoteRoot, batch_leaf};
 use crate::crypto::{Digest, Signature};
 use crate::merkle::{Path, Tree};
-use crate::proposal::Ballot;
+use crate::proposal::{Ballot, Reserve};
 use crate::record::Stamp;
 use crate::time::Micros;
 use crate::verifier::SignedStatement;
@@ -45,6 +45,16 @@ pub(super) struct Write {
     impatient: bool,
 }
 
+/// The proposals of the adoptions that are still under way, each with its reserve.
+fn adopted(
+    cx: &Context<impl Cipher>,
+    items: &[Item],
+    jobs: &[Option<JobId>],
+) -> Vec<(u16, Reserve)> {
+    let proposals = (0..).zip(items.iter().zip(jobs)).filter(|(_, (item, _))| item.bid.is_some());
+    proposals.filter_map(|(index, (_, job))| Some((index, cx.jobs.reserve((*job)?)?))).collect()
+}
+
 impl Write {
     pub(super) fn new(
         cx: &mut Context<impl Cipher>,
@@ -57,7 +67,9 @@ impl Write {
             items.into_iter().map(|(job, item)| (Some(job), item)).unzip();
         let namespace = cx.credential.holder().namespace;
         let (stamps, tree) = Batch::hash(namespace, &items);
-        let batch = Arc::new(Batch::seal(&cx.links.map.cluster, &cx.key, items, &tree));
+        let adopted = adopted(cx, &items, &jobs);
+        let batch = Batch::seal(&cx.links.map.cluster, &cx.key, items, &tree);
+        let batch = Arc::new(Batch { adopted, ..batch });
         for (index, &job) in jobs.iter().flatten().enumerate() {
             cx.jobs.sign(job, &batch, index);
         }
@@ -218,6 +230,13 @@ impl Write {
 
     pub(super) fn advance(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Progress {
         for place in round.recruits(cx) {
+            // An offer may have lapsed since the batch was first sent.
+            if !self.batch.adopted.is_empty() {
+                let adopted = adopted(cx, &self.batch.items, &self.jobs);
+                if adopted != self.batch.adopted {
+                    Arc::make_mut(&mut self.batch).adopted = adopted;
+                }
+            }
             round.ask(
                 cx,
                 place,

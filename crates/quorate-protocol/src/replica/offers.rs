@@ -11,11 +11,8 @@ use crate::credential::Role;
 use crate::proposal::{Proposal, first_bytes};
 use crate::record::Namespace;
 use crate::storage::Storage;
-use crate::time::{Micros, SECOND};
+use crate::time::Micros;
 use crate::wire::Reply;
-
-/// How long a proposal stays open before it is offered to a writer, and then to another.
-pub(super) const ABANDONED_AFTER: Micros = 2 * SECOND;
 
 /// The last offer of one namespace's proposals.
 #[derive(Clone, Copy)]
@@ -116,7 +113,7 @@ impl<S: Storage> Replica<S> {
         let (serials, proposals): (Vec<Serial>, Vec<Proposal>) =
             offered.map(|(serial, proposal)| (serial, proposal.clone())).unzip();
         let last = serials.last().copied().unwrap_or(oldest);
-        backlog.offer = Some(Offer { session, last, until: now + ABANDONED_AFTER });
+        backlog.offer = Some(Offer { session, last, until: now + limits.abandoned_after });
         for proposal in &proposals {
             self.sessions.introduce(session, proposal.writer(), &self.verifier);
         }

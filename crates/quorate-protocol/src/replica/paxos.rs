@@ -164,7 +164,7 @@ impl<S: Storage> Replica<S> {
             self.remember_writer(proposal.writer());
             let fact = Fact::Proposal(Box::new(proposal.clone()));
             self.staging.note(self.now.steady, Name::Fact(fact.topic()).set(&fact));
-            self.acceptor.open.insert(proposal, room, now + super::offers::ABANDONED_AFTER);
+            self.acceptor.open.insert(proposal, room, now + self.tuning.limits.abandoned_after);
         }
     }
 
