@@ -8,9 +8,8 @@ use std::path::Path;
 use anyhow::{Context, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_files::Lock;
-use quorate_protocol::crypto::encode;
-use quorate_protocol::incarnation::Condition;
-use quorate_protocol::replica::{Disk, Marker};
+use quorate_protocol::crypto::{PublicKey, encode};
+use quorate_protocol::replica::Marker;
 use sha2::{Digest, Sha256};
 
 /// Starts the file, and names its format's version.
@@ -26,24 +25,28 @@ struct Body {
     /// A hash of the kernel's boot id. A file that outlives a boot could have been rolled back
     /// together with the store, so it proves nothing.
     boot: [u8; 32],
-    damaged: bool,
+    reserved: u8,
     marker: Option<Marker>,
+    /// The start of the server's key. The marker of another key, which the machine had before, says
+    /// nothing about this server's disk. Release 0.1.0 wrote none.
+    owner: Option<[u8; 24]>,
 }
 
 pub(crate) struct MarkerFile {
     file: Lock,
     boot: [u8; 32],
-    disk: Disk,
+    owner: [u8; 24],
+    marker: Option<Marker>,
 }
 
 impl MarkerFile {
-    /// Opens and locks the marker in `dir`, and creates both if need be.
-    pub(crate) fn open(dir: &Path) -> anyhow::Result<Self> {
+    /// Opens and locks the marker of the server `key` in `dir`, and creates both if need be.
+    pub(crate) fn open(dir: &Path, key: &PublicKey) -> anyhow::Result<Self> {
         let boot = fs::read(BOOT_ID).with_context(|| format!("can't read {BOOT_ID}"))?;
-        Self::open_in_boot(dir, Sha256::digest(boot).into())
+        Self::open_in_boot(dir, key, Sha256::digest(boot).into())
     }
 
-    fn open_in_boot(dir: &Path, boot: [u8; 32]) -> anyhow::Result<Self> {
+    fn open_in_boot(dir: &Path, key: &PublicKey, boot: [u8; 32]) -> anyhow::Result<Self> {
         let path = dir.join("marker");
         let mut options = File::options();
         options.read(true).write(true).create(true).mode(0o600);
@@ -54,39 +57,23 @@ impl MarkerFile {
             Err(TryLockError::WouldBlock) => bail!("another replica is using runtime_dir {dir:?}"),
             locked => locked.with_context(|| format!("can't lock the marker {path:?}"))?,
         };
-        let disk = read(&file).map_or_else(Disk::default, |body| Disk {
-            marker: body.marker.filter(|_| body.boot == boot),
-            damaged: body.damaged,
-        });
-        Ok(Self { file, boot, disk })
+        let owner = *key.0.first_chunk().expect("a key has 32 bytes");
+        let applies = |body: &Body| body.boot == boot && body.owner.is_none_or(|of| of == owner);
+        let marker = read(&file).filter(applies).and_then(|body| body.marker);
+        Ok(Self { file, boot, owner, marker })
     }
 
-    /// What it holds.
-    pub(crate) fn disk(&self) -> Disk {
-        self.disk
-    }
-
-    /// Writes a new replica's first marker. Damage stays on record until it has committed.
-    pub(crate) fn start(&mut self, marker: Marker) -> io::Result<()> {
-        self.replace(Disk { marker: Some(marker), ..self.disk })
-    }
-
-    /// Writes a commit's marker.
-    pub(crate) fn write(&mut self, marker: Marker) -> io::Result<()> {
-        self.replace(Disk { marker: Some(marker), damaged: false })
-    }
-
-    /// Makes the next replica start as damaged.
-    pub(crate) fn condemn(&mut self) -> io::Result<()> {
-        let marker = self.disk.marker.map(|marker| Marker { condition: Condition::Lost, ..marker });
-        self.replace(Disk { marker, damaged: true })
+    /// The marker, if one was written for this key since the machine booted.
+    pub(crate) fn marker(&self) -> Option<Marker> {
+        self.marker
     }
 
     /// There is no fsync: the page cache outlives the process, and nothing more is wanted.
-    fn replace(&mut self, disk: Disk) -> io::Result<()> {
-        self.disk = disk;
-        let Disk { marker, damaged } = disk;
-        let mut bytes = encode(&Body { magic: MAGIC, boot: self.boot, damaged, marker });
+    pub(crate) fn write(&mut self, marker: Marker) -> io::Result<()> {
+        self.marker = Some(marker);
+        let Self { boot, marker, owner, .. } = *self;
+        let mut bytes =
+            encode(&Body { magic: MAGIC, boot, reserved: 0, marker, owner: Some(owner) });
         bytes.resize(BODY, 0);
         bytes.extend(Sha256::digest(&bytes));
         let written = self.file.write_all_at(&bytes, 0);
@@ -104,19 +91,21 @@ fn read(file: &File) -> Option<Body> {
 
 #[cfg(test)]
 mod tests {
+    use quorate_protocol::incarnation::Condition;
+
     use super::*;
 
+    const KEY: PublicKey = PublicKey([1; 32]);
     const MARKER: Marker = Marker { incarnation: 7, condition: Condition::Voting, commit: 9 };
 
-    fn found(dir: &Path, boot: u8) -> (Option<Marker>, bool) {
-        let disk = MarkerFile::open_in_boot(dir, [boot; 32]).unwrap().disk();
-        (disk.marker, disk.damaged)
+    fn found(dir: &Path, boot: u8) -> Option<Marker> {
+        MarkerFile::open_in_boot(dir, &KEY, [boot; 32]).unwrap().marker()
     }
 
     fn marked() -> (tempfile::TempDir, MarkerFile) {
         let dir = tempfile::tempdir().unwrap();
-        let mut file = MarkerFile::open_in_boot(dir.path(), [1; 32]).unwrap();
-        assert_eq!(file.disk().marker, None);
+        let mut file = MarkerFile::open_in_boot(dir.path(), &KEY, [1; 32]).unwrap();
+        assert_eq!(file.marker(), None);
         file.write(MARKER).unwrap();
         (dir, file)
     }
@@ -124,22 +113,18 @@ mod tests {
     #[test]
     fn it_outlives_the_process_but_not_the_boot() {
         let (dir, file) = marked();
-        assert!(MarkerFile::open(dir.path()).is_err(), "it is locked");
+        assert!(MarkerFile::open(dir.path(), &KEY).is_err(), "it is locked");
         drop(file);
-        assert_eq!(found(dir.path(), 1), (Some(MARKER), false));
-        assert_eq!(found(dir.path(), 2), (None, false));
+        assert_eq!(found(dir.path(), 1), Some(MARKER));
+        assert_eq!(found(dir.path(), 2), None);
     }
 
     #[test]
-    fn damage_is_remembered_in_any_boot() {
-        let (dir, mut file) = marked();
-        file.condemn().unwrap();
-        let lost = Marker { condition: Condition::Lost, ..MARKER };
-        assert_eq!(file.disk().marker, Some(lost));
-        file.start(lost).unwrap();
+    fn another_keys_marker_is_no_marker() {
+        let (dir, file) = marked();
         drop(file);
-        assert_eq!(found(dir.path(), 1), (Some(lost), true));
-        assert_eq!(found(dir.path(), 2), (None, true));
+        let newcomer = MarkerFile::open_in_boot(dir.path(), &PublicKey([2; 32]), [1; 32]);
+        assert_eq!(newcomer.unwrap().marker(), None);
     }
 
     #[test]
@@ -153,7 +138,7 @@ mod tests {
             altered[at] ^= 1;
             for bad in [&altered[..], &good[..at]] {
                 fs::write(&path, bad).unwrap();
-                assert_eq!(found(dir.path(), 1), (None, false));
+                assert_eq!(found(dir.path(), 1), None);
             }
         }
     }

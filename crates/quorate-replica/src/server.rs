@@ -11,7 +11,7 @@ use anyhow::{Context, bail};
 use quorate_net::{Endpoint, Pacer, http};
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::Map;
-use quorate_protocol::replica::{self, Machine, StartError};
+use quorate_protocol::replica::{self, Disk, Machine, StartError};
 use quorate_protocol::time::Now;
 use tracing::{error, info, warn};
 
@@ -55,14 +55,21 @@ pub fn serve_until<M: Machine>(
             .with_context(|| format!("can't serve metrics on {address}"))
     };
     let _http = config.metrics.map(start_http).transpose()?;
-    let marker = MarkerFile::open(&config.runtime_dir)?;
+    let marker = MarkerFile::open(&config.runtime_dir, &key.public())?;
+    if let Err(error) = File::options().write(true).open(&config.key_file) {
+        warn!(
+            %error,
+            "key_file is not writable, so this server can't erase its key when it is retired; \
+             until you do, it will count toward its group's f"
+        );
+    }
     info!(%address, key = %key.public(), version = env!("CARGO_PKG_VERSION"), "starting");
 
     let mut server = Server { config, key, map, endpoint, marker, health };
-    let mut short_runs = 0;
+    let (mut short_runs, mut met_damage) = (0, false);
     loop {
         let start = Instant::now();
-        let damage = match server.run(stop, &mut wrap)? {
+        let damage = match server.run(stop, met_damage, &mut wrap)? {
             Exit::Damaged(damage) => damage,
             Exit::Stopped => {
                 info!("stopped");
@@ -76,7 +83,7 @@ pub fn serve_until<M: Machine>(
             Exit::DiskFailed => bail!("the disk thread ended"),
             Exit::Poll(error) => return Err(error).context("can't wait for sockets"),
         };
-        server.marker.condemn()?;
+        met_damage = true;
         server.health.count_damage();
         short_runs = if start.elapsed() < SHORT_RUN { short_runs + 1 } else { 0 };
         if short_runs == MAX_SHORT_RUNS {
@@ -92,12 +99,12 @@ impl Server<'_> {
     fn run<M: Machine>(
         &mut self,
         stop: &AtomicBool,
+        met_damage: bool,
         wrap: &mut impl FnMut(Replica) -> M,
     ) -> anyhow::Result<Exit> {
         let Self { config, key, map, endpoint, marker, health } = self;
         let store = config.open_store()?;
-        let mut disk = marker.disk();
-        disk.damaged |= store.damaged;
+        let disk = Disk { marker: marker.marker(), damaged: met_damage || store.damaged };
         info!(marker = disk.marker.is_some(), damaged = disk.damaged, "opened the store");
         let settings = replica::Config {
             key: key.clone(),
@@ -106,7 +113,7 @@ impl Server<'_> {
             tuning: config.tuning.into(),
         };
         let replica = match Replica::start(Now::read(), settings, store.reader.clone(), disk) {
-            Ok((replica, first)) => marker.start(first).map(|()| replica)?,
+            Ok((replica, first)) => marker.write(first).map(|()| replica)?,
             Err(StartError::Damaged(damage)) => return Ok(Exit::Damaged(damage)),
             Err(error) => bail!("can't start on the store in {:?}: {error}", config.data_dir),
         };
