@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use rand::CryptoRng;
 use sha2::{Digest as _, Sha256};
 use zeroize::Zeroizing;
@@ -56,6 +57,14 @@ byte_string!(
     Signature,
     64
 );
+
+impl PublicKey {
+    /// Whether it is a point of the curve that is not of small order. Anybody can sign for one
+    /// that is.
+    pub fn is_strong(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
+    }
+}
 
 /// What a hash is of. It is the first byte hashed.
 #[derive(Clone, Copy, Debug)]

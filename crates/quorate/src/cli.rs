@@ -73,6 +73,8 @@ enum Command {
     Vouch(overrides::Vouch),
     /// Let a waiting replica do without silent servers, by counting them among the f faulty
     Declare(overrides::Declare),
+    /// Let a group that has lost more than f disks vote on what its members have left
+    Salvage(overrides::Salvage),
     /// Create namespaces, and issue and revoke their credentials
     #[command(subcommand)]
     Namespace(namespace::Command),
@@ -113,6 +115,7 @@ fn run(command: Command, global: &Global) -> anyhow::Result<Exit> {
         Command::Cluster(args) => return args.run(global),
         Command::Vouch(args) => return args.run(),
         Command::Declare(args) => return args.run(),
+        Command::Salvage(args) => return args.run(),
         Command::Namespace(command) => return command.run(global),
         Command::Bulk(command) => command.run(global)?,
         Command::Gateway(args) => quorate_gateway::run(global.config()?, args)?,

@@ -43,7 +43,7 @@ fn an_override_waits_for_the_ticket_of_a_replica_that_has_just_started() {
     let key_file = cluster.dir.path().join("operator.key");
     quorate_files::write_key(&key_file, quorate_files::OPERATOR_KEY, &cluster.operator).unwrap();
     cluster.servers[0].stop();
-    for order in ["vouch server-1", "declare server-1 --faulty server-0"] {
+    for order in ["vouch server-1 --only-copy", "declare server-1 --faulty server-0"] {
         let (rebooted, (running, started)) = (&mut cluster.servers[1], channel());
         rebooted.stop();
         std::fs::remove_dir_all(&rebooted.config.runtime_dir).unwrap();

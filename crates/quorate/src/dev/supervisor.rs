@@ -19,8 +19,9 @@ use super::json::{read_json, write_json};
 use super::site::Site;
 use super::{Args, GatewayEntry, Hooks, Launch, Manifest, NodeEntry, NodeInfo, TICK, ports};
 use crate::operator::ServerList;
+use crate::operator::overrides;
 use crate::output::{count, note};
-use crate::status::{describe_overrides, describe_wait};
+use crate::status::describe_wait;
 
 /// How long a retired server gets to learn that it is, and erase its key.
 const RETIREMENT: Duration = Duration::from_secs(2);
@@ -100,7 +101,8 @@ impl<H: Hooks> Cluster<H> {
             if let Some(id) = nodes.first().filter(|_| reported.elapsed() >= REPORT_EVERY) {
                 let name = &self.nodes[id].name;
                 let why = status(id).and_then(|status| status.wait.as_ref()).map(|wait| {
-                    format!("{}; {}", describe_wait(&self.map, wait), describe_overrides(name))
+                    let advice = overrides::advise(&self.map, *id, wait);
+                    format!("{}; {advice}", describe_wait(&self.map, wait))
                 });
                 let why = why.unwrap_or_else(|| "does not answer".into());
                 note(format_args!("waiting for {}: {name} {why}", count(nodes.len(), "replica")));

@@ -13,9 +13,9 @@ use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{Map, MapBody, Phase};
 use quorate_protocol::placement::{self, Holdup, Progress, Reports, Why};
 
-use super::{Ledger, PATIENCE, ServerList};
+use super::{Ledger, PATIENCE, ServerList, ledger, overrides};
 use crate::output::note;
-use crate::status::{describe_overrides, describe_wait, phase_name};
+use crate::status::{describe_wait, phase_name};
 
 /// The kind of a file that holds an unsigned map.
 pub(super) const DRAFT: &str = "map-draft";
@@ -103,10 +103,11 @@ impl Change {
     /// Takes the cluster to `list`, and reports progress on standard error.
     pub fn apply(&mut self, list: &ServerList, pace: Pace) -> anyhow::Result<Outcome> {
         let draft = list.revise(self.map())?;
-        if let Some(draft) = &draft
-            && matches!(self.map().phase, Phase::Switching { .. })
-        {
-            self.check_swap(draft)?;
+        if let Some(draft) = &draft {
+            ledger::refuse_removed_keys(self.ledger.home(), self.map(), draft)?;
+            if matches!(self.map().phase, Phase::Switching { .. }) {
+                self.check_swap(draft)?;
+            }
         }
         self.drive(draft, pace)
     }
@@ -287,7 +288,9 @@ fn advice(map: &Map, progress: &Progress, reports: &Reports) -> Vec<String> {
                  command, and run `quorate cluster apply --skip-copy` and then `quorate declare \
                  {name} --faulty NAME,...`; {swap}"
             ),
-            Some(wait) => format!("{}; {}", describe_wait(map, wait), describe_overrides(name)),
+            Some(wait) => {
+                format!("{}; {}", describe_wait(map, wait), overrides::advise(map, *node, wait))
+            }
             None if gainers.contains(node) => format!("{why}, and gains data; {swap}"),
             None => format!("{why}, and its group is short of 2f+1 servers that have this map"),
         };

@@ -125,7 +125,10 @@ fn preview(home: &Home, list: &ServerList) -> anyhow::Result<()> {
         return Ok(say(describe(None, &first))?);
     };
     Ok(say(match list.revise(&map)? {
-        Some(draft) => describe(Some(&map), &draft),
+        Some(draft) => {
+            ledger::refuse_removed_keys(home, &map, &draft)?;
+            describe(Some(&map), &draft)
+        }
         None if map.phase == Phase::Settled => {
             format!("{}\n\nThe cluster matches the list.", describe(None, &map))
         }

@@ -57,11 +57,15 @@ impl Ledger {
     /// Signs and records the map of the next epoch.
     pub fn sign(&mut self, body: MapBody, key: &SecretKey) -> anyhow::Result<()> {
         ensure!(body.epoch() == self.newest.epoch() + 1, "the map is not the next epoch's");
+        refuse_removed_keys(&self.home, &self.newest, &body)?;
+        // The map goes into two files. If only one is written, this shows where it came from.
+        quorate_files::write_public(&signing_file(&self.home), DRAFT, &body)?;
         self.record(&Map::sign(body, key)?)
     }
 
     /// [`Ledger::sign`], for a draft from another directory's list.
     pub(super) fn sign_draft(&mut self, draft: MapBody, key: &SecretKey) -> anyhow::Result<()> {
+        refuse_removed_keys(&self.home, &self.newest, &draft)?;
         set_aside_stale_list(&self.home, &draft)?;
         self.sign(draft, key)
     }
@@ -125,10 +129,39 @@ pub(super) fn newest(home: &Home) -> anyhow::Result<Option<Map>> {
 fn is_expected(home: &Home, map: &Map) -> bool {
     let holds =
         |path: PathBuf| quorate_files::read_map(&path).is_ok_and(|m| m.digest() == map.digest());
-    let draft = quorate_files::read_public::<MapBody>(&home.draft_file(), DRAFT);
+    let drafts = |path: PathBuf| {
+        quorate_files::read_public::<MapBody>(&path, DRAFT).is_ok_and(|draft| draft == **map)
+    };
     map.epoch() == 1
         || holds(archived(home, map.epoch())) && holds(home.map_file())
-        || draft.is_ok_and(|draft| draft == **map)
+        || drafts(home.draft_file())
+        || drafts(signing_file(home))
+}
+
+/// Fails if `draft` brings in a key that an earlier map on record had. A removed server was to
+/// erase its key, and counts toward its old group's f for as long as it has not.
+pub(super) fn refuse_removed_keys(home: &Home, map: &Map, draft: &MapBody) -> anyhow::Result<()> {
+    let newcomers: Vec<_> =
+        draft.nodes.values().filter(|node| map.node_with_key(&node.key).is_none()).collect();
+    for epoch in (1..map.epoch()).rev().take_while(|_| !newcomers.is_empty()) {
+        let earlier = match quorate_files::read_map(&archived(home, epoch)) {
+            // A restored directory skips the epochs that it missed.
+            Err(error) if error.is_not_found() => continue,
+            read => read?,
+        };
+        for node in &newcomers {
+            if let Some(id) = earlier.node_with_key(&node.key) {
+                bail!(
+                    "{:?} has the key of {:?}, which was removed after epoch {epoch}. A removed key \
+                     is never used again: give the server a new key with `quorate keygen`, and an \
+                     empty data_dir, and format it",
+                    node.name,
+                    earlier.nodes[&id].name,
+                );
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Renames `servers.toml`, unless it lists just the servers that `map` leads to.
@@ -154,7 +187,15 @@ fn set_aside_stale_list(home: &Home, map: &MapBody) -> anyhow::Result<()> {
 fn store(home: &Home, map: &Map) -> anyhow::Result<()> {
     quorate_files::create_dir(&archive(home), 0o777)?;
     quorate_files::write_map(&archived(home, map.epoch()), map)?;
-    Ok(quorate_files::write_map(&home.map_file(), map)?)
+    quorate_files::write_map(&home.map_file(), map)?;
+    if signing_file(home).exists() {
+        quorate_files::remove(&signing_file(home))?;
+    }
+    Ok(())
+}
+
+fn signing_file(home: &Home) -> PathBuf {
+    home.dir.join(".signing")
 }
 
 fn archive(home: &Home) -> PathBuf {

@@ -1,26 +1,34 @@
-//! `vouch` and `declare`, which end one wait of one replica.
+//! `vouch`, `declare` and `salvage`. Each ends one wait of a replica, at a risk that it states.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use quorate_client::admin::{Admin, Problem};
+use quorate_client::admin::{Admin, Answers, Problem};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::incarnation::{Override, Remedy};
-use quorate_protocol::map::{Map, NodeId};
-use quorate_protocol::status::Status;
+use quorate_protocol::map::{GroupId, Map, NodeId};
+use quorate_protocol::status::{Status, Wait};
 
 use super::{Home, PATIENCE};
 use crate::exit::Exit;
 use crate::output::{note, say};
+use crate::status::names;
 
 const KIND: &str = "override";
+const REFUSED: &str = "refused the override: its wait has ended, or this remedy does not fit it";
 
+/// The replicas that an override is for, and how it reaches them.
 #[derive(Debug, clap::Args)]
-pub(crate) struct Vouch {
+struct Recipients {
     /// The waiting replica's name
-    server: String,
+    #[arg(required_unless_present = "group")]
+    server: Option<String>,
+    /// In place of a name: every waiting member of this group
+    #[arg(long, conflicts_with_all = ["server", "ticket"])]
+    group: Option<GroupId>,
     #[command(flatten)]
     home: Home,
     /// With --out: the ticket that `quorate status` shows for the replica
@@ -32,91 +40,200 @@ pub(crate) struct Vouch {
 }
 
 #[derive(Debug, clap::Args)]
+pub(crate) struct Vouch {
+    #[command(flatten)]
+    recipients: Recipients,
+    /// Affirm that no other copy of the server is running, or will ever be started
+    #[arg(long)]
+    only_copy: bool,
+}
+
+#[derive(Debug, clap::Args)]
 pub(crate) struct Declare {
     #[command(flatten)]
-    order: Vouch,
+    recipients: Recipients,
     /// The silent servers to count among the f faulty
     #[arg(long, required = true, value_name = "NAME,...", value_delimiter = ',')]
     faulty: Vec<String>,
 }
 
+#[derive(Debug, clap::Args)]
+pub(crate) struct Salvage {
+    #[command(flatten)]
+    recipients: Recipients,
+    /// Accept that a saved write is gone for good if no honest member has a copy left
+    #[arg(long)]
+    accept_loss: bool,
+}
+
 impl Vouch {
     pub(crate) fn run(self) -> anyhow::Result<Exit> {
-        self.issue(|_, _| Ok(Remedy::Vouch))
-    }
-
-    fn issue(
-        &self,
-        remedy: impl Fn(&Map, NodeId) -> anyhow::Result<Remedy>,
-    ) -> anyhow::Result<Exit> {
-        let map = self.home.newest_map()?;
-        let key = self.home.key_for(&map)?;
-        let node = find(&map, &self.server)?;
-        let remedy = remedy(&map, node)?;
-        let sign = |ticket| Signed::new(&map.cluster, &key, Override { node, ticket, remedy });
-        if let Some((ticket, path)) = self.ticket.zip(self.out.as_ref()) {
-            ensure!(!path.exists(), "{} exists; choose another path", path.display());
-            quorate_files::write_public(path, KIND, &sign(ticket))?;
-            return Ok(Exit::Success);
-        }
-        let mut admin = Admin::as_operator(map.clone(), &key)?;
-        match status_with_ticket(&mut admin, node) {
-            Ok(Status { wait: Some(wait), .. }) => deliver(admin, sign(wait.ticket)),
-            Ok(_) => bail!("{} is not waiting for peers", self.server),
-            Err(problem) => Ok(undelivered(&problem)),
-        }
+        ensure!(
+            self.only_copy,
+            "vouching affirms that the disk has everything that the server ever wrote, and that no \
+             other copy of the server is running or will ever be started. If either is wrong, the \
+             server counts among the f liars, and reads can return old values. To move a server, \
+             replace it instead. To go on, add --only-copy"
+        );
+        self.recipients.issue(|_| Ok(Remedy::Vouch))
     }
 }
 
 impl Declare {
     pub(crate) fn run(self) -> anyhow::Result<Exit> {
-        self.order.issue(|map, waiting| {
+        self.recipients.issue(|map| {
             let ids = self.faulty.iter().map(|name| find(map, name));
-            let mut ids: Vec<NodeId> = ids.collect::<Result<_, _>>()?;
-            ids.sort_unstable();
-            ids.dedup();
-            ensure!(!ids.contains(&waiting), "the waiting replica can't be among the silent ones");
+            let ids: BTreeSet<NodeId> = ids.collect::<Result<_, _>>()?;
+            ensure!(
+                self.recipients.server.as_ref().is_none_or(|name| !self.faulty.contains(name)),
+                "the waiting replica can't be among the silent ones"
+            );
             for (group, members) in map.layouts().flat_map(|layout| &layout.groups) {
                 let (named, f) =
                     (ids.iter().filter(|id| members.contains(id)).count(), map.faults());
                 ensure!(named <= f, "{named} members of group {group} are named, but f is {f}");
             }
-            Ok(Remedy::Declare(ids))
+            Ok(Remedy::Declare(ids.into_iter().collect()))
         })
     }
 }
 
+impl Salvage {
+    pub(crate) fn run(self) -> anyhow::Result<Exit> {
+        ensure!(
+            self.accept_loss,
+            "salvaging lets a group vote on what its members have left, although more than f have \
+             lost their disks. A saved write of which no honest member has a copy is then gone for \
+             good, and its key reads as older or absent. First restart each server that runs on the \
+             wrong data_dir, or whose volume is not mounted. To go on, add --accept-loss"
+        );
+        self.recipients.issue(|_| Ok(Remedy::Salvage))
+    }
+}
+
+impl Recipients {
+    fn issue(&self, remedy: impl Fn(&Map) -> anyhow::Result<Remedy>) -> anyhow::Result<Exit> {
+        let map = self.home.newest_map()?;
+        let key = self.home.key_for(&map)?;
+        let remedy = remedy(&map)?;
+        let nodes = self.nodes(&map, &remedy)?;
+        let sign = |node, ticket| {
+            Signed::new(&map.cluster, &key, Override { node, ticket, remedy: remedy.clone() })
+        };
+        if let (Some(ticket), Some(path), Some(&node)) = (self.ticket, &self.out, nodes.first()) {
+            ensure!(!path.exists(), "{} exists; choose another path", path.display());
+            quorate_files::write_public(path, KIND, &sign(node, ticket))?;
+            return Ok(Exit::Success);
+        }
+
+        let mut admin = Admin::as_operator(map.clone(), &key)?;
+        let (mut waits, mut unreachable) = (Vec::new(), 0);
+        for (node, answer) in statuses_with_tickets(&mut admin, &nodes) {
+            match answer {
+                Ok(status) => waits.extend(status.wait.map(|wait| (node, wait))),
+                Err(problem) => {
+                    note(format_args!("can't reach {}: {problem}", map.nodes[&node].name));
+                    unreachable += 1;
+                }
+            }
+        }
+        if waits.is_empty() && unreachable > 0 {
+            return Ok(Exit::Unavailable);
+        }
+        let who = self.server.as_deref().unwrap_or("the group");
+        ensure!(!waits.is_empty(), "{who} is not waiting for peers");
+        ensure!(
+            remedy != Remedy::Salvage || waits.iter().any(|(_, wait)| wait.needs_salvage),
+            "{who} does not wait because of lost disks; `quorate cluster status` says why it waits"
+        );
+        deliver(admin, waits.iter().map(|(node, wait)| sign(*node, wait.ticket)))
+    }
+
+    fn nodes(&self, map: &Map, remedy: &Remedy) -> anyhow::Result<BTreeSet<NodeId>> {
+        let Some(group) = self.group else {
+            return self.server.iter().map(|name| find(map, name)).collect();
+        };
+        let members = map.layouts().flat_map(|layout| layout.members(group)).copied();
+        let is_declared = |node: &_| matches!(remedy, Remedy::Declare(ids) if ids.contains(node));
+        let nodes: BTreeSet<NodeId> = members.filter(|node| !is_declared(node)).collect();
+        ensure!(!nodes.is_empty(), "the map has no group {group}");
+        Ok(nodes)
+    }
+}
+
 /// A replica that has just started has no ticket until its new incarnation is on disk.
-fn status_with_ticket(admin: &mut Admin, node: NodeId) -> Result<Status, Problem> {
-    let began = Instant::now();
+fn statuses_with_tickets(admin: &mut Admin, nodes: &BTreeSet<NodeId>) -> Answers<Status> {
+    let (began, mut servers) = (Instant::now(), admin.map().nodes.clone());
+    servers.retain(|id, _| nodes.contains(id));
     loop {
-        let status = admin.statuses(PATIENCE).remove(&node).unwrap_or(Err(Problem::Silent))?;
-        if status.wait.is_some() || status.standing.is_voting() || began.elapsed() > PATIENCE {
-            return Ok(status);
+        let answers = admin.statuses_of(servers.clone(), PATIENCE);
+        let is_ready = |status: &Status| status.wait.is_some() || status.standing.is_voting();
+        if answers.values().flatten().all(is_ready) || began.elapsed() > PATIENCE {
+            return answers;
         }
         thread::sleep(Duration::from_millis(20));
     }
 }
 
 pub(super) fn deliver_file(admin: Admin, path: &Path) -> anyhow::Result<Exit> {
-    deliver(admin, quorate_files::read_public(path, KIND)?)
+    deliver(admin, [quorate_files::read_public(path, KIND)?])
 }
 
-fn deliver(mut admin: Admin, order: Signed<Override>) -> anyhow::Result<Exit> {
-    match admin.deliver_override(order, PATIENCE) {
-        Ok(()) => Ok(say("the replica accepted the override").map(|()| Exit::Success)?),
-        Err(Problem::Refused(_)) => {
-            bail!(
-                "the replica refused the override: its wait has ended, or this remedy does not fit it"
-            )
+/// Succeeds if any replica accepts its order. Once some of a group vote, the others may end their
+/// waits by themselves, and then refuse theirs.
+fn deliver(
+    mut admin: Admin,
+    orders: impl IntoIterator<Item = Signed<Override>>,
+) -> anyhow::Result<Exit> {
+    let (mut accepted, mut refused) = (Vec::new(), Vec::new());
+    for order in orders {
+        let node = order.body.node;
+        match admin.deliver_override(order, PATIENCE) {
+            Ok(()) => accepted.push(node),
+            Err(Problem::Refused(_)) => refused.push(node),
+            Err(problem) => {
+                let name = names(admin.map(), [node]).concat();
+                note(format_args!("can't reach {name}: {problem}"));
+            }
         }
-        Err(problem) => Ok(undelivered(&problem)),
     }
+    let list = |nodes: Vec<NodeId>| names(admin.map(), nodes).join(", ");
+    match (accepted.is_empty(), refused.is_empty()) {
+        (true, true) => return Ok(Exit::Unavailable),
+        (true, false) => bail!("{} {REFUSED}", list(refused)),
+        (false, false) => note(format_args!("{} {REFUSED}", list(refused))),
+        (false, true) => {}
+    }
+    say(format_args!("{} accepted the override", list(accepted)))?;
+    Ok(Exit::Success)
 }
 
-fn undelivered(problem: &Problem) -> Exit {
-    note(format_args!("error: can't reach the replica: {problem}"));
-    Exit::Unavailable
+/// The commands that would end the wait of the replica `node`.
+pub(crate) fn advise(map: &Map, node: NodeId, wait: &Wait) -> String {
+    let name = &map.nodes[&node].name;
+    let group = map.layouts().find_map(|layout| layout.group_with(node)).unwrap_or_default();
+    if wait.needs_salvage {
+        let may_be_new = map.epoch() == 1 && wait.lost.len() >= map.quorum();
+        let unformatted = " If the cluster is new and was never formatted, stop each server, empty \
+             its data_dir, and run `quorate format`.";
+        return format!(
+            "more than f members have lost their disks, or were swapped in and have not merged. \
+             Restart any that runs on the wrong data_dir, or whose volume is not mounted.{} Failing \
+             that, `quorate salvage --group {group}` merges what the members have left, which can \
+             lose saved writes",
+            if may_be_new { unformatted } else { "" }
+        );
+    }
+    let mut advice = format!(
+        "if they can't be brought back, `quorate declare {name} --faulty NAME,...` counts silent \
+         servers among the f faulty, and `--group {group}` in place of the name tells every member"
+    );
+    if wait.may_vouch {
+        advice += &format!(
+            "; after a mere reboot, `quorate vouch {name}` affirms that its disk is intact"
+        );
+    }
+    advice
 }
 
 fn find(map: &Map, name: &str) -> anyhow::Result<NodeId> {

@@ -1,7 +1,7 @@
 //! `servers.toml`.
 
 use std::collections::BTreeMap;
-use std::net::Ipv6Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::num::{NonZeroU8, NonZeroU16};
 use std::path::Path;
 
@@ -116,7 +116,12 @@ const PROVIDER: Rule = Rule(
     |text| (1..=64).contains(&text.len()) && !text.contains(char::is_control),
     "a provider is 1 to 64 bytes of printable text",
 );
-const ADDRESS: Rule = Rule(is_address, "an address is HOST:PORT, with an IPv6 host in brackets");
+const ADDRESS: Rule = Rule(
+    is_address,
+    "an address is HOST:PORT, where HOST is a name or the IP address of one machine, with IPv6 in \
+     brackets",
+);
+const KEY_RULE: &str = "a key is the 64 hexadecimal digits that `quorate keygen` printed";
 
 impl Rule {
     fn check(&self, text: &str) -> Result<(), &'static str> {
@@ -131,7 +136,8 @@ impl Rule {
 
 /// Holds a server that came from elsewhere to the rules of the list.
 pub(super) fn check_server(node: &Node) -> Result<(), &'static str> {
-    NAME.check(&node.name).and(PROVIDER.check(&node.provider)).and(ADDRESS.check(&node.address))
+    NAME.check(&node.name).and(PROVIDER.check(&node.provider)).and(ADDRESS.check(&node.address))?;
+    if node.key.is_strong() { Ok(()) } else { Err(KEY_RULE) }
 }
 
 fn is_word(text: &str) -> bool {
@@ -140,12 +146,21 @@ fn is_word(text: &str) -> bool {
 }
 
 fn is_address(text: &str) -> bool {
-    text.rsplit_once(':').is_some_and(|(host, port)| {
-        let bracketed = host.strip_prefix('[').and_then(|host| host.strip_suffix(']'));
-        let is_host = is_word(host) && host.len() <= 253;
-        port.parse::<NonZeroU16>().is_ok()
-            && bracketed.map_or(is_host, |ip| ip.parse::<Ipv6Addr>().is_ok())
-    })
+    let is_port = |port: &str| port.parse::<NonZeroU16>().is_ok();
+    text.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && is_port(port))
+}
+
+fn is_host(host: &str) -> bool {
+    let is_one_machine =
+        |ip: IpAddr| !ip.is_unspecified() && !ip.is_multicast() && ip != Ipv4Addr::BROADCAST;
+    // No top-level domain is a number, and resolvers read forms such as 0x7f.1 as addresses.
+    let last_label = host.trim_end_matches('.').rsplit('.').next().unwrap_or_default();
+    let is_numeric = last_label.bytes().all(|c| c.is_ascii_digit()) || last_label.starts_with("0x");
+    match host.strip_prefix('[').and_then(|host| host.strip_suffix(']')) {
+        Some(ip) => ip.parse().is_ok_and(|ip| is_one_machine(IpAddr::V6(ip).to_canonical())),
+        None if is_numeric => host.parse().is_ok_and(|ip| is_one_machine(IpAddr::V4(ip))),
+        None => is_word(host) && host.len() <= 253,
+    }
 }
 
 fn name<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
@@ -161,8 +176,8 @@ fn address<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
 }
 
 fn key<'de, D: Deserializer<'de>>(input: D) -> Result<PublicKey, D::Error> {
-    let rule = "a key is the 64 hexadecimal digits that `quorate keygen` printed";
-    String::deserialize(input)?.trim().parse().map_err(|_| D::Error::custom(rule))
+    let key = String::deserialize(input)?.trim().parse().ok().filter(PublicKey::is_strong);
+    key.ok_or_else(|| D::Error::custom(KEY_RULE))
 }
 
 fn hexadecimal<S: serde::Serializer>(key: &PublicKey, output: S) -> Result<S::Ok, S::Error> {

@@ -61,12 +61,3 @@ pub(crate) fn describe_wait(map: &Map, wait: &Wait) -> String {
     }
     text
 }
-
-/// The commands that would end the wait of the replica `name`.
-pub(crate) fn describe_overrides(name: &str) -> String {
-    format!(
-        "if they can't be brought back, `quorate declare {name} --faulty NAME,...` counts silent \
-         servers among the f faulty; after a mere reboot, `quorate vouch {name}` affirms that its \
-         disk is intact"
-    )
-}

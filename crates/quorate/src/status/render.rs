@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::describe_overrides;
 use super::report::{Replica, Report};
 use crate::output::{count, table};
 
@@ -43,8 +42,8 @@ pub(super) fn text(report: &Report) -> String {
     }));
     let waiting = (report.nodes.iter())
         .find(|node| node.waits_for.is_some() && node.seconds_left.is_none() && !node.misbehaving);
-    let advice = waiting.map(|Replica { name, .. }| {
-        format!("{name} waits for peers; {}.", describe_overrides(name))
+    let advice = waiting.and_then(|Replica { name, advice, .. }| {
+        Some(format!("{name} waits for peers; {}.", advice.as_ref()?))
     });
     [headline, table(&groups), table(&nodes)]
         .into_iter()

@@ -9,6 +9,7 @@ use quorate_protocol::status::Status;
 use serde::Serialize;
 
 use super::{describe_wait, names};
+use crate::operator::overrides;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -68,6 +69,8 @@ pub(super) struct Replica {
     pub sessions: Option<u64>,
     pub problem: Option<String>,
     pub waits_for: Option<String>,
+    /// The overrides that fit its wait.
+    pub advice: Option<String>,
     pub ticket: Option<String>,
     /// The peers that say it sent them something invalid.
     pub accused_by: Vec<String>,
@@ -164,6 +167,7 @@ impl Replica {
             sessions: status.map(|status| status.sessions),
             problem: answer.as_ref().err().map(Problem::to_string),
             waits_for: wait.map(|wait| describe_wait(map, wait)),
+            advice: wait.map(|wait| overrides::advise(map, id, wait)),
             ticket: wait.map(|wait| wait.ticket.to_string()),
             misbehaving: accusers.len() > map.faults() || invents_map,
             accused_by: names(map, accusers),

@@ -2,11 +2,16 @@
 
 use std::fs;
 
+use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::{MapBody, Node, Phase};
 use quorate_protocol::placement;
 use tempfile::TempDir;
 
 use crate::harness::run;
+
+fn key(n: usize) -> String {
+    SecretKey::from_seed([n as u8; 32]).public().to_string()
+}
 
 /// A directory with an operator's key and a list of servers, none of which is ever dialled.
 fn directory(faults: u8, count: usize, providers: usize) -> (TempDir, String) {
@@ -16,7 +21,8 @@ fn directory(faults: u8, count: usize, providers: usize) -> (TempDir, String) {
         let provider = n % providers;
         format!(
             "[[server]]\nname = \"s{n}\"\nprovider = \"p{provider}\"\n\
-             address = \"s{n}.invalid:7400\"\nkey = \"{n:064x}\"\n"
+             address = \"s{n}.invalid:7400\"\nkey = \"{}\"\n",
+            key(n)
         )
     };
     let list = format!("faults = {faults}\n") + &(0..count).map(server).collect::<String>();
@@ -42,14 +48,20 @@ fn a_mistake_in_the_list_gets_its_line_and_cause() {
     };
     let from_windows = format!("\u{feff}{}", list.trim().replace('\n', "\r\n\r\n"));
     assert_eq!(preview(from_windows).ok(), preview(list.clone()).ok());
+    let small_order = format!("01{}", "0".repeat(62));
     for (old, new, cause) in [
         ("s1.invalid:7400", "s1.invalid", "servers.toml:10: an address is HOST:PORT"),
-        ("01\"", "\"", "servers.toml:11: a key is the 64"),
+        ("s1.invalid", "0.0.0.0", "servers.toml:10: an address is HOST:PORT"),
+        ("s1.invalid", "127.0.0.256", "servers.toml:10: an address is HOST:PORT"),
+        ("s1.invalid", "127.1", "servers.toml:10: an address is HOST:PORT"),
+        ("s1.invalid", "[::]", "servers.toml:10: an address is HOST:PORT"),
+        (&key(1), &key(1)[2..], "servers.toml:11: a key is the 64"),
+        (&key(1), &small_order, "servers.toml:11: a key is the 64"),
         ("name = \"s2\"", "nmae = \"s2\"", "servers.toml:13: unknown field `nmae`"),
         ("\"s2\"", "\"s\\u001b2\"", "servers.toml:13: a name is"),
         ("faults = 1", "faults = 0", "servers.toml:1: invalid value"),
         ("faults = 1", "faults = 2", "whole groups of 7"),
-        ("01\"", "02\"", "\"s1\" and \"s2\" have the same key"),
+        (&key(1), &key(2), "\"s1\" and \"s2\" have the same key"),
         ("\"p1\"", "\"P0\"", "the same way"),
     ] {
         preview(list.replace(old, new)).fails(2, cause);

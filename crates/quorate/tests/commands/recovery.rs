@@ -28,8 +28,8 @@ fn status_follows_failures() {
 fn vouching_ends_a_rebooted_replicas_wait() {
     let dev = Dev::start("--gateways 0");
     dev.run("put k v").ok();
-    dev.run("vouch node-1").fails(2, "not waiting");
-    dev.run("vouch nobody").fails(2, "no server called");
+    dev.run("vouch node-1 --only-copy").fails(2, "not waiting");
+    dev.run("vouch nobody --only-copy").fails(2, "no server called");
     let rebooted = dev.node("node-1");
     kill(dev.node("node-0").pid);
     kill(rebooted.pid);
@@ -40,10 +40,11 @@ fn vouching_ends_a_rebooted_replicas_wait() {
     });
     assert!(dev.run("status").exits(3).contains("`quorate vouch node-1`"));
 
+    dev.run("vouch node-1").fails(2, "no other copy of the server");
     let ticket: u64 = dev.status_of("node-1")["ticket"].as_str().unwrap().parse().unwrap();
-    dev.run(&format!("vouch node-1 --ticket {} --out stale", ticket ^ 1)).ok();
+    dev.run(&format!("vouch node-1 --only-copy --ticket {} --out stale", ticket ^ 1)).ok();
     dev.run("cluster deliver stale").fails(2, "refused");
-    dev.run(&format!("vouch node-1 --ticket {ticket} --out fresh")).ok();
+    dev.run(&format!("vouch node-1 --only-copy --ticket {ticket} --out fresh")).ok();
     dev.run("cluster deliver fresh").ok();
     eventually("it votes", || dev.status_of("node-1")["state"] == "voting");
     assert_eq!(dev.run("get k").ok(), "v");
@@ -61,7 +62,7 @@ fn declaring_ends_a_lost_replicas_wait() {
     let _back = dev.restart(&wiped);
     eventually("it waits", || dev.status_of("node-1")["state"] == "lost");
 
-    dev.run("vouch node-1").fails(2, "refused");
+    dev.run("vouch node-1 --only-copy").fails(2, "refused");
     dev.run("declare node-1 --faulty node-0,node-2").fails(2, "but f is 1");
     dev.run("declare node-1 --faulty node-1").fails(2, "can't be among");
     dev.run("declare node-1 --faulty node-0").ok();
