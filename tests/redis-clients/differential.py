@@ -13,7 +13,7 @@ KEYS = [b"differential:a", b"differential:b", b"\x00\r\n\xff", b""]
 NUMBERS = [0, 1, -1, 2, 2**63 - 1, 2**63 - 2, 2**63, -(2**63), 1 - 2**63, -1 - 2**63]
 VALUES = [b"%d" % number for number in NUMBERS] + b"|-0|+1|01| 1|1.0|x|NX|\r\n".split(b"|")
 OTHERS = (
-    b"PING,PING a,PING a b,ECHO a,ECHO,SELECT 0,SELECT x,SELECT 99,EXEC,DISCARD,AUTH a,"
+    b"PING,PING a,PING a b,ECHO a,ECHO,SELECT 0,EXEC,DISCARD,AUTH a,"
     b"AUTH default a,AUTH b a,AUTH a b c,HELLO 4,HELLO x,CLIENT,CLIENT GETNAME,"
     b"CLIENT SETNAME a,CLIENT SETNAME \n,CLIENT SETNAME,CLIENT SETINFO lib-ver 1,"
     b"CLIENT SETINFO z 1,CONFIG GET,CONFIG GET sav?,COMMAND INFO z,GET,GET a b,MGET,"

@@ -103,6 +103,18 @@ class Tls(Defaults):
                 connect_with_tls(password).get(self.key)
 
 
+class LongPipeline(unittest.TestCase):
+    def test_all_is_sent_before_any_reply_is_read(self) -> None:
+        client, value = self.enterContext(redis.Redis(HOST, PORT)), b"v" * 1000
+        keys = [f"{self.id()}:{index}" for index in range(100)]
+        pipeline = client.pipeline(transaction=False)
+        for key in keys:
+            client.set(key, value)
+        for key in keys * 2000:
+            pipeline.get(key)
+        self.assertEqual(pipeline.execute().count(value), 200_000)
+
+
 class Asyncio(unittest.IsolatedAsyncioTestCase):
     async def test_pool(self) -> None:
         async with redis.asyncio.Redis(host=HOST, port=PORT) as client:
