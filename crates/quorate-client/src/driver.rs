@@ -184,11 +184,10 @@ impl Driver {
     }
 
     fn begin(&mut self, now: Now, submission: Submission) {
-        let Submission { id, operation, timeouts, bytes, completion } = submission;
+        let Submission { id, operation, deadlines, bytes, completion } = submission;
         self.submitted = self.submitted.wrapping_add(1);
         let index = self.in_flight.insert((completion, bytes));
         let token = Token::from(self.submitted) << 32 | index as Token;
-        let deadlines = now.steady + timeouts.start()..=now.steady + timeouts.end();
         self.machine.submit_patiently(now, token, id, operation, deadlines);
     }
 

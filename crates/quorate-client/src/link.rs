@@ -11,7 +11,7 @@ use quorate_protocol::client::{Cause, Counters, Operation, Reputation};
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::Id;
 use quorate_protocol::rotation::Decree;
-use quorate_protocol::time::Micros;
+use quorate_protocol::time::{Micros, Now};
 
 use crate::error::Reason;
 use crate::pending::Completion;
@@ -24,8 +24,9 @@ const MAPS_KEPT: usize = 64;
 pub(crate) struct Submission {
     pub(crate) id: Id,
     pub(crate) operation: Operation,
-    /// From its timeout to the longest that a moving line may make that.
-    pub(crate) timeouts: RangeInclusive<Micros>,
+    /// From its deadline to the latest that a moving line may make that. They count from the call,
+    /// so that a process that is paused with a write queued does not send it long afterwards.
+    pub(crate) deadlines: RangeInclusive<Micros>,
     /// Its share of the budget.
     pub(crate) bytes: usize,
     pub(crate) completion: Completion,
@@ -112,7 +113,8 @@ impl Link {
         timeouts: RangeInclusive<Micros>,
         completion: Completion,
     ) -> Result<(), Reason> {
-        let bytes = bytes + OVERHEAD;
+        let (bytes, now) = (bytes + OVERHEAD, Now::read().steady);
+        let deadlines = now + timeouts.start()..=now + timeouts.end();
         let mut queue = lock(&self.shared.queue);
         if queue.closed {
             return Err(Reason::Stopped);
@@ -121,7 +123,7 @@ impl Link {
             return Err(Reason::Protocol(Cause::Overloaded));
         }
         self.shared.bytes_in_flight.fetch_add(bytes, Ordering::Relaxed);
-        queue.submissions.push(Submission { id, operation, timeouts, bytes, completion });
+        queue.submissions.push(Submission { id, operation, deadlines, bytes, completion });
         let asleep = std::mem::take(&mut queue.asleep);
         drop(queue);
         if asleep {

@@ -124,3 +124,22 @@ fn unknown_puts_are_bounded_and_finished_in_the_background() {
     client.put("one more", "v").wait().unwrap();
     assert!(names.iter().all(|name| client.get(name).wait().unwrap().as_ref() == Some(&value)));
 }
+
+#[test]
+fn a_put_that_waited_out_its_timeout_for_the_clients_thread_is_not_applied() {
+    let cluster = TestCluster::start(1);
+    let (client, (entered, is_held)) = (cluster.client(), std::sync::mpsc::channel());
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    let holder = client.update("other", move |_| {
+        _ = (entered.send(()), released.recv());
+        Change::Keep
+    });
+    is_held.recv().unwrap();
+    let timeout = Duration::from_millis(500);
+    let put = client.with_timeout(timeout).put("key", "late");
+    std::thread::sleep(timeout);
+    drop(release);
+    holder.wait().unwrap();
+    assert!(matches!(put.wait(), Err(Error::NotApplied(_))));
+    assert_eq!(client.get("key").wait(), Ok(None));
+}
