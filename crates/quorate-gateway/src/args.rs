@@ -6,6 +6,8 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::str::FromStr;
 
+use quorate_net::listen_address;
+
 /// Serve the Redis protocol, using the keys in the client configuration.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -22,7 +24,7 @@ pub struct Args {
     #[arg(long, value_name = "PATH", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
     /// Serve /metrics, /livez and /readyz over HTTP at this IP:PORT
-    #[arg(long, value_name = "ADDRESS", value_parser = socket_address)]
+    #[arg(long, value_name = "ADDRESS", value_parser = listen_address)]
     pub metrics: Option<SocketAddr>,
     /// Spread connections over this many threads [default: one for each 256 connections, up to 8]
     #[arg(long, value_name = "N")]
@@ -30,16 +32,6 @@ pub struct Args {
     /// The most threads that talk to the replicas. It uses another only when those at work are busy
     #[arg(long, value_name = "N", default_value = "4")]
     pub client_threads: NonZeroUsize,
-}
-
-fn socket_address(text: &str) -> Result<SocketAddr, String> {
-    let expected = "expected IP:PORT, such as 127.0.0.1:6380";
-    text.parse().map_err(|_| match text.split_once(':') {
-        Some((host, _)) if host.starts_with(char::is_alphabetic) => {
-            format!("a host name can't be listened on: {expected}")
-        }
-        _ => expected.into(),
-    })
 }
 
 /// An address to listen on.
@@ -58,7 +50,9 @@ impl FromStr for Listen {
         match text.strip_prefix("unix:") {
             Some("") => Err("expected a path after unix:".into()),
             Some(path) => Ok(Self::Unix(path.into())),
-            None => socket_address(text).map(Self::Tcp).map_err(|why| why + ", or unix:PATH"),
+            None => {
+                listen_address(text).map(Self::Tcp).map_err(|why| format!("{why}, or unix:PATH"))
+            }
         }
     }
 }

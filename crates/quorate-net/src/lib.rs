@@ -22,4 +22,4 @@ pub use endpoint::{Endpoint, Event, Traffic};
 pub use limits::Limits;
 pub use pacer::Pacer;
 pub use poller::Waker;
-pub use socket::raise_file_limit;
+pub use socket::{listen_address, raise_file_limit};

@@ -44,3 +44,11 @@ pub fn raise_file_limit() -> io::Result<u64> {
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     Ok(maximum.unwrap_or(u64::MAX))
 }
+
+/// Parses an address to listen on. A name is refused, since it can stand for several addresses.
+pub fn listen_address(text: &str) -> Result<SocketAddr, &'static str> {
+    text.parse().map_err(|_| match text.starts_with(char::is_alphabetic) {
+        true => "a host name can't be listened on: expected IP:PORT, with an IP address such as 127.0.0.1",
+        false => "expected IP:PORT",
+    })
+}

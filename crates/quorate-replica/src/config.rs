@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use quorate_net::Pacer;
 use quorate_protocol::replica;
 use quorate_protocol::wire::MAX_FRAME;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// A replica takes in writes until twice this waits, and one commit may have them all.
 const MAX_STAGED_BYTES: usize = quorate_store::MAX_COMMIT_BYTES / 2 - 2 * MAX_FRAME;
@@ -25,8 +25,10 @@ pub struct Config {
     /// The marker. It should be memory-backed, and must never be restored from a copy.
     pub runtime_dir: PathBuf,
     /// Where clients and peers connect.
+    #[serde(deserialize_with = "address")]
     pub listen: SocketAddr,
     /// Where to serve `/metrics`, `/livez` and `/readyz`, if anywhere.
+    #[serde(default, deserialize_with = "optional_address")]
     pub metrics: Option<SocketAddr>,
     /// Choices that affect speed only.
     #[serde(default, skip_serializing_if = "Tuning::is_default")]
@@ -92,6 +94,14 @@ impl Config {
         }
         Ok(())
     }
+}
+
+fn address<'de, D: Deserializer<'de>>(from: D) -> Result<SocketAddr, D::Error> {
+    quorate_net::listen_address(&String::deserialize(from)?).map_err(serde::de::Error::custom)
+}
+
+fn optional_address<'de, D: Deserializer<'de>>(from: D) -> Result<Option<SocketAddr>, D::Error> {
+    address(from).map(Some)
 }
 
 /// The absolute form of `path`, with the links followed in the part of it that exists.

@@ -41,7 +41,9 @@ fn a_bad_configuration_is_explained() {
     let path = dir.path().join("replica.toml");
     for (text, cause) in [
         (format!("{MINIMAL}metrix = '127.0.0.1:1'"), "replica.toml:6: unknown field `metrix`"),
-        (MINIMAL.replace(":7400", ""), "replica.toml:5: invalid socket address"),
+        (MINIMAL.replace(":7400", ""), "replica.toml:5: expected IP:PORT"),
+        (format!("{MINIMAL}metrics = 'localhost:1'"), "replica.toml:6: a host name can't be"),
+        (MINIMAL.replace("127.0.0.1", "localhost"), "replica.toml:5: a host name can't be"),
         (MINIMAL.replace("'run'", "'data/run'"), "runtime_dir must be outside data_dir"),
         (format!("{MINIMAL}[tuning]\npage_records = 0"), "tuning.page_records is 0"),
     ] {
