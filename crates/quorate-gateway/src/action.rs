@@ -9,6 +9,8 @@ use crate::resp::{Reply, integer};
 pub(crate) enum Action {
     Get,
     Exists,
+    /// Reads the value, after making sure that no earlier update can still change it.
+    Settle,
     /// Stores a value, or deletes the key, if the condition holds.
     Write {
         value: Option<Bytes>,
@@ -43,6 +45,14 @@ pub(crate) enum Method {
     Get,
     Put,
     Update,
+    Settle,
+}
+
+impl Method {
+    /// Whether it changes no value, so that it can be run again if its replies don't fit.
+    pub(crate) fn is_repeatable(self) -> bool {
+        matches!(self, Self::Get | Self::Settle)
+    }
 }
 
 /// A key's value as a run of actions goes by.
@@ -58,7 +68,7 @@ impl Action {
 
     /// Whether its reply is the key's value.
     pub(crate) fn returns_value(&self) -> bool {
-        matches!(self, Self::Get | Self::Write { answer: Answer::Previous, .. })
+        matches!(self, Self::Get | Self::Settle | Self::Write { answer: Answer::Previous, .. })
     }
 
     /// The length of the value that it stores.
@@ -70,6 +80,7 @@ impl Action {
     pub(crate) fn method(&self) -> Method {
         match self {
             Self::Get | Self::Exists => Method::Get,
+            Self::Settle => Method::Settle,
             // Neither its effect nor its reply depends on the value before it.
             Self::Write { condition: Condition::Always, answer: Answer::Status, .. } => Method::Put,
             Self::Write { .. } | Self::Add(_) => Method::Update,
@@ -78,8 +89,14 @@ impl Action {
 
     /// Whether an operation that serves the actions before this one can serve it too.
     pub(crate) fn can_ride_on(&self, method: Method) -> bool {
-        // Reads go without the writes behind them, since those may then need no consensus.
-        method != Method::Get || self.is_read()
+        match (self.method(), method) {
+            (Method::Get, _) | (Method::Settle, Method::Settle) => true,
+            // Reads go without the writes behind them, since those may then need no consensus.
+            (Method::Settle, _) | (_, Method::Get | Method::Settle) => false,
+            // A blind delete must outrank unknown writes, and only a put's version does.
+            (Method::Put, Method::Update) => !matches!(self, Self::Write { value: None, .. }),
+            (Method::Put | Method::Update, _) => true,
+        }
     }
 }
 
@@ -90,7 +107,7 @@ impl Cell {
 
     pub(crate) fn apply(&mut self, action: &Action) -> Reply {
         match action {
-            Action::Get => Reply::optional(self.value.clone()),
+            Action::Get | Action::Settle => Reply::optional(self.value.clone()),
             Action::Exists => Reply::Integer(self.value.is_some().into()),
             Action::Write { value, condition, answer } => {
                 let holds = match condition {

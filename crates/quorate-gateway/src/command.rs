@@ -41,9 +41,12 @@ pub(crate) struct Work<'a> {
 }
 
 const DELETE: Action = delete(Answer::Count);
+/// A blind delete. It can't say whether the key was present, so it can't serve as DEL or UNLINK.
+const ERASE: Action =
+    Action::Write { value: None, condition: Condition::Always, answer: Answer::Status };
 
 /// The most used come first, because lookup is linear.
-pub(crate) static COMMANDS: [Command; 27] = {
+pub(crate) static COMMANDS: [Command; 29] = {
     use Handler::{Key, Keys, Local};
     const fn command(name: &'static str, arity: i64, handler: Handler) -> Command {
         Command { name, arity, handler }
@@ -62,6 +65,8 @@ pub(crate) static COMMANDS: [Command; 27] = {
         command("getdel", 2, Key(|_| Ok(delete(Answer::Previous)))),
         command("getset", 3, Key(|rest| Ok(store(&rest[0], Condition::Always, Answer::Previous)))),
         command("setnx", 3, Key(|rest| Ok(store(&rest[0], Condition::Absent, Answer::Count)))),
+        command("settle", 2, Key(|_| Ok(Action::Settle))),
+        command("erase", 2, Key(|_| Ok(ERASE))),
         command("ping", -1, Local(session::ping)),
         command("echo", 2, Local(|_, arguments| Reply::Bulk(arguments[0].clone()))),
         command("hello", -1, Local(Session::hello)),

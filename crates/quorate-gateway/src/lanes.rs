@@ -176,6 +176,7 @@ impl<S: Store> Lanes<S> {
         let batch = Arc::new(Batch::new(steps, turn.oldest_end, turn.account));
         let operation = match method {
             Method::Get => Operation::Get,
+            Method::Settle => Operation::Settle,
             Method::Put => Operation::Put(batch.apply(None).value),
             Method::Update => Operation::Update(batch.clone()),
         };
@@ -189,7 +190,7 @@ impl<S: Store> Lanes<S> {
         let mut waiting = std::mem::take(self.waiting.get_mut(&key).expect("it is running"));
         match found {
             Ok(found) => {
-                if method == Method::Get {
+                if method.is_repeatable() {
                     batch.apply(found.clone());
                 }
                 waiting.insert_many(0, self.answer(&batch, found, turn).iter().cloned());
@@ -257,7 +258,7 @@ impl<S: Store> Lanes<S> {
         }
         for work in overdue {
             let failure =
-                Failure { outcome_unknown: work.method != Method::Get, cause: OVERDUE.into() };
+                Failure { outcome_unknown: !work.method.is_repeatable(), cause: OVERDUE.into() };
             self.finish(work, Err(failure), now, turn);
         }
     }

@@ -54,7 +54,11 @@ impl Store for Router {
     type Call = Call;
 
     fn start(&self, key: &Bytes, operation: Operation, deadline: Instant) -> Call {
-        operation.start(&self.0.client(key).with_timeout(deadline - Instant::now()), key)
+        let client = match operation {
+            Operation::Get => self.0.client(key),
+            _ => self.0.writer(key),
+        };
+        operation.start(&client.with_timeout(deadline - Instant::now()), key)
     }
 }
 
@@ -66,6 +70,13 @@ impl Routes {
             return first;
         }
         &self.clients[usize::from(self.slots[slot(&first.id(key))].load(Relaxed))]
+    }
+
+    /// Only the client whose put ended as unknown orders later writes after it, and the key's slot
+    /// may have moved to another since.
+    fn writer(&self, key: &[u8]) -> &Client {
+        let in_doubt = self.clients.iter().find(|client| client.has_put_in_doubt(key));
+        in_doubt.unwrap_or_else(|| self.client(key))
     }
 
     async fn keep_current(self: Arc<Self>, working: Gauge) {

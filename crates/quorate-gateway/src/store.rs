@@ -1,4 +1,4 @@
-//! The three operations that commands come down to, and how they fail.
+//! The operations that commands come down to, and how they fail.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ pub(crate) type Found = Result<Option<Bytes>, Failure>;
 
 pub(crate) enum Operation {
     Get,
+    Settle,
     /// Stores a value, or deletes the key.
     Put(Option<Bytes>),
     /// Applies the batch atomically.
@@ -45,7 +46,7 @@ impl Failure {
     /// and CLUSTERDOWN.
     pub(crate) fn into_reply(self) -> Reply {
         Reply::Error(if self.outcome_unknown {
-            format!("UNKNOWN {}", self.cause)
+            format!("UNKNOWN {}; to learn the outcome, send SETTLE with the key", self.cause)
         } else {
             format!("NOTAPPLIED {}", self.cause)
         })
@@ -63,6 +64,7 @@ impl Operation {
     pub(crate) fn start(self, client: &Client, key: &[u8]) -> Call {
         match self {
             Self::Get => Call::Get(client.get(key)),
+            Self::Settle => Call::Get(client.settle(key)),
             Self::Put(Some(value)) => Call::Put(client.put(key, value)),
             Self::Put(None) => Call::Put(client.delete(key)),
             Self::Update(batch) => Call::Update(client.update(key, function(batch))),

@@ -111,6 +111,7 @@ impl Store for Memory {
     fn start(&self, key: &Bytes, operation: Operation, deadline: Instant) -> Self::Call {
         match operation {
             Operation::Get => self.run("get", key, deadline, |stored| stored.clone()),
+            Operation::Settle => self.run("settle", key, deadline, |stored| stored.clone()),
             Operation::Put(value) => self.run("put", key, deadline, |stored| {
                 *stored = value;
                 None

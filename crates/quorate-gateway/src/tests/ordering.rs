@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::{Fate, Gateway};
 
-const UNKNOWN: &str = "-UNKNOWN deadline|";
+const UNKNOWN: &str = "-UNKNOWN deadline; to learn the outcome, send SETTLE with the key|";
 const FENCED: &str =
     "-NOTAPPLIED an earlier write to this key in the pipeline may yet take effect|";
 
@@ -21,6 +21,14 @@ async fn a_burst_on_one_key_takes_the_fewest_and_cheapest_operations() {
     let replies = peer.ask("GET k|EXISTS k|SET k 1|INCR k|GET k|DEL k").await;
     assert_eq!(replies, "$4|1000|:1|+OK|:2|$1|2|:1|");
     assert_eq!(gateway.started(), ["get", "put"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn settling_and_erasing_never_ride_on_a_weaker_operation() {
+    let gateway = Gateway::new();
+    let replies = gateway.connect().ask("GET k|SETTLE k|INCR k|SETTLE k|DEL k|ERASE k|GET k").await;
+    assert_eq!(replies, "$-1|$-1|:1|$1|1|:1|+OK|$-1|");
+    assert_eq!(gateway.started(), ["get", "settle", "update", "settle", "update", "put"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -109,7 +117,7 @@ proptest! {
     #[test]
     fn a_pipeline_answers_as_one_command_at_a_time_does(
         commands in vec(
-            ("(GET|INCR|DECR|GETDEL) [abc]|(MGET|EXISTS|DEL)( [abc]){1,3}|PING|\
+            ("(GET|INCR|DECR|GETDEL|SETTLE|ERASE) [abc]|(MGET|EXISTS|DEL)( [abc]){1,3}|PING|\
               SET [abc] [12x]( NX| XX| IFEQ [12])?( GET)?", 0..3u64),
             0..60,
         ),

@@ -74,6 +74,11 @@ impl Gateway {
         Self::run(dev, "gateway.log", command.args(["-c", &line, QUORATE]).current_dir(dev.dir()))
     }
 
+    fn metric(&self, name: &str) -> u64 {
+        let (page, start) = (self.get("/metrics"), format!("quorate_gateway_{name} "));
+        page.lines().find_map(|line| line.strip_prefix(&start)?.parse().ok()).unwrap()
+    }
+
     fn get(&self, path: &str) -> String {
         let (mut peer, mut response) = (Peer::connect(self.http), String::new());
         peer.send(&format!("GET {path} HTTP/1.1\r\nHost: localhost\r\n"));
@@ -178,6 +183,25 @@ fn a_write_that_waited_out_a_frozen_gateway_does_not_replace_a_newer_one() {
         assert_eq!(dev.run(&format!("get {key}")).ok(), "newer");
         assert!(reply.starts_with("-NOTAPPLIED "), "{reply}");
     }
+}
+
+#[test]
+fn settling_and_erasing_write_even_where_a_read_finds_nothing() {
+    let dev = Dev::start("");
+    let gateway = Gateway::start(&dev);
+    let mut peer = Peer::connect(gateway.address);
+    for (command, reply) in [
+        ("SETTLE absent", "$-1"),
+        ("ERASE other", "+OK"),
+        ("SET key value", "+OK"),
+        ("SETTLE key", "value"),
+        ("ERASE key", "+OK"),
+    ] {
+        let signed = gateway.metric("signed_items_total");
+        assert_eq!(peer.ask(command), reply);
+        assert!(gateway.metric("signed_items_total") > signed, "{command} wrote nothing");
+    }
+    assert_eq!(peer.ask("EXISTS absent other key"), ":0");
 }
 
 #[test]
