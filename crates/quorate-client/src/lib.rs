@@ -71,7 +71,7 @@ pub use error::{Error, OpenError, Reason};
 pub use loader::Loader;
 pub use multi_get::MultiGet;
 pub use pending::{Pending, Updated};
-pub use quorate_net::Traffic;
+pub use quorate_net::{Traffic, raise_file_limit};
 pub use quorate_protocol::certificate::Certificate;
 pub use quorate_protocol::client::{Cause, Counters, Obstacle, Reputation};
 pub use quorate_protocol::record::{MAX_NAME, MAX_VALUE};

@@ -3,8 +3,7 @@
 use crate::config::Tuning;
 use crate::link::OVERHEAD;
 
-/// Half of a client's limits, and at least one operation. The rest is for the client's other calls,
-/// and for the rounds of updates, which count too.
+/// Half of a client's limits, and at least one operation. The rest is for its other calls.
 #[derive(Clone, Copy)]
 pub(crate) struct Room {
     operations: usize,

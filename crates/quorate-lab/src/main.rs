@@ -34,6 +34,8 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
+    // Under a low limit the command still runs, and reports any session that it can't open.
+    _ = quorate_client::raise_file_limit();
     // Cargo builds no other package's binary for this one's tests, so they link this as `quorate`.
     if std::env::args_os().next().is_some_and(|program| Path::new(&program).ends_with("quorate")) {
         return Ok(quorate::cli::main());

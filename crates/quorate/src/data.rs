@@ -1,4 +1,4 @@
-//! `get`, `put`, `del` and `cas`.
+//! `get`, `put`, `del`, `cas` and `settle`.
 
 use std::ffi::OsString;
 use std::fs::File;
@@ -53,6 +53,17 @@ pub(crate) enum Command {
         #[command(flatten)]
         expected: Expected,
     },
+    /// After an unknown outcome: end a key's unfinished updates for good, and print its value
+    ///
+    /// Exits with 1 if the key is absent. An unknown put or del may still take effect afterwards,
+    /// unless a later one has replaced it.
+    Settle {
+        /// The key
+        key: OsString,
+        /// Print the value's exact bytes, with no newline after them
+        #[arg(long)]
+        raw: bool,
+    },
 }
 
 #[derive(Debug, clap::Args)]
@@ -94,6 +105,9 @@ impl Command {
         let (target, certificate) = match self {
             Self::Get { key, raw } => {
                 return show(client.get(names::parse(&key)).wait()?, raw, global);
+            }
+            Self::Settle { key, raw } => {
+                return show(client.settle(names::parse(&key)).wait()?, raw, global);
             }
             Self::Put { target, new } => {
                 let value = bytes(new.value, new.file, "--file")?.context("a value is needed")?;

@@ -3,12 +3,13 @@
 use std::fs;
 use std::os::unix::fs::{FileTypeExt, symlink};
 use std::os::unix::net::UnixListener;
+use std::process::Command;
 
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::map::SignedMap;
 use serde_json::json;
 
-use crate::harness::{Dev, eventually, finish, run};
+use crate::harness::{Dev, QUORATE, eventually, finish, run};
 
 #[test]
 fn values_go_in_and_come_out() {
@@ -40,6 +41,28 @@ fn values_go_in_and_come_out() {
     dev.run("cas blob --file - --expect-file -").fails(2, "only one value");
     dev.run("cas blob v").fails(2, "--expect");
     assert_eq!(dev.run("get blob --raw").stdout, b"\xff\0");
+}
+
+#[test]
+fn settle_prints_the_value_and_writes_its_successor() {
+    let dev = Dev::start("--gateways 0");
+    dev.run("settle absent").fails(1, "absent");
+    dev.run("put k 1").ok();
+    assert_eq!(dev.run("settle k").stdout, b"1\n");
+    dev.run("cas k 2 --expect 1 --certificate second").ok();
+    dev.run("cas absent 2 --expect-absent --certificate first").ok();
+    for file in ["first", "second"] {
+        let (certificate, _): (Certificate, SignedMap) =
+            quorate_files::read_public(&dev.path(file), "certificate").unwrap();
+        assert_eq!(certificate.stamp.version.step, 2);
+    }
+}
+
+#[test]
+fn the_command_raises_its_own_limit_on_open_files() {
+    let dev = Dev::start("--gateways 0");
+    let script = "ulimit -S -n 6 && exec \"$0\" --config cluster/client/client.toml put k v";
+    finish(Command::new("sh").args(["-c", script, QUORATE]).current_dir(dev.dir()), b"").ok();
 }
 
 #[test]
