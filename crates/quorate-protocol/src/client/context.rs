@@ -184,15 +184,23 @@ impl<C: Cipher> Context<C> {
             Some((map.nodes[&link.node].name.clone(), obstacle))
         });
         let obstacles: Vec<(String, Obstacle)> = found.collect();
-        let agreed =
+        (obstacles.len() > faults).then(|| Cause::no_quorum(group, faults, obstacles))
+    }
+}
+
+impl Cause {
+    /// The credential's refusal if more than f members give the same one, and otherwise an outage.
+    pub(crate) fn no_quorum(
+        group: GroupId,
+        faults: usize,
+        obstacles: Vec<(String, Obstacle)>,
+    ) -> Self {
+        let is_agreed =
             |obstacle| obstacles.iter().filter(|(_, other)| other == obstacle).count() > faults;
-        for (_, obstacle) in &obstacles {
-            if let Obstacle::Denied(why) = obstacle
-                && agreed(obstacle)
-            {
-                return Some(Cause::Denied(*why));
-            }
-        }
-        (obstacles.len() > faults).then_some(Cause::Unavailable { group, obstacles })
+        let denial = obstacles.iter().find_map(|(_, obstacle)| match obstacle {
+            Obstacle::Denied(why) if is_agreed(obstacle) => Some(*why),
+            _ => None,
+        });
+        denial.map_or(Self::Unavailable { group, obstacles }, Self::Denied)
     }
 }

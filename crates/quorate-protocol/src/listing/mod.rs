@@ -353,6 +353,6 @@ impl Listing {
             let unknown = || Obstacle::Unreachable("it did not finish its list".into());
             (self.map.nodes[node].name.clone(), member.obstacle.clone().unwrap_or_else(unknown))
         });
-        Cause::Unavailable { group: self.group, obstacles: obstacles.collect() }
+        Cause::no_quorum(self.group, self.map.faults(), obstacles.collect())
     }
 }

@@ -100,6 +100,21 @@ fn each_listed_name_reaches_its_key() {
 }
 
 #[test]
+fn a_revoked_credential_is_bad_input_and_not_an_outage() {
+    let cluster = TestCluster::start(1);
+    let (here, access) = (cluster.dir.path(), cluster.owner.issue(Role::Reader, None));
+    fs::remove_file(here.join("app.credential")).unwrap();
+    access.save(&here.join("app.credential")).unwrap();
+    cluster.owner.save(&here.join("owner")).unwrap();
+    succeeds(quorate(&cluster, here, "namespace revoke app.credential --owner owner"));
+    for line in ["list", "export -", "export e"] {
+        let output = quorate(&cluster, here, line);
+        assert_eq!(output.status.code(), Some(2), "{line}");
+        fails(output, "revoked");
+    }
+}
+
+#[test]
 fn a_backup_takes_a_new_file_system_and_checks_tmpdir_first() {
     let cluster = TestCluster::start(1);
     let backup = "quorate backup b --recipient key.pub";
