@@ -15,6 +15,8 @@
 //! # anyhow::Ok(())
 //! ```
 
+mod quorums;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -244,6 +246,18 @@ impl Admin {
         timeout: Duration,
         mut judge: impl FnMut(Reply) -> Step<T>,
     ) -> Answers<T> {
+        self.ask_until(nodes, requests, timeout, |_, reply| judge(reply), |_| false)
+    }
+
+    /// The same, but it ends as soon as the answers are `enough`.
+    fn ask_until<T>(
+        &mut self,
+        nodes: BTreeMap<NodeId, Node>,
+        requests: &[Request],
+        timeout: Duration,
+        mut judge: impl FnMut(NodeId, Reply) -> Step<T>,
+        mut enough: impl FnMut(&Answers<T>) -> bool,
+    ) -> Answers<T> {
         let started = Instant::now();
         let mut answers: Answers<T> = nodes.keys().map(|&id| (id, Err(Problem::Silent))).collect();
         let mut waiting: BTreeSet<NodeId> = nodes.keys().copied().collect();
@@ -252,7 +266,7 @@ impl Admin {
         self.exchange(Duration::ZERO, |_, _| {});
         nodes.into_iter().for_each(|(id, node)| self.begin(id, node, requests));
 
-        while !waiting.is_empty() && started.elapsed() < timeout {
+        while !waiting.is_empty() && started.elapsed() < timeout && !enough(&answers) {
             let (current, mut connected) = (self.last_request, Vec::new());
             self.exchange(RETRY, |id, heard| {
                 if !waiting.contains(&id) {
@@ -269,7 +283,7 @@ impl Admin {
                         }
                         Err(Problem::Refused(why))
                     }
-                    Heard::Reply(reply) => match judge(reply) {
+                    Heard::Reply(reply) => match judge(id, reply) {
                         Step::Finish(answer) => Ok(answer),
                         Step::Ask(next) => {
                             follow_ups.insert(id, (Instant::now(), next));

@@ -139,7 +139,19 @@ impl Owner {
             let since_epoch = time.duration_since(UNIX_EPOCH).unwrap_or_default();
             since_epoch.as_micros().try_into().unwrap_or(Micros::MAX)
         });
-        let grant = Grant { namespace: self.namespace(), holder: key.public(), role, expires };
+        self.access(Grant { namespace: self.namespace(), holder: key.public(), role, expires }, key)
+    }
+
+    /// Its own access to the namespace's [register](Namespace::register).
+    pub(crate) fn register_access(&self) -> Access {
+        let (namespace, holder) = (self.namespace().register(), self.key.public());
+        self.access(
+            Grant { namespace, holder, role: Role::Writer, expires: None },
+            self.key.clone(),
+        )
+    }
+
+    fn access(&self, grant: Grant, key: SecretKey) -> Access {
         let grant = Signed::new(&self.cluster, &self.key, grant);
         let credential = Credential { admission: self.admission.clone(), grant };
         Access { cluster: self.cluster, credential, key, secrets: self.secrets.clone() }

@@ -64,6 +64,11 @@ impl ScanPosition {
         1.0 - self.remaining.count() as f64 / SLOTS as f64
     }
 
+    /// Whether all of `slot` lies behind it.
+    pub(crate) fn is_past(&self, slot: usize) -> bool {
+        !self.remaining.contains(slot)
+    }
+
     /// What is left of the slots that `is_picked` picks. An unfinished slot begins again.
     pub(crate) fn part(&self, is_picked: impl Fn(usize) -> bool) -> Self {
         let remaining = SlotSet::from_fn(|slot| self.remaining.contains(slot) && is_picked(slot));

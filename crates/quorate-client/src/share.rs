@@ -6,11 +6,26 @@ use dryoc::classic::crypto_sign_ed25519::{
     crypto_sign_ed25519_pk_to_curve25519, crypto_sign_ed25519_sk_to_curve25519,
 };
 use dryoc::constants::CRYPTO_BOX_SEALBYTES;
-use quorate_protocol::crypto::{PublicKey, SecretKey};
+use hmac::{Hmac, KeyInit, Mac};
+use quorate_protocol::crypto::{Cluster, PublicKey, SecretKey, encode};
+use quorate_protocol::record::Namespace;
+use sha2::Sha256;
 use zeroize::Zeroizing;
 
 /// The data keys of the previous generation and the current one.
 pub(crate) type DataKeys = Zeroizing<[[u8; 32]; 2]>;
+
+/// The data key of a generation after the first.
+pub(crate) fn later_data_key(
+    owner: &SecretKey,
+    cluster: &Cluster,
+    namespace: Namespace,
+    generation: u32,
+) -> [u8; 32] {
+    let mac = Hmac::<Sha256>::new_from_slice(owner.seed()).expect("any length will do");
+    let label = encode(&("quorate/1/data-key", cluster, namespace, generation));
+    mac.chain_update(label).finalize().into_bytes().into()
+}
 
 pub(crate) fn recipient(key: &PublicKey) -> Option<[u8; 32]> {
     let mut recipient = [0; 32];

@@ -72,10 +72,17 @@ pub struct Credential {
 impl Credential {
     /// Checks the chain. Expiry and revocation are the session's business.
     pub fn verify(self, cluster: &Cluster) -> Option<Verified<Self>> {
-        let valid = self.grant.body.namespace == self.admission.body.namespace
+        let valid = (self.grant.body.namespace == self.admission.body.namespace
+            || self.is_for_register())
             && self.admission.is_by(cluster, &cluster.operator)
             && self.grant.is_by(cluster, &self.admission.body.owner);
         valid.then_some(Verified(self))
+    }
+
+    /// Whether it is the owner's own, for the admitted namespace's [`Namespace::register`].
+    pub fn is_for_register(&self) -> bool {
+        let Admission { namespace, owner, .. } = self.admission.body;
+        self.holder() == Holder { namespace: namespace.register(), key: owner }
     }
 
     /// The namespace and the holder's key.

@@ -2,16 +2,20 @@
 //!
 //! Each generation starts every key afresh. A replica that knows of a generation takes no more
 //! records of older ones, and writers choose each key's first record in it by Paxos, from what the
-//! key held. That *carries* the key over. Once all are carried, older records are void.
+//! key held. That *carries* the key over. Once all are carried, older records are void, unless
+//! a restore of the disks has undone the carry: see [`Checkpoint`].
+
+mod checkpoint;
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+pub use self::checkpoint::{Carried, Checkpoint, Ticket, reached_by};
 use crate::credential::Admission;
 use crate::crypto::{Cluster, PublicKey, Signed, Statement};
-use crate::record::{Namespace, Version};
+use crate::record::{Id, Namespace, Version};
 
 /// The generation of a namespace that has never been rotated. Any of its writers may sign in it.
 pub const FIRST_GENERATION: u32 = 1;
@@ -44,7 +48,7 @@ pub struct Rotation {
     pub complete: bool,
     /// Raised whenever the owner signs another.
     pub serial: u32,
-    /// Sorted by key. Within a generation the list only grows.
+    /// Sorted by key. Within a generation, no member of it or of the one before is taken off.
     pub members: Vec<Member>,
 }
 
@@ -79,6 +83,11 @@ impl Rotation {
 pub struct Decree(pub Arc<(Signed<Admission>, Signed<Rotation>)>);
 
 impl Decree {
+    /// The key that signed it.
+    pub fn owner(&self) -> PublicKey {
+        self.0.0.body.owner
+    }
+
     /// Checks its limits, and the chain from the operator.
     pub fn is_valid(&self, cluster: &Cluster) -> bool {
         let (admission, rotation) = &*self.0;
@@ -112,9 +121,15 @@ impl Generations {
         version.generation < self.current
     }
 
-    /// Whether a record with this version stands for an absent key.
+    /// Whether the owner has said that nothing of the version's generation is left to carry. No such
+    /// record is ever served, and it stands for an absent key where a [`Checkpoint`] agrees.
     pub fn is_void(&self, version: &Version) -> bool {
         version.generation < self.oldest
+    }
+
+    /// The oldest generation that is not void.
+    pub fn oldest(&self) -> u32 {
+        self.oldest
     }
 
     /// Whether some keys may still have to be carried over.
@@ -131,5 +146,17 @@ impl Generations {
     /// outranks it, and its tag tells the writers of other old records how theirs fared.
     pub fn carried(&self, old: &Version) -> Version {
         Version { tag: old.counter, step: 1, ..self.origin() }
+    }
+}
+
+/// The id of the one record in a [`Namespace::register`].
+pub const REGISTER_ID: Id = Id([0; 16]);
+
+impl Namespace {
+    /// Where copies of the owner's file agree on each decree, by compare-and-swap, before any is
+    /// signed. It is a namespace of its own, so that a thief can neither write there nor use up its
+    /// ballots. Only the owner's key is granted access, and only to [`REGISTER_ID`].
+    pub fn register(self) -> Self {
+        Self(self.0.map(|byte| !byte))
     }
 }

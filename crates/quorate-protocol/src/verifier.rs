@@ -12,8 +12,8 @@ use crate::crypto::{
 use crate::fact::Fact;
 use crate::map::Map;
 use crate::proposal::Proposal;
-use crate::record::{Fingerprint, Hashed, Key, Namespace, Proof, Record, Stamp, Version};
-use crate::rotation::{Decree, FIRST_GENERATION, Generations};
+use crate::record::{Fingerprint, Hashed, Id, Key, Namespace, Proof, Record, Stamp, Version};
+use crate::rotation::{Decree, FIRST_GENERATION, Generations, REGISTER_ID};
 use crate::table::RecentSet;
 
 const CHECKED_ROOTS: usize = 1 << 14;
@@ -98,6 +98,10 @@ impl Verifier {
         self.rotations.get(namespace)
     }
 
+    pub(crate) fn rotations(&self) -> impl Iterator<Item = &Decree> {
+        self.rotations.values()
+    }
+
     /// Whether any namespace's rotation is under way.
     pub(crate) fn is_rotating(&self) -> bool {
         self.rotations.values().any(|decree| !decree.complete)
@@ -115,9 +119,24 @@ impl Verifier {
                 .is_some_and(|member| version.generation <= member.generation)
     }
 
+    /// Whether `writer` may sign under `id`. A register has one record, so it is no place for data.
+    pub(crate) fn reaches(&self, writer: &Holder, id: &Id) -> bool {
+        *id == REGISTER_ID || !self.writer(writer).is_some_and(Credential::is_for_register)
+    }
+
+    /// Whether `signer` is known as a writer that may sign this version of `key`. An honest replica
+    /// may hold a record for which this is false: the owner may have shown it another decree, or
+    /// damage may have taken the credential.
+    pub(crate) fn admits(&self, key: &Key, signer: PublicKey, version: &Version) -> bool {
+        let writer = Holder { namespace: key.namespace, key: signer };
+        self.writer(&writer).is_some()
+            && self.reaches(&writer, &key.id)
+            && self.permits(&writer, version)
+    }
+
     /// Whether a writer that may do so signed the record of `key` with this stamp.
     pub(crate) fn record(&mut self, key: &Key, stamp: &Stamp, proof: &Proof) -> bool {
-        self.permits(&Holder { namespace: key.namespace, key: proof.signer }, &stamp.version)
+        self.admits(key, proof.signer, &stamp.version)
             && self.signed(key.namespace, stamp.leaf(key), proof)
     }
 
@@ -188,7 +207,7 @@ impl Verifier {
         let mut hashed = Vec::with_capacity(records.len());
         for record in records {
             if !is_well_formed(&record.version, None, &record.ciphertext)
-                || !self.permits(&record.writer(), &record.version)
+                || !self.admits(&record.key, record.proof.signer, &record.version)
             {
                 return None;
             }
@@ -204,7 +223,7 @@ impl Verifier {
     pub fn proposal(&mut self, proposal: &Proposal) -> bool {
         let Proposal { key, bid, version, ciphertext, proof } = proposal;
         is_well_formed(version, Some(bid), ciphertext)
-            && self.permits(&proposal.writer(), version)
+            && self.admits(key, proof.signer, version)
             && self.signed(key.namespace, bid.leaf(key, &Stamp::of(*version, ciphertext)), proof)
     }
 

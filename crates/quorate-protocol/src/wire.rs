@@ -14,14 +14,14 @@ use bytes::Bytes;
 use crate::audit::{Challenge, MAX_CHALLENGES, Testimony};
 use crate::batch::Batch;
 use crate::credential::Credential;
-use crate::crypto::{Digest, Signature, Signed};
+use crate::crypto::{Digest, PublicKey, Signature, Signed};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Incarnation, Override, Standing};
 use crate::map::{Epoch, SignedMap, SlotSet};
 use crate::merkle::Path;
 use crate::proposal::{Ballot, Bid, Proposal};
 use crate::record::{Fingerprint, Height, Id, Key, Namespace, Proof, Record, Stamp, Version};
-use crate::rotation::Decree;
+use crate::rotation::{Carried, Checkpoint, Decree, Ticket};
 use crate::status::Status;
 use crate::storage::Position;
 use crate::time::Micros;
@@ -96,6 +96,11 @@ pub enum Request {
     /// Names the record that the next accept on this key builds on, so that a replica which holds
     /// it need not read it for its version. It has no reply.
     Base { id: Id, stamp: Stamp },
+    /// Asks for its [`Reply::Checkpoint`] of a namespace. The owner may report progress with it.
+    Checkpoint { namespace: Namespace, carried: Option<Carried> },
+    /// From a client: asks whether any of these keys of its namespace has been revoked. Answered by
+    /// [`Reply::Facts`], with one such revocation or none.
+    Revoked { request: RequestId, keys: Vec<PublicKey> },
 }
 
 impl Request {
@@ -106,6 +111,7 @@ impl Request {
             | Self::Map(_)
             | Self::Learn(_)
             | Self::Release { .. }
+            | Self::Checkpoint { .. }
             | Self::Base { .. }
             | Self::HoldReads(_) => None,
             Self::Read { request, .. }
@@ -119,6 +125,7 @@ impl Request {
             | Self::Facts { request, .. }
             | Self::Pull { request, .. }
             | Self::Fetch { request, .. }
+            | Self::Revoked { request, .. }
             | Self::Status { request }
             | Self::List { request, .. }
             | Self::Override { request, .. } => Some(request),
@@ -299,6 +306,13 @@ pub enum Reply {
     /// Asks a writer to finish these proposals, which have long been open. The oldest is first. It
     /// replaces the replica's last offer.
     Abandoned(Vec<Proposal>),
+    /// How far the namespace's rotations have got on its disk. A client gets it after each
+    /// [`Reply::Rotation`], and whenever it changes.
+    Checkpoint {
+        namespace: Namespace,
+        ticket: Ticket,
+        checkpoint: Checkpoint,
+    },
 }
 
 /// What a replica tells a proposer that waits in line.
@@ -327,6 +341,7 @@ impl Reply {
             | Self::Map(_)
             | Self::Writer(_)
             | Self::Denied(_)
+            | Self::Checkpoint { .. }
             | Self::Abandoned(_)
             | Self::Rotation { .. } => None,
             Self::Holds { request, .. }

@@ -18,11 +18,21 @@ pub(crate) enum Exit {
 
 impl Exit {
     pub(crate) fn of(error: &anyhow::Error) -> Self {
+        use quorate_client::rotation::RotationError;
         use quorate_client::{Cause, Error, Reason};
-        match error.downcast_ref::<Error>() {
+        let cause = match error.downcast_ref::<RotationError>() {
+            Some(RotationError::Overtaken) => return Self::Unavailable,
+            Some(RotationError::Cluster(cause)) => Some(cause),
+            _ => error.downcast_ref::<Error>(),
+        };
+        match cause {
             Some(Error::OutcomeUnknown(_)) => Self::OutcomeUnknown,
             Some(Error::NotApplied(Reason::Protocol(
-                Cause::Denied(_) | Cause::ReadOnly | Cause::Undecryptable(_) | Cause::LeftBehind(_),
+                Cause::Denied(_)
+                | Cause::ReadOnly
+                | Cause::Undecryptable(_)
+                | Cause::LeftBehind(_)
+                | Cause::Restored(_),
             ))) => Self::BadInput,
             Some(Error::NotApplied(Reason::Protocol(_))) => Self::Unavailable,
             _ => Self::BadInput,

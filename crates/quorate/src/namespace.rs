@@ -100,7 +100,7 @@ impl Command {
                     ));
                 }
                 say(access.key.public())?;
-                if rotate::ledger_path(&owner).exists() {
+                if rotate::record_path(&owner).exists() {
                     note("the data key has been rotated, so run `quorate namespace share` next");
                 }
             }

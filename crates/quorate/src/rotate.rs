@@ -1,14 +1,16 @@
 //! `namespace rotate` and `namespace share`.
 
+use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
+use quorate_client::Options;
 use quorate_client::keys::Owner;
-use quorate_client::rotation::{Decree, Rotator};
-use quorate_client::{Options, ScanPosition};
-use quorate_protocol::map::Map;
+use quorate_client::rotation::{Decree, RotationError, Rotator};
+use quorate_files::Cause;
+use quorate_protocol::crypto::PublicKey;
 
 use crate::bulk::Progress;
 use crate::cli::Global;
@@ -16,102 +18,128 @@ use crate::holders::Target;
 use crate::lock;
 use crate::output::{note, say};
 
-const LEDGER_FILE: &str = "rotation";
-const SAVE_EVERY: Duration = Duration::from_millis(500);
+const RECORD_FILE: &str = "rotation";
 /// For one key, which waits behind thousands of others.
 const TIMEOUT: Duration = Duration::from_secs(30);
-/// How many errors in a row a rotation bears. Carrying a key again is harmless.
-const RETRIES: u32 = 3;
 
-/// The last decree that the owner signed, and how far the keys have been carried under it.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Ledger {
-    decree: Decree,
-    position: ScanPosition,
+/// The last decree that this copy of the owner's file has seen. It outlives a restore of the disks.
+struct Record(Decree);
+
+impl BorshDeserialize for Record {
+    /// The first release put a place in the keys after the decree.
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let decree = Decree::deserialize_reader(reader)?;
+        io::copy(reader, &mut io::sink())?;
+        Ok(Self(decree))
+    }
 }
 
-/// Where the ledger of the owner's file is.
-pub(crate) fn ledger_path(owner: &Path) -> PathBuf {
+/// Where the rotation record of the owner's file is.
+pub(crate) fn record_path(owner: &Path) -> PathBuf {
     owner.with_added_extension("rotation")
 }
 
-/// The last decree in that ledger, if it can be read.
+/// The decree in that record, if it can be read.
 pub(crate) fn last_decree(owner: &Path) -> Option<Decree> {
-    let ledger: Ledger = quorate_files::read_public(&ledger_path(owner), LEDGER_FILE).ok()?;
-    Some(ledger.decree)
+    quorate_files::read_public(&record_path(owner), RECORD_FILE).ok().map(|Record(decree)| decree)
+}
+
+/// A record that is cut short counts as lost. The cluster has the decree too.
+fn read_record(path: &Path) -> anyhow::Result<Option<Decree>> {
+    if !path.exists() {
+        return Ok(None);
+    }
+    match quorate_files::parse_public_line(RECORD_FILE, &quorate_files::read_text(path)?) {
+        Ok(Record(decree)) => Ok(Some(decree)),
+        Err(Cause::Damaged | Cause::Unrecognised(_)) => {
+            note(format_args!("{} is damaged, so the cluster's record is used", path.display()));
+            Ok(None)
+        }
+        Err(cause) => Err(cause).with_context(|| path.display().to_string()),
+    }
 }
 
 struct Session {
     owner: Owner,
     path: PathBuf,
-    ledger: Option<Ledger>,
+    /// The latest, which has been delivered.
+    decree: Option<Decree>,
+    /// Whether that is of a generation that the record did not know.
+    is_news: bool,
     rotator: Rotator,
     _lock: lock::Lock,
 }
 
-fn connect(owner: &Owner, map: Map, decree: Option<&Decree>) -> anyhow::Result<Rotator> {
-    Ok(Rotator::open(owner, map, Options { timeout: TIMEOUT, ..Options::default() }, decree)?)
-}
-
 impl Session {
-    /// Delivers what the ledger holds, and learns of anything later.
-    fn open(owner: Owner, target: &Target, global: &Global) -> anyhow::Result<Self> {
-        let path = ledger_path(&target.owner);
+    /// Delivers what the record holds, and learns of anything later. No revoked key may be in `holders`.
+    fn open(
+        owner: Owner,
+        holders: &[PublicKey],
+        target: &Target,
+        global: &Global,
+    ) -> anyhow::Result<Self> {
+        let path = record_path(&target.owner);
         let _lock = lock::take(&path.with_added_extension("lock"))?
             .context("another command is rotating or sharing this namespace's key")?;
-        let read = || quorate_files::read_public::<Ledger>(&path, LEDGER_FILE);
-        let mut ledger = path.exists().then(read).transpose()?;
-        let known = ledger.as_ref().map(|ledger| &ledger.decree);
-        let rotator = connect(&owner, target.map(global)?, known)
+        let decree = read_record(&path)?;
+        let options = Options { timeout: TIMEOUT, ..Options::default() };
+        let rotator = Rotator::open(&owner, target.map(global)?, options, decree.as_ref())
             .with_context(|| format!("opening the namespace with {}", path.display()))?;
-        if let Some(decree) = rotator.sync()?.filter(|latest| Some(latest) != known) {
-            ledger = Some(Ledger { decree, position: ScanPosition::default() });
+        let mut session = Self { owner, path, decree, is_news: false, rotator, _lock };
+        let recorded = session.generation();
+        session.catch_up()?;
+        session.is_news = session.generation() > recorded;
+        session.rotator.check_unrevoked(holders)?;
+        Ok(session)
+    }
+
+    fn generation(&self) -> Option<u32> {
+        self.decree.as_ref().map(|decree| decree.generation)
+    }
+
+    fn record(&mut self, decree: Decree) -> anyhow::Result<()> {
+        if self.decree.as_ref() != Some(&decree) {
+            quorate_files::write_public(&self.path, RECORD_FILE, self.decree.insert(decree))?;
         }
-        Ok(Self { owner, path, ledger, rotator, _lock })
-    }
-
-    fn decree(&self) -> Option<&Decree> {
-        self.ledger.as_ref().map(|ledger| &ledger.decree)
-    }
-
-    fn save(&mut self, decree: Decree, position: ScanPosition) -> anyhow::Result<()> {
-        let ledger = self.ledger.insert(Ledger { decree, position });
-        Ok(quorate_files::write_public(&self.path, LEDGER_FILE, ledger)?)
-    }
-
-    /// Writes a decree down before any server sees it, so that no rerun signs a rival.
-    fn publish(&mut self, decree: Decree) -> anyhow::Result<()> {
-        let same = self.ledger.take().filter(|last| last.decree.generation == decree.generation);
-        self.save(decree.clone(), same.map(|last| last.position).unwrap_or_default())?;
-        self.rotator = connect(&self.owner, self.rotator.map(), Some(&decree))?;
-        self.rotator.sync()?;
         Ok(())
+    }
+
+    fn catch_up(&mut self) -> anyhow::Result<()> {
+        self.rotator.latest()?.map_or(Ok(()), |latest| self.record(latest))
+    }
+
+    /// Fails if another decree follows the last one, or a later generation follows this one.
+    fn publish(&mut self, next: Decree) -> anyhow::Result<()> {
+        self.rotator.agree(self.decree.as_ref(), &next)?;
+        self.record(next.clone())?;
+        let latest = self.rotator.deliver(&next)?;
+        if latest.generation != next.generation {
+            bail!(RotationError::Overtaken);
+        }
+        self.record(latest)
     }
 
     /// Carries the keys that are left, and completes the rotation.
     fn finish(&mut self) -> anyhow::Result<()> {
-        let Some(Ledger { decree, position }) = &self.ledger else { return Ok(()) };
-        let (decree, mut scan) = (decree.clone(), self.rotator.carry(position.clone()));
-        let (progress, mut saved) = (Progress::new(), Instant::now());
-        let (mut keys, mut errors) = (0, 0);
-        while let Some(carried) = scan.wait_next() {
-            match carried {
-                Ok(_) => (keys, errors) = (keys + 1, 0),
-                Err(_) if errors < RETRIES => errors += 1,
-                Err(error) => {
-                    return Err(error)
-                        .context("the rotation has stopped; run this again to resume");
-                }
-            }
-            progress.update(keys, || scan.position().progress());
-            if saved.elapsed() >= SAVE_EVERY {
-                self.save(decree.clone(), scan.position())?;
-                saved = Instant::now();
-            }
-        }
+        const STOPPED: &str = "the rotation has stopped; run this again to resume";
+        let Some(begun) = self.decree.clone() else { return Ok(()) };
+        let (progress, mut keys) = (Progress::new(), 0);
+        let count = |done| {
+            keys += 1;
+            progress.update(keys, || done);
+        };
+        self.rotator.carry_all(&begun, count).context(STOPPED)?;
         drop(progress);
-        self.publish(self.owner.complete_rotation(&decree)?)?;
-        let generation = decree.generation;
+        // Another copy may have shared the key meanwhile.
+        self.catch_up().context(STOPPED)?;
+        let Some(last) = self.decree.as_ref().filter(|d| d.generation == begun.generation) else {
+            bail!(RotationError::Overtaken);
+        };
+        if !last.complete {
+            self.publish(self.owner.complete_rotation(last)?).context(STOPPED)?;
+        }
+        self.rotator.confirm_carried(&begun).context(STOPPED)?;
+        let generation = begun.generation;
         Ok(say(format_args!("rotated to generation {generation}; this run covered {keys} keys"))?)
     }
 }
@@ -119,28 +147,47 @@ impl Session {
 pub(crate) fn rotate(target: &Target, keep: &[String], global: &Global) -> anyhow::Result<()> {
     let owner = Owner::load(&target.owner)?;
     let keep = target.holders(&owner, keep)?;
-    let mut session = Session::open(owner, target, global)?;
-    if let Some(unfinished) = session.decree().filter(|decree| !decree.complete) {
-        note(format_args!("resuming the rotation to generation {}", unfinished.generation));
-        let is_all = keep.is_empty() || session.owner.shares_with_exactly(unfinished, &keep);
-        session.finish()?;
-        if is_all {
-            return Ok(());
+    let mut session = Session::open(owner, &keep, target, global)?;
+    let is_all = match &session.decree {
+        Some(last) if !last.complete => {
+            let is_all = keep.is_empty() || session.owner.shares_with_exactly(last, &keep);
+            if !is_all && session.is_news {
+                return Err(RotationError::Overtaken).context(format!(
+                    "a rotation to generation {} is under way, and keeps other credentials; run \
+                     this again to finish that one and then make yours",
+                    last.generation
+                ));
+            }
+            note(format_args!("resuming the rotation to generation {}", last.generation));
+            session.finish()?;
+            is_all
         }
-    } else if keep.is_empty() {
-        bail!(
+        Some(last) if !session.rotator.has_carried(last)? => {
+            note(format_args!(
+                "the servers do not all show the rotation to generation {} as carried out, as \
+                 after a restore of their disks; carrying the keys again",
+                last.generation
+            ));
+            session.finish()?;
+            keep.is_empty()
+        }
+        _ if keep.is_empty() => bail!(
             "no rotation is under way; to begin one, name each credential that stays with --keep"
-        );
+        ),
+        _ => false,
+    };
+    if is_all {
+        return Ok(());
     }
-    session.publish(session.owner.begin_rotation(session.decree(), &keep)?)?;
+    session.publish(session.owner.begin_rotation(session.decree.as_ref(), &keep)?)?;
     session.finish()
 }
 
 pub(crate) fn share(target: &Target, with: &[String], global: &Global) -> anyhow::Result<()> {
     let owner = Owner::load(&target.owner)?;
     let with = target.holders(&owner, with)?;
-    let mut session = Session::open(owner, target, global)?;
-    let Some(last) = session.decree() else {
+    let mut session = Session::open(owner, &with, target, global)?;
+    let Some(last) = &session.decree else {
         return Ok(say("the data key has never been rotated, so every credential has it")?);
     };
     let generation = last.generation;

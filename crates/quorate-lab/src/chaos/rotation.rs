@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::ensure;
-use quorate_client::ScanPosition;
+
 use quorate_client::rotation::Decree;
 
 use super::task::Task;
@@ -29,10 +29,9 @@ impl Rotation {
 
     fn read_ledger(&self) -> anyhow::Result<String> {
         let path = self.dir.join("cluster/client/dev.owner.rotation");
-        let (decree, position): (Decree, ScanPosition) =
-            quorate_files::read_public(&path, "rotation")?;
-        let percent = if decree.complete { 100.0 } else { 100.0 * position.progress() };
-        Ok(format!("generation {}, {percent:.1}% carried", decree.generation))
+        let decree: Decree = quorate_files::read_public(&path, "rotation")?;
+        let stage = if decree.complete { "complete" } else { "being carried" };
+        Ok(format!("generation {}, {stage}", decree.generation))
     }
 
     /// Begins a rotation. If one is under way, its command is killed and run again.

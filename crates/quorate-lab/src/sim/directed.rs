@@ -10,7 +10,7 @@ use quorate_protocol::map::NodeId;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use super::env::Host;
-use super::rotation::old_record_resurfaces;
+use super::rotation::{old_record_resurfaces, restores};
 use super::user::Kind::{Get, Put, Update};
 use super::user::PATIENCE;
 use super::world::World;
@@ -64,6 +64,9 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("volume-mounted-too-late", slips::volume_mounted_too_late),
     on_four("old-record-repaired", |world| old_record_resurfaces(world, false)),
     on_four("old-record-merged", |world| old_record_resurfaces(world, true)),
+    on_four("restored-after-a-rotation", restores::restored_after_the_end),
+    on_four("restored-during-a-rotation", restores::restored_before_the_report),
+    on_four("old-record-left-over", restores::leftover_record),
     Schedule { name: "fences-forgotten", faults: 2, play: |world| fences_forgotten(world, false) },
     Schedule { name: "fences-outlived", faults: 2, play: |world| fences_forgotten(world, true) },
 ];

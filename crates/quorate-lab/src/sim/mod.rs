@@ -28,6 +28,7 @@ mod trace;
 pub mod trial;
 mod user;
 mod values;
+mod visits;
 mod world;
 
 use std::ops::Range;

@@ -28,7 +28,7 @@ const SALVAGE: u64 = 3;
 
 pub struct Operator {
     pub key: SecretKey,
-    owner: SecretKey,
+    pub owner: SecretKey,
     admission: Signed<Admission>,
     /// Every map so far, oldest first.
     pub maps: Vec<Map>,

@@ -17,6 +17,7 @@ use super::network::Wire;
 use super::promises::Promises;
 use super::server::Server;
 use super::values::{Lineage, exposed, lineage};
+use super::visits::FIRST_VISIT;
 use super::world::World;
 use crate::history::{self, Action, Entry, Outcome, Value};
 
@@ -108,6 +109,11 @@ impl Oracle {
         self.stored.keys().any(|(_, version)| version.generation == generation)
     }
 
+    /// A restore of every disk has taken back what later generations had stored.
+    pub fn forget_stored_after(&mut self, generation: u32) {
+        self.stored.retain(|(_, version), _| version.generation <= generation);
+    }
+
     pub fn note_stored(&mut self, key: Key, stamp: Stamp, values: Lineage) {
         let value = values.last().copied().unwrap_or(Value::MAX);
         let first =
@@ -181,6 +187,12 @@ impl World {
                 .fail(Check::PromiseKept, format!("{host} makes f+1 under a prepared ballot"));
         }
         self.env.count(match reply {
+            Reply::Checkpoint { ticket, checkpoint, .. } if wire >= FIRST_VISIT => {
+                if let Some(rotator) = &mut self.rotator {
+                    rotator.reports.hear(index, *ticket, checkpoint);
+                }
+                return;
+            }
             Reply::Probed { header: Some(_), .. } => "reply: probe shown a header",
             Reply::Written { outbid, .. } if !outbid.is_empty() => "reply: accept outbid",
             Reply::Promised { forgotten: true, .. } => {

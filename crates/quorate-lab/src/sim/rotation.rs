@@ -4,6 +4,9 @@
 //! operations that were running then have ended. Later ones must never be seen, nor may any that it
 //! signs in a later generation.
 
+mod checkpoints;
+pub mod restores;
+
 use quorate_protocol::batch::{Batch, Item};
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::{SecretKey, Signed, encode};
@@ -17,6 +20,7 @@ use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{Micros, SECOND};
 use rand::{RngExt, SeedableRng};
 
+use self::checkpoints::Reports;
 use super::env::{Host, Task};
 use super::server::Server;
 use super::thief::{Accomplice, Forgeries};
@@ -26,6 +30,8 @@ use crate::history::{Action, Entry, Outcome};
 
 /// The user whose client the owner works through.
 const OWNER: usize = 0;
+/// How often the owner reports a carry before it lists the keys again.
+const REPORTS: u32 = 8;
 
 pub struct Rotator {
     /// How many rotations have yet to begin.
@@ -37,13 +43,23 @@ pub struct Rotator {
     forgeries: Forgeries,
     /// When the first rotation was complete, on the history's clock.
     locked_out: Option<u64>,
+    /// Whether the thief signs anything.
+    forges: bool,
+    pub reports: Reports,
+    /// The servers that the owner never hears from.
+    unreachable: Vec<usize>,
+    /// Whether a restore has undone a carry that the owner has yet to repeat.
+    pub is_undone: bool,
 }
 
 enum Stage {
     Idle,
+    Surveying,
     Listing,
     /// These keys, by index.
     Carrying(Vec<usize>),
+    /// With this many tries left.
+    Reporting(u32),
     Announcing,
 }
 
@@ -52,10 +68,18 @@ impl Rotator {
         self.left == 0 && matches!(self.stage, Stage::Idle)
     }
 
+    fn begin(&mut self, stage: Stage) {
+        (self.stage, self.reports) = (stage, Reports::default());
+    }
+
     /// What a stored record stands for.
     pub fn worth(&self, stamp: Stamp) -> Stamp {
         let is_void = |decree: &Decree| decree.generations().is_void(&stamp.version);
-        if self.decree.as_ref().is_some_and(is_void) { Stamp::ABSENT } else { stamp }
+        if !self.is_undone && self.decree.as_ref().is_some_and(is_void) {
+            Stamp::ABSENT
+        } else {
+            stamp
+        }
     }
 
     /// Takes the keys that a scan found under `decree`.
@@ -81,6 +105,11 @@ impl World {
     }
 
     fn enter_thief(&mut self, rotations: usize) {
+        self.stop_user(OWNER);
+        let key = self.operator.owner.clone();
+        self.users[OWNER].credential = self.operator.grant(key.public(), Role::Writer);
+        self.users[OWNER].key = key;
+        self.start_user(OWNER);
         let thief = SecretKey::generate(&mut self.env.rng);
         self.rotator = Some(Rotator {
             left: rotations,
@@ -90,6 +119,10 @@ impl World {
             thief,
             forgeries: Forgeries::default(),
             locked_out: None,
+            forges: true,
+            reports: Reports::default(),
+            unreachable: Vec::new(),
+            is_undone: false,
         });
     }
 
@@ -130,6 +163,7 @@ impl World {
         let (liars, mut honest): (Vec<usize>, Vec<usize>) =
             members.iter().map(|id| id.0 as usize).partition(|index| self.servers[index].liar);
         honest.retain(|index| is_closed(&self.servers[index]));
+        honest.retain(|index| self.rotator.iter().all(|owner| !owner.unreachable.contains(index)));
         let needed = map.quorum().saturating_sub(liars.len());
         while honest.len() > needed {
             honest.swap_remove(self.env.below(honest.len()));
@@ -154,7 +188,7 @@ impl World {
     /// Takes the owner's next step, and lets the thief sign something.
     pub fn rotate(&mut self) {
         let latency = self.plan.weather.latency;
-        if self.env.chance(0.3) {
+        if self.rotator().forges && self.env.chance(0.3) {
             self.forge();
         }
         if !self.rotator().is_done() || self.nemesis.storming {
@@ -163,7 +197,8 @@ impl World {
         }
         let rotator = self.rotator();
         if matches!(rotator.stage, Stage::Idle) && rotator.left > 0 {
-            (rotator.left, rotator.stage) = (rotator.left - 1, Stage::Listing);
+            rotator.left -= 1;
+            rotator.begin(Stage::Surveying);
             self.decree(false);
         }
         let Some(decree) = self.rotator().decree.clone() else { return };
@@ -178,9 +213,26 @@ impl World {
         match &self.rotator().stage {
             Stage::Idle => {}
             Stage::Listing if has_lister => {}
+            Stage::Surveying => {
+                if self.survey(&decree) {
+                    self.rotator().stage = Stage::Listing;
+                }
+            }
             Stage::Carrying(keys) if keys.is_empty() => {
-                self.decree(true);
-                self.rotator().stage = Stage::Announcing;
+                self.rotator().stage = Stage::Reporting(REPORTS);
+            }
+            Stage::Reporting(0) => {
+                self.env.count("rotation: listed again");
+                self.rotator().begin(Stage::Surveying);
+            }
+            &Stage::Reporting(tries) => {
+                self.rotator().stage = Stage::Reporting(tries - 1);
+                if self.report_carried(&decree) {
+                    if !decree.complete {
+                        self.decree(true);
+                    }
+                    self.rotator().stage = Stage::Announcing;
+                }
             }
             Stage::Carrying(keys) => {
                 let key = keys[0];
@@ -188,7 +240,9 @@ impl World {
             }
             Stage::Listing | Stage::Announcing => match self.list(&decree) {
                 Err(key) => self.submit(OWNER, key, Kind::Get, patience),
-                Ok(keys) if !decree.complete => self.rotator().stage = Stage::Carrying(keys),
+                Ok(keys) if matches!(self.rotator().stage, Stage::Listing) => {
+                    self.rotator().stage = Stage::Carrying(keys);
+                }
                 Ok(_) => {
                     self.env.count("rotation: complete");
                     let now = self.oracle.tick();

@@ -11,6 +11,7 @@ use quorate_protocol::map::Map;
 use quorate_protocol::proposal::Ceiling;
 use quorate_protocol::record::{Id, Record};
 use quorate_protocol::replica::{Event, Machine, Output, SessionId};
+use quorate_protocol::rotation::Checkpoint;
 use quorate_protocol::status::Status;
 use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::wire::{Answer, Reply, Request, RequestId, Scope};
@@ -24,6 +25,15 @@ pub struct Signatures {
     pub records: BTreeMap<Id, Record>,
     /// One that would use up all ballots.
     pub ceiling: Option<Signed<Ceiling>>,
+    /// What its liars say of every carry, if that is not left to chance.
+    pub claim: Option<Claim>,
+}
+
+/// What a liar says of every carry.
+#[derive(Clone, Copy)]
+pub enum Claim {
+    Carried,
+    Denied,
 }
 
 pub type Forgeries = Rc<RefCell<Signatures>>;
@@ -33,7 +43,7 @@ enum Asked {
     Pull { brief: bool },
 }
 
-/// Wraps a liar. It claims to be frozen, and swaps its answers for the thief's records.
+/// Wraps a liar. It claims to be frozen, lies about carries, and swaps its answers for the thief's records.
 pub struct Accomplice {
     inner: Box<dyn Machine>,
     credential: Credential,
@@ -42,6 +52,7 @@ pub struct Accomplice {
     zeal: (f64, f64),
     /// Whether it ignores rotations, and so goes on voting in the old generation.
     deaf: bool,
+    claim: Option<Claim>,
     asked: BTreeMap<(SessionId, RequestId), Asked>,
     rng: ChaCha8Rng,
 }
@@ -57,7 +68,10 @@ impl Accomplice {
         let [clients, peers] = [(); 2].map(|()| [0.0, 0.3, 0.9][rng.random_range(0..3)]);
         let zeal = (clients, if storming { peers } else { 0.0 });
         let deaf = storming && rng.random_bool(0.3);
-        Self { inner, credential, forgeries, zeal, deaf, asked: BTreeMap::new(), rng }
+        let drawn = [None, Some(Claim::Carried), Some(Claim::Denied)][rng.random_range(0..3)];
+        let staged = forgeries.borrow().claim;
+        let (claim, deaf) = (staged.or(drawn), deaf && staged.is_none());
+        Self { inner, credential, forgeries, zeal, deaf, claim, asked: BTreeMap::new(), rng }
     }
 
     /// Returns whether the reply now names the thief.
@@ -70,6 +84,11 @@ impl Accomplice {
         };
         match (reply, forged, asked) {
             (Reply::Rotation { frozen, .. }, ..) => *frozen = true,
+            (Reply::Checkpoint { checkpoint, .. }, ..) => match self.claim {
+                Some(Claim::Carried) => *checkpoint = Checkpoint::from_fn(|_| u32::MAX),
+                Some(Claim::Denied) => *checkpoint = Checkpoint::default(),
+                None => {}
+            },
             (Reply::Holds { answer, .. } | Reply::Promised { answer, .. }, Some(record), _) => {
                 *answer = Answer::Record(Box::new(record.clone()));
                 return true;

@@ -48,7 +48,7 @@ struct Running {
 
 pub struct User {
     pub key: SecretKey,
-    credential: Credential,
+    pub credential: Credential,
     pub client: Option<Client<Transparent>>,
     running: BTreeMap<Token, Running>,
     /// By an honest replica, since its last operation began.
@@ -333,6 +333,9 @@ impl World {
             Cause::Unavailable { .. } => "failure: unavailable",
             Cause::TooManyInDoubt { .. } => "failure: too many puts in doubt",
             Cause::Forgotten => "failure: forgotten",
+            Cause::Restored(_) if self.rotator.as_ref().is_some_and(|r| r.is_undone) => {
+                "failure: restored"
+            }
             Cause::Rotated if self.rotator.is_some() => "failure: caught by a rotation",
             cause => {
                 return self.oracle.fail(Check::Contract, format!("operation {token}: {cause}"));

@@ -96,6 +96,11 @@ pub enum Cause {
     VersionExhausted,
     #[error("the data key was rotated to generation {0}, and this credential was not given it")]
     LeftBehind(u32),
+    #[error(
+        "the servers' disks were restored from before the rotation to generation {0}, so the key \
+         can't be read until the owner runs `quorate namespace rotate` again"
+    )]
+    Restored(u32),
     #[error("a rotation of the data key caught the write, and another client moved the key first")]
     Rotated,
 }

@@ -17,6 +17,7 @@ use crate::credential::Holder;
 use crate::fact::Fact;
 use crate::incarnation::{Incarnations, Standing};
 use crate::map::{GroupId, Map, NodeId, Phase};
+use crate::rotation::Checkpoint;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Refusal, Request};
 
@@ -47,6 +48,8 @@ pub(super) struct Session {
     pub(super) holds_reads: bool,
     /// The generation since whose start the replica has taken no older record.
     pub(super) frozen_for: Option<u32>,
+    /// How far it says that the namespace's rotations have got.
+    pub(super) checkpoint: Option<Checkpoint>,
     pub(super) allowance: Allowance,
     /// A standing that came past the allowance. No answer counts until it is taken in.
     postponed: Option<Arc<Standing>>,

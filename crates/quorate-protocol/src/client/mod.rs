@@ -7,7 +7,7 @@
 //! | `in_doubt` | Finishing puts whose outcome was unknown |
 //! | `update`, `prepare`, `proposer` | compare-and-swap and update |
 //! | `adoption` | Finishing proposals that other clients abandoned |
-//! | `carry` | Following a rotation of the data key |
+//! | `carry`, `checkpoints` | Following a rotation of the data key |
 //! | `outbox`, `write` | Signed batches, accepts and certificates |
 //! | `round`, `task`, `jobs` | Asking a group, and who waits for the answer |
 //! | `links`, `repute`, `ranking` | Whose answers count, and whom to ask first |
@@ -15,6 +15,7 @@
 mod adoption;
 mod api;
 mod carry;
+mod checkpoints;
 mod contended;
 mod context;
 mod in_doubt;
@@ -229,6 +230,9 @@ impl<C: Cipher> Client<C> {
             }
             Event::Reply(node, Reply::Abandoned(proposals)) => {
                 self.adoptions.offered(&self.cx, node, proposals)
+            }
+            Event::Reply(node, Reply::Checkpoint { checkpoint, .. }) => {
+                self.told_checkpoint(node, checkpoint)
             }
             Event::Reply(node, reply) => self.hear(node, reply),
         }

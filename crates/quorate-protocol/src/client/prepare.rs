@@ -226,7 +226,9 @@ impl Prepare {
             if cx.verifier.proposal(highest) {
                 return Some(highest.clone());
             }
-            cx.link(group, place).repute.lied();
+            if cx.verifier.admits(&highest.key, highest.proof.signer, &highest.version) {
+                cx.link(group, place).repute.lied();
+            }
             self.stances[place] = Stance::Lied;
             self.sightings.forget(place);
         }
@@ -262,13 +264,18 @@ impl Prepare {
     /// known not to exceed it. Those have shown every proposal that they accepted on it.
     fn find_base(&mut self, cx: &mut Context<impl Cipher>, group: GroupId) -> Option<News> {
         let quorum = cx.quorum();
+        self.sightings.drop_void(cx);
         let chosen = self.accepted_by(cx, quorum).map(|p| (p.version, p.ciphertext.clone()));
         let chosen = chosen.map(|(version, ciphertext)| self.sightings.shown(version, ciphertext));
         let (stamp, index) =
             self.sightings.in_order().into_iter().rev().find(|(stamp, index)| {
                 self.at_most(stamp) >= quorum
+                    && !self.sightings.is_in_doubt(cx, stamp)
                     && (chosen == Some(*index) || self.sightings.is_authentic(cx, *index))
             })?;
+        if let (true, Err(cause)) = (self.sightings.is_void(&stamp), cx.check_may_repair()) {
+            return Some(News::Failed(cause));
+        }
         // The last turn's proposal is probably chosen. Learning so is cheaper than finishing it.
         if self.accepted_by(cx, cx.faults() + 1).is_some_and(|later| later.version > stamp.version)
             && self.quorate_at.is_none_or(|since| cx.now.steady < since + Rebuff::grace(cx, group))

@@ -68,7 +68,9 @@ impl Probe {
                 let raised = counter.checked_add(1).map(|counter| Height { generation, counter });
                 return Some(raised.ok_or(Cause::VersionExhausted));
             }
-            cx.link(round.group, *place).repute.lied();
+            if cx.verifier.admits(&self.key, proof.signer, &stamp.version) {
+                cx.link(round.group, *place).repute.lied();
+            }
             self.answers.remove(quorum - 1);
         }
         None

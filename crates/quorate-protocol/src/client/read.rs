@@ -119,9 +119,11 @@ impl Read {
         if sightings.answered() < quorum {
             return None;
         }
+        sightings.drop_void(cx);
         let safe = sightings.in_order().into_iter().find(|(stamp, index)| {
             sightings.at_most(stamp).count() >= quorum
                 && (*stamp == Stamp::ABSENT || sightings.at_least(stamp).count() >= quorum)
+                && !sightings.is_void(stamp)
                 && sightings.is_authentic(cx, *index)
         });
         safe.map(|(_, index)| index)
@@ -233,7 +235,11 @@ impl Read {
         if asked_more {
             self.rounds += 1;
             round.followed_up(cx);
-        } else if self.is_stuck_on_old(cx) {
+        } else if let Some(stamp) = self.stuck_on_old(cx) {
+            if let (true, Err(cause)) = (self.sightings.is_void(&stamp), cx.check_may_repair()) {
+                self.jobs.iter().for_each(|&job| cx.jobs.report(job, News::Failed(cause.clone())));
+                return Progress::Finished;
+            }
             if cx.credential.grant.body.role == Role::Writer && cx.check_has_key().is_ok() {
                 self.jobs.iter().for_each(|&job| self.hand_over(cx, job));
                 return Progress::Finished;
@@ -244,14 +250,16 @@ impl Read {
         Progress::Waiting
     }
 
-    /// Whether it has found a record to return, but one that replicas no longer take back.
-    fn is_stuck_on_old(&mut self, cx: &mut Context<impl Cipher>) -> bool {
+    /// The record that it would return, if that is one that replicas no longer take back.
+    fn stuck_on_old(&mut self, cx: &mut Context<impl Cipher>) -> Option<Stamp> {
         let sightings = &mut self.sightings;
-        sightings.in_order().into_iter().any(|(stamp, index)| {
-            sightings.is_old(&stamp)
-                && sightings.at_most(&stamp).count() >= cx.quorum()
-                && sightings.is_authentic(cx, index)
-        })
+        let stuck = sightings.in_order().into_iter().find(|(stamp, index)| {
+            sightings.is_old(stamp)
+                && sightings.at_most(stamp).count() >= cx.quorum()
+                && !sightings.is_in_doubt(cx, stamp)
+                && sightings.is_authentic(cx, *index)
+        });
+        stuck.map(|(stamp, _)| stamp)
     }
 
     /// Leaves a job to the key's updates, which carry it over and then read it.

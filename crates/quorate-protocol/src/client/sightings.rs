@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+use super::checkpoints::Verdict;
 use super::context::Context;
 use super::{Cause, Cipher};
 use crate::map::GroupId;
@@ -76,6 +77,30 @@ impl Sightings {
         self.generations.is_old(&stamp.version) && *stamp != Stamp::ABSENT
     }
 
+    /// Whether this is a record from before a completed rotation, which is never returned.
+    pub(super) fn is_void(&self, stamp: &Stamp) -> bool {
+        self.generations.is_void(&stamp.version) && *stamp != Stamp::ABSENT
+    }
+
+    /// Has void records count as absent where the carry still stands. Call it before deciding.
+    pub(super) fn drop_void(&mut self, cx: &mut Context<impl Cipher>) {
+        for index in 0..self.candidates.len() {
+            if let Some(stamp) = self.stamp(index).filter(|stamp| self.is_void(stamp))
+                && cx.verdict(self.group, &self.key.id, &stamp.version) == Verdict::Carried
+            {
+                let Candidate { contents, unchecked, checked, .. } = &mut self.candidates[index];
+                (*contents, *checked) = (Some((Stamp::ABSENT, Bytes::new())), None);
+                unchecked.clear();
+            }
+        }
+    }
+
+    /// Whether this record is void, and it is not yet known whether it must be carried again.
+    pub(super) fn is_in_doubt(&self, cx: &mut Context<impl Cipher>, stamp: &Stamp) -> bool {
+        self.is_void(stamp)
+            && cx.verdict(self.group, &self.key.id, &stamp.version) != Verdict::Undone
+    }
+
     fn candidate(&mut self, fingerprint: Option<Fingerprint>) -> usize {
         let known = self.candidates.iter().position(|known| known.fingerprint == fingerprint);
         known.unwrap_or_else(|| {
@@ -98,9 +123,7 @@ impl Sightings {
         known.unwrap_or_else(|| {
             let stamp = Stamp::of(version, &ciphertext);
             let index = self.candidate(Some(Fingerprint::of(&stamp.leaf(&self.key))));
-            let is_void = self.generations.is_void(&version);
-            self.candidates[index].contents =
-                Some(if is_void { (Stamp::ABSENT, Bytes::new()) } else { (stamp, ciphertext) });
+            self.candidates[index].contents = Some((stamp, ciphertext));
             index
         })
     }
@@ -117,9 +140,7 @@ impl Sightings {
                 if record.key == self.key && record.version > Version::ABSENT =>
             {
                 let index = self.shown(record.version, record.ciphertext);
-                if !self.generations.is_void(&record.version) {
-                    self.candidates[index].unchecked.push((place, record.proof));
-                }
+                self.candidates[index].unchecked.push((place, record.proof));
                 index
             }
             _ => return false,
@@ -212,7 +233,7 @@ impl Sightings {
                 others.map(|(other, _)| other).collect::<BTreeSet<_>>().len() >= cx.faults();
             if is_vouched || cx.verifier.record(&self.key, stamp, &proof) {
                 *checked = Some(Box::new(proof));
-            } else {
+            } else if cx.verifier.admits(&self.key, proof.signer, &stamp.version) {
                 cx.link(self.group, place).repute.lied();
             }
         }
@@ -240,7 +261,8 @@ impl Sightings {
         let contents = self.candidates[index].contents.as_ref();
         let Some((stamp, ciphertext)) = contents.filter(|(stamp, _)| *stamp != Stamp::ABSENT)
         else {
-            return Ok(None);
+            // A client that was left behind must not take its credential for a working one.
+            return cx.check_has_key().map(|()| None);
         };
         let plaintext = cx.cipher.open(&self.key, &stamp.version, ciphertext);
         plaintext.map(Some).ok_or_else(|| {

@@ -218,6 +218,7 @@ impl<S: Storage> Replica<S> {
         for (key, base) in self.acceptor.drop_live(|key| !self.kept.contains(slot(&key.id))) {
             self.staging.note(self.now.steady, Name::Fact(Topic::Proposal(key, base)).delete());
         }
+        self.review_checkpoints();
         self.choose_peers();
         self.announce();
         if self.is_merging() {

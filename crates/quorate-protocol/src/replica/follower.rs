@@ -92,6 +92,10 @@ impl<S: Storage> Replica<S> {
             _ if may_be_forged && follower.allowance.is_forging(now) => true,
             Reply::Map(map) => self.offer_map(map),
             Reply::Writer(credential) => self.verifier.learn_writer(&credential),
+            Reply::Checkpoint { namespace, checkpoint, .. } => {
+                self.hear_checkpoint(follower.peer, namespace, checkpoint);
+                true
+            }
             Reply::Rotation { decree, .. } => self.learn(Fact::Rotation(decree))?,
             reply => {
                 let is_awaited = |(asked, _): &mut (RequestId, _)| Some(*asked) == reply.request();
@@ -293,6 +297,7 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(super) fn pull(&mut self, follower: &mut Follower) {
+        self.ask_for_checkpoints(follower);
         follower.facts_listed = follower.facts_listed.or(follower.facts_offered);
         // Receipts follow the store by a moment, so a merge reads the feed itself.
         follower.brief &= !self.is_merging();
@@ -324,8 +329,7 @@ impl<S: Storage> Replica<S> {
     pub(super) fn turn_page(&mut self, follower: &mut Follower, page: &Page) {
         let now = self.now.steady;
         let has_moved = follower.cursor() != page.next;
-        follower.ahead =
-            follower.ahead.filter(|_| self.verifier.is_rotating()).and(Some(page.next));
+        follower.ahead = follower.ahead.filter(|_| self.is_rotating()).and(Some(page.next));
         if follower.ahead.is_none() && follower.bookmark.cursor != page.next {
             follower.bookmark.cursor = page.next;
             self.staging.note(now, Name::Cursor(follower.peer).set(&follower.bookmark));

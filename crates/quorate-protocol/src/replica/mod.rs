@@ -10,7 +10,7 @@
 //! | `staging`, `records`, `state` | The disk |
 //! | `cold` | Requests that wait for a record to be read |
 //! | `facts` | Maps, incarnations, credentials and ceilings |
-//! | `rotations` | Closing a generation of a data key |
+//! | `rotations` | Closing a generation of a data key, and how far its keys have been carried |
 //! | `feed`, `supply`, `receipts` | What it gives the peers that follow it |
 //! | `peers`, `follower`, `intake` | Following them |
 //! | `effort` | Repair's share of its time |
@@ -115,6 +115,7 @@ pub struct Replica<S> {
     unstaged: BTreeSet<Topic>,
     lasting_digest: Option<Digest>,
     closures: BTreeMap<Namespace, rotations::Closure>,
+    checkpoints: rotations::Checkpoints,
     verifier: Verifier,
     records: Records<S>,
     receipts: Receipts,
@@ -198,6 +199,7 @@ impl<S: Storage> Replica<S> {
                 Waiter::Ceiling(namespace, time) => self.acceptor.raise_ceiling(namespace, time),
                 Waiter::CeilingDropped(namespace) => self.acceptor.start_afresh(namespace),
                 Waiter::Rotation(namespace, rank) => self.rotation_landed(namespace, rank),
+                Waiter::Checkpoint(namespace, at) => self.checkpoint_landed(namespace, at),
                 Waiter::Fence { session, request } => {
                     self.sessions.reply(session, Reply::Done { request })
                 }

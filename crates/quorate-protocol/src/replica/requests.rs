@@ -14,8 +14,11 @@ use crate::wire::{Denial, Refusal, Reply, Request};
 use super::Machine;
 
 fn is_costly(request: &Request) -> bool {
-    use Request::{Audit, Facts, List, Superseded};
-    matches!(request, Audit { .. } | Facts { .. } | List { .. } | Superseded { .. })
+    use Request::{Audit, Facts, List, Revoked, Superseded};
+    matches!(
+        request,
+        Audit { .. } | Facts { .. } | List { .. } | Revoked { .. } | Superseded { .. }
+    )
 }
 
 impl<S: Storage> Replica<S> {
@@ -131,7 +134,10 @@ impl<S: Storage> Replica<S> {
                 });
                 Ok(())
             }
-            Request::Write { request, batch } if writes => {
+            Request::Write { request, batch }
+                if writes
+                    && batch.items.iter().all(|item| self.verifier.reaches(&holder, &item.id)) =>
+            {
                 self.write(session, request, holder, batch.clone())?;
                 let records = batch.items.iter().filter(|item| item.bid.is_none());
                 records.for_each(|item| self.inbound.expect(key(item.id)));
@@ -150,6 +156,16 @@ impl<S: Storage> Replica<S> {
             }
             Request::Learn(fact) if fact.topic().namespace().is_none_or(|own| own == namespace) => {
                 self.offered(session, fact)
+            }
+            Request::Checkpoint { namespace: asked, carried } if asked == namespace => {
+                carried
+                    .into_iter()
+                    .for_each(|report| self.take_report(namespace, holder.key, report));
+                self.tell_checkpoint(session, namespace);
+                Ok(())
+            }
+            Request::Revoked { request, keys } => {
+                self.show_revoked(session, request, namespace, &keys)
             }
             Request::List { request, slots, restart } => {
                 self.list_ids(session, request, namespace, &slots, restart)
@@ -189,6 +205,10 @@ impl<S: Storage> Replica<S> {
             }
             (Request::Superseded { request, since, after }, Some(peer)) => {
                 self.list_superseded(session, request, peer, since, after)
+            }
+            (Request::Checkpoint { namespace, carried: None }, Some(_)) => {
+                self.tell_checkpoint(session, namespace);
+                Ok(())
             }
             (Request::Fetch { request, keys }, Some(peer)) => {
                 self.order_records((session, request, peer), keys)

@@ -1,15 +1,19 @@
 //! A replica's part in rotating a data key: closing the old generation, and saying so.
 
+mod checkpoints;
+
+pub(super) use self::checkpoints::Checkpoints;
 use super::staging::Waiter;
 use super::state::Name;
-use super::{Replica, SessionId};
+use super::{Outcome, Replica, SessionId};
 use crate::credential::Holder;
+use crate::crypto::PublicKey;
 use crate::fact::{Fact, Topic};
 use crate::map::slot;
 use crate::record::{Namespace, Record, Version};
-use crate::rotation::{Decree, Rank};
+use crate::rotation::{Decree, FIRST_GENERATION, MAX_MEMBERS, Rank};
 use crate::storage::Storage;
-use crate::wire::Refusal;
+use crate::wire::{Denial, Refusal, Reply, RequestId};
 
 /// How a rotation stands on this replica.
 #[derive(Clone, Copy, Default)]
@@ -33,6 +37,7 @@ impl<S: Storage> Replica<S> {
         }
         let rank = decree.rank();
         self.verifier.adopt(decree);
+        self.advance_checkpoint(namespace, |_| FIRST_GENERATION);
         // No ballot of the new generation has been promised under a non-member's ceiling, and none
         // may be, since merges refuse it from now on.
         let topic = Topic::Ceiling(namespace);
@@ -76,7 +81,28 @@ impl<S: Storage> Replica<S> {
         if let Some(decree) = self.verifier.rotation(&namespace) {
             let frozen = self.closures.get(&namespace).is_some_and(|closure| closure.frozen);
             self.sessions.tell_rotation(session, decree, frozen);
+            self.tell_checkpoint(session, namespace);
         }
+    }
+
+    /// Shows a revocation of one of `keys`, so that the owner gives the data key to none that has one.
+    pub(super) fn show_revoked(
+        &mut self,
+        session: SessionId,
+        request: RequestId,
+        namespace: Namespace,
+        keys: &[PublicKey],
+    ) -> Outcome {
+        if keys.len() > MAX_MEMBERS {
+            return Err(Denial::Violation.into());
+        }
+        if !self.state.is_voting() {
+            return Err(Refusal::CatchingUp.into());
+        }
+        let revocation = |&key| self.facts.get(&Topic::Revoked(Holder { namespace, key }));
+        let facts = keys.iter().find_map(revocation).into_iter().cloned().collect();
+        self.sessions.reply(session, Reply::Facts { request, facts, more: false });
+        Ok(())
     }
 
     /// A client that has offered a rotation takes each later answer to come from a replica that
@@ -102,7 +128,7 @@ impl<S: Storage> Replica<S> {
     pub(super) fn wants_from_peer(&self, record: &Record) -> bool {
         let generations = self.verifier.generations(&record.key.namespace);
         !generations.is_old(&record.version)
-            || (!generations.is_void(&record.version)
+            || (!self.is_void(&record.key, &record.version)
                 && (self.is_merging() || !self.owned.contains(slot(&record.key.id))))
     }
 }

@@ -10,7 +10,7 @@ use crate::crypto::Verified;
 use crate::incarnation::Condition;
 use crate::map::SlotSet;
 use crate::record::{Fingerprint, Hashed, Key, Namespace, Stamp};
-use crate::rotation::Rank;
+use crate::rotation::{Checkpoint, Rank};
 use crate::storage::Commit;
 use crate::table::{Table, table};
 use crate::time::{MILLISECOND, Micros, Now, SECOND};
@@ -41,6 +41,7 @@ pub(super) enum Waiter {
     Ceiling(Namespace, Micros),
     CeilingDropped(Namespace),
     Rotation(Namespace, Rank),
+    Checkpoint(Namespace, Checkpoint),
 }
 
 impl Waiter {
@@ -51,7 +52,10 @@ impl Waiter {
             | Self::WriteBack { session, request, .. }
             | Self::Promise(Suitor { session, request, .. })
             | Self::Fence { session, request } => Some((session, request)),
-            Self::Ceiling(..) | Self::CeilingDropped(_) | Self::Rotation(..) => None,
+            Self::Ceiling(..)
+            | Self::CeilingDropped(_)
+            | Self::Rotation(..)
+            | Self::Checkpoint(..) => None,
         }
     }
 }

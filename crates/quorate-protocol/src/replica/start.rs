@@ -88,6 +88,7 @@ impl<S: Storage> Replica<S> {
             unstaged: BTreeSet::new(),
             lasting_digest: None,
             closures: BTreeMap::new(),
+            checkpoints: Default::default(),
             verifier: Verifier::new(state.map.cluster, seed),
             receipts: Receipts::new(storage.feed_end()),
             records: Records::new(storage, seed),
@@ -114,6 +115,7 @@ impl<S: Storage> Replica<S> {
             rng,
         };
         replica.restore(notes.facts)?;
+        replica.restore_checkpoints(notes.checkpoints, disk.damaged);
         if condition != Condition::Voting {
             replica.reincarnate(number);
         }

@@ -9,6 +9,8 @@ use crate::crypto::{PublicKey, Signed, encode};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Incarnation};
 use crate::map::{Map, NodeId, Phase, SignedMap, SlotSet};
+use crate::record::Namespace;
+use crate::rotation::Checkpoint;
 use crate::storage::{Commit, Damaged, Position, Storage};
 use crate::wire::Cursor;
 
@@ -23,6 +25,7 @@ pub(super) enum Name {
     Commits,
     Cursor(NodeId),
     Fact(Topic),
+    Checkpoint(Namespace),
 }
 
 impl Name {
@@ -190,6 +193,7 @@ pub(super) struct Notes {
     pub(super) commits: Commits,
     pub(super) bookmarks: BTreeMap<NodeId, Bookmark>,
     pub(super) facts: Vec<Fact>,
+    pub(super) checkpoints: BTreeMap<Namespace, Checkpoint>,
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Damaged> {
@@ -205,6 +209,7 @@ impl Notes {
                 Name::Map => notes.map = Some(decode(&value)?),
                 Name::Commits => notes.commits = decode(&value)?,
                 Name::Cursor(peer) => drop(notes.bookmarks.insert(peer, decode(&value)?)),
+                Name::Checkpoint(of) => drop(notes.checkpoints.insert(of, decode(&value)?)),
                 Name::Fact(_) => notes.facts.push(decode(&value)?),
             }
         }

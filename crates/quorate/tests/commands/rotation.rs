@@ -1,5 +1,8 @@
 //! Rotating a namespace's data key.
 
+mod owners;
+mod restores;
+
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;

@@ -1,0 +1,98 @@
+//! The decrees that an owner signs.
+
+use std::collections::BTreeMap;
+
+use quorate_protocol::crypto::{PublicKey, Signed};
+use quorate_protocol::rotation::{Decree, FIRST_GENERATION, MAX_MEMBERS, Member, Rotation};
+
+use crate::keys::Owner;
+use crate::share::{self, DataKeys};
+
+/// Why an owner can't sign a decree.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum DecreeError {
+    #[error("{0} is not a valid public key")]
+    BadKey(PublicKey),
+    #[error("a rotation can list at most {MAX_MEMBERS} credentials, counting those it drops")]
+    TooMany,
+    #[error("the last rotation is not complete")]
+    Unfinished,
+}
+
+impl Owner {
+    /// Later keys are derived from the owner's, so its file never changes.
+    fn data_key(&self, generation: u32) -> [u8; 32] {
+        if generation == FIRST_GENERATION {
+            return self.secrets.first_data_key;
+        }
+        share::later_data_key(&self.key, &self.cluster, self.namespace(), generation)
+    }
+
+    /// Signs `rotation`, having given the data key to each of its generation's members that lacks it.
+    pub(super) fn sign(&self, mut rotation: Rotation) -> Result<Decree, DecreeError> {
+        let generation = rotation.generation;
+        let keys = DataKeys::new([self.data_key(generation - 1), self.data_key(generation)]);
+        let lacks_key = |m: &&mut Member| m.generation == generation && m.share.is_empty();
+        for Member { key, share, .. } in rotation.members.iter_mut().filter(lacks_key) {
+            *share = share::seal(&keys, key).ok_or(DecreeError::BadKey(*key))?;
+        }
+        let rotation = Signed::new(&self.cluster, &self.key, rotation);
+        Ok(Decree((self.admission.clone(), rotation).into()))
+    }
+
+    /// Signs `rotation` under the next serial, with the current data key given to `holders`.
+    fn decree(&self, mut rotation: Rotation, holders: &[PublicKey]) -> Result<Decree, DecreeError> {
+        let generation = rotation.generation;
+        let joining = holders.iter().map(|&key| Member { key, generation, share: "".into() });
+        let members = rotation.members.drain(..).chain(joining).map(|m| (m.key, m));
+        let mut members = Vec::from_iter(BTreeMap::from_iter(members).into_values());
+        // Those that earlier rotations dropped stay while there is room, since a restore of the
+        // disks can bring their records back.
+        members.sort_by_key(|member| std::cmp::Reverse(member.generation));
+        if members.get(MAX_MEMBERS).is_some_and(|member| member.generation >= generation - 1) {
+            return Err(DecreeError::TooMany);
+        }
+        members.truncate(MAX_MEMBERS);
+        members.sort_by_key(|member| member.key);
+        self.sign(Rotation { serial: rotation.serial + 1, members, ..rotation })
+    }
+
+    /// Begins the generation after `last`, which only the owner and `keep` can read and write.
+    pub fn begin_rotation(
+        &self,
+        last: Option<&Decree>,
+        keep: &[PublicKey],
+    ) -> Result<Decree, DecreeError> {
+        if last.is_some_and(|last| !last.complete) {
+            return Err(DecreeError::Unfinished);
+        }
+        let previous = last.map_or(FIRST_GENERATION, |last| last.generation);
+        // What those left behind have signed stays valid until it has been carried over.
+        let members = (last.iter().flat_map(|last| &last.members))
+            .map(|member| Member { share: Default::default(), ..*member })
+            .collect();
+        let (namespace, generation) = (self.namespace(), previous + 1);
+        let rotation = Rotation { namespace, generation, complete: false, serial: 0, members };
+        self.decree(rotation, &[keep, &[self.key.public()]].concat())
+    }
+
+    /// Gives the current data key to more credentials.
+    pub fn share(&self, last: &Decree, holders: &[PublicKey]) -> Result<Decree, DecreeError> {
+        self.decree(Rotation::clone(last), holders)
+    }
+
+    /// Says that every key has been carried. No client serves an older record from then on, so call
+    /// it only after [`Rotator::carry_all`](super::Rotator::carry_all).
+    pub fn complete_rotation(&self, last: &Decree) -> Result<Decree, DecreeError> {
+        self.decree(Rotation { complete: true, ..Rotation::clone(last) }, &[])
+    }
+
+    /// Whether `holders`, and nobody else but the owner, have the data key of `decree`.
+    pub fn shares_with_exactly(&self, decree: &Decree, holders: &[PublicKey]) -> bool {
+        let has_key = |member: &Member| member.generation == decree.generation;
+        holders.iter().all(|key| decree.member(key).is_some_and(has_key))
+            && (decree.members.iter().filter(|member| has_key(member)))
+                .all(|member| member.key == self.key.public() || holders.contains(&member.key))
+    }
+}

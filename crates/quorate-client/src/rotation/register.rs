@@ -1,0 +1,59 @@
+//! How copies of the owner's file agree on each decree.
+//!
+//! The latest one is kept in the namespace's [register](quorate_protocol::record::Namespace::register),
+//! and replaced by compare-and-swap. It is kept unsigned and without its shares, so a decree that
+//! loses gives nobody a key, and any copy can deliver the one that won.
+
+use quorate_protocol::client::Operation;
+use quorate_protocol::crypto::encode;
+use quorate_protocol::rotation::{Decree, Member, REGISTER_ID, Rank, Rotation};
+
+use super::{RotationError, Rotator};
+use crate::Client;
+use crate::pending::Finish;
+
+fn decode(plaintext: Option<&[u8]>) -> Option<Rotation> {
+    borsh::from_slice(plaintext?).ok()
+}
+
+fn rank(decree: Option<&Decree>) -> Option<Rank> {
+    decree.map(|decree| decree.rank())
+}
+
+impl Rotator {
+    /// Writes `next` unless the register is past `last`, and returns what the register held. It
+    /// writes in any case, which settles a proposal that a killed command left open.
+    fn swap(
+        &self,
+        last: Option<Rank>,
+        next: Option<Vec<u8>>,
+    ) -> Result<Option<Rotation>, RotationError> {
+        let client = Client::new(self.map(), &self.owner.register_access(), self.options.clone())?;
+        let swap = move |found: Option<&[u8]>| {
+            let next = next.as_deref().filter(|_| decode(found).map(|held| held.rank()) <= last);
+            Some(next.or(found).unwrap_or_default().to_vec())
+        };
+        let swap = Operation::Update(Box::new(swap));
+        Ok(decode(client.submit(REGISTER_ID, swap, 0, Finish::plaintext()).wait()?.as_deref()))
+    }
+
+    /// Makes `next` the one successor of `last`. Show it to nobody unless this succeeds.
+    pub fn agree(&self, last: Option<&Decree>, next: &Decree) -> Result<(), RotationError> {
+        let bare = |member: &Member| Member { share: Default::default(), ..*member };
+        let plan = Rotation { members: next.members.iter().map(bare).collect(), ..**next };
+        let held = self.swap(rank(last), Some(encode(&plan)))?;
+        match held.filter(|held| Some(held.rank()) > rank(last)) {
+            Some(other) if other != plan => Err(RotationError::Overtaken),
+            _ => Ok(()),
+        }
+    }
+
+    /// The latest decree. It delivers one that was agreed, and then not delivered everywhere.
+    pub fn latest(&mut self) -> Result<Option<Decree>, RotationError> {
+        let (agreed, delivered) = (self.swap(None, None)?, self.sync()?);
+        match agreed.filter(|agreed| Some(agreed.rank()) > rank(delivered.as_ref())) {
+            Some(agreed) => self.deliver(&self.owner.sign(agreed)?).map(Some),
+            None => Ok(delivered),
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Sessions that bypass the network, for parties that have no state machine of their own.
+
+use quorate_protocol::credential::Credential;
+use quorate_protocol::replica::Event;
+use quorate_protocol::wire::Request;
+
+use super::env::Host;
+use super::network::Wire;
+use super::world::World;
+
+/// No session of the network is numbered as high.
+pub const FIRST_VISIT: Wire = 1 << 40;
+
+impl World {
+    /// Opens the visitor's session anew at a server that is running, and makes these requests.
+    pub fn visit(
+        &mut self,
+        index: usize,
+        (visitor, credential): (Wire, &Credential),
+        requests: impl IntoIterator<Item = Request>,
+    ) {
+        let (host, session) = (Host::Server(index), FIRST_VISIT + visitor);
+        let (now, epoch) = (self.clock(host), self.operator.map().epoch());
+        let is_awake = self.process(host).paused_until <= self.env.now;
+        let Some(machine) = self.server(index).machine.as_mut().filter(|_| is_awake) else {
+            return;
+        };
+        let hello = Request::Hello { credential: Some(Box::new(credential.clone())), epoch };
+        machine.handle(now, Event::Opened(session, credential.holder().key));
+        for request in [hello].into_iter().chain(requests) {
+            machine.handle(now, Event::Request(session, request));
+        }
+        self.poll_soon(host);
+    }
+}

@@ -1,0 +1,140 @@
+//! Disks that are restored from before the end of a rotation, as after a disaster.
+
+use std::fs;
+use std::process::Command;
+
+use quorate::dev::NodeEntry;
+use quorate_client::{Change, Client};
+use rustix::process::Signal;
+
+use super::{OWNER, issue};
+use crate::harness::{Background, Dev, empty, eventually, signal};
+
+const KEEP: &str = "--keep kept cluster/client/dev.credential";
+const CAUSE: &str = "restored from before";
+
+fn fill(client: &Client, count: usize) -> Vec<String> {
+    let names: Vec<String> = (0..count).map(|index| format!("key{index}")).collect();
+    let puts: Vec<_> = names.iter().map(|name| client.put(name, name)).collect();
+    puts.into_iter().for_each(|put| drop(put.wait().unwrap()));
+    names
+}
+
+/// How many of the keys fail for the restore. Every other one must have its value.
+#[track_caller]
+fn unreadable(client: &Client, names: &[String]) -> usize {
+    let fails = |(name, read): &(&String, Result<Option<Vec<u8>>, _>)| match read {
+        Ok(value) => {
+            assert_eq!(value.as_deref(), Some(name.as_bytes()));
+            false
+        }
+        Err(error) => {
+            assert!(quorate_client::Error::to_string(error).contains(CAUSE), "{error}");
+            true
+        }
+    };
+    names.iter().zip(client.multi_get(names).wait()).filter(fails).count()
+}
+
+/// Stops the cluster, does something to each server's disk, and starts it as after a reboot.
+fn with_each_disk(dev: &mut Dev, act: impl Fn(&NodeEntry)) {
+    dev.stop();
+    for node in dev.manifest().nodes {
+        act(&node);
+        empty(&node.runtime_dir);
+    }
+    dev.resume("");
+}
+
+fn copy(node: &NodeEntry) {
+    let copy = node.data_dir.with_added_extension("copy");
+    assert!(Command::new("cp").arg("-a").arg(&node.data_dir).arg(copy).status().unwrap().success());
+}
+
+fn restore(node: &NodeEntry) {
+    fs::remove_dir_all(&node.data_dir).unwrap();
+    fs::rename(node.data_dir.with_added_extension("copy"), &node.data_dir).unwrap();
+}
+
+#[test]
+fn disks_from_before_a_rotation_lose_no_key() {
+    let mut dev = Dev::start("");
+    let ((_, gateway), (_, dropped)) =
+        (issue(&dev, "kept", "writer"), issue(&dev, "old", "writer"));
+    dev.run(&format!("namespace rotate {OWNER} {KEEP} old")).ok();
+    let names = fill(&dropped, 50);
+    drop(dropped);
+    with_each_disk(&mut dev, copy);
+    for _ in 0..2 {
+        dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
+    }
+    assert_eq!(unreadable(&gateway, &names), 0);
+    drop(gateway);
+
+    with_each_disk(&mut dev, restore);
+    dev.run("--config kept.toml put since saved").ok();
+    dev.run(&format!("namespace share kept {OWNER}"));
+    let client = Client::open(dev.path("kept.toml")).unwrap();
+    assert_eq!(unreadable(&client, &names), names.len());
+    let update = client.update("key0", |_| Change::Set("from nothing".into())).wait();
+    assert!(update.unwrap_err().to_string().contains(CAUSE));
+    dev.run("--config kept.toml get since").fails(2, CAUSE);
+    dev.run("--config kept.toml export all.jsonl").fails(2, CAUSE);
+    assert_eq!(client.get("never written").wait(), Ok(None));
+    client.put("later", "saved too").wait().unwrap();
+
+    // A new member must get the old records, though it knows that the rotations were completed.
+    for node in dev.manifest().nodes.iter().take(3) {
+        dev.run(&format!("dev replace {} --dir cluster", node.name)).ok();
+    }
+    dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
+    assert_eq!(unreadable(&client, &names), 0);
+    assert_eq!(dev.run("--config kept.toml get since").ok(), "saved");
+    assert_eq!(dev.run("--config kept.toml get later").ok(), "saved too");
+}
+
+#[test]
+fn a_group_that_is_restored_alone_loses_no_key_even_where_its_slots_move() {
+    let mut dev = Dev::start("--groups 2");
+    let (_, gateway) = issue(&dev, "kept", "writer");
+    let names = fill(&gateway, 100);
+    with_each_disk(&mut dev, copy);
+    dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
+    assert_eq!(unreadable(&gateway, &names), 0);
+
+    with_each_disk(&mut dev, |node| {
+        if node.group == 0 {
+            restore(node);
+        }
+    });
+    let affected = unreadable(&gateway, &names);
+    assert!((20..80).contains(&affected), "{affected}");
+    dev.run("dev grow --dir cluster").ok();
+    assert_eq!(unreadable(&gateway, &names), affected);
+
+    dev.run(&format!("namespace rotate {OWNER}")).ok();
+    assert_eq!(unreadable(&gateway, &names), 0);
+}
+
+#[test]
+fn a_rotation_does_not_resume_past_what_a_restore_undid() {
+    let mut dev = Dev::start("");
+    let ((_, gateway), (_, dropped)) =
+        (issue(&dev, "kept", "writer"), issue(&dev, "old", "reader"));
+    let names = fill(&gateway, 20_000);
+    with_each_disk(&mut dev, copy);
+    let line = format!("namespace rotate {OWNER} {KEEP}");
+    let mut running = Background::start(&mut dev.command(&line), &dev.path("rotate.log"));
+    // A credential that was left out can read only the keys that have not been carried.
+    let carried = || dropped.multi_get(&names[..30]).wait().into_iter().filter(Result::is_err);
+    eventually("a third of the keys are carried", || carried().count() >= 10);
+
+    // The command lives through the outage, and is run again if it gives up.
+    signal(running.0.id(), Signal::STOP);
+    with_each_disk(&mut dev, restore);
+    signal(running.0.id(), Signal::CONT);
+    if !running.0.wait().unwrap().success() {
+        dev.run(&line).ok();
+    }
+    assert_eq!(unreadable(&gateway, &names), 0);
+}
