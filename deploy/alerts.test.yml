@@ -22,6 +22,42 @@ tests:
         exp_samples:
           - {labels: '{alertname="QuorateGroupHasNoMargin"}', value: 1}
           - {labels: '{alertname="QuorateReplicaDown"}', value: 1}
+  - name: a disk stalls, and no commit ends
+    interval: 1m
+    input_series:
+      - {series: 'up{job="quorate-replica", instance="a", group="0"}', values: '1x20'}
+      - {series: 'up{job="quorate-replica", instance="b", group="0"}', values: '1x20'}
+      - {series: 'up{job="quorate-replica", instance="c", group="0"}', values: '1x20'}
+      - {series: 'up{job="quorate-replica", instance="d", group="0"}', values: '1x20'}
+      - {series: 'quorate_replica_voting{instance="a", group="0"}', values: '1x20'}
+      - {series: 'quorate_replica_voting{instance="b", group="0"}', values: '1x20'}
+      - {series: 'quorate_replica_voting{instance="c", group="0"}', values: '1x20'}
+      - {series: 'quorate_replica_voting{instance="d", group="0"}', values: '1x20'}
+      - {series: 'quorate_replica_commit_age_seconds{instance="d", group="0"}', values: '0x4 30+60x15'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="QuorateDiskStalled"}', value: 1}
+          - {labels: '{alertname="QuorateGroupHasNoMargin"}', value: 1}
+  - name: a replica is out of reach, and another is out of room
+    interval: 1m
+    input_series:
+      - {series: 'quorate_replica_faults{instance="a"}', values: '1x20'}
+      - {series: 'quorate_replica_reached_by{instance="a"}', values: '2x4 1x15'}
+      - {series: 'quorate_replica_displaced_sessions_total{instance="b"}', values: '0x4 9x15'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="QuorateReplicaUnreached"}', value: 1}
+          - {labels: '{alertname="QuorateTooManySessions"}', value: 1}
   - name: a replica is unwell
     interval: 1m
     input_series:

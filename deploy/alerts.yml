@@ -10,9 +10,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
       - alert: QuorateGroupHasNoMargin
-        # A group of n = 3f+1 needs 2f+1 = (2n+1)/3 voters.
+        # A group of n = 3f+1 needs 2f+1 = (2n+1)/3 voters, and one with a stalled disk is none.
         expr: >-
-          sum by (group) (quorate_replica_voting or on (instance) 0 * up{job="quorate-replica"})
+          sum by (group) ((quorate_replica_voting unless quorate_replica_commit_age_seconds >= 5)
+          or on (instance) 0 * up{job="quorate-replica"})
           <= (2 * count by (group) (up{job="quorate-replica"}) + 1) / 3
         for: 1m
         labels: {severity: critical}
@@ -46,6 +47,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Commits on {{ $labels.instance }} take over 100 ms"
+      - alert: QuorateDiskStalled
+        # A commit that never ends adds nothing to the histogram above.
+        expr: quorate_replica_commit_age_seconds >= 5
+        labels: {severity: critical}
+        annotations:
+          summary: "A commit on {{ $labels.instance }} has been in flight for {{ $value }} s"
+      - alert: QuorateReplicaUnreached
+        expr: quorate_replica_reached_by <= quorate_replica_faults
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value }} peers reach {{ $labels.instance }}"
+      - alert: QuorateTooManySessions
+        expr: increase(quorate_replica_displaced_sessions_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is dropping clients' sessions for lack of room"
       - alert: QuorateEpochsDiffer
         expr: max(quorate_replica_epoch) != min(quorate_replica_epoch)
         for: 10m

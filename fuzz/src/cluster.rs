@@ -119,7 +119,7 @@ impl Cluster<'_> {
                     self.replicas[index].1.image.borrow_mut().apply(&commit);
                     self.queue.push_back(Delivery::Replica(index, Event::Committed(Ok(()))));
                 }
-                Output::Close(_) | Output::Disconnect(_) => {}
+                Output::Admit(..) | Output::Close(_) | Output::Disconnect(_) => {}
                 Output::Damaged(_) | Output::Retired => panic!("a message stopped a replica"),
             }
         }

@@ -4,6 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::incarnation::{Condition, Standing};
 use crate::map::{Map, NodeId};
+use crate::time::{Micros, SECOND};
+
+/// A disk counts as stalled once a commit has been in flight for this long.
+pub const STALLED_COMMIT: Micros = 2 * SECOND;
 
 /// A replica's report.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -21,6 +25,14 @@ pub struct Status {
     pub seconds_left: Option<u64>,
     /// Whether its last commit found the disk full.
     pub disk_full: bool,
+    /// What is free on its disk, apart from the store's reserve.
+    pub free_bytes: u64,
+    /// How long its commit in flight has taken so far, or zero if it has none.
+    pub commit_age: Micros,
+    /// How many other members of its group have a session to it.
+    pub reached_by: u32,
+    /// Its release's major, minor and patch numbers.
+    pub release: [u16; 3],
     /// Open sessions.
     pub sessions: u64,
     /// Totals since it started.
@@ -37,10 +49,29 @@ impl Status {
             copied: true,
             seconds_left: None,
             disk_full: false,
+            free_bytes: 0,
+            commit_age: 0,
+            reached_by: 3 * map.faults() as u32,
+            release: [0; 3],
             sessions: 0,
             counters: Counters::default(),
         }
     }
+
+    /// Whether writes are held up by a commit that its disk does not finish.
+    pub fn is_stalled(&self) -> bool {
+        self.commit_age >= STALLED_COMMIT
+    }
+}
+
+/// The numbers of this release.
+pub(crate) fn release() -> [u16; 3] {
+    [
+        env!("CARGO_PKG_VERSION_MAJOR"),
+        env!("CARGO_PKG_VERSION_MINOR"),
+        env!("CARGO_PKG_VERSION_PATCH"),
+    ]
+    .map(|part| part.parse().expect("Cargo gives numbers"))
 }
 
 /// What a merging replica waits for.

@@ -27,7 +27,7 @@ use crate::storage::Position;
 use crate::time::Micros;
 
 /// The TLS application protocol, which names this format's version.
-pub const ALPN: &[u8] = b"quorate/2";
+pub const ALPN: &[u8] = b"quorate/3";
 
 /// The longest message, in bytes.
 pub const MAX_FRAME: usize = 8 << 20;
@@ -101,6 +101,9 @@ pub enum Request {
     /// From a client: asks whether any of these keys of its namespace has been revoked. Answered by
     /// [`Reply::Facts`], with one such revocation or none.
     Revoked { request: RequestId, keys: Vec<PublicKey> },
+    /// From a client: asks for a commit soon, even an empty one, so that later reports show whether
+    /// the disk works. It has no reply.
+    Sync,
 }
 
 impl Request {
@@ -113,6 +116,7 @@ impl Request {
             | Self::Release { .. }
             | Self::Checkpoint { .. }
             | Self::Base { .. }
+            | Self::Sync
             | Self::HoldReads(_) => None,
             Self::Read { request, .. }
             | Self::Probe { request, .. }

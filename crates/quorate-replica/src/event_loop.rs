@@ -5,9 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use quorate_net::{Endpoint, Pacer};
-use quorate_protocol::credential::Caller;
-use quorate_protocol::map::Map;
-use quorate_protocol::replica::{Event, Machine, Output, SessionId};
+use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::storage::Damaged;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use quorate_protocol::wire::Request;
@@ -77,13 +75,11 @@ impl<M: Machine> EventLoop<'_, '_, M> {
     fn take_in(&mut self, wake: Micros) -> Result<usize, Exit> {
         let timeout = Duration::from_micros(wake.saturating_sub(Now::read().steady));
         let (mut now, mut callers, mut last) = (None, 0, None);
-        let mut known = Vec::new();
-        let mut handle = |event| {
-            known.extend(identified(&event, self.machine.map()));
-            self.machine.handle(*now.get_or_insert_with(Now::read), event);
+        let mut handle = |machine: &mut M, event| {
+            machine.handle(*now.get_or_insert_with(Now::read), event);
         };
         let polled = self.endpoint.poll(Some(timeout), |event| {
-            handle(match event {
+            let event = match event {
                 quorate_net::Event::Opened(session, key) => Event::Opened(session, key),
                 quorate_net::Event::Closed(session) => Event::Closed(session),
                 quorate_net::Event::Request(session, request) => {
@@ -93,27 +89,28 @@ impl<M: Machine> EventLoop<'_, '_, M> {
                     Event::Request(session, request)
                 }
                 quorate_net::Event::Connected(peer) => {
-                    self.log.connected(peer);
+                    self.log.connected(self.machine.map(), peer);
                     Event::PeerConnected(peer)
                 }
                 quorate_net::Event::Disconnected(peer, reason) => {
-                    self.log.disconnected(peer, reason);
+                    self.log.disconnected(self.machine.map(), peer, reason);
                     Event::PeerDisconnected(peer)
                 }
                 quorate_net::Event::Reply(peer, reply) => Event::PeerReply(peer, reply),
-            })
+            };
+            handle(&mut self.machine, event);
         });
         polled.map_err(Exit::Poll)?;
         if let Some(outcome) = self.disk.outcome()? {
-            handle(Event::Committed(outcome));
+            handle(&mut self.machine, Event::Committed(outcome));
         }
-        known.into_iter().for_each(|(session, caller)| self.endpoint.admit(session, caller));
         Ok(callers)
     }
 
     fn act(&mut self, output: Output) -> Result<(), Exit> {
         match output {
             Output::Reply(session, reply) => self.endpoint.reply(session, &reply),
+            Output::Admit(session, caller) => self.endpoint.admit(session, caller),
             Output::Close(session) => self.endpoint.close(session),
             Output::Connect(peer, node) => self.endpoint.connect(peer, &node),
             Output::Disconnect(peer) => {
@@ -139,25 +136,9 @@ impl<M: Machine> EventLoop<'_, '_, M> {
         let clients = (status.sessions as usize).saturating_sub(status.feeds.len());
         pacer.stretch(clients / CLIENTS_PER_INTERVAL);
         self.log.status(now, &status, map);
+        self.log.traffic(self.endpoint.traffic());
         self.health.publish(status, map, self.endpoint);
         Ok(())
-    }
-}
-
-/// The session, if `event` shows that it is no stranger's. The machine closes one whose credential
-/// is bad before any more of it is read.
-fn identified(event: &Event, map: &Map) -> Option<(SessionId, Caller)> {
-    match event {
-        Event::Opened(session, key) if *key == map.cluster.operator => {
-            Some((*session, Caller::Operator))
-        }
-        Event::Opened(session, key) => {
-            map.node_with_key(key).map(|peer| (*session, Caller::Peer(peer)))
-        }
-        Event::Request(session, Request::Hello { credential: Some(credential), .. }) => {
-            Some((*session, Caller::Client(credential.holder())))
-        }
-        _ => None,
     }
 }
 

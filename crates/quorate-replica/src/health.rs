@@ -16,6 +16,7 @@ use quorate_net::{Endpoint, Traffic};
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::Map;
 use quorate_protocol::status::{FeedStatus, Status};
+use quorate_protocol::time::SECOND;
 use quorate_store::{Reader, Stats};
 
 /// The event loop counts as stuck once it has not reported for this long.
@@ -97,11 +98,20 @@ impl Probe for Health {
 
     fn ready(&self) -> Result<(), String> {
         self.live()?;
-        match lock(&self.report).as_ref().map(|report| report.status.standing.condition) {
-            Some(Condition::Voting) => Ok(()),
-            Some(Condition::Unproven) => Err("not voting: its disk is unproven".into()),
-            Some(Condition::Lost) => Err("not voting: its disk was lost or damaged".into()),
-            None => Err("opening the store".into()),
+        let report = lock(&self.report);
+        let Report { status, map, .. } = report.as_ref().ok_or("opening the store")?;
+        let (reached_by, needed) = (status.reached_by as usize, map.faults() + 1);
+        match status.standing.condition {
+            Condition::Unproven => Err("not voting: its disk is unproven".into()),
+            Condition::Lost => Err("not voting: its disk was lost or damaged".into()),
+            Condition::Voting if status.is_stalled() => {
+                Err(format!("a commit has been in flight for {} s", status.commit_age / SECOND))
+            }
+            // Liars could be the only ones who find it at its address.
+            Condition::Voting if reached_by < needed => {
+                Err(format!("reached by {reached_by} peers, and needs {needed}"))
+            }
+            Condition::Voting => Ok(()),
         }
     }
 
@@ -137,6 +147,10 @@ impl Collector for Scrape {
             ("catch_up_seconds", "Estimated time to catch up.", status.seconds_left.unwrap_or(0)),
             ("peers_needed", "More voting peers that it must merge from.", needed.into()),
             ("disk_full", "Whether its last commit found no room.", status.disk_full.into()),
+            ("disk_free_bytes", "Free space, apart from the reserve.", status.free_bytes),
+            ("commit_age_seconds", "The age of the commit in flight.", status.commit_age / SECOND),
+            ("reached_by", "Members of its group with a session to it.", status.reached_by.into()),
+            ("faults", "How many liars its group tolerates.", map.faults() as u64),
             ("sessions", "Open sessions.", status.sessions),
             ("buffered_bytes", "Bytes held in session buffers.", *buffered as u64),
             ("store_keys", "Keys in the store.", stats.keys),
@@ -155,6 +169,7 @@ impl Collector for Scrape {
             ("sent_bytes", "Bytes written to sockets.", traffic.bytes_sent),
             ("received_bytes", "Bytes read from sockets.", traffic.bytes_received),
             ("dropped_connections", "Connections that broke a rule or limit.", traffic.dropped),
+            ("displaced_sessions", "Clients' sessions dropped for room.", traffic.displaced),
         ] {
             let metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
             ConstCounter::new(value).encode(metric)?;

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use quorate_net::Traffic;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::status::{Status, Wait};
 use quorate_protocol::time::{Micros, Now, SECOND};
+use quorate_protocol::wire::ALPN;
 use tracing::{error, info, warn};
 
 /// A wait is logged once it has stood unchanged for this long. Most end sooner.
@@ -18,6 +20,11 @@ pub(crate) struct ChangeLog {
     wait: Option<Wait>,
     wait_due: Option<Micros>,
     disk_full: bool,
+    /// When the commit that is known to be stalled began.
+    stalled_since: Option<Micros>,
+    /// The counts that were last logged.
+    displaced: u64,
+    other_versions: u64,
     lies: BTreeMap<NodeId, u64>,
     /// Why each unreachable peer was last said to be so.
     unreachable: BTreeMap<NodeId, String>,
@@ -28,21 +35,41 @@ pub(crate) fn name(map: &Map, node: NodeId) -> String {
     map.nodes.get(&node).map_or_else(|| node.to_string(), |node| node.name.clone())
 }
 
+/// Whether to log a count that others can raise. Once for each doubling, they can't fill the log.
+fn has_doubled(logged: &mut u64, count: u64) -> bool {
+    let is_due = count > logged.saturating_mul(2);
+    if is_due {
+        *logged = count;
+    }
+    is_due
+}
+
 impl ChangeLog {
-    pub(crate) fn connected(&mut self, peer: NodeId) {
+    pub(crate) fn connected(&mut self, map: &Map, peer: NodeId) {
         self.forget(peer);
-        info!(%peer, "connected to a peer");
+        info!(peer = ?name(map, peer), "connected to a peer");
     }
 
-    pub(crate) fn disconnected(&mut self, peer: NodeId, reason: String) {
+    pub(crate) fn disconnected(&mut self, map: &Map, peer: NodeId, reason: String) {
         if self.unreachable.get(&peer) != Some(&reason) {
-            warn!(%peer, ?reason, "no session to a peer");
+            warn!(peer = ?name(map, peer), ?reason, "no session to a peer");
             self.unreachable.insert(peer, reason);
         }
     }
 
     pub(crate) fn forget(&mut self, peer: NodeId) {
         self.unreachable.remove(&peer);
+    }
+
+    pub(crate) fn traffic(&mut self, traffic: Traffic) {
+        if has_doubled(&mut self.displaced, traffic.displaced) {
+            let count = traffic.displaced;
+            warn!(count, "too many connections; dropping those of the namespace that has most");
+        }
+        if has_doubled(&mut self.other_versions, traffic.other_versions) {
+            let (count, own) = (traffic.other_versions, ALPN.escape_ascii());
+            warn!(count, %own, "a handshake failed because the other end has another wire version");
+        }
     }
 
     pub(crate) fn status(&mut self, now: Now, status: &Status, map: &Map) {
@@ -69,11 +96,21 @@ impl ChangeLog {
             _ => {}
         }
 
+        match (self.stalled_since, status.is_stalled()) {
+            (None, true) => {
+                self.stalled_since = Some(now.steady.saturating_sub(status.commit_age));
+                let seconds = status.commit_age / SECOND;
+                error!(seconds, "the disk has not finished a commit; writes are waiting");
+            }
+            (Some(since), false) => {
+                self.stalled_since = None;
+                info!(seconds = (now.steady - since) / SECOND, "the disk has finished the commit");
+            }
+            _ => {}
+        }
+
         for feed in &status.feeds {
-            // Once per doubling, so that a liar can't fill the log.
-            let logged = self.lies.entry(feed.peer).or_default();
-            if feed.lies > logged.saturating_mul(2) {
-                *logged = feed.lies;
+            if has_doubled(self.lies.entry(feed.peer).or_default(), feed.lies) {
                 warn!(peer = ?name(map, feed.peer), count = feed.lies, "a peer sent invalid data");
             }
         }

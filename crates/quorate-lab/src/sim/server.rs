@@ -320,6 +320,7 @@ impl World {
                 }
                 self.network.reply(&mut self.env, wire, reply);
             }
+            Output::Admit(..) => {}
             Output::Close(wire) => drop(self.network.close(&mut self.env, wire, End::Acceptor)),
             Output::Connect(node, _) => self.network.connect(&mut self.env, host, node),
             Output::Disconnect(node) => self.network.disconnect(&mut self.env, host, node),

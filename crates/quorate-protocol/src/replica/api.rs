@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::credential::Caller;
 use crate::crypto::{PublicKey, SecretKey};
 use crate::incarnation::Condition;
 use crate::limits::Limits;
@@ -118,6 +119,8 @@ pub enum Event {
 pub enum Output {
     /// Send this, or drop it if the session has ended.
     Reply(SessionId, Reply),
+    /// The session's caller has proved who it is. Until then, treat it as a stranger.
+    Admit(SessionId, Caller),
     /// End this session, after sending what came before.
     Close(SessionId),
     /// Keep a session open to this peer, dialling again whenever it ends. It is asked again only

@@ -340,6 +340,10 @@ impl<S: Storage> Machine for Replica<S> {
             copied: self.has_copied(),
             seconds_left: self.followers.seconds_left(self.now.steady).filter(|_| is_catching_up),
             disk_full: self.staging.is_disk_full(),
+            free_bytes: self.records.storage.space().free_bytes,
+            commit_age: self.staging.commit_age(self.now.steady),
+            reached_by: self.sessions.reached_by(self.followers.mates()),
+            release: crate::status::release(),
             sessions: self.sessions.count() as u64,
             counters: Counters { refused: self.sessions.refused, ..self.counters },
         }

@@ -83,8 +83,9 @@ impl<S: Storage> Replica<S> {
             open.grant = Some(grant);
         }
         open.epoch = Some(epoch);
-        if let Some(namespace) = open.grant.as_ref().map(|grant| grant.namespace) {
-            self.tell_rotation(session, namespace);
+        if let Some(holder) = open.grant.as_ref().map(|grant| grant.holder()) {
+            self.sessions.admit_client(session, holder);
+            self.tell_rotation(session, holder.namespace);
         }
         self.sessions.bring_up_to_date(session);
         Ok(())
@@ -112,6 +113,12 @@ impl<S: Storage> Replica<S> {
                     self.lookups.extend(self.inbound.hold(self.now.steady, read));
                 } else {
                     self.lookups.push(read);
+                }
+                Ok(())
+            }
+            Request::Sync => {
+                if self.state.is_voting() {
+                    self.staging.test_disk();
                 }
                 Ok(())
             }

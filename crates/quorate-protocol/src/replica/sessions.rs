@@ -1,11 +1,12 @@
 //! Who is at the other end of each session, and what it has been told.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use super::{Output, SessionId};
 use crate::allowance::Allowance;
-use crate::credential::{Grant, Holder};
+use crate::credential::{Caller, Grant, Holder};
 use crate::crypto::PublicKey;
 use crate::incarnation::Standing;
 use crate::map::{Epoch, Map, NodeId};
@@ -24,6 +25,9 @@ const STRANGER_PATIENCE: Micros = 10 * SECOND;
 const COSTLY_PER_TURN: usize = 4;
 /// A peer needs one session, but the end of an earlier one may not have been noticed yet.
 const SESSIONS_PER_PEER: usize = 4;
+/// How many writers a client's session is remembered to have been shown. Past that, credentials are
+/// sent again, or many sessions and many writers would multiply in memory.
+const INTRODUCED_PER_CLIENT: usize = 256;
 
 pub(super) struct Session {
     pub(super) key: PublicKey,
@@ -42,6 +46,8 @@ pub(super) struct Session {
     /// Whether its reads wait for the writes just ahead of them.
     pub(super) holds_reads: bool,
     pub(super) allowance: Allowance,
+    /// Present once it has been admitted.
+    caller: Option<Caller>,
     opened: Micros,
     /// The serial number of the last standing that it was sent.
     told: u64,
@@ -55,8 +61,10 @@ pub(super) struct Sessions {
     open: Table<SessionId, Session>,
     /// The sessions that have been granted a costly request since the last poll.
     costly: BTreeMap<SessionId, usize>,
-    /// Each peer's latest sessions, oldest first.
+    /// Each peer's open sessions, oldest first.
     of_peers: BTreeMap<NodeId, VecDeque<SessionId>>,
+    /// Lets a revocation or a rotation find its sessions without a pass over all.
+    of_clients: BTreeMap<Namespace, BTreeSet<(PublicKey, SessionId)>>,
     map: Map,
     standing: Arc<Standing>,
     serial: u64,
@@ -71,6 +79,7 @@ impl Sessions {
             open: table(seed),
             costly: BTreeMap::new(),
             of_peers: BTreeMap::new(),
+            of_clients: BTreeMap::new(),
             map,
             standing,
             serial: 1,
@@ -102,23 +111,51 @@ impl Sessions {
             saved_at: 0,
             holds_reads: false,
             allowance: Allowance::default(),
+            caller: None,
             opened: now,
             told: 0,
             introduced: BTreeSet::new(),
             rotations: BTreeMap::new(),
         };
         self.open.insert(id, session);
-        if let Some(peer) = self.map.node_with_key(&key) {
+        self.recognise(id);
+    }
+
+    /// Admits a stranger whose key is the operator's, or is in the map.
+    fn recognise(&mut self, id: SessionId) {
+        let Some(session) = self.open.get_mut(&id).filter(|s| s.caller.is_none()) else { return };
+        let caller = match self.map.node_with_key(&session.key) {
+            Some(peer) => Caller::Peer(peer),
+            None if session.key == self.map.cluster.operator => Caller::Operator,
+            None => return,
+        };
+        session.caller = Some(caller);
+        self.outputs.push(Output::Admit(id, caller));
+        if let Caller::Peer(peer) = caller {
             let latest = self.of_peers.entry(peer).or_default();
-            latest.retain(|id| self.open.contains_key(id));
             latest.push_back(id);
             if latest.len() > SESSIONS_PER_PEER
                 && let Some(oldest) = latest.pop_front()
             {
-                self.open.remove(&oldest);
-                self.outputs.push(Output::Close(oldest));
+                self.close(oldest);
             }
         }
+    }
+
+    /// Admits a session whose credential has been checked.
+    pub(super) fn admit_client(&mut self, id: SessionId, holder: Holder) {
+        let Some(session) = self.open.get_mut(&id) else { return };
+        self.of_clients.entry(holder.namespace).or_default().insert((holder.key, id));
+        // A server or the operator keeps its own place, whatever credential it shows.
+        if session.caller.is_none() {
+            session.caller = Some(Caller::Client(holder));
+            self.outputs.push(Output::Admit(id, Caller::Client(holder)));
+        }
+    }
+
+    /// How many of `peers` have a session.
+    pub(super) fn reached_by(&self, peers: impl Iterator<Item = NodeId>) -> u32 {
+        peers.filter(|peer| self.of_peers.contains_key(peer)).count() as u32
     }
 
     /// Grants a request that reads a page of the store or signs many times.
@@ -133,7 +170,28 @@ impl Sessions {
     }
 
     pub(super) fn closed(&mut self, id: SessionId) {
-        self.open.remove(&id);
+        let Some(session) = self.open.remove(&id) else { return };
+        if let Some(Caller::Peer(peer)) = session.caller
+            && let Entry::Occupied(mut latest) = self.of_peers.entry(peer)
+        {
+            latest.get_mut().retain(|&other| other != id);
+            if latest.get().is_empty() {
+                latest.remove();
+            }
+        }
+        if let Some(holder) = session.grant.map(|grant| grant.holder())
+            && let Entry::Occupied(mut clients) = self.of_clients.entry(holder.namespace)
+        {
+            clients.get_mut().remove(&(holder.key, id));
+            if clients.get().is_empty() {
+                clients.remove();
+            }
+        }
+    }
+
+    fn close(&mut self, id: SessionId) {
+        self.closed(id);
+        self.outputs.push(Output::Close(id));
     }
 
     /// Changes the standing. News of other replicas alone goes out with each session's next reply.
@@ -142,11 +200,15 @@ impl Sessions {
             return;
         }
         let own = |s: &Standing| (s.epoch, s.condition, s.adopting, s.behind);
+        let is_new_map = standing.epoch != self.standing.epoch;
         let urgent = own(&standing) != own(&self.standing) || !standing.is_voting();
         (self.map, self.standing, self.serial) = (map.clone(), standing.into(), self.serial + 1);
         if urgent {
             let ids: Vec<SessionId> = self.open.keys().copied().collect();
             for id in ids {
+                if is_new_map {
+                    self.recognise(id);
+                }
                 self.bring_up_to_date(id);
             }
         }
@@ -179,8 +241,7 @@ impl Sessions {
     }
 
     pub(super) fn clients_of(&self, namespace: Namespace) -> Vec<SessionId> {
-        let is_client = |s: &Session| s.grant.as_ref().is_some_and(|g| g.namespace == namespace);
-        self.open.iter().filter(|(_, session)| is_client(session)).map(|(&id, _)| id).collect()
+        self.of_clients.get(&namespace).into_iter().flatten().map(|&(_, id)| id).collect()
     }
 
     pub(super) fn tell_rotation(&mut self, id: SessionId, decree: &Decree, frozen: bool) {
@@ -202,14 +263,18 @@ impl Sessions {
             && !session.introduced.contains(&writer)
             && let Some(credential) = verifier.writer(&writer)
         {
+            if session.grant.is_some() && session.introduced.len() == INTRODUCED_PER_CLIENT {
+                session.introduced.clear();
+            }
             session.introduced.insert(writer);
             self.reply(id, Reply::Writer(Box::new(credential.clone())));
         }
     }
 
     pub(super) fn deny(&mut self, id: SessionId, why: Denial) {
-        if self.open.remove(&id).is_some() {
-            self.outputs.extend([Output::Reply(id, Reply::Denied(why)), Output::Close(id)]);
+        if self.open.contains_key(&id) {
+            self.outputs.push(Output::Reply(id, Reply::Denied(why)));
+            self.close(id);
         }
     }
 
@@ -220,9 +285,10 @@ impl Sessions {
     }
 
     pub(super) fn revoke(&mut self, holder: Holder) {
-        self.deny_each(|session| {
-            (session.grant.as_ref()?.holder() == holder).then_some(Denial::Revoked)
-        });
+        let Some(clients) = self.of_clients.get(&holder.namespace) else { return };
+        let own = clients.range((holder.key, 0)..=(holder.key, SessionId::MAX));
+        let ids: Vec<SessionId> = own.map(|&(_, id)| id).collect();
+        ids.into_iter().for_each(|id| self.deny(id, Denial::Revoked));
     }
 
     /// Ends the sessions of strangers and of expired credentials.
@@ -231,8 +297,9 @@ impl Sessions {
         let is_mute = |session: &Session| {
             session.epoch.is_none() && now.steady > session.opened + STRANGER_PATIENCE
         };
-        let mute = self.open.extract_if(|_, session| is_mute(session));
-        self.outputs.extend(mute.map(|(id, _)| Output::Close(id)));
+        let mute: Vec<_> =
+            self.open.iter().filter(|(_, s)| is_mute(s)).map(|(&id, _)| id).collect();
+        mute.into_iter().for_each(|id| self.close(id));
         let map = self.map.clone();
         self.deny_each(|session| match &session.grant {
             Some(grant) => grant.has_expired(now.wall).then_some(Denial::Expired),

@@ -21,6 +21,8 @@ const LAZY: Micros = SECOND;
 /// How long records from peers wait for others to share a commit with, and how many bytes suffice.
 const REPAIR_LINGER: Micros = 25 * MILLISECOND;
 const REPAIR_BYTES: usize = 512 << 10;
+/// The least time from the start of one commit to that of one which only tests the disk.
+const TEST_INTERVAL: Micros = 100 * MILLISECOND;
 const FULL_DISK_RETRY: Micros = 200 * MILLISECOND;
 /// The grid's period, in commit intervals.
 const GRID: Micros = 3;
@@ -149,6 +151,17 @@ impl Staging {
     /// Whether a change of state has yet to take effect.
     pub(super) fn is_changing_state(&self) -> bool {
         self.stages().any(|stage| stage.state.is_some())
+    }
+
+    /// How long the disk has had the commit in flight. One that found it full is not with the disk.
+    pub(super) fn commit_age(&self, now: Micros) -> Micros {
+        let is_with_disk = self.flying.is_some() && self.retry.is_none();
+        if is_with_disk { now.saturating_sub(self.started) } else { 0 }
+    }
+
+    /// Asks for a commit soon, even an empty one.
+    pub(super) fn test_disk(&mut self) {
+        self.open.due = self.open.due.min(self.started + TEST_INTERVAL);
     }
 
     /// Asks for a commit as soon as may be.

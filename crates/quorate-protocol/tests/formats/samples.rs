@@ -197,6 +197,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("pull", Request::Pull { request, cursor, scope: Scope::Records(1) }),
         ("fetch", Request::Fetch { request, keys: vec![(KEY, None)] }),
         ("status", Request::Status { request }),
+        ("sync", Request::Sync),
         ("override", Request::Override { request, order }),
         (
             "list",
@@ -230,6 +231,10 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         copied: true,
         seconds_left: Some(6),
         disk_full: false,
+        free_bytes: 13,
+        commit_age: 8,
+        reached_by: 9,
+        release: [10, 11, 12],
         sessions: 7,
         counters: Counters::default(),
     };

@@ -335,6 +335,7 @@ impl Group {
                 self.post(MILLISECOND, self.member(to), Event::Request(from as SessionId, request));
             }
             Output::Connect(to, _) => self.dial(from, self.member(to)),
+            Output::Admit(..) => {}
             Output::Close(session) => self.closed.push(session),
             Output::Commit(..) if self.is_full && from == 0 => {
                 self.tell(from, Event::Committed(Err(DiskFull)));
