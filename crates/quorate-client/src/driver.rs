@@ -19,7 +19,7 @@ use slab::Slab;
 
 use crate::certificate_log::CertificateLog;
 use crate::config::Options;
-use crate::keys::Access;
+use crate::keys::{Access, system_rng};
 use crate::link::{self, Inbox, Link, Submission};
 use crate::pending::Completion;
 use crate::seal::Sealer;
@@ -43,7 +43,7 @@ pub(crate) fn spawn(
         map,
         credential: access.credential.clone(),
         key: access.key.clone(),
-        seed: rand::rng().random(),
+        seed: system_rng().random(),
         tuning: options.tuning.machine(),
     };
     let mut machine = Machine::new(config, sealer);

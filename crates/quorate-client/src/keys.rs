@@ -24,6 +24,8 @@ use quorate_protocol::fact::Fact;
 use quorate_protocol::record::Namespace;
 use quorate_protocol::time::Micros;
 use rand::RngExt;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::error::OpenError;
@@ -32,6 +34,11 @@ use crate::error::OpenError;
 const OWNER_FILE: &str = "namespace-owner";
 /// The kind of a credential file.
 const CREDENTIAL_FILE: &str = "credential";
+
+/// The operating system's generator. A thread's own would give forked processes the same numbers.
+pub(crate) fn system_rng() -> UnwrapErr<SysRng> {
+    UnwrapErr(SysRng)
+}
 
 /// What hides a namespace's names and values. Servers never see it.
 #[derive(Clone, ZeroizeOnDrop, BorshSerialize, BorshDeserialize)]
@@ -49,7 +56,7 @@ impl NamespaceSecrets {
 
     /// Fresh random secrets.
     pub fn generate() -> Self {
-        Self::new(rand::rng().random(), rand::rng().random())
+        Self::new(system_rng().random(), system_rng().random())
     }
 
     /// What the namespace's admission commits to.
@@ -95,10 +102,10 @@ impl Owner {
         if operator.public() != cluster.operator {
             return Err(NotTheOperator);
         }
-        let key = SecretKey::generate(&mut rand::rng());
+        let key = SecretKey::generate(&mut system_rng());
         let secrets = NamespaceSecrets::generate();
         let admission = Admission {
-            namespace: Namespace(rand::rng().random()),
+            namespace: Namespace(system_rng().random()),
             owner: key.public(),
             secrets_check: secrets.check(),
         };
@@ -131,7 +138,7 @@ impl Owner {
     /// Grants `role` to a new key. Replicas end its sessions at `expires`, by their own clocks.
     /// After a rotation it also needs [`Owner::share`].
     pub fn issue(&self, role: Role, expires: Option<SystemTime>) -> Access {
-        self.grant(SecretKey::generate(&mut rand::rng()), role, expires)
+        self.grant(SecretKey::generate(&mut system_rng()), role, expires)
     }
 
     pub(crate) fn grant(&self, key: SecretKey, role: Role, expires: Option<SystemTime>) -> Access {
