@@ -41,6 +41,8 @@ pub struct Limits {
     /// The bytes of a client's puts to one group whose outcome is unknown, past which it signs no
     /// new put. Deletes have as much again.
     pub in_doubt_bytes: usize,
+    /// The bytes of one replica's replies that a client's unfinished rounds keep.
+    pub retained_reply_bytes: usize,
 }
 
 impl Default for Limits {
@@ -62,6 +64,7 @@ impl Default for Limits {
             cold_bytes: 64 << 20,
             batch_bytes_in_flight: 8 << 20,
             in_doubt_bytes: 16 << 20,
+            retained_reply_bytes: 128 << 20,
         }
     }
 }

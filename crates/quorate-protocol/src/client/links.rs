@@ -34,6 +34,8 @@ pub(super) struct Link {
     /// The incarnation number in which its answers count, if they do.
     voice: Option<u32>,
     pub(super) era: u64,
+    /// At least the bytes of its replies that rounds keep. See [`super::retention`].
+    pub(super) retained: usize,
 }
 
 /// What has passed in one session.
@@ -59,7 +61,15 @@ pub(super) struct Session {
 
 impl Link {
     fn new(node: NodeId) -> Self {
-        Self { node, repute: Repute::default(), session: None, trouble: None, voice: None, era: 0 }
+        Self {
+            node,
+            repute: Repute::default(),
+            session: None,
+            trouble: None,
+            voice: None,
+            era: 0,
+            retained: 0,
+        }
     }
 
     pub(super) fn counts(&self) -> bool {

@@ -9,7 +9,7 @@
 //! | `adoption` | Finishing proposals that other clients abandoned |
 //! | `carry`, `checkpoints` | Following a rotation of the data key |
 //! | `outbox`, `write` | Signed batches, accepts and certificates |
-//! | `round`, `task`, `jobs` | Asking a group, and who waits for the answer |
+//! | `round`, `task`, `jobs`, `retention` | Asking a group, and who waits for the answer |
 //! | `links`, `repute`, `ranking` | Whose answers count, and whom to ask first |
 
 mod adoption;
@@ -28,6 +28,7 @@ mod proposer;
 mod ranking;
 mod read;
 mod repute;
+mod retention;
 mod round;
 mod sightings;
 mod task;
@@ -377,9 +378,14 @@ impl<C: Cipher> Client<C> {
                 self.tasks.get_mut(&request).filter(|task| task.round.group == group)
         {
             let is_refusal = matches!(reply, Reply::Refused { .. });
+            link.retained += retention::weight(&reply);
+            let may_be_over = link.retained > self.cx.tuning.limits.retained_reply_bytes;
             task.hear(&mut self.cx, place, reply);
             if is_refusal || !task.round.is_early(self.cx.faults()) {
                 self.advance(request, false);
+            }
+            if may_be_over {
+                self.shed_replies(group, place);
             }
         }
     }

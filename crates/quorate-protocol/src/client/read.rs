@@ -69,10 +69,15 @@ impl Read {
         }
     }
 
-    /// Forgets what a member was asked, so that it can be asked again.
-    pub(super) fn unask(&mut self, place: usize) {
+    /// Forgets what a member said and what it was asked, so that it can be asked again.
+    pub(super) fn forget(&mut self, place: usize) {
         self.asked[place] = Want::Fingerprint;
-        self.written.retain(|(other, _)| *other != place);
+        self.sightings.forget(place);
+        self.sightings.prune();
+        // The answers to a write-back end the read only while the record itself is at hand.
+        let known = self.sightings.in_order();
+        let is_known = |stamp: &Stamp| known.iter().any(|(other, _)| other == stamp);
+        self.written.retain(|(other, stamp)| *other != place && is_known(stamp));
     }
 
     pub(super) fn answer(&mut self, place: usize, answer: Answer) -> bool {

@@ -19,8 +19,10 @@ const QUEUES_A_HEDGE: Micros = 8;
 pub(super) struct Seat {
     pub(super) asked: bool,
     pub(super) outstanding: u8,
-    /// Caps what a liar can make a round keep.
+    /// Caps how many answers a liar can make a round keep.
     replies: u8,
+    /// What the kept answers [weigh](super::retention::weight).
+    pub(super) bytes: u32,
     refusal: Option<Refusal>,
 }
 

@@ -18,7 +18,7 @@ use super::checkpoints::Verdict;
 use super::context::Context;
 use super::{Cause, Cipher};
 use crate::map::GroupId;
-use crate::record::{Fingerprint, Id, Key, Proof, Record, Stamp, Version};
+use crate::record::{Fingerprint, Id, Key, MAX_CIPHERTEXT, Proof, Record, Stamp, Version};
 use crate::rotation::Generations;
 use crate::wire::Answer;
 
@@ -36,6 +36,8 @@ struct Candidate {
 struct Sighting {
     place: u16,
     candidate: u16,
+    /// Whether it gave the candidate's contents.
+    is_shown: bool,
 }
 
 pub(super) struct Sightings {
@@ -130,14 +132,18 @@ impl Sightings {
 
     /// Takes in an answer. Returns false if it can't be an honest one.
     pub(super) fn add(&mut self, place: usize, answer: Answer) -> bool {
+        let is_possible = |version: Version, ciphertext: &Bytes| {
+            version > Version::ABSENT && ciphertext.len() <= MAX_CIPHERTEXT
+        };
+        let is_shown = !matches!(answer, Answer::Fingerprint(_));
         let index = match answer {
             Answer::Absent => self.candidate(None),
             Answer::Fingerprint(fingerprint) => self.candidate(Some(fingerprint)),
-            Answer::Value { version, ciphertext } if version > Version::ABSENT => {
+            Answer::Value { version, ciphertext } if is_possible(version, &ciphertext) => {
                 self.shown(version, ciphertext)
             }
             Answer::Record(record)
-                if record.key == self.key && record.version > Version::ABSENT =>
+                if record.key == self.key && is_possible(record.version, &record.ciphertext) =>
             {
                 let index = self.shown(record.version, record.ciphertext);
                 self.candidates[index].unchecked.push((place, record.proof));
@@ -147,12 +153,31 @@ impl Sightings {
         };
         let (Ok(place), Ok(candidate)) = (place.try_into(), index.try_into()) else { return false };
         let at = self.answers.partition_point(|other| other.place <= place);
-        self.answers.insert(at, Sighting { place, candidate });
+        self.answers.insert(at, Sighting { place, candidate, is_shown });
         true
     }
 
     pub(super) fn forget(&mut self, place: usize) {
         self.answers.retain(|other| usize::from(other.place) != place);
+    }
+
+    /// Frees whatever only forgotten members had shown. This changes the candidates' indices.
+    pub(super) fn prune(&mut self) {
+        for (index, mut candidate) in (0..).zip(std::mem::take(&mut self.candidates)) {
+            let givers = || self.answers.iter().filter(|answer| answer.candidate == index);
+            if givers().next().is_none() {
+                continue;
+            }
+            if !givers().any(|answer| answer.is_shown) {
+                (candidate.contents, candidate.checked) = (None, None);
+            }
+            let is_giver = |place| givers().any(|answer| usize::from(answer.place) == place);
+            candidate.unchecked.retain(|(place, _)| is_giver(*place));
+            for answer in self.answers.iter_mut().filter(|answer| answer.candidate == index) {
+                answer.candidate = self.candidates.len() as u16;
+            }
+            self.candidates.push(candidate);
+        }
     }
 
     /// The members that gave a candidate for which `matches` holds.

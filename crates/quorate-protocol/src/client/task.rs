@@ -8,7 +8,7 @@ use super::jobs::{JobId, News};
 use super::prepare::Prepare;
 use super::probe::Probe;
 use super::read::Read;
-use super::round::Round;
+use super::round::{Round, Seat};
 use super::write::Write;
 use super::{Cipher, Progress};
 use crate::table::SerialTable;
@@ -62,15 +62,22 @@ impl Task {
     }
 
     fn forget(&mut self, place: usize) {
+        self.round.seats[place].bytes = 0;
         match &mut self.question {
-            Question::Read(read) => {
-                read.unask(place);
-                read.sightings.forget(place);
-            }
+            Question::Read(read) => read.forget(place),
             Question::Probe(probe) => probe.forget(place),
-            Question::Prepare(prepare) => prepare.forget(place),
+            Question::Prepare(prepare) => {
+                prepare.forget(place);
+                prepare.sightings.prune();
+            }
             Question::Write(write) => write.forget(place),
         }
+    }
+
+    /// Drops a member's answers, as if it had never been asked.
+    pub(super) fn discard(&mut self, place: usize) {
+        self.round.seats[place] = Seat::default();
+        self.forget(place);
     }
 
     /// Drops the answers that no longer count, even those that had been counted already.
@@ -92,6 +99,7 @@ impl Task {
         if !self.round.replied(place) {
             return;
         }
+        self.round.seats[place].bytes += super::retention::weight(&reply) as u32;
         match &mut self.question {
             Question::Read(read) => read.sightings.note_thaw(cx, place),
             Question::Prepare(prepare) => prepare.sightings.note_thaw(cx, place),

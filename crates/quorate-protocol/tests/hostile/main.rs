@@ -13,5 +13,6 @@ mod operator;
 mod queues;
 mod renames;
 mod repair;
+mod retention;
 mod revocations;
 mod rotations;

@@ -1,0 +1,131 @@
+//! What a liar can make a client keep while its reads wait for a quorum.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_protocol::client::{Client, Event, Operation, Output};
+use quorate_protocol::incarnation::{Condition, Standing};
+use quorate_protocol::limits::Limits;
+use quorate_protocol::record::{MAX_CIPHERTEXT, MAX_VALUE, Version};
+use quorate_protocol::replica::Machine;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::{Answer, Reply, Request, RequestId};
+
+use crate::group::{Group, Plain, client, id};
+
+const LIAR: usize = 0;
+
+/// A client of a group in which member 0 lies, members 1 and 2 hold nothing, and member 3 is down.
+struct Scene {
+    group: Group,
+    client: Client<Plain>,
+    /// Every value that the liar sends shares this, so its count tells how many are alive.
+    value: Arc<[u8]>,
+    counter: u64,
+    ended: usize,
+}
+
+impl Scene {
+    fn new(length: usize) -> Self {
+        let group = Group::new();
+        let (client, value) = (client(&group), vec![7; length].into());
+        let mut scene = Self { group, client, value, counter: 0, ended: 0 };
+        (0..3).for_each(|member| scene.connect(member));
+        scene
+    }
+
+    fn hear(&mut self, member: usize, reply: Reply) {
+        self.client.handle(self.group.clock(), Event::Reply(self.group.node(member), reply));
+    }
+
+    fn stand(&mut self, member: usize, condition: Condition) {
+        let standing = Standing { condition, ..self.group.replicas[member].status().standing };
+        self.hear(member, Reply::Standing(standing.into()));
+    }
+
+    fn connect(&mut self, member: usize) {
+        self.client.handle(self.group.clock(), Event::Connected(self.group.node(member)));
+        self.stand(member, Condition::Voting);
+    }
+
+    /// Lets time pass, and has the honest members answer. Returns what the liar is asked.
+    fn step(&mut self) -> Vec<RequestId> {
+        let (mut outputs, mut asked) = (Vec::new(), Vec::new());
+        self.group.now += 100 * MILLISECOND;
+        self.client.poll(self.group.clock(), &mut outputs);
+        for output in outputs {
+            match output {
+                Output::Send(node, Request::Read { request, .. }) => {
+                    match (0..4).find(|&member| self.group.node(member) == node).unwrap() {
+                        LIAR => asked.push(request),
+                        honest => {
+                            self.hear(honest, Reply::Holds { request, answer: Answer::Absent })
+                        }
+                    }
+                }
+                Output::Done(_, result) => {
+                    assert_eq!(result.unwrap().found, None);
+                    self.ended += 1;
+                }
+                _ => {}
+            }
+        }
+        asked
+    }
+
+    fn lie(&mut self, request: RequestId) {
+        self.counter += 1;
+        let version = Version { generation: 1, counter: self.counter, tag: 0, step: 0 };
+        let answer = Answer::Value { version, ciphertext: Bytes::from_owner(self.value.clone()) };
+        self.hear(LIAR, Reply::Holds { request, answer });
+    }
+
+    fn kept_bytes(&self) -> usize {
+        (Arc::strong_count(&self.value) - 1) * self.value.len()
+    }
+
+    fn finish(&mut self, gets: usize) {
+        self.connect(3);
+        (0..5).for_each(|_| drop(self.step()));
+        assert_eq!((self.ended, self.kept_bytes()), (gets, 0));
+    }
+}
+
+#[test]
+fn a_read_drops_the_values_of_a_member_whose_answers_stop_counting() {
+    let mut scene = Scene::new(MAX_VALUE);
+    for _ in 0..10 {
+        let request = scene.step()[0];
+        (0..4).for_each(|_| scene.lie(request));
+        assert_eq!(scene.kept_bytes(), 4 * MAX_VALUE);
+        scene.stand(LIAR, Condition::Unproven);
+        scene.stand(LIAR, Condition::Voting);
+    }
+    scene.finish(1);
+}
+
+#[test]
+fn a_value_that_is_too_long_is_a_lie_and_is_not_kept() {
+    let mut scene = Scene::new(MAX_CIPHERTEXT + 1);
+    let request = scene.step()[0];
+    scene.lie(request);
+    assert_eq!(scene.kept_bytes(), 0);
+    assert_eq!(scene.client.reputations()[LIAR].1.lies, 1);
+}
+
+#[test]
+fn all_reads_together_keep_a_bounded_amount_from_one_member() {
+    let (mut scene, limit) = (Scene::new(MAX_VALUE), Limits::default().retained_reply_bytes);
+    let gets = 2 * limit / MAX_VALUE;
+    for key in 1..gets {
+        scene.client.submit(scene.group.clock(), key as u64, id(key), Operation::Get, 99 * SECOND);
+    }
+    for _ in 0..2 {
+        for request in scene.step() {
+            scene.lie(request);
+            assert!(scene.kept_bytes() <= limit, "{} MiB", scene.kept_bytes() >> 20);
+        }
+    }
+    assert!(scene.counter as usize >= gets);
+    scene.finish(gets);
+}
