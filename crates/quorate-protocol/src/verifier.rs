@@ -90,7 +90,7 @@ impl Verifier {
     }
 
     /// Takes in a verified rotation that is later than the one it knows.
-    pub(crate) fn adopt(&mut self, decree: Decree) {
+    pub fn adopt(&mut self, decree: Decree) {
         self.rotations.insert(decree.namespace, decree);
     }
 

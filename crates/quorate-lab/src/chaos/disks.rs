@@ -42,15 +42,16 @@ pub fn mirror(from: &Path, to: &Path) -> io::Result<()> {
 pub fn damage(dir: &Path, rng: &mut impl RngExt) -> io::Result<String> {
     let mut files = files_under(dir)?;
     files.retain(|file| file.metadata().is_ok_and(|metadata| metadata.len() > 0));
+    // Nothing is ever read from a store's reserve.
+    files.retain(|file| !file.ends_with("reserve"));
     let Some(path) = files.choose(rng) else { return Ok("no file".into()) };
     // A store may allocate ahead, and harm to its zeros would be none.
     let bytes = fs::read(path)?;
     let at = rng.random_range(0..=bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0));
     let file = OpenOptions::new().write(true).open(path)?;
-    // Without its format file a directory is not a store, and a server rightly leaves it alone.
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let (what, done) = match rng.random_range(0..6) {
-        0 if !name.starts_with("format-") => ("deleted", fs::remove_file(path)),
+        0 => ("deleted", fs::remove_file(path)),
         1 => ("cut short", file.set_len(at as u64)),
         2 => ("zeroed", file.write_all_at(&[0; 4096][..4096.min(bytes.len() - at)], at as u64)),
         _ => ("flipped", file.write_all_at(&[bytes[at] ^ 0x10], at as u64)),

@@ -11,3 +11,4 @@ mod known_faults;
 mod privacy;
 mod recovery;
 mod resources;
+mod store_files;

@@ -7,6 +7,7 @@ use quorate_protocol::batch::{Batch, Item};
 use quorate_protocol::credential::{Admission, Credential, Grant, Role};
 use quorate_protocol::crypto::{Cluster, Digest, HashDomain, SecretKey, Signed, Verified};
 use quorate_protocol::record::{Hashed, Id, Key, Namespace, Proof, Record, Version};
+use quorate_protocol::rotation::{Decree, Member, Rotation};
 use quorate_protocol::verifier::Verifier;
 
 pub const NAMESPACE: Namespace = Namespace([7; 8]);
@@ -41,11 +42,19 @@ impl Author {
         let cluster = Cluster { operator: public, nonce: 1 };
         let admission = Admission { namespace, owner: public, secrets_check: Digest([0; 24]) };
         let grant = Grant { namespace, holder: public, role: Role::Writer, expires: None };
+        let admission = Signed::new(&cluster, &secret, admission);
         let mut verifier = Verifier::new(cluster, 1);
-        assert!(verifier.learn_writer(&Credential {
-            admission: Signed::new(&cluster, &secret, admission),
-            grant: Signed::new(&cluster, &secret, grant),
-        }));
+        // It may sign in any generation.
+        let members = vec![Member { key: public, generation: u32::MAX, share: Bytes::new() }];
+        let rotation = Rotation { namespace, generation: 2, complete: false, serial: 0, members };
+        let rotation = Signed::new(&cluster, &secret, rotation);
+        verifier.adopt(Decree(Arc::new((admission.clone(), rotation))));
+        assert!(
+            verifier.learn_writer(&Credential {
+                admission,
+                grant: Signed::new(&cluster, &secret, grant),
+            })
+        );
         Self { cluster, secret, verifier, namespace, generation: 1, counter: 0 }
     }
 

@@ -80,6 +80,13 @@ impl Model {
 
     #[track_caller]
     pub fn check(&self, reader: &Reader) {
+        self.check_records(reader);
+        assert_eq!(reader.usages(), self.usages());
+    }
+
+    /// Checks all but the usage, which is behind until dropped records are swept.
+    #[track_caller]
+    pub fn check_records(&self, reader: &Reader) {
         for (key, record) in &self.records {
             assert_eq!(reader.record(key).unwrap().as_ref(), Some(record));
             assert_eq!(reader.fingerprint(key), Ok(Some(record.fingerprint())));
@@ -90,7 +97,6 @@ impl Model {
         }
         assert_eq!(reader.record(&key(u64::MAX)), Ok(None));
         assert_eq!(reader.fingerprint(&key(u64::MAX)), Ok(None));
-        assert_eq!(reader.usages(), self.usages());
         assert_eq!(listing(reader), self.fingerprints());
         assert_eq!(BTreeMap::from_iter(reader.notes().unwrap()), self.notes);
         assert_eq!(reader.damage(), None);
@@ -130,7 +136,7 @@ pub fn puts(author: &mut Author, keys: impl IntoIterator<Item = u64>, length: us
 pub const RESERVE: &str = "reserve";
 
 /// The contents of every file in a directory, apart from the reserve.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Image(pub BTreeMap<PathBuf, Vec<u8>>);
 
 impl Image {
@@ -143,6 +149,10 @@ impl Image {
             }
         }
         Self(files)
+    }
+
+    pub fn fixture(name: &str) -> Self {
+        Self::of(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name))
     }
 
     pub fn restore(&self) -> tempfile::TempDir {
@@ -178,7 +188,7 @@ const CHILD_DIR: &str = "QUORATE_STORE_TEST_DIR";
 /// Makes `command`, which must end with this test binary, run the current test as a child.
 pub fn as_child<'a>(command: &'a mut Command, dir: &Path) -> &'a mut Command {
     let test = std::thread::current().name().unwrap().to_owned();
-    command.args(["--exact", &test, "--nocapture"]).env(CHILD_DIR, dir)
+    command.args(["--exact", &test, "--nocapture", "--include-ignored"]).env(CHILD_DIR, dir)
 }
 
 /// In such a child, its directory.

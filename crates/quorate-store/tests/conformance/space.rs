@@ -1,14 +1,18 @@
 //! Running out of space, and reclaiming it.
 
 use std::fs::{self, File};
+use std::io;
 use std::path::Path;
 use std::process::Command;
 
-use quorate_store::{CommitError, Options};
+use quorate_protocol::map::SlotSet;
+use quorate_protocol::storage::{Commit, Storage};
+use quorate_store::{CommitError, Opened, Options};
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
 use crate::author::Author;
 use crate::harness::{Image, Model, RESERVE, as_child, child_dir, eventually, open, options, puts};
+use crate::strays::released_store;
 
 /// Runs `test` in a child that has a small file system of its own, which needs user namespaces.
 fn on_a_small_disk(size: &str, test: impl FnOnce(&Path)) {
@@ -21,7 +25,8 @@ fn on_a_small_disk(size: &str, test: impl FnOnce(&Path)) {
     command.args(["-Urm", "sh", "-c", script, "sh", size]).arg(dir.path());
     command.arg(std::env::current_exe().unwrap());
     let output = as_child(&mut command, dir.path()).output().unwrap();
-    assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+    let has_passed = String::from_utf8_lossy(&output.stdout).contains("1 passed");
+    assert!(has_passed, "under `unshare -Urm`: {}", String::from_utf8_lossy(&output.stderr));
 }
 
 #[test]
@@ -151,4 +156,127 @@ fn what_a_reused_file_held_is_never_read_again() {
     let store = open(dir.path());
     assert!(!store.damaged);
     model.check(&store.reader);
+}
+
+/// Takes all the space that `disk` has left, as another program might.
+fn fill(disk: &Path) {
+    let mut ballast = File::options().append(true).create(true).open(disk.join("ballast")).unwrap();
+    io::copy(&mut io::repeat(1), &mut ballast).unwrap_err();
+}
+
+fn open_with_small_segments(dir: &Path) -> Opened {
+    quorate_store::open(dir, Options { min_segment_bytes: 64 << 10, ..options() }).unwrap()
+}
+
+/// Writes new keys until a commit is refused, and returns how many were taken.
+fn load(store: &mut Opened, model: &mut Model, author: &mut Author) -> u64 {
+    for start in (0..).step_by(16) {
+        let commit = puts(author, start..start + 16, 1000);
+        match store.writer.commit(&commit, || Ok(())) {
+            Ok(()) => model.apply(&commit),
+            Err(CommitError::Full) => return start,
+            Err(error) => panic!("{error}"),
+        }
+    }
+    unreachable!()
+}
+
+fn essential(commit: Commit) -> Commit {
+    Commit { is_essential: true, ..commit }
+}
+
+#[test]
+fn random_overwrites_go_on_when_the_records_take_four_fifths_of_the_disk() {
+    on_a_small_disk("size=4m", |disk| {
+        let (dir, mut author) = (disk.join("store"), Author::default());
+        let (mut store, mut model) = (open_with_small_segments(&dir), Model::default());
+        let mut keys = 0;
+        while store.reader.stats().disk_bytes < (4 << 20) * 4 / 5 {
+            model.commit(&mut store, &puts(&mut author, keys..keys + 16, 300));
+            keys += 16;
+        }
+        for _ in 0..3 * keys / 16 {
+            let picked = rand::seq::index::sample(&mut rand::rng(), keys as usize, 16);
+            model.commit(&mut store, &puts(&mut author, picked.iter().map(|n| n as u64), 300));
+        }
+        model.check(&store.reader);
+    });
+}
+
+#[test]
+fn deletes_get_a_store_out_of_a_disk_that_it_filled() {
+    on_a_small_disk("size=4m", |disk| {
+        let (dir, mut author) = (disk.join("store"), Author::default());
+        let (mut store, mut model) = (open_with_small_segments(&dir), Model::default());
+        let keys = load(&mut store, &mut model, &mut author);
+        fill(disk);
+        eventually(|| store.reader.space().is_full);
+        drop(store);
+        store = open_with_small_segments(&dir);
+        assert!(store.reader.space().is_full && !store.damaged);
+
+        // They are spread evenly, and take several times the reserve's room.
+        let mut doomed =
+            rand::seq::index::sample(&mut rand::rng(), keys as usize, 1500).into_iter();
+        while doomed.len() > 0 {
+            let deletes = puts(&mut author, doomed.by_ref().take(10).map(|n| n as u64), 60);
+            model.commit(&mut store, &essential(deletes));
+        }
+        eventually(|| !store.reader.space().is_full);
+        for start in (keys..keys + 500).step_by(10) {
+            model.commit(&mut store, &puts(&mut author, start..start + 10, 1000));
+        }
+        model.check(&store.reader);
+    });
+}
+
+#[test]
+fn essential_commits_leave_room_for_a_restart_and_for_compaction() {
+    on_a_small_disk("size=4m", |disk| {
+        let (dir, mut author) = (disk.join("store"), Author::default());
+        let (mut store, mut model) = (open_with_small_segments(&dir), Model::default());
+        let keys = load(&mut store, &mut model, &mut author);
+        fill(disk);
+        let before = store.reader.space();
+        let mut taken = 0;
+        while let commit = essential(puts(&mut author, [keys + taken], 1000))
+            && store.writer.commit(&commit, || Ok(())).is_ok()
+        {
+            model.apply(&commit);
+            taken += 1;
+        }
+        assert!(taken * 1300 > before.reserve_left * 3 / 4 && before.reserve_left > 32 << 10);
+        assert!(store.reader.space().reserve_left < 8 << 10);
+
+        drop(store);
+        fill(disk);
+        store = open_with_small_segments(&dir);
+        let full = store.reader.stats().disk_bytes;
+        let keep_only = Some(SlotSet::from_fn(|slot| slot % 8 != 0));
+        model.commit(&mut store, &essential(Commit { keep_only, ..puts(&mut author, [], 0) }));
+        eventually(|| store.reader.stats().disk_bytes < full * 11 / 12);
+        eventually(|| !store.reader.space().is_full);
+        model.commit(&mut store, &puts(&mut author, 0..20, 1000));
+        eventually(|| store.reader.usages() == model.usages());
+        model.check(&store.reader);
+    });
+}
+
+#[test]
+fn a_released_store_opens_on_a_full_disk() {
+    let (image, mut model) = released_store();
+    on_a_small_disk("size=1m", |disk| {
+        let dir = disk.join("store");
+        fs::create_dir(&dir).unwrap();
+        image.0.iter().for_each(|(name, bytes)| fs::write(dir.join(name), bytes).unwrap());
+        fill(disk);
+        drop(open(&dir));
+        let mut store = open(&dir);
+        assert!(!store.damaged && store.reader.space().is_full);
+        model.check(&store.reader);
+        fs::remove_file(disk.join("ballast")).unwrap();
+        eventually(|| !store.reader.space().is_full);
+        model.commit(&mut store, &puts(&mut Author::default(), 100..110, 10));
+        model.check(&store.reader);
+    });
 }

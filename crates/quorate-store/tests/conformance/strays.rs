@@ -1,0 +1,194 @@
+//! Files from another store, or from another time in this store's history.
+
+use std::path::{Path, PathBuf};
+
+use quorate_store::OpenError;
+
+use crate::author::Author;
+use crate::harness::{Image, Model, eventually, open, options, puts};
+
+/// Adds to a store the commits that write `keys`, under a note that tells `server` from others.
+fn extend(image: &Image, model: &mut Model, server: u8, keys: std::ops::Range<u64>) -> Image {
+    let (dir, mut author) = (image.restore(), Author::default());
+    author.counter = model.records.values().map(|r| r.version.counter).max().unwrap_or(0);
+    let mut store = open(dir.path());
+    for start in keys.step_by(5) {
+        let mut commit = puts(&mut author, start..start + 6, 200);
+        commit.notes.push((b"server".to_vec(), Some(vec![server])));
+        model.commit(&mut store, &commit);
+    }
+    drop(store);
+    // Opening writes whatever summaries are due.
+    drop(open(dir.path()));
+    Image::of(dir.path())
+}
+
+/// Two servers' stores have the same records, in segments of the same lengths.
+fn store_of(server: u8) -> (Image, Model) {
+    let mut model = Model::default();
+    (extend(&Image::default(), &mut model, server, 0..80), model)
+}
+
+/// The fixtures `log-1-own` and `log-1-peer` are what the released build made of [`store_of`].
+pub fn released_store() -> (Image, Model) {
+    (Image::fixture("log-1-own"), store_of(1).1)
+}
+
+fn with(image: &Image, (name, bytes): (&PathBuf, &Vec<u8>)) -> Image {
+    let mut image = image.clone();
+    image.0.insert(name.clone(), bytes.clone());
+    image
+}
+
+fn without(image: &Image, name: &Path) -> Image {
+    let mut image = image.clone();
+    image.0.remove(name).unwrap();
+    image
+}
+
+/// Every open refuses the store, and names `stray`. Returns what is then left.
+#[track_caller]
+fn check_refused(image: &Image, stray: &Path) -> Image {
+    let dir = image.restore();
+    for _ in 0..2 {
+        let error = quorate_store::open(&dir, options()).err().expect("the store opened");
+        assert!(matches!(error, OpenError::Foreign { .. }), "{error}");
+        assert!(error.to_string().contains(stray.to_str().unwrap()), "{error}");
+    }
+    Image::of(dir.path())
+}
+
+#[track_caller]
+fn check_damaged(image: &Image) {
+    let dir = image.restore();
+    assert!(open(dir.path()).damaged && open(dir.path()).damaged);
+}
+
+#[track_caller]
+fn check_whole(image: &Image, model: &Model) {
+    let dir = image.restore();
+    let store = open(dir.path());
+    assert!(!store.damaged);
+    model.check(&store.reader);
+}
+
+fn check_peers_segments((own, model): (Image, Model), peer: Image) {
+    assert!(own.data_files().count() > 3);
+    for ((name, _), stray) in own.data_files().zip(peer.data_files()) {
+        let left = check_refused(&with(&own, stray), stray.0);
+        check_whole(&without(&left, stray.0), &model);
+
+        let left = check_refused(&with(&without(&own, name), stray), stray.0);
+        check_whole(&with(&without(&left, stray.0), (name, &own.0[name])), &model);
+
+        check_damaged(&with(&own, (name, stray.1)));
+    }
+}
+
+#[test]
+fn a_peers_segment_is_refused_beside_its_namesake_or_in_its_place() {
+    check_peers_segments(store_of(1), store_of(2).0);
+}
+
+#[test]
+fn a_peers_segment_is_refused_in_a_released_store() {
+    check_peers_segments(released_store(), Image::fixture("log-1-peer"));
+}
+
+#[test]
+fn a_peers_released_segment_is_refused_in_an_upgraded_store() {
+    let (own, model) = released_store();
+    let upgrade = |image: Image| extend(&image, &mut Model::default(), 0, 0..0);
+    check_peers_segments((upgrade(own), model), upgrade(Image::fixture("log-1-peer")));
+}
+
+#[test]
+fn a_stray_format_file_is_refused() {
+    let (own, peer, released) = (store_of(1).0, store_of(2).0, Image::fixture("log-1-own"));
+    for other in [&peer, &released] {
+        let stray = other.0.get_key_value(other.format_file()).unwrap();
+        check_refused(&with(&own, stray), stray.0);
+        let swapped = with(&without(&own, own.format_file()), stray);
+        check_refused(&swapped, own.data_files().next().unwrap().0);
+    }
+}
+
+#[test]
+fn a_store_without_its_format_file_counts_as_damaged_and_keeps_its_records() {
+    for (image, mut model) in [store_of(1), released_store()] {
+        let image = without(&image, image.format_file());
+        check_damaged(&image);
+        check_whole(&extend(&image, &mut model, 1, 0..5), &model);
+    }
+}
+
+#[test]
+fn an_earlier_copy_of_any_segment_counts_as_damage() {
+    let (mut image, mut model, mut copies) = (Image::default(), Model::default(), Vec::new());
+    for start in (0..90).step_by(10) {
+        copies.extend(image.data_files().last().map(|(name, bytes)| (name.clone(), bytes.clone())));
+        image = extend(&image, &mut model, 1, start..start + 10);
+    }
+    assert_eq!(&copies.last().unwrap().0, image.data_files().last().unwrap().0);
+    // This one was copied when it was full, and lacks only its summary.
+    let (name, bytes) = copies.remove(4);
+    check_whole(&with(&image, (&name, &bytes)), &model);
+    copies.iter().for_each(|(name, bytes)| check_damaged(&with(&image, (name, bytes))));
+}
+
+#[test]
+fn a_store_that_lost_every_segment_counts_as_damaged() {
+    let mut image = store_of(1).0;
+    image.0.retain(|name, _| name.extension().is_none());
+    check_damaged(&image);
+}
+
+/// A copy of a store has its identity, and goes on writing to a segment of the same name.
+#[test]
+fn the_segments_of_a_copy_that_grew_apart_are_never_taken_for_its_own() {
+    let mut model = Model::default();
+    let origin = extend(&Image::default(), &mut model, 1, 0..10);
+    let fork = extend(&origin, &mut model.clone(), 2, 10..80);
+    let own = extend(&origin, &mut model, 1, 10..80);
+    for ((name, bytes), stray) in own.data_files().zip(fork.data_files()) {
+        assert_eq!(bytes.len(), stray.1.len());
+        if name == stray.0 {
+            check_damaged(&with(&own, stray));
+        } else {
+            check_refused(&with(&own, stray), stray.0);
+            check_refused(&with(&without(&own, name), stray), stray.0);
+        }
+    }
+}
+
+#[test]
+fn a_retired_segment_that_is_put_back_is_refused() {
+    for (before, mut model) in [store_of(1), released_store()] {
+        let (retired, mut image) = (before.data_files().next().unwrap(), before.clone());
+        let (dir, mut author) = (image.restore(), Author::default());
+        let mut store = open(dir.path());
+        author.counter = 1000;
+        model.commit(&mut store, &puts(&mut author, 0..30, 200));
+        eventually(|| !dir.path().join(retired.0).exists());
+        drop(store);
+        image = Image::of(dir.path());
+        // Until the next segment starts, this is what a crash before the removal would leave.
+        check_whole(&with(&image, retired), &model);
+
+        image = extend(&image, &mut model, 1, 100..150);
+        let left = check_refused(&with(&image, retired), retired.0);
+        check_whole(&without(&left, retired.0), &model);
+    }
+}
+
+#[test]
+fn a_stray_spare_draft_or_reserve_is_never_read() {
+    let ((own, model), peer) = (store_of(1), store_of(2).0);
+    for name in ["segment.spare", "segment.draft", "reserve"] {
+        for source in [&own, &peer] {
+            let (stray, mut model) = (source.data_files().next().unwrap().1, model.clone());
+            let image = extend(&with(&own, (&name.into(), stray)), &mut model, 1, 70..120);
+            check_whole(&image, &model);
+        }
+    }
+}
