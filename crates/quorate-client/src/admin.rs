@@ -15,6 +15,7 @@
 //! # anyhow::Ok(())
 //! ```
 
+mod forks;
 mod quorums;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,6 +49,8 @@ pub enum Problem {
     Denied(Denial),
     #[error("{0}")]
     Refused(Refusal),
+    #[error("it follows a rival of this map, which was signed in another directory")]
+    Forked,
 }
 
 /// What came of asking each replica.
@@ -81,6 +84,8 @@ pub struct Admin {
     credential: Option<Box<Credential>>,
     sessions: BTreeMap<NodeId, Session>,
     last_request: RequestId,
+    /// Whether new sessions claim to have no map, so that each server sends its own.
+    asks_for_maps: bool,
 }
 
 impl Admin {
@@ -104,7 +109,14 @@ impl Admin {
         credential: Option<Box<Credential>>,
     ) -> Result<Self, OpenError> {
         let endpoint = Endpoint::new(key)?;
-        Ok(Self { endpoint, map, credential, sessions: BTreeMap::new(), last_request: 0 })
+        Ok(Self {
+            endpoint,
+            map,
+            credential,
+            sessions: BTreeMap::new(),
+            last_request: 0,
+            asks_for_maps: false,
+        })
     }
 
     /// The newest map that it knows.
@@ -132,9 +144,12 @@ impl Admin {
         timeout: Duration,
     ) -> Answers<Status> {
         let request = self.next_request();
-        self.ask(nodes, &[Request::Status { request }], timeout, |reply| {
-            status_in(reply, request).map_or(Step::Ignore, Step::Finish)
-        })
+        let mut answers =
+            self.ask(nodes.clone(), &[Request::Status { request }], timeout, |reply| {
+                status_in(reply, request).map_or(Step::Ignore, Step::Finish)
+            });
+        self.mark_forks(nodes, &mut answers, timeout);
+        answers
     }
 
     /// Offers `map` to its servers and to those that it drops. An `Ok` answer says that the server
@@ -328,13 +343,14 @@ impl Admin {
         for event in events {
             let (id, heard) = match event {
                 Event::Connected(id) => {
-                    let (credential, epoch) = (self.credential.clone(), self.map.epoch());
+                    let epoch = if self.asks_for_maps { 0 } else { self.map.epoch() };
+                    let credential = self.credential.clone();
                     self.endpoint.send(id, &Request::Hello { credential, epoch });
                     (id, Heard::Connected)
                 }
                 Event::Disconnected(id, why) => (id, Heard::Ended(Problem::Unreachable(why))),
                 Event::Reply(id, Reply::Denied(why)) => (id, Heard::Ended(Problem::Denied(why))),
-                Event::Reply(_, Reply::Map(newer)) => {
+                Event::Reply(_, Reply::Map(newer)) if !self.asks_for_maps => {
                     self.map = self.map.advance(newer).unwrap_or_else(|_| self.map.clone());
                     continue;
                 }

@@ -308,6 +308,11 @@ impl Map {
         }
     }
 
+    /// Whether this map is, or descends from, the one with this epoch and digest.
+    pub fn is_or_follows(&self, epoch: Epoch, digest: Digest) -> bool {
+        (1..).zip(self.history.iter().chain([&self.digest])).any(|known| known == (epoch, &digest))
+    }
+
     /// The body of the next epoch's map, as yet unchanged.
     pub fn draft_next(&self) -> MapBody {
         let mut body = self.signed.body.clone();

@@ -12,6 +12,7 @@ use quorate_protocol::wire::Request;
 use quorate_store::Reader;
 
 use crate::disk::{DiskThread, Failed};
+use crate::duplicate::{Duplicate, DuplicateCheck};
 use crate::health::Health;
 use crate::log::ChangeLog;
 
@@ -27,6 +28,7 @@ pub(crate) enum Exit {
     Retired,
     Damaged(Damaged),
     DiskFailed,
+    Duplicate(Duplicate),
     Poll(io::Error),
 }
 
@@ -43,6 +45,7 @@ pub(crate) struct EventLoop<'a, 'scope, M> {
     pub(crate) store: Reader,
     pub(crate) health: &'a Health,
     pub(crate) log: ChangeLog,
+    pub(crate) duplicate_check: DuplicateCheck,
 }
 
 impl<M: Machine> EventLoop<'_, '_, M> {
@@ -56,6 +59,8 @@ impl<M: Machine> EventLoop<'_, '_, M> {
         while !stop.load(Ordering::Relaxed) {
             let now = Now::read();
             self.machine.poll(now, &mut outputs);
+            let checked = self.duplicate_check.poll(now.steady, self.endpoint, &mut outputs);
+            checked.map_err(Exit::Duplicate)?;
             for output in outputs.drain(..) {
                 self.act(output)?;
             }
@@ -80,6 +85,7 @@ impl<M: Machine> EventLoop<'_, '_, M> {
         };
         let polled = self.endpoint.poll(Some(timeout), |event| {
             let event = match event {
+                event if self.duplicate_check.intercept(&event) => return,
                 quorate_net::Event::Opened(session, key) => Event::Opened(session, key),
                 quorate_net::Event::Closed(session) => Event::Closed(session),
                 quorate_net::Event::Request(session, request) => {
@@ -135,6 +141,7 @@ impl<M: Machine> EventLoop<'_, '_, M> {
         let (status, map) = (self.machine.status(), self.machine.map());
         let clients = (status.sessions as usize).saturating_sub(status.feeds.len());
         pacer.stretch(clients / CLIENTS_PER_INTERVAL);
+        self.duplicate_check.dial(self.endpoint, map, &status.standing);
         self.log.status(now, &status, map);
         self.log.traffic(self.endpoint.traffic());
         self.health.publish(status, map, self.endpoint);

@@ -5,6 +5,7 @@
 
 mod config;
 mod disk;
+mod duplicate;
 mod event_loop;
 mod health;
 mod log;

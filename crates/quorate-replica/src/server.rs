@@ -16,6 +16,7 @@ use quorate_protocol::time::Now;
 use tracing::{error, info, warn};
 
 use crate::disk::DiskThread;
+use crate::duplicate::{Duplicate, DuplicateCheck};
 use crate::event_loop::{EventLoop, Exit};
 use crate::health::Health;
 use crate::log::ChangeLog;
@@ -80,6 +81,10 @@ pub fn serve_until<M: Machine>(
                 let path = &config.key_file;
                 return erase(path).with_context(|| format!("can't erase the key in {path:?}"));
             }
+            Exit::Duplicate(Duplicate(address)) => bail!(
+                "another process is running with this server's key, at {address}, where the map \
+                 says that the server is; to move a server, replace it with one that has a new key"
+            ),
             Exit::DiskFailed => bail!("the disk thread ended"),
             Exit::Poll(error) => return Err(error).context("can't wait for sockets"),
         };
@@ -132,7 +137,9 @@ impl Server<'_> {
             health.attach(store.reader.clone());
             let reader = store.reader.clone();
             let (machine, store, log) = (wrap(replica), store.reader, ChangeLog::default());
-            let exit = EventLoop { machine, endpoint, disk: &disk, store, health, log };
+            let duplicate_check = DuplicateCheck::new(key.public(), Now::read().steady);
+            let exit =
+                EventLoop { machine, endpoint, disk: &disk, store, health, log, duplicate_check };
             let exit = exit.run(pacer, stop);
             endpoint.reset();
             health.detach();

@@ -133,8 +133,8 @@ pub enum Output {
     /// Make the commit durable, then write the marker, then let reads see the commit, then report
     /// [`Event::Committed`]. One is in flight at a time.
     Commit(Commit, Marker),
-    /// A read found damage, and the replica has stopped. Record that in the marker, reopen the
-    /// store, and start a new replica with [`Disk::damaged`] set.
+    /// A read found damage, and the replica has stopped. Reopen the store, and start a new replica
+    /// with [`Disk::damaged`] set.
     Damaged(Damaged),
     /// The map has dropped this server for good. Erase its key and exit.
     Retired,

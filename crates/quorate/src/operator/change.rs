@@ -6,16 +6,16 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use quorate_client::admin::Admin;
+use quorate_client::admin::{Admin, Answers, Problem};
 use quorate_client::keys::Access;
 use quorate_protocol::crypto::SecretKey;
-use quorate_protocol::incarnation::Condition;
-use quorate_protocol::map::{Map, MapBody, Phase};
+use quorate_protocol::map::{Map, MapBody, NodeId, Phase};
 use quorate_protocol::placement::{self, Holdup, Progress, Reports, Why};
+use quorate_protocol::status::Status;
 
 use super::{Ledger, PATIENCE, ServerList, ledger, overrides};
 use crate::output::note;
-use crate::status::{describe_wait, phase_name};
+use crate::status::{describe_wait, names, phase_name};
 
 /// The kind of a file that holds an unsigned map.
 pub(super) const DRAFT: &str = "map-draft";
@@ -113,10 +113,10 @@ impl Change {
     }
 
     fn check_swap(&mut self, draft: &MapBody) -> anyhow::Result<()> {
-        let (reports, map) = (self.reports(), self.map());
+        let (reports, map) = (self.reports()?, self.map());
         let blockers =
             placement::swap_blockers(map, draft, &reports, |epoch| self.ledger.at(epoch));
-        let names: Vec<&str> = blockers.iter().map(|node| map.nodes[node].name.as_str()).collect();
+        let names = names(map, blockers);
         anyhow::ensure!(
             names.is_empty(),
             "another swap could lose writes until these newcomers have merged: {}; wait, or swap those",
@@ -125,9 +125,25 @@ impl Change {
         Ok(())
     }
 
-    fn reports(&mut self) -> Reports {
-        let answers = self.admin.statuses(PATIENCE).into_iter();
-        answers.filter_map(|(id, got)| Some((id, got.ok()?))).collect()
+    fn reports(&mut self) -> anyhow::Result<Reports> {
+        let answers = self.admin.statuses(PATIENCE);
+        self.usable(answers)
+    }
+
+    /// The answers that are reports. Fails if a rival map has so many of a group that this one can
+    /// never have a quorum there.
+    fn usable(&self, answers: Answers<Status>) -> anyhow::Result<Reports> {
+        let is_forked = |id: &NodeId| answers.get(id) == Some(&Err(Problem::Forked));
+        for members in self.map().layout.groups.values() {
+            let forked = names(self.map(), members.iter().copied().filter(is_forked));
+            anyhow::ensure!(
+                forked.len() <= self.map().faults(),
+                "{} follow a map that was signed in another directory, and refuse every map from \
+                 this one. Go on in that directory, and never sign in this one again",
+                forked.join(", ")
+            );
+        }
+        Ok(answers.into_iter().filter_map(|(id, got)| Some((id, got.ok()?))).collect())
     }
 
     /// Releases `first`, if any, and then each further step when the replicas are ready for it.
@@ -171,10 +187,9 @@ impl Change {
         let (map, mut heard) = (self.map().clone(), BTreeSet::new());
         loop {
             for nodes in [&map.nodes, &draft.nodes] {
-                let answers = self.admin.statuses_of(nodes.clone(), PATIENCE).into_iter();
-                heard.extend(answers.filter_map(|(id, answer)| {
-                    (answer.ok()?.standing.condition == Condition::Voting).then_some(id)
-                }));
+                let answers = self.admin.statuses_of(nodes.clone(), PATIENCE);
+                let reports = self.usable(answers)?.into_iter();
+                heard.extend(reports.filter(|(_, s)| s.standing.is_voting()).map(|(id, _)| id));
                 self.expect_no_newer_map()?;
                 let mut groups = map.layout.groups.values();
                 if groups
@@ -212,7 +227,7 @@ impl Change {
         let (mut reported, mut advised, mut grace_ends) = (began, began, None);
         note(format_args!("epoch {epoch}: {}", phase_name(&self.map().phase)));
         loop {
-            let reports = self.reports();
+            let reports = self.reports()?;
             self.expect_no_newer_map()?;
             let (progress, now) = (placement::progress(self.map(), &reports), Instant::now());
             if progress.may_go_on() {

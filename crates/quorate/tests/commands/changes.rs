@@ -74,7 +74,7 @@ fn check_data(dev: &Dev, rounds: u64) {
     cold.into_iter().for_each(|get| assert_eq!(get.wait().unwrap().unwrap(), b"v"));
 }
 
-fn edit(dev: &Dev, change: impl FnOnce(&mut Vec<Node>)) {
+pub fn edit(dev: &Dev, change: impl FnOnce(&mut Vec<Node>)) {
     let path = dev.path("cluster/operator/servers.toml");
     let mut list = ServerList::load(&path).unwrap();
     change(&mut list.servers);
@@ -142,7 +142,7 @@ fn a_change_resumes_after_every_process_is_stopped() {
 }
 
 /// Lists a server that hangs up on everyone in the given place.
-fn list_a_dead_newcomer(dev: &Dev, name: &str, place: usize) {
+pub fn list_a_dead_newcomer(dev: &Dev, name: &str, place: usize) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let key = dev.run(&format!("keygen {name}.key")).ok().parse().unwrap();
     let address = listener.local_addr().unwrap().to_string();
@@ -235,7 +235,7 @@ fn maps_can_be_signed_on_a_machine_with_no_network() {
 }
 
 /// Copies the operator's directory onto another, as making or restoring a backup does.
-fn copy_directory(from: &Path, to: &Path) {
+pub fn copy_directory(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
         let (from, to) = (entry.path(), to.join(entry.file_name()));

@@ -8,6 +8,7 @@ mod gateway;
 mod harness;
 mod logs;
 mod offline;
+mod operator_slips;
 mod recovery;
 mod released;
 mod rotation;
