@@ -117,8 +117,12 @@ impl Offerer {
         &mut self,
         cx: &mut Context<impl Cipher>,
         member: NodeId,
-        offer: Vec<Proposal>,
+        mut offer: Vec<Proposal>,
+        is_running: impl Fn(&Proposal) -> bool,
     ) -> Vec<Attempt> {
+        // Members mostly offer the same proposals. Only the oldest must go under this one's name.
+        let mut is_oldest = true;
+        offer.retain(|offered| std::mem::take(&mut is_oldest) || !is_running(offered));
         let (mut earlier, mut attempts) = (std::mem::take(&mut self.running), Vec::new());
         (self.deadline, self.next_offer) = (cx.now.steady + LIFETIME, cx.now.steady);
         cx.verifier.expect_proposals(offer.iter(), &mut cx.rng);
@@ -142,6 +146,11 @@ impl Offerer {
         }
         earlier.values_mut().for_each(|adoption| adoption.end(cx));
         attempts
+    }
+
+    fn is_running(&self, offered: &Proposal) -> bool {
+        let running = self.running.get(&offered.key.id);
+        running.is_some_and(|adoption| adoption.offered.bid.base == offered.bid.base)
     }
 
     fn next_wake(&self) -> Micros {
@@ -207,14 +216,19 @@ impl Adoptions {
                 Next::Done => offerer.running.remove(&id).into_iter().for_each(|mut a| a.end(cx)),
             }
         }
-        self.offerers.retain(|&member, offerer| {
+        for member in Vec::from_iter(self.offerers.keys().copied()) {
+            let Some(mut offerer) = self.offerers.remove(&member) else { continue };
             if let Some(offer) = offerer.waiting.take_if(|_| offerer.next_offer <= now) {
-                attempts.extend(offerer.take(cx, member, offer));
+                let is_running =
+                    |offered: &_| self.offerers.values().any(|o| o.is_running(offered));
+                attempts.extend(offerer.take(cx, member, offer, is_running));
             } else if offerer.deadline <= now {
                 offerer.give_up(cx, |_| true);
             }
-            !offerer.running.is_empty() || now < offerer.next_offer
-        });
+            if !offerer.running.is_empty() || now < offerer.next_offer {
+                self.offerers.insert(member, offerer);
+            }
+        }
         attempts.retain(|attempt| cx.jobs.is_open(attempt.job));
         attempts
     }
