@@ -15,7 +15,7 @@ use crate::batch::Item;
 use crate::credential::Role;
 use crate::map::NodeId;
 use crate::proposal::{Bid, Proposal, Reserve, first_bytes};
-use crate::record::{Id, Stamp};
+use crate::record::Id;
 use crate::time::{Micros, SECOND};
 use crate::wire::Pursuit;
 
@@ -61,11 +61,9 @@ impl Adoption {
                 self.send(cx, Some(Bid { base, ballot }), later.unwrap_or(offered))
             }
             // Only a liar may hold the record that it was shown, and then repair would not spread it.
-            (News::Prepared(Prepared::Decided(stamp)), ..)
-                if stamp == Stamp::of(offered.0, &offered.1) =>
-            {
+            (News::Prepared(Prepared::Found(stamp, ciphertext)), ..) => {
                 self.proposer.release(cx);
-                self.send(cx, None, offered)
+                self.send(cx, None, (stamp.version, ciphertext))
             }
             (News::Outbid(rebuff), _, accepting) => {
                 let above = self.proposer.outbid(rebuff, accepting.is_some());

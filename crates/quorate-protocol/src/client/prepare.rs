@@ -36,8 +36,10 @@ pub(super) struct Base {
 /// What a prepare found.
 pub(super) enum Prepared {
     Base(Box<Base>),
-    /// The pursued instance chose this.
+    /// The pursued instance chose this, as f+1 members say that have stored it.
     Decided(Stamp),
+    /// The pursued instance chose this record, which may be stored by liars only.
+    Found(Stamp, Bytes),
     /// The pursued instance may still be open. This is the highest proposal in it, if one is later
     /// than the pursuer's own.
     Open(Option<Successor>),
@@ -83,6 +85,8 @@ pub(super) struct Retreat {
     pub(super) may_yield: bool,
     /// How long to stay out of the line if its ballot fails.
     pub(super) pause: Micros,
+    /// It asks nobody before this time.
+    pub(super) not_before: Micros,
 }
 
 enum Stance {
@@ -315,7 +319,8 @@ impl Prepare {
         }
         for (stamp, index) in self.sightings.in_order() {
             if stamp.version.follows(&pursuit.base) && self.sightings.is_authentic(cx, index) {
-                return Some(News::Prepared(Prepared::Decided(stamp)));
+                let ciphertext = self.sightings.ciphertext(index);
+                return Some(News::Prepared(Prepared::Found(stamp, ciphertext)));
             }
         }
         if self.stances.iter().filter(|stance| matches!(stance, Stance::Forgotten)).count()
@@ -424,6 +429,10 @@ impl Prepare {
             }
             cx.jobs.report(self.job, News::Outbid(rebuff));
             return Progress::Finished;
+        }
+        if cx.now.steady < self.retreat.not_before {
+            round.wake = self.retreat.not_before;
+            return Progress::Waiting;
         }
         self.recruit(cx, round);
         let Some(news) = self.decide(cx, round) else { return Progress::Waiting };

@@ -38,11 +38,22 @@ pub(super) struct Proposer {
     overruns: u32,
     /// Ballots that failed, for any reason, since the last success.
     losses: u32,
+    /// Whether the last accept failed with no higher ballot in its way.
+    lacked_room: bool,
 }
 
 impl Proposer {
     pub(super) fn new(id: Id) -> Self {
-        Self { id, reserve: None, step: None, ballot: None, rebuffs: 0, overruns: 0, losses: 0 }
+        Self {
+            id,
+            reserve: None,
+            step: None,
+            ballot: None,
+            rebuffs: 0,
+            overruns: 0,
+            losses: 0,
+            lacked_room: false,
+        }
     }
 
     /// Makes its next rounds those of an adoption.
@@ -101,7 +112,8 @@ impl Proposer {
         let want = if pursuit.is_some() { Want::Record } else { Want::Fingerprint };
         let turn = turn.try_into().unwrap_or(u32::MAX);
         let request = wire::Prepare { id: self.id, ballot, want, turn, pursuit };
-        let retreat = Retreat { may_yield: self.rebuffs < MAX_YIELDS, pause: self.draw_pause(cx) };
+        let (pause, not_before) = (self.draw_pause(cx), cx.now.steady + self.wait_for_room(cx));
+        let retreat = Retreat { may_yield: self.rebuffs < MAX_YIELDS, pause, not_before };
         Attempt { job: self.begin_step(cx), request, retreat }
     }
 
@@ -111,6 +123,16 @@ impl Proposer {
         let Some(doublings) = self.losses.checked_sub(QUICK_REBUFFS) else { return 0 };
         let longest = Rebuff::grace(cx, cx.group_of(&self.id)) << doublings.min(8);
         cx.rng.next_u64() % longest.min(LONGEST_PAUSE)
+    }
+
+    /// A replica with no room for a proposal still promises. Trying again at once would spend its
+    /// time, which other namespaces share, on signatures and ciphertexts that it will refuse.
+    fn wait_for_room(&mut self, cx: &mut Context<impl Cipher>) -> Micros {
+        if !std::mem::take(&mut self.lacked_room) {
+            return 0;
+        }
+        let grace = Rebuff::grace(cx, cx.group_of(&self.id));
+        (grace << self.overruns.saturating_sub(1).min(8)).min(LONGEST_PAUSE / 2)
     }
 
     /// Notes that a quorum promised the ballot.
@@ -133,6 +155,7 @@ impl Proposer {
     /// It takes f+1 members' word for a promise. Fewer may be lying, so it moves toward their claim
     /// in steps that double.
     pub(super) fn outbid(&mut self, rebuff: Rebuff, was_accepting: bool) -> Micros {
+        self.lacked_room = was_accepting && self.ballot.is_some_and(|b| b.time == rebuff.claimed);
         self.losses += 1;
         self.overruns += u32::from(was_accepting);
         self.rebuffs = if rebuff.proven == 0 { self.rebuffs + 1 } else { 0 };

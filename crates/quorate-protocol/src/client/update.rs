@@ -215,7 +215,7 @@ impl Updates {
                     (Some(plaintext), None) => self.propose(cx, base, &plaintext),
                 }
             }
-            (Prepared::Decided(stamp), Some(Own { successor, .. }))
+            (Prepared::Decided(stamp) | Prepared::Found(stamp, _), Some(Own { successor, .. }))
                 if stamp == Stamp::of(successor.0, &successor.1) =>
             {
                 let successor = successor.clone();
