@@ -64,6 +64,7 @@ const CATALOG: &[(&str, &dyn Attack)] = &[
     ("raised-ballots", &paxos::RaisedBallots),
     ("proposal-as-record", &paxos::ProposalAsRecord),
     ("false-notices", &paxos::FalseNotices),
+    ("false-offers", &paxos::FalseOffers),
     ("stale", &reads::Stale),
     ("lagging", &reads::Lagging),
     ("absent", &reads::Absent),

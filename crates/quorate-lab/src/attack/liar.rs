@@ -363,6 +363,7 @@ fn signers(namespace: Option<Namespace>, reply: &Reply) -> Vec<Holder> {
     let (answer, proposals) = match reply {
         Reply::Holds { answer, .. } => (answer, &[][..]),
         Reply::Promised { answer, proposals, .. } => (answer, &proposals[..]),
+        Reply::Abandoned(proposals) => (&Answer::Absent, &proposals[..]),
         Reply::Probed { header: Some(header), .. } => {
             return Vec::from_iter(
                 namespace.map(|namespace| Holder { namespace, key: header.1.signer }),

@@ -157,3 +157,23 @@ impl Attack for FalseNotices {
         Some(Need::Proposals)
     }
 }
+
+/// Asks clients to finish old proposals, which may have lost, and ones that it has altered.
+pub struct FalseOffers;
+
+impl Attack for FalseOffers {
+    fn tamper(&self, scene: &mut Scene, _: &Reply) -> Option<Lie> {
+        let (key, is_earlier) = (scene.question.key()?, scene.pick(&[true, false]));
+        let memory = &scene.props.memory;
+        let earlier = memory.earlier_proposal.get(&key).filter(|_| is_earlier);
+        let mut proposal = earlier.or(memory.last_proposal.get(&key))?.clone();
+        if scene.pick(&[true, false, false, false]) {
+            proposal.ciphertext = proposal.ciphertext.iter().map(|byte| !byte).collect();
+        }
+        Some(Lie::Before(Reply::Abandoned(vec![proposal])))
+    }
+
+    fn needs(&self) -> Option<Need> {
+        Some(Need::Proposals)
+    }
+}

@@ -3,6 +3,7 @@
 //! Each leads up to the moment at which a broken rule would do harm, and then ends as a seed does,
 //! with the calm and every check. Background repair is all but off.
 
+mod adoption;
 mod slips;
 mod turns;
 
@@ -39,6 +40,15 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("accepted-by-too-few", turns::accepted_by_too_few),
     on_four("accept-dies-with-its-commit", turns::accept_dies_with_its_commit),
     on_four("chosen-and-never-stored", turns::chosen_and_never_stored),
+    on_four("full-of-different-proposals", adoption::full_of_different_proposals),
+    on_four("adopters-die", adoption::adopters_die),
+    on_four("liar-fills-the-reserve", adoption::liar_fills_the_reserve),
+    on_four("offers-from-before-a-restart", adoption::offers_from_before_a_restart),
+    on_four("base-that-nobody-holds", adoption::base_that_nobody_holds),
+    on_four("chosen-long-ago", adoption::chosen_long_ago),
+    on_four("invented-offer", adoption::invented_offer),
+    on_four("offer-that-has-lost", adoption::offer_that_has_lost),
+    on_four("offer-that-lost-long-ago", adoption::offer_that_lost_long_ago),
     on_four("ceiling-never-written", ceiling_never_written),
     on_four("chosen-then-killed", |world| chosen_then(world, |world| world.kill(ALL))),
     on_four("chosen-then-wiped", |world| chosen_then(world, wipe_in_turn)),

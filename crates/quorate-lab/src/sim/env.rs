@@ -48,6 +48,8 @@ pub enum Task {
     Commit(usize, u64),
     /// This user begins a random operation.
     Submit(usize),
+    /// A random user is doomed to die in the middle of its updates.
+    Abandon,
     /// A random fault strikes.
     Strike,
     Rewire,

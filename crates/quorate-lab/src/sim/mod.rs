@@ -4,6 +4,7 @@
 //! it recover, and judges what happened. The seed decides everything, so a failure replays.
 
 mod audits;
+mod bounds;
 mod careless;
 mod command;
 mod directed;

@@ -48,6 +48,8 @@ pub enum Check {
     Unframed,
     /// After the faults, merges and map changes end, replicas converge, and operations succeed.
     Liveness,
+    /// After the faults, everything that has a bound empties.
+    Drained,
     /// The state machines keep to their interfaces.
     Contract,
     /// Nothing panics.
@@ -165,6 +167,7 @@ impl World {
         self.oracle.promises.sent(request);
         match request {
             Request::Write { batch, .. } => {
+                self.env.add("request: accept by an adopter", batch.adopted.len() as u64);
                 for item in batch.items.iter().filter(|item| item.bid.is_none()) {
                     let key = Key { id: item.id, ..self.keys[0] };
                     self.oracle.note_stored(key, item.stamp(), lineage(exposed(&item.ciphertext)));
@@ -204,6 +207,9 @@ impl World {
             Reply::Promised { proposals, .. } if !proposals.is_empty() => "reply: proposal shown",
             Reply::Outbid { .. } => "reply: prepare outbid",
             Reply::Refused { why: Refusal::CatchingUp, .. } => "reply: catching up",
+            Reply::Refused { why: Refusal::Unfinished, .. } => "reply: no room for proposals",
+            Reply::Refused { why: Refusal::Overloaded, .. } => "reply: overloaded",
+            Reply::Abandoned(_) => "reply: abandoned proposals offered",
             Reply::Refused { why: Refusal::Moved, .. } => "reply: moved",
             Reply::Refused { why: Refusal::DiskFull, .. } => "reply: disk full",
             Reply::Denied(denial) => {

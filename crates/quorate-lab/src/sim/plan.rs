@@ -4,6 +4,7 @@
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::{client, replica};
 
+use super::bounds;
 use super::env::Env;
 use super::nemesis::Fault;
 use super::network::Weather;
@@ -30,6 +31,8 @@ pub struct Plan {
     pub mix: [usize; 3],
     /// The share of operations with a short deadline.
     pub hasty: f64,
+    /// How many times a client dies with its updates half done.
+    pub abandonments: usize,
     pub weather: Weather,
     /// The usual time of an fsync.
     pub fsync: Micros,
@@ -68,11 +71,19 @@ impl Plan {
     /// Half of all runs are aimed at one part of the protocol.
     pub fn draw(env: &mut Env, faults: Option<u8>) -> Self {
         let plan = Self::any(env, faults);
-        match env.below(4) {
+        let plan = match env.below(4) {
             0 => plan.for_recovery(env),
             1 => plan.for_duels(env),
             _ => plan,
-        }
+        };
+        if env.chance(0.3) { plan.within_small_bounds(env) } else { plan }
+    }
+
+    /// The run reaches the bounds, and clients leave proposals behind to fill them.
+    fn within_small_bounds(mut self, env: &mut Env) -> Self {
+        let limits = bounds::shrink(env, self.weather.latency);
+        (self.client.limits, self.replica.limits) = (limits, limits);
+        Self { abandonments: env.one_of([0, 2, 6, 12]), ..self }
     }
 
     /// Writes reach bare quorums, liars are no help, and disks are lost before repair comes round.
@@ -152,6 +163,7 @@ impl Plan {
             bursts: env.one_of([1, 3, 6, 12]),
             mix: env.one_of([[2, 2, 2], [1, 0, 4], [1, 1, 4], [3, 2, 0], [4, 1, 1]]),
             hasty: env.one_of([0.0, 0.0, 0.1, 0.4]),
+            abandonments: 0,
             weather: Weather {
                 latency,
                 stragglers: env.one_of([0.0, 0.01, 0.05, 0.2]),

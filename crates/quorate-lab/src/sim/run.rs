@@ -50,6 +50,7 @@ impl World {
         if self.env.chance(0.3) {
             self.enter_lister();
         }
+        self.plan_abandonments();
         let (storm, latency) = (self.plan.storm, self.plan.weather.latency);
         let bursts: Vec<Micros> = (0..self.plan.bursts).map(|_| self.env.up_to(storm)).collect();
         let near_a_burst = |world: &mut Self, spread: Micros| {
@@ -90,6 +91,7 @@ impl World {
         self.env.trace(Host::Operator, format_args!("the calm begins"));
         self.nemesis.storming = false;
         self.nemesis.over = true;
+        self.abandoners.spare_all();
         self.network.weather = self.plan.weather.fair();
         self.network.release(&mut self.env, |_, _| true);
         for twin in Vec::from_iter(self.servers.range(TWIN..).map(|(&index, _)| index)) {
@@ -114,7 +116,7 @@ impl World {
         self.servers.values().filter(|s| !s.liar && s.fate != Fate::Dead).filter(listed)
     }
 
-    fn is_settled(&self) -> bool {
+    pub fn is_settled(&self) -> bool {
         let map = self.operator.map();
         map.phase == Phase::Settled
             && self.honest_members().all(|server| server.serves() == Some(map.epoch()))
@@ -132,7 +134,7 @@ impl World {
         })
     }
 
-    fn is_idle(&self) -> bool {
+    pub fn is_idle(&self) -> bool {
         self.users.iter().all(User::is_idle)
     }
 
@@ -163,6 +165,7 @@ impl World {
             }
         }
         self.demand("operations end", Self::is_idle);
+        self.demand_service();
         let reader = self.env.below(self.users.len());
         (0..self.keys.len()).for_each(|key| self.submit(reader, key, Kind::Get, PATIENCE));
         self.demand("the last reads end", Self::is_idle);

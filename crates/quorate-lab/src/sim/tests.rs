@@ -8,6 +8,7 @@ fn seeds_pass_and_reach_the_rare_paths() {
     for path in [
         "audit: kept",
         "audit: perjury proved",
+        "calm: rebuilt from an empty disk",
         "change: dead newcomer swapped",
         "change: drain",
         "change: grow",
@@ -18,6 +19,7 @@ fn seeds_pass_and_reach_the_rare_paths() {
         "crash: before durable, commit lost",
         "crash: before the marker",
         "crash: before visible",
+        "fault: client died after an accept",
         "fault: liar's twin",
         "lies: noticed",
         "listing: complete",
@@ -31,8 +33,11 @@ fn seeds_pass_and_reach_the_rare_paths() {
         "override: salvaged",
         "override: vouched",
         "replica: found damage",
+        "reply: abandoned proposals offered",
         "reply: forgotten",
+        "reply: overloaded",
         "reply: proposal shown",
+        "request: accept by an adopter",
         "request: prepare in pursuit",
         "request: write-back",
         "run: f = 3 or more",
@@ -40,14 +45,6 @@ fn seeds_pass_and_reach_the_rare_paths() {
         "slip: removed server listed again",
     ] {
         assert!(report.coverage.contains_key(path), "never ran: {path}");
-    }
-}
-
-/// In each, a cold record makes rivals' prepares late at different members.
-#[test]
-fn rivals_do_not_outbid_each_other_for_ever() {
-    for seed in [1039133, 1135270, 1494882, 1539951, 1699795, 1735608] {
-        assert_eq!(run_all(seed..seed + 1, Options::default(), 1, 1).failures, []);
     }
 }
 

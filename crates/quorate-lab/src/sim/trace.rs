@@ -77,6 +77,12 @@ impl fmt::Display for Brief<'_> {
                     write!(f, " {} at {}", value(&p.version, &p.ciphertext), p.bid.ballot.time)
                 })
             }
+            Packet::Reply(Reply::Abandoned(proposals)) => {
+                f.write_str("Abandoned")?;
+                proposals.iter().try_for_each(|p| {
+                    write!(f, " {:?}={}", p.key.id, value(&p.version, &p.ciphertext))
+                })
+            }
             Packet::Reply(Reply::Facts { request, facts, more }) => {
                 let topics: Vec<_> = facts.iter().map(|fact| fact.topic()).collect();
                 write!(f, "Facts {request} {topics:?} more {more}")

@@ -162,7 +162,7 @@ impl World {
         let update = if self.env.chance(0.15) { Kind::Settle } else { update };
         let weighted = [Kind::Get, Kind::Put, update].into_iter().zip(self.plan.mix);
         let kinds: Vec<Kind> = weighted.flat_map(|(kind, weight)| vec![kind; weight]).collect();
-        let some_key = self.env.below(self.keys.len());
+        let some_key = self.env.below(self.plan.keys);
         Some((self.env.one_of([0, some_key, some_key]), self.env.pick(&kinds)?))
     }
 
@@ -208,6 +208,7 @@ impl World {
                     .flatten()
                     .for_each(|t| self.judge_testimony(node, request, t));
             }
+            Packet::Reply(Reply::Abandoned(_)) if self.abandoners.offers_are_lost => return,
             Packet::Reply(reply) => Event::Reply(node, reply),
             Packet::Close | Packet::Request(_) => Event::Disconnected(node, "closed".into()),
         };
@@ -238,6 +239,9 @@ impl World {
                     {
                         prepare.turn = self.env.up_to(4 * self.plan.weather.latency) as u32;
                     }
+                    if !self.abandoners.lets_pass(index, node, &request) {
+                        continue;
+                    }
                     self.observe_request(&request);
                     self.maybe_set_trap(host, &request);
                     self.network.send(&mut self.env, host, node, request);
@@ -248,6 +252,7 @@ impl World {
             }
         }
         self.maybe_audit(index);
+        self.bury_abandoners();
     }
 
     fn note_doubt(&mut self, index: usize, id: Id, is_in_doubt: bool) {

@@ -7,6 +7,7 @@ use quorate_protocol::record::{Id, Key, Namespace};
 use quorate_protocol::time::{Micros, Now, SECOND};
 use rand::RngExt;
 
+use super::bounds::Abandoners;
 use super::env::{Env, Host, Task};
 use super::lister::Lister;
 use super::nemesis::Nemesis;
@@ -45,6 +46,7 @@ pub struct World {
     pub users: Vec<User>,
     pub operator: Operator,
     pub nemesis: Nemesis,
+    pub abandoners: Abandoners,
     pub rotator: Option<Rotator>,
     pub lister: Option<Lister>,
     pub oracle: Oracle,
@@ -64,6 +66,7 @@ impl World {
             users: Vec::new(),
             operator: Operator::new(&mut env, &plan, namespace),
             nemesis: Nemesis::default(),
+            abandoners: Abandoners::default(),
             rotator: None,
             lister: None,
             oracle: Oracle::default(),
@@ -157,6 +160,7 @@ impl World {
                     self.submit_any(index);
                 }
             }
+            Task::Abandon => self.abandon_a_burst(),
             Task::Rotate => self.rotate(),
             Task::Strike => self.strike_anywhere(),
             Task::Rewire => self.rewire(),

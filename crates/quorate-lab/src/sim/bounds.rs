@@ -1,0 +1,183 @@
+//! Runs that reach the state machines' bounds, and the check that nothing stays full.
+//!
+//! Some seeds shrink the [`Limits`], and some have clients die with a burst of updates half done.
+//! Once the faults stop, whatever they filled must drain, and the cluster must do all it did before.
+
+use std::collections::BTreeMap;
+
+use quorate_protocol::limits::Limits;
+use quorate_protocol::map::NodeId;
+use quorate_protocol::record::{Id, Key};
+use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::wire::Request;
+use rand::RngExt;
+
+use super::env::{Env, Host, Task};
+use super::nemesis::Fault;
+use super::oracle::Check;
+use super::server::{Fate, Server};
+use super::user::{Kind, PATIENCE};
+use super::world::World;
+
+/// About what one of the simulator's proposals weighs.
+const PROPOSAL: usize = 700;
+/// How many keys a run has for its bursts. Other operations leave those alone.
+const BURST_KEYS: usize = 8;
+/// What replicas keep for `proposal_memory`, so that only some runs wait for it.
+const REMEMBERED: [&str; 2] = ["bytes of superseded proposals", "promises"];
+
+/// Draws limits that a run of a few operations can reach. Each is left alone half of the time.
+pub fn shrink(env: &mut Env, latency: Micros) -> Limits {
+    let usual = Limits::default();
+    let mut draw = |usual, small: [usize; 2]| {
+        let small = env.one_of(small);
+        env.one_of([usual, small])
+    };
+    Limits {
+        offer_bytes: draw(usual.offer_bytes, [1, 2 * PROPOSAL]),
+        chain_bytes: draw(usual.chain_bytes, [0, 2 * PROPOSAL]),
+        superseded_proposal_bytes: draw(usual.superseded_proposal_bytes, [0, 4 * PROPOSAL]),
+        idle_promises: draw(usual.idle_promises, [0, 2]),
+        batch_bytes_in_flight: draw(usual.batch_bytes_in_flight, [1, PROPOSAL]),
+        abandoned_after: env.one_of([10 * latency, 50 * latency, usual.abandoned_after]),
+        ..usual
+    }
+}
+
+/// Clients that die in the middle of their updates.
+#[derive(Default)]
+pub struct Abandoners {
+    /// Each of these users dies as it sends its next accept, which reaches only these servers.
+    doomed: BTreeMap<usize, Vec<NodeId>>,
+    /// Those that have sent it in the poll under way.
+    dying: Vec<usize>,
+    /// Whether replicas' offers get lost, as if they went to a writer that has died.
+    pub offers_are_lost: bool,
+}
+
+impl Abandoners {
+    pub fn doom(&mut self, user: usize, reached: Vec<NodeId>) {
+        self.doomed.insert(user, reached);
+    }
+
+    pub fn spare_all(&mut self) {
+        *self = Self::default();
+    }
+
+    /// Whether a request leaves its user.
+    pub fn lets_pass(&mut self, user: usize, node: NodeId, request: &Request) -> bool {
+        let Some(reached) = self.doomed.get(&user) else { return true };
+        let is_accept = matches!(request, Request::Write { batch, .. }
+            if batch.items.iter().any(|item| item.bid.is_some()));
+        if is_accept && !self.dying.contains(&user) {
+            self.dying.push(user);
+        }
+        !self.dying.contains(&user) || reached.contains(&node)
+    }
+}
+
+impl World {
+    /// Adds a key that nothing has touched, and returns its index.
+    pub fn add_key(&mut self) -> usize {
+        self.keys.push(Key { id: Id(self.env.rng.random()), ..self.keys[0] });
+        self.keys.len() - 1
+    }
+
+    /// Schedules the storm's abandoned bursts.
+    pub fn plan_abandonments(&mut self) {
+        if self.plan.abandonments > 0 {
+            (0..BURST_KEYS).for_each(|_| _ = self.add_key());
+        }
+        for _ in 0..self.plan.abandonments {
+            let delay = self.env.up_to(self.plan.storm);
+            self.env.after(delay, Task::Abandon);
+        }
+    }
+
+    /// Dooms a user, which most often begins a burst of updates. Otherwise it may die as an adopter.
+    pub fn abandon_a_burst(&mut self) {
+        let user = self.env.below(self.users.len());
+        if !self.nemesis.storming || self.process(Host::User(user)).paused_until > self.env.now {
+            return;
+        }
+        let share = self.env.one_of([0.3, 0.3, 1.0]);
+        let nodes = self.operator.map().nodes.keys().copied();
+        self.abandoners.doom(user, nodes.filter(|_| self.env.chance(share)).collect());
+        for _ in 0..self.env.one_of([0, 1, 2, 5]) {
+            let key = self.plan.keys + self.env.below(BURST_KEYS);
+            self.submit(user, key, Kind::Update, 4 * self.plan.storm);
+        }
+    }
+
+    /// Kills the doomed users that have sent their accepts. What they sent still arrives.
+    pub fn bury_abandoners(&mut self) {
+        while let Some(user) = self.abandoners.dying.pop() {
+            self.env.count("fault: client died after an accept");
+            for node in self.abandoners.doomed.remove(&user).unwrap_or_default() {
+                self.network.disconnect(&mut self.env, Host::User(user), node);
+            }
+            self.stop_user(user);
+            if !self.plan.directed {
+                let downtime = self.env.between(1, self.plan.storm / 8);
+                self.env.after(downtime, Task::Start(Host::User(user)));
+            }
+        }
+    }
+
+    /// What honest replicas hold that should drain, by name.
+    pub fn backlog(&self) -> BTreeMap<&'static str, usize> {
+        let honest = self.servers.values().filter(|server| !server.liar);
+        let listed = honest.filter(|server| self.operator.map().nodes.contains_key(&server.node));
+        let mut total = BTreeMap::new();
+        for machine in listed.filter_map(|server| server.machine.as_ref()) {
+            for (name, size) in machine.backlog(&self.keys[0].namespace) {
+                *total.entry(name).or_default() += size;
+            }
+        }
+        total
+    }
+
+    /// Each bounded thing must be empty at some moment, with a writer connected to every group.
+    fn demand_drained(&mut self, is_patient: bool) {
+        let names = self.backlog().into_keys();
+        for name in names.filter(|name| is_patient || !REMEMBERED.contains(name)) {
+            let is_empty = |world: &Self| world.backlog().get(name).is_none_or(|size| *size == 0);
+            if !self.run_until(2 * PATIENCE + 20 * SECOND, is_empty) {
+                let left = self.backlog().get(name).copied().unwrap_or(0);
+                self.oracle.fail(Check::Drained, format!("{left} {name} are left"));
+            }
+        }
+    }
+
+    /// Wipes an honest server, if its group has the 2f+1 others that it must merge from.
+    fn wipe_one(&mut self) -> bool {
+        let is_listed = |server: &Server| self.operator.map().nodes.contains_key(&server.node);
+        let can_rebuild = |server: &Server| {
+            let gone = |other: &&Server| is_listed(other) && other.fate != Fate::Serving;
+            let dead = self.members(server.group).filter(gone).count();
+            !server.liar && is_listed(server) && dead < usize::from(self.plan.faults)
+        };
+        let fit = self.servers.iter().filter(|(_, server)| can_rebuild(server));
+        let fit: Vec<usize> = fit.map(|(&index, _)| index).collect();
+        self.env.pick(&fit).is_some_and(|index| self.strike(Host::Server(index), Fault::Wipe, 0))
+    }
+
+    /// After the faults, a disk is rebuilt, a key that nothing has touched takes an update, and the
+    /// bounded things drain.
+    pub fn demand_service(&mut self) {
+        if (self.plan.abandonments > 0 || self.env.chance(0.2)) && self.wipe_one() {
+            self.demand("a rebuild from an empty disk ends", Self::is_settled);
+            self.env.count("calm: rebuilt from an empty disk");
+            self.nemesis.settled = true;
+            self.restart_liars();
+            self.run_for(self.plan.weather.worst * 4 + self.env.now / 8);
+        }
+        let fresh = self.add_key();
+        self.submit(0, fresh, Kind::Update, PATIENCE);
+        // A client dials a group when it first needs it.
+        (0..fresh).for_each(|key| self.submit(0, key, Kind::Get, PATIENCE));
+        self.demand("an update of a fresh key ends", Self::is_idle);
+        let is_patient = self.env.chance(0.05);
+        self.demand_drained(is_patient);
+    }
+}

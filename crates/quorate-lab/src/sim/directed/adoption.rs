@@ -1,0 +1,207 @@
+//! Directed schedules for abandoned proposals, and for the writers that adopt them.
+//!
+//! In most, replicas' own offers get lost for a while, and the schedule makes them in their place.
+
+use quorate_protocol::client::Event;
+use quorate_protocol::crypto::encode;
+use quorate_protocol::fact::Fact;
+use quorate_protocol::limits::Limits;
+use quorate_protocol::map::NodeId;
+use quorate_protocol::proposal::Proposal;
+use quorate_protocol::storage::Storage;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::Reply;
+
+use super::{A, ALL, B, C, D, L};
+use crate::sim::env::Host;
+use crate::sim::user::Kind::{Get, Put, Update};
+use crate::sim::user::PATIENCE;
+use crate::sim::world::World;
+
+/// Each honest member, and the one that its offer reaches before the adopter dies.
+const RING: [(usize, usize); 3] = [(A, B), (B, C), (C, A)];
+
+impl World {
+    /// Gives each replica room for one proposal, and has it offer one at a time. Keys are numbered
+    /// in the order of their ids.
+    fn shrink_room(&mut self, keys: usize) {
+        let limits = Limits { open_proposal_bytes: 1, offer_bytes: 1, ..Limits::default() };
+        (self.plan.replica.limits, self.plan.client.limits) = (limits, limits);
+        (self.keys.len()..keys).for_each(|_| _ = self.add_key());
+        self.keys.sort();
+        (0..self.users.len()).for_each(|user| self.stop_user(user));
+        self.kill(ALL);
+        self.abandoners.offers_are_lost = true;
+    }
+
+    /// A new writer with a session to every server.
+    fn newcomer(&mut self) -> usize {
+        self.add_user();
+        let user = self.users.len() - 1;
+        self.begin(user, Get, 0);
+        self.run_for(10 * MILLISECOND);
+        user
+    }
+
+    fn doom(&mut self, user: usize, reached: &[usize]) {
+        self.abandoners.doom(user, reached.iter().map(|&server| NodeId(server as u32)).collect());
+    }
+
+    /// For each key, a writer prepares, and then dies with an accept that only these servers get.
+    fn abandon(&mut self, proposals: &[(usize, &[usize])]) {
+        let users: Vec<usize> = proposals.iter().map(|_| self.newcomer()).collect();
+        for (&user, &(key, reached)) in users.iter().zip(proposals) {
+            self.doom(user, reached);
+            self.begin(user, Update, key);
+        }
+        self.run_for(20 * MILLISECOND);
+    }
+
+    /// The proposal on a key that a server has on its disk.
+    fn proposal_at(&self, server: usize, key: usize) -> Proposal {
+        let notes = self.servers[&server].store.notes().expect("the disk is sound");
+        let found = notes.iter().find_map(|(_, note)| match borsh::from_slice(note) {
+            Ok(Fact::Proposal(proposal)) if proposal.key == self.keys[key] => Some(*proposal),
+            _ => None,
+        });
+        found.expect("the server has accepted one")
+    }
+
+    /// Has `member` offer a proposal to a new writer, and returns that user.
+    fn offer(&mut self, member: usize, proposal: Proposal) -> usize {
+        let user = self.newcomer();
+        let signer = self.users.iter().find(|user| user.key.public() == proposal.proof.signer);
+        let credential = Box::new(signer.expect("a user signed it").credential.clone());
+        let now = self.clock(Host::User(user));
+        let client = self.users[user].client.as_mut().expect("it has just started");
+        for reply in [Reply::Writer(credential), Reply::Abandoned(vec![proposal])] {
+            client.handle(now, Event::Reply(NodeId(member as u32), reply));
+        }
+        self.poll_soon(Host::User(user));
+        user
+    }
+
+    /// With the liar silent, an update of a fresh key succeeds and no proposal stays open.
+    fn expect_no_jam(&mut self) {
+        self.turn_liar(L, "silent");
+        self.abandoners.spare_all();
+        let (user, key) = (self.newcomer(), self.add_key());
+        self.submit(user, key, Update, PATIENCE);
+        self.run_for(20 * SECOND);
+        let left = self.backlog()["bytes of open proposals"];
+        self.expect(left == 0, &format!("{left} bytes of proposals are still open"));
+        self.expect(self.users[user].is_idle(), "an update of a fresh key still waits");
+    }
+}
+
+/// Each honest replica is full, with a proposal that no other has.
+pub fn full_of_different_proposals(world: &mut World) {
+    world.shrink_room(3);
+    world.abandon(&[(0, &[A]), (1, &[B]), (2, &[C])]);
+    world.expect_no_jam();
+}
+
+/// Each one's offer is adopted by a writer that dies, and leaves it in the next one's reserve.
+pub fn adopters_die(world: &mut World) {
+    world.shrink_room(3);
+    world.abandon(&[(A, &[A]), (B, &[B]), (C, &[C])]);
+    for (member, next) in RING {
+        let user = world.offer(member, world.proposal_at(member, member));
+        world.doom(user, &[next]);
+        world.run_for(20 * MILLISECOND);
+    }
+    world.expect_no_jam();
+}
+
+/// A liar's offers leave a different proposal in the reserve of each honest replica.
+pub fn liar_fills_the_reserve(world: &mut World) {
+    world.shrink_room(6);
+    // A liar keeps to no limit.
+    let usual = std::mem::take(&mut world.plan.replica.limits);
+    world.kill(&[L]);
+    world.plan.replica.limits = usual;
+    world.abandon(&[(0, &[A]), (1, &[B]), (2, &[C]), (3, &[L]), (4, &[L]), (5, &[L])]);
+    for honest in [A, B, C] {
+        let user = world.offer(L, world.proposal_at(L, 3 + honest));
+        world.doom(user, &[honest]);
+        world.run_for(20 * MILLISECOND);
+    }
+    world.expect_no_jam();
+}
+
+/// Writers take offers, and then every replica restarts and finds another proposal to be its oldest.
+pub fn offers_from_before_a_restart(world: &mut World) {
+    world.shrink_room(6);
+    let shrunk = std::mem::take(&mut world.plan.replica.limits);
+    world.kill(ALL);
+    world.abandon(&[(3 + A, &[A]), (3 + B, &[B]), (3 + C, &[C])]);
+    world.abandon(&[(A, &[A]), (B, &[B]), (C, &[C])]);
+    world.plan.replica.limits = shrunk;
+    let mut adopters = Vec::new();
+    for (member, next) in RING {
+        let user = world.offer(member, world.proposal_at(member, 3 + member));
+        world.exchange(user, &[]);
+        world.doom(user, &[next]);
+        adopters.push(user);
+    }
+    world.kill(ALL);
+    adopters.into_iter().for_each(|user| world.talk(user, ALL));
+    world.expect_no_jam();
+}
+
+/// The proposal's base is a put that only a liar has, so an update of the key would build below it.
+pub fn base_that_nobody_holds(world: &mut World) {
+    world.part(L, &[A, B, C]);
+    world.begin(0, Put, 0);
+    world.exchange(0, ALL);
+    world.exchange(0, &[L]);
+    world.doom(1, &[A]);
+    world.perform(1, Update, 0, &[A, B, L]);
+    world.replace_disk(L, None);
+    world.join(L, &[A, B, C]);
+    world.expect_no_jam();
+}
+
+/// A chosen proposal waits long for its proposer to store it, and no writer adopts it.
+pub fn chosen_long_ago(world: &mut World) {
+    world.abandoners.offers_are_lost = true;
+    world.begin(0, Update, 0);
+    world.exchange(0, ALL);
+    world.exchange(0, ALL);
+    world.run_for(6 * SECOND);
+    world.perform(1, Update, 0, ALL);
+}
+
+/// A liar offers a proposal with a value that no writer signed.
+pub fn invented_offer(world: &mut World) {
+    world.abandon(&[(0, &[L])]);
+    let ciphertext = encode(&(0u64, vec![7u64])).into();
+    world.offer(L, Proposal { ciphertext, ..world.proposal_at(L, 0) });
+    world.pause();
+}
+
+/// A offers a proposal that has lost to one which is chosen, and not yet stored.
+pub fn offer_that_has_lost(world: &mut World) {
+    world.abandon(&[(0, &[A])]);
+    world.begin(0, Update, 0);
+    for _ in 0..20 {
+        if !world.oracle.has_stored(world.plan.generation) {
+            world.exchange(0, &[B, C, D]);
+        }
+    }
+    world.offer(A, world.proposal_at(A, 0));
+    world.pause();
+}
+
+/// A liar offers a proposal that lost, once the replicas have forgotten the winner.
+pub fn offer_that_lost_long_ago(world: &mut World) {
+    world.abandon(&[(0, &[L])]);
+    let loser = world.proposal_at(L, 0);
+    world.plan.replica.proposal_memory = 300 * MILLISECOND;
+    world.abandoners.offers_are_lost = true;
+    world.kill(ALL);
+    (0..2).for_each(|_| world.perform(1, Update, 0, &[A, B, C]));
+    world.run_for(3 * SECOND);
+    world.offer(L, loser);
+    world.pause();
+}
