@@ -75,7 +75,8 @@ would settle an update only if its own record or a rival's was carried, and not 
 and the first put of the new generation erases the tag. Replicas would have to keep the old
 generation's proposals, and answer for a generation that they have closed.
 
-[Bulk speed](bulk-speed.md) covers what a rotation costs.
+[Bulk speed](bulk-speed.md) covers what a rotation costs. Later entries cover [restored disks](rotation-and-restores.md),
+[two copies of the owner's file](rival-decrees.md) and [revoked writers](revoked-write-backs.md).
 
 ## Evidence
 

@@ -1,0 +1,53 @@
+# A rotation that a restore has undone
+
+## Problem
+
+Copy every data directory, rotate, and restore the copies. A gateway that kept running, or the owner's next command, offered
+the completed decree again. The replicas took it, and every record was void: all keys read as absent, and `backup` succeeded with
+none. Restoring in the middle of a rotation was as bad. The command resumed from the place in its own file, skipped the keys
+that the restore had taken back, and then voided them. Three tests on real processes showed all this before the fix.
+
+The simulator missed it because it never rolls back more disks than the threat model allows, and then a merge brings the carried records back.
+The protocol promises nothing past that point. But restoring everything is what an operator does after a disaster, and the data was intact.
+
+The cause was that two statements about the disks, "every key was carried" and "the keys up to here were carried", were kept where a restore
+does not reach them.
+
+## Options
+
+These were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| A replica refuses a completion if it never saw the rotation begin | A lagging replica looks the same, and a copy taken during the rotation saw it begin |
+| Decide from the records: fail if f+1 members show an old one, and call the key absent on 2f+1 plain absences | A thief's or an unsaved record on one honest member, with f silent, looks the same as a saved one. That key would be blocked for good |
+| The owner saves a signed marker record in each slot after the carry | Merges and map changes would carry it for free. But a liar can keep it and show it after the restore, and a write-back then spreads it |
+| The decree names the incarnations that saw the carry | It can't be replayed. But one reboot of each member erases it, so the members would still have to remember and pass it on |
+| One unsigned flag for each namespace | After one group is restored, a change of the map moves its slots to a group whose flag is set |
+| An unsigned generation for each slot, believed from f+1 | Chosen |
+
+## What was built
+
+The *checkpoint* ([docs](../docs/keys.md#checkpoints)) is both the evidence for voiding and the rotation's place. The owner's file of progress is gone,
+so there was no second mechanism to validate. Tickets bind a report to a stretch in which the replica was not restored. They include
+the epoch, or slots could move from a restored group to one whose tickets still hold.
+
+Repair is the same loop as a first carry, under the same decree. That needed two more things. The owner's client derives the data keys of all generations,
+since a share holds only two. And decrees now keep the members that earlier rotations dropped while there is room, since after a restore across two
+rotations their records must still verify.
+
+A store from the first release has a decree and no checkpoint. A new store always writes the two together, so at start-up a bare decree is taken at its
+word, unless the disk is damaged.
+
+## What is left, and why
+
+Only f+1 honest members are sure to have the checkpoint when a rotation completes. The rest copy it within a second. If one of those f+1 loses its disk first, and f liars deny,
+then "f honest members affirm and the liars deny" can't be told from "f liars affirm after a restore". Keys with no old record at an honest member
+still read as absent. For the others we chose the side that loses no data: the call fails or waits, and the owner's repair keeps the record.
+
+## Evidence
+
+Six new mutants, and the old one that never voids, are each caught by a directed schedule. One shows that the tickets are needed: without them, a
+restore between the last carry and the report breaks linearizability.
+
+The cost of a report each second was not measured.
