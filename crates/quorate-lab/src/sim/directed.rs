@@ -10,6 +10,7 @@ mod turns;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
+use self::Loss::{RolledBack, Wiped};
 use super::env::Host;
 use super::rotation::{old_record_resurfaces, restores};
 use super::user::Kind::{Get, Put, Update};
@@ -24,6 +25,25 @@ pub struct Schedule {
 
 const fn on_four(name: &'static str, play: fn(&mut World)) -> Schedule {
     Schedule { name, faults: 1, play }
+}
+
+const fn on_seven(name: &'static str, play: fn(&mut World)) -> Schedule {
+    Schedule { name, faults: 2, play }
+}
+
+/// How a server forgets. A wiped one merges twice, which can hide a flaw in the first merge. One
+/// that is rolled back and rebooted can't tell, and merges once.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Loss {
+    Wiped,
+    RolledBack,
+}
+
+impl Loss {
+    /// The disk that `server` will come back with.
+    fn prepare(self, world: &World, server: usize) -> Option<usize> {
+        (self == RolledBack).then(|| world.snapshot(server))
+    }
 }
 
 pub const SCHEDULES: &[Schedule] = &[
@@ -63,10 +83,12 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("move-past-false-gaps", |world| pursuit_across_a_move(world, Some("false-forgotten"))),
     on_four("move-after-forgetting", move_after_forgetting),
     on_four("liar-has-the-map-first", liar_has_the_map_first),
-    on_four("wiped-while-switching", wiped_while_switching),
+    on_four("wiped-while-switching", |world| lost_while_switching(world, Wiped)),
+    on_four("rolled-back-while-switching", |world| lost_while_switching(world, RolledBack)),
     on_four("swapped-twice", swapped_twice),
     on_four("swapped-and-wiped", swapped_and_wiped),
-    on_four("vouched-in-secret", vouched_in_secret),
+    on_four("vouched-in-secret", |world| vouched_in_secret(world, Wiped)),
+    on_four("vouched-and-rolled-back", |world| vouched_in_secret(world, RolledBack)),
     on_four("newcomer-vouched", newcomer_vouched),
     on_four("newcomer-listed-again", slips::newcomer_listed_again),
     on_four("volumes-unmounted", |world| slips::volumes_unmounted(world, false)),
@@ -77,8 +99,10 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("restored-after-a-rotation", restores::restored_after_the_end),
     on_four("restored-during-a-rotation", restores::restored_before_the_report),
     on_four("old-record-left-over", restores::leftover_record),
-    Schedule { name: "fences-forgotten", faults: 2, play: |world| fences_forgotten(world, false) },
-    Schedule { name: "fences-outlived", faults: 2, play: |world| fences_forgotten(world, true) },
+    on_seven("fences-forgotten", |world| fences_forgotten(world, Wiped, false)),
+    on_seven("fences-outlived", |world| fences_forgotten(world, Wiped, true)),
+    on_seven("old-disks-fences-forgotten", |world| fences_forgotten(world, RolledBack, false)),
+    on_seven("old-disks-fences-outlived", |world| fences_forgotten(world, RolledBack, true)),
 ];
 
 const A: usize = 0;
@@ -334,13 +358,14 @@ fn liar_has_the_map_first(world: &mut World) {
 }
 
 /// B is leaving with the only other honest copy, and its replacement has not merged yet.
-fn wiped_while_switching(world: &mut World) {
+fn lost_while_switching(world: &mut World, loss: Loss) {
     let newcomer = 4;
     world.turn_liar(L, "amnesiac");
     world.begin_change(&[B]);
     world.part(B, &[A, C, newcomer]);
+    let disk = loss.prepare(world, A);
     save_on_a_and_b(world);
-    world.replace_disk(A, None);
+    world.replace_disk(A, disk);
     world.switch();
 }
 
@@ -372,15 +397,15 @@ fn swapped_and_wiped(world: &mut World) {
     world.begin_change(&[newcomer]);
 }
 
-/// A votes and is wiped. Three peers in turn take its fence, are wiped, and merge from the others,
+/// A votes and forgets. Three peers in turn take its fence, are wiped, and merge from the others,
 /// so that none of the write's other voters knows that the vote is void.
-fn fences_forgotten(world: &mut World, in_sight: bool) {
-    let peers = [1, 2, 3, 4, 5, 6];
+fn fences_forgotten(world: &mut World, loss: Loss, in_sight: bool) {
+    let (peers, disk) = ([1, 2, 3, 4, 5, 6], loss.prepare(world, A));
     world.begin(0, Put, 0);
     world.exchange(0, &[A, 1, 2, 3, 4, 5, 6]);
     world.exchange(0, &[A]);
     world.part(A, &peers);
-    world.replace_disk(A, None);
+    world.replace_disk(A, disk);
     for peer in [1, 2, 3] {
         world.join(A, &[peer]);
         world.pause();
@@ -397,9 +422,10 @@ fn fences_forgotten(world: &mut World, in_sight: bool) {
     world.talk(0, &[1, 2, 3, 6]);
 }
 
-/// A is vouched for while no peer can hear of its new incarnation. If it votes, and is wiped, its next
+/// A is vouched for while no peer can hear of its new incarnation. If it votes, and forgets, its next
 /// incarnation takes the same number.
-fn vouched_in_secret(world: &mut World) {
+fn vouched_in_secret(world: &mut World, loss: Loss) {
+    let disk = loss.prepare(world, A);
     world.part(A, &[B, C, D]);
     world.reboot(A, 0);
     world.pause();
@@ -407,7 +433,7 @@ fn vouched_in_secret(world: &mut World) {
     world.begin(0, Put, 0);
     world.exchange(0, ALL);
     world.exchange(0, &[A]);
-    world.replace_disk(A, None);
+    world.replace_disk(A, disk);
     world.pause();
     world.join(A, &[B, C, D]);
     world.pause();
