@@ -1,4 +1,4 @@
-//! Edited files of the log engine. It may lose its last commits, which the marker is there to
+//! Edited files of the store. It may lose its last commits, which the marker is there to
 //! notice, or report damage. It may not show anything else.
 #![no_main]
 
@@ -35,8 +35,7 @@ static COMMITS: LazyLock<Vec<Commit>> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     let dir = tempfile::tempdir().unwrap();
-    let options =
-        Options { scrub_bytes_per_second: 0, min_segment_bytes: 2048, ..Options::default() };
+    let options = Options { scrub_bytes_per_second: 0, min_segment_bytes: 2048 };
     let mut store = open(&dir, options.clone()).unwrap();
     COMMITS.iter().for_each(|commit| store.writer.commit(commit, || Ok(())).unwrap());
     drop(store);

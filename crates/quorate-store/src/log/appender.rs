@@ -219,6 +219,11 @@ impl Appender {
         self.state.directory.set_mark((self.active.name.number, self.active.length()))
     }
 
+    /// How many bytes of checkpoints it takes, at the least, to write this many `records`.
+    pub fn checkpoints_for(&self, records: u64) -> u64 {
+        self.checkpoint_bytes * records / MAX_SEGMENT_RECORDS as u64
+    }
+
     /// Whether a retired file of this size would do for the next segment.
     pub fn wants_spare(&self, bytes: u64) -> bool {
         !self.room.has_spare && bytes <= 2 * self.limit && self.room.pressure() == Pressure::None

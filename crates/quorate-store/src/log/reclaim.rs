@@ -99,12 +99,13 @@ fn pressure(state: &State, appender: &Appender) -> Pressure {
     appender.room.pressure().max(budget::pressure(state))
 }
 
-fn is_worth_compacting(segment: &Segment, pressure: Pressure) -> bool {
+fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appender) -> bool {
     let (live, all) = (segment.live_size(), segment.totals.lock().sizes);
+    let cost =
+        || segment.live_bytes() + appender.checkpoints_for(segment.count() as u64 * live / all);
     live == 0
         || segment.dropped.load(Acquire) * DROPPED_SHARE >= all
-        || (pressure >= Pressure::Due
-            && segment.live_bytes() * 100 <= segment.length() * MAX_LIVE_PERCENT)
+        || (pressure >= Pressure::Due && cost() * 100 <= segment.length() * MAX_LIVE_PERCENT)
         || (pressure >= Pressure::Low && live * 100 <= all * MAX_LIVE_PERCENT_WHEN_LOW)
         || (pressure == Pressure::Critical && live < all)
 }
@@ -114,13 +115,15 @@ fn is_worth_compacting(segment: &Segment, pressure: Pressure) -> bool {
 fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
     let (pressure, segments) = (pressure(state, appender), state.segments.read());
     let (newest, sealed) = segments.order.split_last()?;
-    let worthwhile = sealed.iter().filter(|segment| is_worth_compacting(segment, pressure));
+    let worthwhile =
+        sealed.iter().filter(|segment| is_worth_compacting(segment, pressure, appender));
     let emptiest = worthwhile.min_by_key(|s| (s.live_bytes() << 20) / s.length().max(1));
     let gain = match pressure >= Pressure::Low {
         true => newest.length().saturating_sub(appender.checkpoint_bytes + newest.live_bytes()),
         false => newest.dropped.load(Acquire),
     };
-    let will_do = gain * DROPPED_SHARE >= appender.limit && is_worth_compacting(newest, pressure);
+    let will_do =
+        gain * DROPPED_SHARE >= appender.limit && is_worth_compacting(newest, pressure, appender);
     emptiest.or(will_do.then_some(newest)).cloned()
 }
 

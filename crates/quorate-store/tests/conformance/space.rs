@@ -6,11 +6,11 @@ use std::path::Path;
 use std::process::Command;
 
 use quorate_protocol::map::SlotSet;
-use quorate_protocol::storage::{Commit, Storage};
+use quorate_protocol::storage::{Commit, Retain, Storage};
 use quorate_store::{CommitError, Opened, Options};
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
-use crate::author::Author;
+use crate::author::{Author, OTHER};
 use crate::harness::{Image, Model, RESERVE, as_child, child_dir, eventually, open, options, puts};
 use crate::strays::released_store;
 
@@ -279,4 +279,26 @@ fn a_released_store_opens_on_a_full_disk() {
         model.commit(&mut store, &puts(&mut Author::default(), 100..110, 10));
         model.check(&store.reader);
     });
+}
+
+/// A segment is sealed at 262,144 records, however long its checkpoint. Moving them would only write
+/// that checkpoint again.
+#[test]
+fn long_notes_do_not_keep_compaction_busy() {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let mut store = open(dir.path());
+    let mut commit = |commit: Commit| store.writer.commit(&commit, || Ok(())).unwrap();
+    commit(Commit { notes: vec![(vec![0], Some(vec![0; 40 << 20]))], ..Commit::default() });
+    let batch = |start: u64| author.batch((start..start + 256).map(|number| (number, 0)));
+    let records = (0..1 << 18).step_by(256).flat_map(batch).collect();
+    commit(Commit { records, ..Commit::default() });
+    // The second of these is swept only after the step of compaction that follows the first.
+    for _ in 0..2 {
+        let mut other = Author::new(OTHER);
+        let retain = |rule| vec![(OTHER, rule)];
+        commit(Commit { retain: retain(Retain::From(1)), ..puts(&mut other, [0], 0) });
+        commit(Commit { retain: retain(Retain::Nothing), ..Commit::default() });
+        eventually(|| store.reader.usage(&OTHER).keys == 0);
+    }
+    assert_eq!(store.reader.feed_end(), (1 << 18) + 2, "records were moved");
 }
