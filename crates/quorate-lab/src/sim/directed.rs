@@ -363,9 +363,11 @@ fn lost_while_switching(world: &mut World, loss: Loss) {
     world.turn_liar(L, "amnesiac");
     world.begin_change(&[B]);
     world.part(B, &[A, C, newcomer]);
+    world.part(A, &[newcomer]);
     let disk = loss.prepare(world, A);
     save_on_a_and_b(world);
     world.replace_disk(A, disk);
+    world.join(A, &[newcomer]);
     world.switch();
 }
 
