@@ -192,7 +192,7 @@ impl Admin {
                 status_in(reply, request).map_or(Step::Ignore, |_| Step::Finish(Delivery::Received))
             });
         }
-        let list = |after| Request::Facts { request, after, lasting: true };
+        let list = |after| Request::Facts { request, after, lasting: true, since: None };
         self.ask(nodes, &[learn, list(None)], timeout, |reply| match reply {
             Reply::Facts { facts, .. } if facts.iter().any(|f| f.topic() == fact.topic()) => {
                 Step::Finish(Delivery::Confirmed)

@@ -141,6 +141,12 @@ impl Owner {
         self.grant(SecretKey::generate(&mut system_rng()), role, expires)
     }
 
+    /// The owner's own credential. It can connect even when the namespace is restricted to the
+    /// members of its rotation.
+    pub fn own_access(&self) -> Access {
+        self.grant(self.key.clone(), Role::Writer, None)
+    }
+
     pub(crate) fn grant(&self, key: SecretKey, role: Role, expires: Option<SystemTime>) -> Access {
         let expires = expires.map(|time| {
             let since_epoch = time.duration_since(UNIX_EPOCH).unwrap_or_default();

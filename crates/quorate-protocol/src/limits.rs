@@ -26,12 +26,14 @@ pub struct Limits {
     pub namespace_prepares: usize,
     /// Past this many keys with a promise in memory, idle ones are dropped sooner.
     pub idle_promises: usize,
-    /// The bytes of values in the replies of one turn of a replica's loop.
-    pub turn_reply_bytes: u64,
-    /// The bytes of values that one burst of reads returns.
-    pub burst_reply_bytes: u64,
+    /// The bytes of records that clients' requests read or show in one turn of a replica's loop.
+    pub turn_record_bytes: usize,
     /// The bytes of values that one burst of reads returns to one session.
-    pub session_reply_bytes: u64,
+    pub session_reply_bytes: usize,
+    /// The writers' credentials that one namespace's clients can have a replica keep.
+    pub writers: usize,
+    /// The revocations at which a namespace is restricted to the members of its rotation.
+    pub revocations: usize,
     /// The requests for which the disk reads at once. With its queue full, even starting a read waits.
     pub cold_reads: usize,
     /// The bytes of requests that wait for a record to be read. One session gets a quarter.
@@ -57,9 +59,10 @@ impl Default for Limits {
             session_prepares: 4096,
             namespace_prepares: 1 << 17,
             idle_promises: 1 << 16,
-            turn_reply_bytes: 256 << 20,
-            burst_reply_bytes: 128 << 20,
+            turn_record_bytes: 128 << 20,
             session_reply_bytes: 8 << 20,
+            writers: 1 << 14,
+            revocations: 1 << 15,
             cold_reads: 128,
             cold_bytes: 64 << 20,
             batch_bytes_in_flight: 8 << 20,

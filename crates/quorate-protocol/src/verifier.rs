@@ -84,6 +84,10 @@ impl Verifier {
         }
     }
 
+    pub(crate) fn forget_writer(&mut self, holder: &Holder) {
+        self.writers.remove(holder);
+    }
+
     /// The credential of a known writer.
     pub fn writer(&self, holder: &Holder) -> Option<&Credential> {
         self.writers.get(holder).map(|verified| &verified.0)

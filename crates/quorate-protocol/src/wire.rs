@@ -14,7 +14,7 @@ use bytes::Bytes;
 use crate::audit::{Challenge, MAX_CHALLENGES, Testimony};
 use crate::batch::Batch;
 use crate::credential::Credential;
-use crate::crypto::{Digest, PublicKey, Signature, Signed};
+use crate::crypto::{PublicKey, Signature, Signed};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Incarnation, Override, Standing};
 use crate::map::{Epoch, SignedMap, SlotSet};
@@ -72,8 +72,9 @@ pub enum Request {
     /// that shows whether it was taken.
     Fence { request: RequestId, incarnation: Signed<Incarnation> },
     /// From a peer: lists facts after a topic. With `lasting`, it leaves out ceilings and
-    /// proposals, which only a merge needs.
-    Facts { request: RequestId, after: Option<Topic>, lasting: bool },
+    /// proposals, which only a merge needs. It may leave out the lasting facts that it had when it
+    /// gave `since` in [`Page::facts`].
+    Facts { request: RequestId, after: Option<Topic>, lasting: bool, since: Option<Cursor> },
     /// From a peer: lists the change feed, for the slots that both keep.
     Pull { request: RequestId, cursor: Cursor, scope: Scope },
     /// From a peer: fetches records. Each key comes with the fingerprint of the peer's own record.
@@ -172,7 +173,7 @@ pub struct Pursuit {
     pub since: Ballot,
 }
 
-/// A place in a peer's feed.
+/// A place in a peer's feed, or in the order in which it learned its facts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cursor {
     /// The nonce of the incarnation that issued it, since the feed may have been rolled back.
@@ -379,8 +380,8 @@ pub struct Page {
     pub next: Cursor,
     /// How much of the feed lies after that. At 0, everything that it holds has been listed.
     pub remaining: u64,
-    /// A hash of its lasting facts, so that a follower lists them only when they change.
-    pub facts: Digest,
+    /// Counts its lasting facts, so that a follower lists only the new ones.
+    pub facts: Cursor,
 }
 
 impl Page {
@@ -402,6 +403,13 @@ pub enum Denial {
     Revoked,
     #[error("the session broke the protocol, or asked for what its credential does not allow")]
     Violation,
+    #[error(
+        "the namespace has revoked so many credentials that only those of its last rotation may \
+         connect"
+    )]
+    Restricted,
+    #[error("the namespace has no room for more revocations; rotate its data key to make room")]
+    TooManyRevocations,
 }
 
 /// Why a request was not served. A refused write may still have been stored.
@@ -420,6 +428,8 @@ pub enum Refusal {
     Inapplicable,
     #[error("too many of the namespace's updates are unfinished")]
     Unfinished,
+    #[error("the namespace has no room for more writers; rotate its data key to make room")]
+    TooManyWriters,
 }
 
 /// Appends the frame of `message` to `buffer`.

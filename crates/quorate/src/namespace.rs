@@ -1,7 +1,7 @@
 //! `namespace`: creating namespaces, and issuing and revoking credentials.
 
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::Context;
 use quorate_client::admin::Admin;
@@ -15,9 +15,6 @@ use crate::holders::{self, Target};
 use crate::operator::{Home, PATIENCE};
 use crate::output::{note, say};
 use crate::rotate;
-
-/// How long the credential that delivers a revocation lasts. It allows for wrong clocks.
-const COURIER_LIFE: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
@@ -117,8 +114,7 @@ impl Command {
 }
 
 fn revoke(owner: &Owner, holder: PublicKey, map: Map) -> anyhow::Result<Exit> {
-    let courier = owner.issue(Role::Reader, Some(SystemTime::now() + COURIER_LIFE));
-    let mut admin = Admin::as_client(map, &courier)?;
+    let mut admin = Admin::as_client(map, &owner.own_access())?;
     let answers = admin.deliver(&owner.revoke(holder), PATIENCE);
     let map = admin.map();
     for (id, node) in &map.nodes {

@@ -235,7 +235,9 @@ impl Round {
         }
         cx.links.explore();
         let is_lasting = |(_, obstacle): &&(String, Obstacle)| match obstacle {
-            Obstacle::Refused(why) => matches!(why, Refusal::DiskFull | Refusal::Overloaded),
+            Obstacle::Refused(why) => {
+                matches!(why, Refusal::DiskFull | Refusal::Overloaded | Refusal::TooManyWriters)
+            }
             _ => !stubborn,
         };
         let hopeless = obstacles.iter().filter(is_lasting).count() > cx.faults();

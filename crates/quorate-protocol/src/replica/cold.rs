@@ -4,21 +4,18 @@
 //! To the protocol that is only a slow network. The store fetches in the background and says nothing
 //! when it is done, so each request is tried again, at growing intervals.
 
-use std::collections::{BTreeMap, VecDeque};
-
+use super::budget::{Account, Budget, Level};
 use super::records::Need;
+use super::round_robin::RoundRobin;
 use super::{Outcome, Replica, SessionId};
 use crate::batch::MAX_ITEMS;
 use crate::credential::Role;
+use crate::limits::Limits;
 use crate::record::Key;
 use crate::storage::{Damaged, Storage};
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Refusal, Request, Want};
 
-/// How many requests the disk works for at once. With its queue full, even starting a read waits.
-const MAX_LOADING: usize = 128;
-/// The most bytes that wait. One session gets a quarter.
-const MAX_BYTES: usize = 64 << 20;
 /// What a request counts as, beyond its length.
 const REQUEST_BYTES: usize = 4096;
 const FIRST_RETRY: Micros = 100;
@@ -57,98 +54,120 @@ impl Stall {
 }
 
 struct Waiting {
-    session: SessionId,
+    account: Account,
     request: Request,
     bytes: usize,
     stall: Stall,
 }
 
-#[derive(Default)]
 pub(super) struct Cold {
     loading: Vec<Waiting>,
     /// The disk has not begun on these.
-    queued: VecDeque<Waiting>,
+    queued: RoundRobin<Waiting>,
     bytes: usize,
-    bytes_of: BTreeMap<SessionId, usize>,
+    budget: Budget,
+    max_loading: usize,
+    max_bytes: usize,
 }
 
 impl Cold {
+    pub(super) fn new(limits: &Limits) -> Self {
+        Self {
+            loading: Vec::new(),
+            queued: RoundRobin::default(),
+            bytes: 0,
+            budget: Budget::default(),
+            max_loading: limits.cold_reads,
+            max_bytes: limits.cold_bytes,
+        }
+    }
+
     /// Whether a request that has just come may have the disk start on a record.
     pub(super) fn may_load(&self) -> bool {
-        self.queued.is_empty() && self.loading.len() < MAX_LOADING
+        self.queued.is_empty() && self.loading.len() < self.max_loading
     }
 
     pub(super) fn next_wake(&self) -> Micros {
-        if !self.queued.is_empty() && self.loading.len() < MAX_LOADING {
+        if !self.queued.is_empty() && self.loading.len() < self.max_loading {
             return 0;
         }
         self.loading.iter().map(|waiting| waiting.stall.until).min().unwrap_or(Micros::MAX)
     }
 
-    fn add(&mut self, now: Micros, session: SessionId, request: Request) -> Result<(), Refusal> {
-        // A session with nothing waiting gets some more room, so a flood starves nobody else.
-        let has_room = match self.bytes_of.get(&session) {
-            Some(&own) => own < MAX_BYTES / 4 && self.bytes < MAX_BYTES,
-            None => self.bytes < 2 * MAX_BYTES,
-        };
-        if !has_room {
+    fn add(&mut self, now: Micros, account: Account, request: Request) -> Result<(), Refusal> {
+        let limit = self.max_bytes;
+        let level = Level { total: self.bytes, limit, session_limit: limit / 4 };
+        if !self.budget.has_room(account, level) {
             return Err(Refusal::Overloaded);
         }
         let bytes = REQUEST_BYTES + borsh::object_length(&request).unwrap_or(0);
         self.bytes += bytes;
-        *self.bytes_of.entry(session).or_default() += bytes;
-        let mut waiting = Waiting { session, request, bytes, stall: Stall::default() };
+        self.budget.charge(account, bytes);
+        let mut waiting = Waiting { account, request, bytes, stall: Stall::default() };
         if self.may_load() {
             waiting.stall.go_on(now);
             self.loading.push(waiting);
         } else {
-            self.queued.push_back(waiting);
+            self.queued.push(account.namespace, waiting);
         }
         Ok(())
     }
 
-    fn credit(&mut self, session: SessionId, bytes: usize) {
-        self.bytes -= bytes;
-        if let Some(left @ 1..) = self.bytes_of.remove(&session).map(|own| own - bytes) {
-            self.bytes_of.insert(session, left);
-        }
+    /// Takes out the requests to try now: those that are due, and as many more as the disk has room for.
+    fn take_due(&mut self, now: Micros) -> Vec<Waiting> {
+        let room = self.max_loading.saturating_sub(self.loading.len());
+        let due = self.loading.extract_if(.., |waiting| waiting.stall.until <= now);
+        due.chain(std::iter::from_fn(|| Some(self.queued.pop()?.1)).take(room)).collect()
     }
 }
 
 impl<S: Storage> Replica<S> {
     /// Handles a request now, or once the records that it needs are in memory.
     pub(super) fn receive(&mut self, session: SessionId, request: Request) -> Outcome {
+        use Request::{Prepare, Probe, Write, WriteBack};
         // A read is set aside when it is answered, so that it reads its record once.
-        let is_read = matches!(request, Request::Read { .. });
-        if is_read || self.is_warm(session, &request, self.cold.may_load())? {
-            self.request(session, request)
-        } else {
-            self.set_aside(session, request)
-        }
+        let may_be_cold =
+            matches!(request, Prepare { .. } | Probe { .. } | Write { .. } | WriteBack { .. });
+        let Some(account) = may_be_cold.then(|| self.sessions.account(session)).flatten() else {
+            return self.request(session, request);
+        };
+        self.metered(account, |replica| {
+            if replica.is_warm(session, &request, replica.cold.may_load())? {
+                replica.request(session, request)
+            } else {
+                replica.set_aside(account, request)
+            }
+        })
     }
 
-    pub(super) fn set_aside(&mut self, session: SessionId, request: Request) -> Outcome {
-        self.cold.add(self.now.steady, session, request)?;
+    pub(super) fn set_aside(&mut self, account: Account, request: Request) -> Outcome {
+        self.cold.add(self.now.steady, account, request)?;
         self.counters.cold_reads += 1;
         Ok(())
     }
 
     /// Handles the requests whose records have come, and has the disk start on others.
     pub(super) fn resume_cold(&mut self) {
-        let (now, Cold { loading, queued, .. }) = (self.now.steady, &mut self.cold);
-        let room = MAX_LOADING.saturating_sub(loading.len()).min(queued.len());
-        let due = loading.extract_if(.., |waiting| waiting.stall.until <= now);
-        for mut waiting in due.chain(queued.drain(..room)).collect::<Vec<_>>() {
-            let is_warm = self.is_warm(waiting.session, &waiting.request, true);
-            if is_warm == Ok(false) && waiting.stall.go_on(now) {
-                self.cold.loading.push(waiting);
-                continue;
+        let now = self.now.steady;
+        for Waiting { account, request, bytes, mut stall } in self.cold.take_due(now) {
+            let (session, id) = (account.session, request.id().unwrap_or(0));
+            // Finding a read's record is not charged, since showing it is.
+            let is_read = matches!(request, Request::Read { .. });
+            let resume = |replica: &mut Self| {
+                if !replica.is_warm(session, &request, true)? && stall.go_on(now) {
+                    return Ok(Some(Waiting { account, request, bytes, stall }));
+                }
+                replica.request(session, request).map(|()| None)
+            };
+            let outcome = if is_read { resume(self) } else { self.metered(account, resume) };
+            match outcome {
+                Ok(Some(waiting)) => self.cold.loading.push(waiting),
+                outcome => {
+                    self.cold.bytes -= bytes;
+                    self.cold.budget.release(account, bytes);
+                    self.conclude(session, id, outcome.map(drop));
+                }
             }
-            let Waiting { session, request, bytes, .. } = waiting;
-            self.cold.credit(session, bytes);
-            let id = request.id().unwrap_or(0);
-            let outcome = is_warm.map_err(Into::into).and_then(|_| self.request(session, request));
-            self.conclude(session, id, outcome);
         }
     }
 

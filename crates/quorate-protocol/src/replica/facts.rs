@@ -6,8 +6,7 @@ use super::recall::Recalled;
 use super::staging::Waiter;
 use super::state::{Name, State};
 use super::{Output, Replica};
-use crate::credential::Holder;
-use crate::crypto::{Digest, HashDomain, Signed};
+use crate::crypto::Signed;
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Incarnation, Standing};
 use crate::map::{Map, MapError, Phase, SignedMap, slot};
@@ -39,6 +38,8 @@ impl<S: Storage> Replica<S> {
                     && !self.acceptor.has_superseded(proposal)
             }
             Fact::Ceiling(_) if fact.signer().is_some_and(|by| !self.is_member(&by)) => false,
+            Fact::Writer(credential) if !self.wants_writer(credential) => false,
+            Fact::Revoked(revoked) if !self.needs_revocation(&revoked.1.body.0) => false,
             _ => self.facts.get(&fact.topic()).is_none_or(|known| fact.outranks(known)),
         };
         if !is_news {
@@ -71,10 +72,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Keeps a verified fact that is news.
-    fn keep(&mut self, fact: Fact) {
-        if let Some(writer) = fact.signer() {
-            self.remember_writer(writer);
-        }
+    pub(super) fn keep(&mut self, fact: Fact) {
         let topic = fact.topic();
         // These two can be raised without end, so a full disk is owed only the last of each.
         if self.staging.is_disk_full() && matches!(topic, Topic::Ceiling(_) | Topic::Incarnation(_))
@@ -83,21 +81,23 @@ impl<S: Storage> Replica<S> {
         } else {
             self.stage_fact(&fact);
         }
-        if topic.is_lasting() {
-            self.lasting_digest = None;
-        }
         if let Fact::Rotation(decree) = &fact {
             self.rotate(decree.clone());
         }
-        self.facts.insert(topic, fact);
-        if let Topic::Revoked(holder) = topic {
-            self.staging.hurry();
-            self.sessions.revoke(holder);
+        self.facts.insert(fact);
+        match topic {
+            Topic::Revoked(holder) => {
+                self.staging.hurry();
+                self.sessions.revoke(holder);
+                self.trim_revocations(holder.namespace, Some(holder));
+            }
+            Topic::Rotation(namespace) => self.apply_rotation_to_credentials(namespace),
+            _ => {}
         }
     }
 
     fn stage_fact(&mut self, fact: &Fact) {
-        self.staging.note(self.now.steady, Name::Fact(fact.topic()).set(fact));
+        self.staging.replace_note(self.now.steady, Name::Fact(fact.topic()).set(fact));
         if let Fact::Ceiling(Signed { body, .. }) = fact {
             self.staging.wait(Waiter::Ceiling(body.namespace, body.time));
         }
@@ -112,22 +112,13 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Puts a writer's credential on disk, so that what it signed can always be handed on.
-    pub(super) fn remember_writer(&mut self, writer: Holder) {
-        if !self.facts.contains_key(&Topic::Writer(writer))
-            && let Some(credential) = self.verifier.writer(&writer)
-        {
-            self.keep(Fact::Writer(Box::new(credential.clone())));
+    /// Removes a fact from memory and from the disk.
+    pub(super) fn drop_fact(&mut self, topic: Topic) {
+        self.facts.remove(&topic);
+        self.staging.replace_note(self.now.steady, Name::Fact(topic).delete());
+        if let Topic::Writer(writer) = topic {
+            self.verifier.forget_writer(&writer);
         }
-    }
-
-    /// A hash of the facts that are not ceilings or proposals.
-    pub(super) fn lasting_digest(&mut self) -> Digest {
-        *self.lasting_digest.get_or_insert_with(|| {
-            let lasting: Vec<&Fact> =
-                self.facts.values().filter(|f| f.topic().is_lasting()).collect();
-            Digest::of(HashDomain::Facts, &lasting)
-        })
     }
 
     /// Stages a new incarnation, numbered above its own and `above`.

@@ -1,7 +1,6 @@
 //! What a replica gives the peers that follow it: fences and facts.
 
-use std::ops::Bound::{Excluded, Unbounded};
-
+use super::fact_table::Listed;
 use super::staging::Waiter;
 use super::{Outcome, Replica, SessionId};
 use crate::crypto::Signed;
@@ -10,12 +9,17 @@ use crate::incarnation::Incarnation;
 use crate::map::NodeId;
 use crate::storage::Storage;
 use crate::time::{MILLISECOND, Micros};
-use crate::wire::{Denial, FRAME_BUDGET, Refusal, Reply, RequestId};
+use crate::wire::{Cursor, Denial, FRAME_BUDGET, Refusal, Reply, RequestId};
 
 /// The most facts in a reply. It bounds how long one holds up live traffic.
 pub(super) const MAX_FACTS: usize = 256;
 /// The least time between one peer's fences, since each costs every session a new standing.
 const FENCE_GAP: Micros = 50 * MILLISECOND;
+
+/// The acceptor has the proposals, whose place in a listing is before these.
+fn is_after_proposals(topic: Topic) -> bool {
+    matches!(topic, Topic::Rotation(_))
+}
 
 impl<S: Storage> Replica<S> {
     /// After a restart its standing names an old incarnation, until the new one is on disk.
@@ -32,7 +36,7 @@ impl<S: Storage> Replica<S> {
         incarnation: Signed<Incarnation>,
     ) -> Outcome {
         self.check_incarnated()?;
-        self.check_room(0)?;
+        self.check_room()?;
         let allowed = self.fence_allowed.entry(peer).or_default();
         if self.now.steady < *allowed {
             return Err(Refusal::Overloaded.into());
@@ -52,6 +56,7 @@ impl<S: Storage> Replica<S> {
         request: RequestId,
         after: Option<Topic>,
         lasting: bool,
+        since: Option<Cursor>,
     ) -> Outcome {
         self.check_incarnated()?;
         let after_proposal = match after {
@@ -60,27 +65,30 @@ impl<S: Storage> Replica<S> {
         };
         let proposals = self.acceptor.live_after(after_proposal);
         let proposals =
-            proposals.take_while(|_| !lasting && !matches!(after, Some(Topic::Rotation(_))));
-        let kept = |rotations: bool| {
-            (self.facts.range((after.map_or(Unbounded, Excluded), Unbounded)))
-                .filter(move |(topic, _)| matches!(topic, Topic::Rotation(_)) == rotations)
-                .filter(move |(topic, _)| !lasting || topic.is_lasting())
-                .map(|(_, fact)| fact.clone())
-        };
-        let mut rest = kept(false)
-            .chain(proposals.map(|proposal| Fact::Proposal(Box::new(proposal.clone()))))
-            .chain(kept(true))
-            .peekable();
-        let (mut facts, mut bytes) = (Vec::new(), 0);
+            proposals.take_while(|_| !lasting && !after.is_some_and(is_after_proposals));
+        let is_after_proposals = |listed: &Listed| is_after_proposals(listed.fact.topic());
+        let mut kept = self.facts.list(after, since, lasting).peekable();
+        let mut proposals = proposals.map(|proposal| Fact::Proposal(Box::new(proposal.clone())));
+        let (mut facts, mut bytes, mut is_page_over) = (Vec::new(), 0, false);
         let limit = self.tuning.page_records.min(MAX_FACTS);
-        while let Some(fact) = rest.next_if(|_| facts.len() < limit && bytes < FRAME_BUDGET) {
+        let mut next = || {
+            let copy = |listed: Listed| (listed.fact.clone(), listed.ends_page);
+            (kept.next_if(|listed| !is_after_proposals(listed)).map(copy))
+                .or_else(|| Some((proposals.next()?, false)))
+                .or_else(|| kept.next().map(copy))
+        };
+        let more = loop {
+            let Some((fact, ends_page)) = next() else { break false };
+            if is_page_over || facts.len() >= limit || bytes >= FRAME_BUDGET {
+                break true;
+            }
+            is_page_over = ends_page;
             bytes += borsh::object_length(&fact).unwrap_or(FRAME_BUDGET);
             if let Some(writer) = fact.signer() {
                 self.sessions.introduce(session, writer, &self.verifier);
             }
             facts.push(fact);
-        }
-        let more = rest.peek().is_some();
+        };
         self.sessions.reply(session, Reply::Facts { request, facts, more });
         Ok(())
     }

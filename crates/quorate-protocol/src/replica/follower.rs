@@ -91,7 +91,7 @@ impl<S: Storage> Replica<S> {
             Reply::Standing(standing) => self.peer_standing(follower, standing)?,
             _ if may_be_forged && follower.allowance.is_forging(now) => true,
             Reply::Map(map) => self.offer_map(map),
-            Reply::Writer(credential) => self.verifier.learn_writer(&credential),
+            Reply::Writer(credential) => self.learn(Fact::Writer(credential))?,
             Reply::Checkpoint { namespace, checkpoint, .. } => {
                 self.hear_checkpoint(follower.peer, namespace, checkpoint);
                 true
@@ -180,7 +180,10 @@ impl<S: Storage> Replica<S> {
                 }
                 if more {
                     self.list(follower, after);
-                } else if self.should_recall(follower) {
+                    return Ok(true);
+                }
+                follower.facts_listed = follower.facts_offered;
+                if self.should_recall(follower) {
                     self.recall_from(follower, None);
                 } else {
                     self.pull(follower);
@@ -227,7 +230,9 @@ impl<S: Storage> Replica<S> {
             follower.round_trip = self.now.steady - sent;
             follower.abandon(0);
         }
-        if self.staging.is_disk_full() || self.staging.bytes() > self.tuning.max_staged_bytes / 4 {
+        // Repair has room of its own, which no client can take.
+        let has_room = self.staging.own_bytes() <= self.tuning.max_staged_bytes / 4;
+        if !has_room || self.check_room().is_err() {
             self.staging.make_room();
             // The other followers wait for the disk too, which is not their peers' fault.
             if let Step::Taking(intake) = &mut follower.step {
@@ -279,8 +284,14 @@ impl<S: Storage> Replica<S> {
             condition: standing.condition,
             is_merge: self.is_merging(),
         });
-        if self.is_merging() || follower.facts_listed != follower.facts_offered {
+        let retries = self.followers.skipped.retries();
+        if std::mem::replace(&mut follower.retries, retries) != retries {
             follower.facts_listed = None;
+            if std::mem::take(&mut follower.has_skipped) {
+                (follower.ahead, follower.brief) = (None, false);
+            }
+        }
+        if self.is_merging() || follower.facts_listed != follower.facts_offered {
             self.list(follower, None);
         } else {
             self.pull(follower);
@@ -289,7 +300,9 @@ impl<S: Storage> Replica<S> {
 
     fn list(&mut self, follower: &mut Follower, after: Option<Topic>) {
         let lasting = !follower.pass.is_some_and(|pass| pass.is_merge);
+        let since = follower.facts_listed;
         self.ask(follower, Step::Listing { after }, |request| Request::Facts {
+            since,
             request,
             after,
             lasting,
@@ -298,7 +311,6 @@ impl<S: Storage> Replica<S> {
 
     pub(super) fn pull(&mut self, follower: &mut Follower) {
         self.ask_for_checkpoints(follower);
-        follower.facts_listed = follower.facts_listed.or(follower.facts_offered);
         // Receipts follow the store by a moment, so a merge reads the feed itself.
         follower.brief &= !self.is_merging();
         let scope =
@@ -329,7 +341,8 @@ impl<S: Storage> Replica<S> {
     pub(super) fn turn_page(&mut self, follower: &mut Follower, page: &Page) {
         let now = self.now.steady;
         let has_moved = follower.cursor() != page.next;
-        follower.ahead = follower.ahead.filter(|_| self.is_rotating()).and(Some(page.next));
+        let must_return = || follower.has_skipped || self.is_rotating();
+        follower.ahead = follower.ahead.filter(|_| must_return()).and(Some(page.next));
         if follower.ahead.is_none() && follower.bookmark.cursor != page.next {
             follower.bookmark.cursor = page.next;
             self.staging.note(now, Name::Cursor(follower.peer).set(&follower.bookmark));

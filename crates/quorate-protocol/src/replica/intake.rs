@@ -281,7 +281,9 @@ impl<S: Storage> Replica<S> {
             let signature = if is_new { effort::SIGNATURE } else { 0 };
             self.followers.spend(effort::of_record(ciphertext.len()) + signature);
             self.followers.claims.remove(&next.0.key);
-            if self.wants_from_peer(&next.0) {
+            if self.may_have_turned_down(follower, &next.0.writer()) {
+                follower.skip();
+            } else if self.wants_from_peer(&next.0) {
                 records.push(next.0);
                 listed.push(next.1);
             } else {

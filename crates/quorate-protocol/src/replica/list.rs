@@ -4,8 +4,9 @@
 //! more than a page. Namespaces take turns, so that none can crowd out another. A reply gathers
 //! several pages, so that distance does not set the pace.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
+use super::round_robin::RoundRobin;
 use super::{Outcome, Replica, SessionId};
 use crate::map::{SlotSet, slot};
 use crate::record::{Id, Namespace};
@@ -22,9 +23,7 @@ const REPLY_IDS: usize = FRAME_BUDGET / 2 / size_of::<Id>();
 #[derive(Default)]
 pub(super) struct Lists {
     /// The requests that wait. Only a namespace's first holds any ids.
-    waiting: BTreeMap<Namespace, VecDeque<Asked>>,
-    /// The same namespaces, in the order of their turns.
-    turns: VecDeque<Namespace>,
+    waiting: RoundRobin<Asked>,
     /// Those that have a request waiting.
     sessions: BTreeSet<SessionId>,
     next_page: Micros,
@@ -60,25 +59,20 @@ impl<S: Storage> Replica<S> {
             open.listed = 0;
         }
         let (slots, ids) = (slots.clone(), Vec::new());
-        let queue = self.lists.waiting.entry(namespace).or_insert_with(|| {
-            self.lists.turns.push_back(namespace);
-            VecDeque::new()
-        });
-        queue.push_back(Asked { session, request, slots, ids, pages: 0 });
+        self.lists.waiting.push(namespace, Asked { session, request, slots, ids, pages: 0 });
         Ok(())
     }
 
     /// Reads a page for the next namespace's first request, if one is due.
     pub(super) fn poll_lists(&mut self) {
         while self.lists.next_page <= self.now.steady
-            && let Some(namespace) = self.lists.turns.pop_front()
-            && let Some(mut queue) = self.lists.waiting.remove(&namespace)
-            && let Some(mut asked) = queue.pop_front()
+            && let Some((namespace, mut asked)) = self.lists.waiting.pop()
         {
-            let share = PAGES.min(self.tuning.page_records) / (queue.len() + 1);
+            let others = self.lists.waiting.len_of(&namespace);
+            let share = PAGES.min(self.tuning.page_records) / (others + 1);
             match self.list_page(namespace, &mut asked) {
                 Ok(true) if asked.pages < share && asked.ids.len() < REPLY_IDS => {
-                    queue.push_front(asked);
+                    self.lists.waiting.put_back(namespace, asked);
                 }
                 outcome => {
                     let Asked { session, request, ids, .. } = asked;
@@ -87,10 +81,6 @@ impl<S: Storage> Replica<S> {
                     let outcome = outcome.map(|more| self.sessions.reply(session, reply(more)));
                     self.conclude(session, request, outcome);
                 }
-            }
-            if !queue.is_empty() {
-                self.lists.waiting.insert(namespace, queue);
-                self.lists.turns.push_back(namespace);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Reads and probes wait for the end of their burst, so that the store can overlap their trips to
 //! memory and disk.
 
+use super::budget::{Account, Level};
 use super::{Outcome, Replica, SessionId};
 use crate::record::{Height, Key};
 use crate::storage::Storage;
@@ -8,10 +9,6 @@ use crate::wire::{Refusal, RequestId, Want};
 
 /// How many are prefetched together.
 const CHUNK: usize = 64;
-/// The most bytes of values that one burst returns to one session, and to all. A burst of small
-/// requests for large values would otherwise fill memory before the network could push back.
-const SESSION_BYTES: u64 = 8 << 20;
-const BURST_BYTES: u64 = 128 << 20;
 
 pub(super) enum Question {
     Read(Want),
@@ -25,41 +22,69 @@ pub(super) struct Lookup {
     pub(super) question: Question,
 }
 
-impl Lookup {
-    fn wants_value(&self) -> bool {
-        matches!(self.question, Question::Read(Want::Value | Want::Record))
-    }
-}
-
 impl<S: Storage> Replica<S> {
+    /// Runs `work` if this turn has room for `account` to have records read or shown, and charges it
+    /// for those. Replies are built before the network can push back, so small requests for large
+    /// records would otherwise take any amount of memory and time.
+    pub(super) fn metered<T>(
+        &mut self,
+        account: Account,
+        work: impl FnOnce(&mut Self) -> Outcome<T>,
+    ) -> Outcome<T> {
+        self.metered_up_to(account, usize::MAX, work)
+    }
+
+    fn metered_up_to<T>(
+        &mut self,
+        account: Account,
+        session_limit: usize,
+        work: impl FnOnce(&mut Self) -> Outcome<T>,
+    ) -> Outcome<T> {
+        let (total, limit) = (self.value_bytes as usize, self.tuning.limits.turn_record_bytes);
+        if !self.turn_budget.has_room(account, Level { total, limit, session_limit }) {
+            return Err(Refusal::Overloaded.into());
+        }
+        let read_before = self.records.bytes_read();
+        let outcome = work(self);
+        let shown = self.value_bytes as usize - total;
+        let bytes = shown.max(self.records.bytes_read() - read_before);
+        self.value_bytes = (total + bytes) as u64;
+        // Most turns stay far below the limit, and need no accounts.
+        if total + bytes > limit / 128 {
+            self.turn_budget.charge(account, bytes);
+        }
+        outcome
+    }
+
     pub(super) fn answer_lookups(&mut self) {
-        self.answer_burst(Self::try_read);
+        let session_limit = self.tuning.limits.session_reply_bytes;
+        self.answer_burst(session_limit, Self::try_read);
         self.resume_cold();
-        self.answer_burst(Self::read);
+        self.answer_burst(2 * session_limit, Self::read);
     }
 
     fn answer_burst(
         &mut self,
+        session_limit: usize,
         read: impl Fn(&mut Self, SessionId, RequestId, Key, Want) -> Outcome,
     ) {
-        let mut lookups = std::mem::take(&mut self.lookups);
-        let (mut keys, burst_began) = (Vec::new(), self.value_bytes);
-        let (mut last_session, mut session_began) = (None, burst_began);
+        let (mut lookups, mut keys) = (std::mem::take(&mut self.lookups), Vec::new());
         for chunk in lookups.chunks(CHUNK) {
             keys.clear();
             let reads = chunk.iter().filter(|lookup| matches!(lookup.question, Question::Read(_)));
             keys.extend(reads.map(|lookup| lookup.key));
             self.records.storage.prefetch(&keys);
             for lookup @ &Lookup { session, request, key, .. } in chunk {
-                if last_session.replace(session) != Some(session) {
-                    session_began = self.value_bytes;
-                }
-                let has_room = self.value_bytes - session_began < SESSION_BYTES
-                    && self.value_bytes - burst_began < BURST_BYTES;
+                let account = Account { session, namespace: key.namespace };
                 let outcome = match lookup.question {
-                    _ if lookup.wants_value() && !has_room => Err(Refusal::Overloaded.into()),
-                    Question::Read(want) => read(self, session, request, key, want),
-                    Question::Probe(height) => self.probe(session, request, key, height),
+                    Question::Read(want @ Want::Fingerprint) => {
+                        read(self, session, request, key, want)
+                    }
+                    Question::Read(want) => self.metered_up_to(account, session_limit, |replica| {
+                        read(replica, session, request, key, want)
+                    }),
+                    Question::Probe(height) => self
+                        .metered(account, |replica| replica.probe(session, request, key, height)),
                 };
                 self.conclude(session, request, outcome);
             }

@@ -9,18 +9,23 @@
 //! | `open_proposals`, `offers` | Room for proposals, and handing abandoned ones to writers |
 //! | `staging`, `records`, `state` | The disk |
 //! | `cold` | Requests that wait for a record to be read |
-//! | `facts` | Maps, incarnations, credentials and ceilings |
+//! | `budget`, `round_robin` | Sharing memory and time among namespaces |
+//! | `facts`, `fact_table` | Maps, incarnations, credentials and ceilings |
+//! | `access` | The bounds on credentials and revocations |
 //! | `rotations` | Closing a generation of a data key, and how far its keys have been carried |
 //! | `feed`, `supply`, `receipts` | What it gives the peers that follow it |
-//! | `peers`, `follower`, `intake` | Following them |
+//! | `peers`, `follower`, `intake`, `skipped` | Following them |
 //! | `effort` | Repair's share of its time |
 //! | `merge` | When it may vote |
 //! | `recall` | Recent proposals, for a slot's new owners |
 
 mod acceptor;
+mod access;
 mod api;
+mod budget;
 mod cold;
 mod effort;
+mod fact_table;
 mod facts;
 mod feed;
 mod follower;
@@ -40,7 +45,9 @@ mod receipts;
 mod records;
 mod requests;
 mod rotations;
+mod round_robin;
 mod sessions;
+mod skipped;
 mod staging;
 mod start;
 mod state;
@@ -56,8 +63,8 @@ use rand::rngs::ChaCha12Rng;
 pub use api::*;
 pub use state::format;
 
-use crate::crypto::{Digest, SecretKey};
-use crate::fact::{Fact, Topic};
+use crate::crypto::SecretKey;
+use crate::fact::Topic;
 use crate::map::{Map, NodeId, SlotSet, slot};
 use crate::record::{Id, Namespace};
 use crate::status::{Counters, Status};
@@ -66,6 +73,7 @@ use crate::time::{Micros, Now, SECOND};
 use crate::verifier::Verifier;
 use crate::wire::{Denial, Refusal, Reply, RequestId};
 use acceptor::Acceptor;
+use budget::{Account, Budget};
 use cold::Cold;
 use inbound::Inbound;
 use lookups::Lookup;
@@ -77,10 +85,6 @@ use staging::{Stage, Staging, Waiter};
 use state::State;
 use supply::Supply;
 use writes::Unchecked;
-
-/// Replies are built before the network can push back, and a line or a commit may release any
-/// number at once. Past this many bytes of values in a turn, those that may carry one are refused.
-const TURN_VALUE_BYTES: u64 = 256 << 20;
 
 /// Why a request got no answer.
 #[derive(Debug, thiserror::Error)]
@@ -110,10 +114,9 @@ pub struct Replica<S> {
     kept: SlotSet,
     sources: Vec<Vec<NodeId>>,
     /// All but proposals, which the acceptor has, and its own incarnation.
-    facts: BTreeMap<Topic, Fact>,
+    facts: fact_table::FactTable,
     /// Those of them that it has put off staging, since the disk is full.
     unstaged: BTreeSet<Topic>,
-    lasting_digest: Option<Digest>,
     closures: BTreeMap<Namespace, rotations::Closure>,
     checkpoints: rotations::Checkpoints,
     verifier: Verifier,
@@ -123,8 +126,12 @@ pub struct Replica<S> {
     inbound: Inbound,
     cold: Cold,
     lists: list::Lists,
-    /// The bytes of records and proposals that it has shown in this turn.
+    audits: testimony::Audits,
+    /// The bytes of records and proposals that it has read or shown in this turn, and for whom.
     value_bytes: u64,
+    turn_budget: Budget,
+    /// Whose writes and write-backs wait for the disk.
+    write_budget: Budget,
     unchecked: Vec<Unchecked>,
     unchecked_bytes: usize,
     staging: Staging,
@@ -151,11 +158,6 @@ impl<S: Storage> Replica<S> {
         } else {
             Err(Refusal::CatchingUp)
         }
-    }
-
-    /// Whether this turn has room for a reply that may carry a value.
-    fn check_reply_room(&self) -> Outcome {
-        if self.value_bytes < TURN_VALUE_BYTES { Ok(()) } else { Err(Refusal::Overloaded.into()) }
     }
 
     /// Tells a session of a setback to its request.
@@ -203,9 +205,12 @@ impl<S: Storage> Replica<S> {
                 Waiter::Fence { session, request } => {
                     self.sessions.reply(session, Reply::Done { request })
                 }
-                Waiter::WriteBack { session, request, key, stamp } => {
-                    let outcome = (self.check_reply_room())
-                        .and_then(|()| self.confirm_write_back(session, request, key, stamp));
+                Waiter::WriteBack { session, request, key, stamp, bytes } => {
+                    let account = Account { session, namespace: key.namespace };
+                    self.write_budget.release(account, bytes);
+                    let outcome = self.metered(account, |replica| {
+                        replica.confirm_write_back(session, request, key, stamp)
+                    });
                     self.conclude(session, request, outcome);
                 }
                 Waiter::Promise(suitor) => {
@@ -224,8 +229,8 @@ impl<S: Storage> Replica<S> {
 
     fn found_disk_full(&mut self) {
         for waiter in self.staging.stall(self.now.steady) {
-            if let Waiter::Vote(vote) = &waiter {
-                self.credit(vote.session, vote.bytes);
+            if let Some((account, bytes)) = waiter.charge() {
+                self.write_budget.release(account, bytes);
             }
             if let Some((session, request)) = waiter.request() {
                 self.sessions.refuse(session, request, Refusal::DiskFull);
@@ -242,6 +247,7 @@ impl<S: Storage> Replica<S> {
         // liar could have every session sent a standing with every reply.
         self.announce();
         self.acceptor.sweep(now, self.tuning.proposal_memory);
+        self.followers.skipped.poll(now);
         self.followers.claims.retain(|_, (_, since)| now < *since + 10 * SECOND);
     }
 }
@@ -291,6 +297,7 @@ impl<S: Storage> Machine for Replica<S> {
             self.answer_lookups();
             self.fill_orders();
             self.poll_lists();
+            self.poll_audits();
             self.poll_followers();
             self.finish_merges();
             self.staging.gather(now, self.tuning.commit_interval);
@@ -311,7 +318,7 @@ impl<S: Storage> Machine for Replica<S> {
             self.sessions.outputs.truncate(1);
         }
         self.sessions.end_turn();
-        self.value_bytes = 0;
+        (self.value_bytes, self.turn_budget) = (0, Budget::default());
         outputs.append(&mut self.sessions.outputs);
     }
 
@@ -327,6 +334,7 @@ impl<S: Storage> Machine for Replica<S> {
             self.inbound.next_wake(),
             self.next_supply(),
             self.lists.next_wake(),
+            self.audits.next_wake(),
         ];
         self.followers.iter().map(|follower| follower.wake).chain(own).min().unwrap_or(Micros::MAX)
     }

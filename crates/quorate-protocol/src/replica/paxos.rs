@@ -1,5 +1,6 @@
 //! Ties the acceptor to sessions, records and the disk.
 
+use super::budget::Account;
 use super::line::{Suitor, Verdict};
 use super::open_proposals::Room;
 use super::staging::Waiter;
@@ -94,14 +95,19 @@ impl<S: Storage> Replica<S> {
 
     /// Sends a promise, once its ceiling is on disk.
     pub(super) fn promise(&mut self, suitor: Suitor) -> Outcome {
-        let Suitor { session, request, key, prepare } = suitor;
+        let Suitor { session, key, prepare, .. } = suitor;
         if !self.acceptor.covers(&key.namespace, &prepare.ballot) {
             self.check_ceiling(&key, &prepare.ballot)?;
-            self.check_room(0)?;
+            self.check_room()?;
             self.staging.wait(Waiter::Promise(suitor));
             return Ok(());
         }
-        self.check_reply_room()?;
+        let account = Account { session, namespace: key.namespace };
+        self.metered(account, |replica| replica.send_promise(suitor))
+    }
+
+    fn send_promise(&mut self, suitor: Suitor) -> Outcome {
+        let Suitor { session, request, key, prepare } = suitor;
         let answer = self.answer(session, &key, prepare.want)?;
         let proposals = self.acceptor.proposals(key, prepare.pursuit);
         for proposal in &proposals {
@@ -161,7 +167,6 @@ impl<S: Storage> Replica<S> {
         if is_superseded {
             self.acceptor.keep_superseded(now, proposal);
         } else if self.acceptor.live(key, base).is_none_or(|l| l.bid.ballot < proposal.bid.ballot) {
-            self.remember_writer(proposal.writer());
             let fact = Fact::Proposal(Box::new(proposal.clone()));
             self.staging.note(self.now.steady, Name::Fact(fact.topic()).set(&fact));
             self.acceptor.open.insert(proposal, room, now + self.tuning.limits.abandoned_after);

@@ -7,10 +7,10 @@ use super::effort::SLICE;
 use super::follower::PENALTY;
 use super::intake::Intake;
 use super::recall::Recall;
+use super::skipped::Skipped;
 use super::state::{Bookmark, Name};
 use super::{Output, Replica};
 use crate::allowance::Allowance;
-use crate::crypto::Digest;
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Standing};
 use crate::map::{Node, NodeId};
@@ -90,9 +90,13 @@ pub(super) struct Follower {
     /// Whether it has everything committed before its cursor, so that receipts will do. Until a
     /// page has reached the feed's end, a record may have been moved ahead of the cursor unseen.
     pub(super) brief: bool,
-    /// The hash of its lasting facts, as last seen and as last listed.
-    pub(super) facts_offered: Option<Digest>,
-    pub(super) facts_listed: Option<Digest>,
+    /// How far its lasting facts went when it gave its last page, and how far they have been listed.
+    pub(super) facts_offered: Option<Cursor>,
+    pub(super) facts_listed: Option<Cursor>,
+    /// Whether its bookmark stays before a record that there was no room for.
+    pub(super) has_skipped: bool,
+    /// [`Skipped::retries`], when it last began a pass.
+    pub(super) retries: u64,
     /// Whether the last page listed nothing that this replica lacked.
     pub(super) is_trailing: bool,
     /// Whether it has much to fetch, if that is known.
@@ -130,6 +134,8 @@ impl Follower {
             brief: false,
             facts_offered: None,
             facts_listed: None,
+            has_skipped: false,
+            retries: 0,
             is_trailing: false,
             backlog: None,
             lag: 0,
@@ -142,6 +148,12 @@ impl Follower {
     pub(super) fn abandon(&mut self, wake: Micros) {
         (self.step, self.pass, self.asked) = (Step::Idle, None, None);
         self.wake = wake.max(self.not_before);
+    }
+
+    /// Leaves the bookmark before the page in hand, which has a record that there is no room for.
+    pub(super) fn skip(&mut self) {
+        self.ahead.get_or_insert(self.bookmark.cursor);
+        self.has_skipped = true;
     }
 
     /// Where its next page starts.
@@ -218,6 +230,7 @@ pub(super) struct Followers {
     /// The peers that the operator has declared faulty for this wait.
     pub(super) declared: BTreeSet<NodeId>,
     pub(super) recall: Recall,
+    pub(super) skipped: Skipped,
     /// Whether the operator has vouched for the disk in this wait.
     pub(super) vouched: bool,
     /// Whether the operator has let it merge from what is left, in this wait.
@@ -246,6 +259,7 @@ impl Followers {
             ticket,
             declared: BTreeSet::new(),
             recall: Recall::default(),
+            skipped: Skipped::default(),
             vouched: false,
             salvaging: false,
             behind: true,
@@ -278,6 +292,7 @@ impl Followers {
     pub(super) fn restart(&mut self) {
         self.recall = Recall::default();
         self.seen_batches.clear();
+        self.skipped.retry_now();
         for follower in self.each.values_mut().flatten() {
             (follower.fenced, follower.finished, follower.gaps) = (None, None, None);
             (follower.ahead, follower.brief) = (None, false);

@@ -2,10 +2,11 @@
 
 use std::task::Poll;
 
+use super::budget::Account;
 use super::staging::Waiter;
 use super::{Outcome, Replica, SessionId};
 use crate::credential::Holder;
-use crate::record::{Fingerprint, Height, Key, Record, Stamp};
+use crate::record::{Fingerprint, Hashed, Height, Key, Record, Stamp};
 use crate::storage::Storage;
 use crate::wire::{Answer, Denial, Refusal, Reply, Request, RequestId, Want};
 
@@ -53,7 +54,8 @@ impl<S: Storage> Replica<S> {
     ) -> Outcome {
         self.check_serves(&key.id)?;
         let Poll::Ready(answer) = self.records.try_answer(&key, want, self.cold.may_load())? else {
-            return self.set_aside(session, Request::Read { request, id: key.id, want });
+            let account = Account { session, namespace: key.namespace };
+            return self.set_aside(account, Request::Read { request, id: key.id, want });
         };
         let answer = self.show(session, answer);
         self.sessions.reply(session, Reply::Holds { request, answer });
@@ -90,17 +92,22 @@ impl<S: Storage> Replica<S> {
         if !self.records.is_below(&key, &stamp)? {
             return self.confirm_write_back(session, request, key, stamp);
         }
-        self.check_room(0)?;
-        if self.staging.bytes() > self.tuning.max_staged_bytes / 2 {
-            return Err(Refusal::Overloaded.into());
+        if self.lacks_room_for(&record.writer()) {
+            return Err(Refusal::TooManyWriters.into());
         }
+        let account = Account { session, namespace: key.namespace };
+        self.check_write_budget(account)?;
+        let (bytes, before) = (record.ciphertext.len() + size_of::<Hashed>(), self.staging.bytes());
         if self.staging.stamp(&key) < Some(&stamp) {
             let verified = self.verifier.records(vec![record], &mut self.rng);
             for record in verified.ok_or(Denial::Violation)? {
                 self.stage(record)?;
             }
         }
-        self.staging.wait_for(&key, &stamp, Waiter::WriteBack { session, request, key, stamp });
+        self.staging.attribute_to_client(before);
+        self.write_budget.charge(account, bytes);
+        let waiter = Waiter::WriteBack { session, request, key, stamp, bytes };
+        self.staging.wait_for(&key, &stamp, waiter);
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! The records on disk, with the newest of them kept at hand.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::task::Poll;
 
@@ -49,6 +50,7 @@ pub(super) struct Records<S> {
     /// these never go out of date, and the index says which of them is current. The key is kept too,
     /// or a writer could search for a fingerprint that any record of another namespace has.
     versions: Vec<Option<(Fingerprint, Key, Version)>>,
+    bytes_read: Cell<usize>,
 }
 
 impl<S: Storage> Records<S> {
@@ -58,7 +60,22 @@ impl<S: Storage> Records<S> {
             fresh: table(seed),
             landed: VecDeque::new(),
             versions: vec![None; KNOWN_VERSIONS],
+            bytes_read: Cell::new(0),
         }
+    }
+
+    /// The bytes of ciphertext that it has read from the store so far.
+    pub(super) fn bytes_read(&self) -> usize {
+        self.bytes_read.get()
+    }
+
+    fn counted(&self, record: Option<Record>) -> Option<Record> {
+        self.bytes_read.update(|sum| sum + record.as_ref().map_or(0, |r| r.ciphertext.len()));
+        record
+    }
+
+    fn read(&self, key: &Key) -> Result<Option<Record>, Damaged> {
+        Ok(self.counted(self.storage.record(key)?))
     }
 
     /// Notes a record that has just become durable.
@@ -96,7 +113,7 @@ impl<S: Storage> Records<S> {
 
     fn try_record(&self, key: &Key, may_load: bool) -> Result<Poll<Option<Record>>, Damaged> {
         if may_load || self.storage.fingerprint(key)?.is_none() {
-            self.storage.try_record(key)
+            Ok(self.storage.try_record(key)?.map(|record| self.counted(record)))
         } else {
             Ok(Poll::Pending)
         }
@@ -143,7 +160,7 @@ impl<S: Storage> Records<S> {
         }
         Ok(match self.known_version(key)? {
             Some(version) => version,
-            None => self.storage.record(key)?.map_or(Version::ABSENT, |record| record.version),
+            None => self.read(key)?.map_or(Version::ABSENT, |record| record.version),
         })
     }
 
@@ -155,7 +172,7 @@ impl<S: Storage> Records<S> {
             Want::Fingerprint => {
                 self.storage.fingerprint(key)?.map_or(Answer::Absent, Answer::Fingerprint)
             }
-            _ => answer_with(self.storage.record(key)?, want),
+            _ => answer_with(self.read(key)?, want),
         })
     }
 
@@ -184,7 +201,7 @@ impl<S: Storage> Records<S> {
                 reaches(&held.stamp.version).then(|| (held.stamp, held.record.proof.clone()))
             }
             None if self.storage.is_surely_below(key, height) => None,
-            None => (self.storage.record(key)?)
+            None => (self.read(key)?)
                 .filter(|record| reaches(&record.version))
                 .map(|record| (record.stamp(), record.proof)),
         })
@@ -204,7 +221,7 @@ impl<S: Storage> Records<S> {
         if self.storage.fingerprint(key)? == Some(Fingerprint::of(&stamp.leaf(key))) {
             return Ok(false);
         }
-        Ok(self.storage.record(key)?.is_none_or(|record| {
+        Ok(self.read(key)?.is_none_or(|record| {
             record.version.cmp(&stamp.version).then_with(|| record.stamp().cmp(stamp)).is_lt()
         }))
     }

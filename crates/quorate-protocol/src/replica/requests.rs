@@ -1,10 +1,13 @@
 //! Decides what each session may ask, and hands its requests on.
 
+use std::sync::Arc;
+
 use super::line::Suitor;
 use super::lookups::{Lookup, Question};
 use super::{Outcome, Replica, SessionId};
 use crate::audit::MAX_CHALLENGES;
 use crate::credential::{Credential, Holder, Role};
+use crate::crypto::{PublicKey, Verified};
 use crate::fact::{Fact, Topic};
 use crate::map::Epoch;
 use crate::record::Key;
@@ -19,6 +22,11 @@ fn is_costly(request: &Request) -> bool {
         request,
         Audit { .. } | Facts { .. } | List { .. } | Revoked { .. } | Superseded { .. }
     )
+}
+
+fn begins_write(request: &Request) -> bool {
+    use Request::{Learn, Prepare, Probe, Write};
+    matches!(request, Probe { .. } | Write { .. } | Prepare { .. } | Learn(Fact::Ceiling(_)))
 }
 
 impl<S: Storage> Replica<S> {
@@ -64,24 +72,11 @@ impl<S: Storage> Replica<S> {
         credential: Option<Box<Credential>>,
         epoch: Epoch,
     ) -> Outcome {
+        let Some(key) = self.sessions.get(session).map(|open| open.key) else { return Ok(()) };
+        let credential = credential.map(|shown| self.authenticate(key, *shown)).transpose()?;
         let Some(open) = self.sessions.get(session) else { return Ok(()) };
-        if let Some(credential) = credential {
-            let (holder, grant) = (credential.holder(), credential.grant.body.clone());
-            if holder.key != open.key {
-                return Err(Denial::BadCredential.into());
-            }
-            if self.verifier.writer(&holder) != Some(&credential) {
-                let verified = credential.verify(&self.state.map.cluster);
-                self.verifier.trust(verified.ok_or(Denial::BadCredential)?);
-            }
-            if grant.has_expired(self.now.wall) {
-                return Err(Denial::Expired.into());
-            }
-            if self.facts.contains_key(&Topic::Revoked(holder)) {
-                return Err(Denial::Revoked.into());
-            }
-            open.grant = Some(grant);
-        }
+        open.grant = credential.as_ref().map(|credential| credential.grant.body.clone());
+        open.credential = credential.map(Arc::new);
         open.epoch = Some(epoch);
         if let Some(holder) = open.grant.as_ref().map(|grant| grant.holder()) {
             self.sessions.admit_client(session, holder);
@@ -89,6 +84,20 @@ impl<S: Storage> Replica<S> {
         }
         self.sessions.bring_up_to_date(session);
         Ok(())
+    }
+
+    /// Checks the credential that a session with this key shows.
+    fn authenticate(&self, key: PublicKey, shown: Credential) -> Outcome<Verified<Credential>> {
+        if shown.holder().key != key {
+            return Err(Denial::BadCredential.into());
+        }
+        let credential = if self.verifier.writer(&shown.holder()) == Some(&shown) {
+            Verified(shown)
+        } else {
+            shown.verify(&self.state.map.cluster).ok_or(Denial::BadCredential)?
+        };
+        self.check_access(&credential)?;
+        Ok(credential)
     }
 
     /// A client names keys by id alone, so it can't reach outside its namespace.
@@ -104,6 +113,13 @@ impl<S: Storage> Replica<S> {
         let writes = role == Role::Writer;
         if request.id().is_some() {
             self.check_closed(&namespace)?;
+        }
+        if writes && begins_write(&request) {
+            match self.admit_writer(session) {
+                // A ceiling has no reply. The prepare behind it is refused.
+                Err(_) if request.id().is_none() => return Ok(()),
+                admitted => admitted?,
+            }
         }
         match request {
             Request::Read { request, id, want } => {
@@ -129,7 +145,6 @@ impl<S: Storage> Replica<S> {
                 Ok(())
             }
             Request::WriteBack { request, record } if record.key.namespace == namespace => {
-                self.check_reply_room()?;
                 self.write_back(session, request, *record)
             }
             Request::Probe { request, id, height } if writes => {
@@ -178,7 +193,7 @@ impl<S: Storage> Replica<S> {
                 self.list_ids(session, request, namespace, &slots, restart)
             }
             Request::Audit { request, challenges } if challenges.len() <= MAX_CHALLENGES => {
-                self.testify(session, request, namespace, &challenges)
+                Ok(self.audits.add((session, request), namespace, challenges)?)
             }
             Request::Status { request } => self.report(session, request),
             _ => Err(Denial::Violation.into()),
@@ -196,8 +211,8 @@ impl<S: Storage> Replica<S> {
         match (request, peer) {
             (Request::Learn(fact), _) => self.offered(session, fact),
             (Request::Status { request }, _) => self.report(session, request),
-            (Request::Facts { request, after, lasting }, _) => {
-                self.list_facts(session, request, after, lasting)
+            (Request::Facts { request, after, lasting, since }, _) => {
+                self.list_facts(session, request, after, lasting, since)
             }
             (Request::Override { request, order }, _) => {
                 self.apply_override(order)?;
@@ -227,7 +242,19 @@ impl<S: Storage> Replica<S> {
     /// Proposals come only by an accept or a merge.
     fn offered(&mut self, session: SessionId, fact: Fact) -> Outcome {
         let is_revocation = matches!(fact, Fact::Revoked(_));
-        let valid = !matches!(fact, Fact::Proposal(_)) && self.learn(fact)?;
+        let valid = match fact.topic() {
+            Topic::Proposal(..) => false,
+            // It is about to be acknowledged, so it is kept even if a restriction makes it needless.
+            topic @ Topic::Revoked(holder) if !self.facts.contains_key(&topic) => {
+                self.check_revocation_room(holder)?;
+                let valid = self.verifier.fact(&self.next.map, &fact);
+                if valid {
+                    self.keep(fact);
+                }
+                valid
+            }
+            _ => self.learn(fact)?,
+        };
         if let Some(open) = self.sessions.get(session).filter(|_| is_revocation) {
             open.saved_at = self.counters.commits + self.staging.commits_owed();
         }

@@ -4,7 +4,6 @@ mod checkpoints;
 
 pub(super) use self::checkpoints::Checkpoints;
 use super::staging::Waiter;
-use super::state::Name;
 use super::{Outcome, Replica, SessionId};
 use crate::credential::Holder;
 use crate::crypto::PublicKey;
@@ -42,8 +41,7 @@ impl<S: Storage> Replica<S> {
         // may be, since merges refuse it from now on.
         let topic = Topic::Ceiling(namespace);
         if self.facts.get(&topic).and_then(Fact::signer).is_some_and(|by| !self.is_member(&by)) {
-            self.facts.remove(&topic);
-            self.staging.note(self.now.steady, Name::Fact(topic).delete());
+            self.drop_fact(topic);
             self.staging.wait(Waiter::CeilingDropped(namespace));
         }
         self.staging.wait(Waiter::Rotation(namespace, rank));

@@ -4,10 +4,11 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use super::budget::Account;
 use super::{Output, SessionId};
 use crate::allowance::Allowance;
-use crate::credential::{Caller, Grant, Holder};
-use crate::crypto::PublicKey;
+use crate::credential::{Caller, Credential, Grant, Holder};
+use crate::crypto::{PublicKey, Verified};
 use crate::incarnation::Standing;
 use crate::map::{Epoch, Map, NodeId};
 use crate::record::Namespace;
@@ -28,15 +29,17 @@ const SESSIONS_PER_PEER: usize = 4;
 /// How many writers a client's session is remembered to have been shown. Past that, credentials are
 /// sent again, or many sessions and many writers would multiply in memory.
 const INTRODUCED_PER_CLIENT: usize = 256;
+const INTRODUCED_PER_PEER: usize = 1 << 16;
 
 pub(super) struct Session {
     pub(super) key: PublicKey,
     /// Present once it has shown a valid credential.
     pub(super) grant: Option<Grant>,
+    pub(super) credential: Option<Arc<Verified<Credential>>>,
+    /// Whether the replica keeps that credential, as it must before the session writes.
+    pub(super) is_admitted: bool,
     /// The newest map that it has. Present once it has said hello.
     pub(super) epoch: Option<Epoch>,
-    /// The bytes of its writes that wait for the disk.
-    pub(super) staged_bytes: usize,
     /// How many of its prepares wait in line.
     pub(super) in_line: usize,
     /// How far into the feed its listing has got.
@@ -100,12 +103,18 @@ impl Sessions {
         self.open.get_mut(&id)
     }
 
+    /// Whom to charge for a client's request.
+    pub(super) fn account(&self, session: SessionId) -> Option<Account> {
+        Some(Account { session, namespace: self.open.get(&session)?.grant.as_ref()?.namespace })
+    }
+
     pub(super) fn opened(&mut self, id: SessionId, key: PublicKey, now: Micros) {
         let session = Session {
             key,
             grant: None,
+            credential: None,
+            is_admitted: false,
             epoch: None,
-            staged_bytes: 0,
             in_line: 0,
             listed: 0,
             saved_at: 0,
@@ -263,7 +272,9 @@ impl Sessions {
             && !session.introduced.contains(&writer)
             && let Some(credential) = verifier.writer(&writer)
         {
-            if session.grant.is_some() && session.introduced.len() == INTRODUCED_PER_CLIENT {
+            let limit =
+                if session.grant.is_some() { INTRODUCED_PER_CLIENT } else { INTRODUCED_PER_PEER };
+            if session.introduced.len() >= limit {
                 session.introduced.clear();
             }
             session.introduced.insert(writer);

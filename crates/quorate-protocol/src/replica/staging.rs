@@ -1,7 +1,9 @@
 //! Group commit: one commit is on its way to the disk while the next one fills.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::budget::Account;
 use super::line::Suitor;
 use super::state::{Commits, Identity, Name, State};
 use super::writes::OwedVote;
@@ -37,7 +39,7 @@ pub(super) type Held = Arc<Verified<Hashed>>;
 /// Something to do once a commit is durable.
 pub(super) enum Waiter {
     Vote(OwedVote),
-    WriteBack { session: SessionId, request: RequestId, key: Key, stamp: Stamp },
+    WriteBack { session: SessionId, request: RequestId, key: Key, stamp: Stamp, bytes: usize },
     Promise(Suitor),
     Fence { session: SessionId, request: RequestId },
     Ceiling(Namespace, Micros),
@@ -47,10 +49,21 @@ pub(super) enum Waiter {
 }
 
 impl Waiter {
+    /// The bytes that are charged to a client while it waits.
+    pub(super) fn charge(&self) -> Option<(Account, usize)> {
+        match *self {
+            Self::Vote(OwedVote { account, bytes, .. }) => Some((account, bytes)),
+            Self::WriteBack { session, key: Key { namespace, .. }, bytes, .. } => {
+                Some((Account { session, namespace }, bytes))
+            }
+            _ => None,
+        }
+    }
+
     /// The request that waits, if one does.
     pub(super) fn request(&self) -> Option<(SessionId, RequestId)> {
         match *self {
-            Self::Vote(OwedVote { session, request, .. })
+            Self::Vote(OwedVote { account: Account { session, .. }, request, .. })
             | Self::WriteBack { session, request, .. }
             | Self::Promise(Suitor { session, request, .. })
             | Self::Fence { session, request } => Some((session, request)),
@@ -71,7 +84,11 @@ pub(super) struct Stage {
     /// Cover its records.
     pub(super) receipts: Vec<Fingerprint>,
     places: Table<Key, usize>,
+    /// Where the notes that a later one replaces are in the commit.
+    replaceable: BTreeMap<Vec<u8>, usize>,
     bytes: usize,
+    /// The part of `bytes` that clients' writes and write-backs brought.
+    client_bytes: usize,
     /// When it should go to the disk.
     due: Micros,
 }
@@ -85,7 +102,9 @@ impl Stage {
             state: None,
             receipts: Vec::new(),
             places,
+            replaceable: BTreeMap::new(),
             bytes: 0,
+            client_bytes: 0,
             due: Micros::MAX,
         }
     }
@@ -137,6 +156,16 @@ impl Staging {
 
     pub(super) fn bytes(&self) -> usize {
         self.stages().map(|stage| stage.bytes).sum()
+    }
+
+    /// The bytes that came from peers, or from the replica itself.
+    pub(super) fn own_bytes(&self) -> usize {
+        self.stages().map(|stage| stage.bytes.saturating_sub(stage.client_bytes)).sum()
+    }
+
+    /// Notes that a client brought all that was staged since [`Staging::bytes`] was `before`.
+    pub(super) fn attribute_to_client(&mut self, before: usize) {
+        self.open.client_bytes += self.bytes().saturating_sub(before);
     }
 
     pub(super) fn is_disk_full(&self) -> bool {
@@ -198,6 +227,17 @@ impl Staging {
         self.open.bytes += note.1.as_ref().map_or(0, Vec::len);
         self.open.commit.notes.push(note);
         self.open.due = self.open.due.min(now + LAZY);
+    }
+
+    /// The same, in place of any note of that name that was staged this way. A fact can be replaced
+    /// faster than the disk commits.
+    pub(super) fn replace_note(&mut self, now: Micros, note: Note) {
+        let Stage { commit, replaceable, bytes, .. } = &mut self.open;
+        let place = *replaceable.entry(note.0.clone()).or_insert(commit.notes.len());
+        let Some(earlier) = commit.notes.get_mut(place) else { return self.note(now, note) };
+        let length = |note: &Note| note.1.as_ref().map_or(0, Vec::len);
+        *bytes = *bytes + length(&note) - length(earlier);
+        *earlier = note;
     }
 
     pub(super) fn keep_only(&mut self, slots: SlotSet) {

@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 
 use super::acceptor::Acceptor;
 use super::cold::Cold;
+use super::fact_table::FactTable;
 use super::inbound::Inbound;
 use super::list::Lists;
 use super::peers::Followers;
@@ -84,9 +85,8 @@ impl<S: Storage> Replica<S> {
             owned: state.owned(),
             kept: state.kept(),
             sources: Vec::new(),
-            facts: BTreeMap::new(),
+            facts: FactTable::new(rng.next_u64()),
             unstaged: BTreeSet::new(),
-            lasting_digest: None,
             closures: BTreeMap::new(),
             checkpoints: Default::default(),
             verifier: Verifier::new(state.map.cluster, seed),
@@ -94,9 +94,12 @@ impl<S: Storage> Replica<S> {
             records: Records::new(storage, seed),
             lookups: Vec::new(),
             inbound: Inbound::new(seed),
-            cold: Cold::default(),
+            cold: Cold::new(&tuning.limits),
             lists: Lists::default(),
+            audits: Default::default(),
             value_bytes: 0,
+            turn_budget: Default::default(),
+            write_budget: Default::default(),
             unchecked: Vec::new(),
             unchecked_bytes: 0,
             staging,
@@ -153,7 +156,7 @@ impl<S: Storage> Replica<S> {
                 Fact::Rotation(decree) => self.verifier.adopt(decree.clone()),
                 _ => {}
             }
-            self.facts.insert(fact.topic(), fact);
+            self.facts.insert(fact);
         }
         self.forget(None);
         Ok(())

@@ -235,7 +235,7 @@ impl<S: Storage> Replica<S> {
             keys,
             next: Cursor { issuer: self.state.identity.nonce(), position },
             remaining: end.saturating_sub(next),
-            facts: self.lasting_digest(),
+            facts: self.facts.latest(),
         }
     }
 
@@ -264,8 +264,11 @@ impl<S: Storage> Replica<S> {
         let Some(record) = record else {
             return Ok(effort::of_lookups(1));
         };
-        // Damage may have taken the writer's credential, which a merge brings back.
-        self.verifier.writer(&record.writer()).ok_or(Refusal::CatchingUp)?;
+        // Damage may have taken the writer's credential, which a merge brings back. Nobody needs that
+        // of a void record.
+        if self.verifier.writer(&record.writer()).is_none() && !self.is_void(key, &record.version) {
+            return Err(Refusal::CatchingUp.into());
+        }
         let bytes = record.ciphertext.len();
         fetch.bytes += bytes;
         fetch.records.push(record);

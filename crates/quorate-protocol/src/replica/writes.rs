@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::budget::{Account, Level};
 use super::staging::Waiter;
 use super::{Outcome, Replica, SessionId};
 use crate::batch::{Batch, Item, MAX_ITEMS, is_well_formed};
@@ -28,6 +29,10 @@ pub(super) struct Unchecked {
 }
 
 impl Unchecked {
+    fn account(&self) -> Account {
+        Account { session: self.session, namespace: self.writer.namespace }
+    }
+
     /// Its key and stamp, if it is a single put.
     fn lone_put(&self) -> Option<(Key, Stamp)> {
         let ([item], &[stamp]) = (&self.batch.items[..], &self.stamps[..]) else { return None };
@@ -38,7 +43,7 @@ impl Unchecked {
 
 /// A vote to cast once a commit is durable.
 pub(super) struct OwedVote {
-    pub(super) session: SessionId,
+    pub(super) account: Account,
     pub(super) request: RequestId,
     epoch: Epoch,
     root: Digest,
@@ -50,18 +55,24 @@ pub(super) struct OwedVote {
 }
 
 impl<S: Storage> Replica<S> {
-    /// Whether there is room to stage anything, for a session that has `staged` bytes waiting.
-    pub(super) fn check_room(&self, staged: usize) -> Result<(), Refusal> {
-        let limit = self.tuning.max_staged_bytes;
+    /// Whether there is room to stage anything at all. Clients alone can't use it up.
+    pub(super) fn check_room(&self) -> Result<(), Refusal> {
         if self.staging.is_disk_full() {
             Err(Refusal::DiskFull)
-        } else if staged > limit / 4 || self.staging.bytes() + self.unchecked_bytes > limit {
-            // A session with nothing waiting gets in regardless, so a flood starves nobody else.
-            let spare = self.staging.bytes() + self.unchecked_bytes <= 2 * limit;
-            if staged == 0 && spare { Ok(()) } else { Err(Refusal::Overloaded) }
+        } else if self.staging.bytes() + self.unchecked_bytes > 2 * self.tuning.max_staged_bytes {
+            Err(Refusal::Overloaded)
         } else {
             Ok(())
         }
+    }
+
+    /// Whether `account` may have more bytes wait for the disk.
+    pub(super) fn check_write_budget(&self, account: Account) -> Result<(), Refusal> {
+        self.check_room()?;
+        let (total, limit) =
+            (self.staging.bytes() + self.unchecked_bytes, self.tuning.max_staged_bytes);
+        let level = Level { total, limit, session_limit: limit / 4 };
+        if self.write_budget.has_room(account, level) { Ok(()) } else { Err(Refusal::Overloaded) }
     }
 
     pub(super) fn write(
@@ -81,13 +92,11 @@ impl<S: Storage> Replica<S> {
             return Err(Denial::Violation.into());
         }
         items.iter().try_for_each(|item| self.check_serves(&item.id))?;
-        let staged = self.sessions.get(session).map_or(0, |session| session.staged_bytes);
-        self.check_room(staged)?;
+        let account = Account { session, namespace: writer.namespace };
+        self.check_write_budget(account)?;
 
         let bytes = items.iter().map(|item| item.ciphertext.len() + 2 * size_of::<Hashed>()).sum();
-        if let Some(session) = self.sessions.get(session) {
-            session.staged_bytes += bytes;
-        }
+        self.write_budget.charge(account, bytes);
         self.counters.writes += items.len() as u64;
         let (stamps, tree) = Batch::hash(writer.namespace, items);
         self.unchecked.push(Unchecked { session, request, writer, batch, stamps, tree, bytes });
@@ -114,7 +123,8 @@ impl<S: Storage> Replica<S> {
         // Of a crowd's puts of one key, only the highest is stored. A vote for a lower one says
         // "this or higher", which is true whoever signed it.
         let is_covered = |batch: &mut Unchecked| {
-            batch.lone_put().is_some_and(|(key, stamp)| self.will_hold(&key, &stamp))
+            let account = batch.account();
+            batch.lone_put().is_some_and(|(key, stamp)| self.will_hold(account, &key, &stamp))
         };
         for covered in outranked.extract_if(.., is_covered).collect::<Vec<_>>() {
             // With no stamps, nothing of it is staged.
@@ -124,10 +134,13 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Whether it holds `stamp` or higher once everything staged is durable.
-    fn will_hold(&self, key: &Key, stamp: &Stamp) -> bool {
+    fn will_hold(&mut self, account: Account, key: &Key, stamp: &Stamp) -> bool {
         match self.staging.stamp(key) {
             Some(staged) => staged >= stamp,
-            None => matches!(self.records.is_below(key, stamp), Ok(false)),
+            None => {
+                let is_below = |replica: &mut Self| Ok(replica.records.is_below(key, stamp)?);
+                matches!(self.metered(account, is_below), Ok(false))
+            }
         }
     }
 
@@ -144,26 +157,27 @@ impl<S: Storage> Replica<S> {
 
     fn settle(&mut self, unchecked: Unchecked, valid: bool) {
         let Unchecked { session, request, bytes, .. } = unchecked;
-        let outcome =
-            if valid { self.stage_batch(unchecked) } else { Err(Denial::Violation.into()) };
+        let (account, before) = (unchecked.account(), self.staging.bytes());
+        let outcome = if valid {
+            self.metered(account, |replica| replica.stage_batch(unchecked))
+        } else {
+            Err(Denial::Violation.into())
+        };
+        self.staging.attribute_to_client(before);
         if outcome.is_err() {
-            self.credit(session, bytes);
+            self.write_budget.release(account, bytes);
         }
         self.conclude(session, request, outcome);
     }
 
-    /// Notes that `bytes` of a session's writes no longer wait.
-    pub(super) fn credit(&mut self, session: SessionId, bytes: usize) {
-        if let Some(session) = self.sessions.get(session) {
-            session.staged_bytes -= bytes;
-        }
-    }
-
     fn stage_batch(&mut self, unchecked: Unchecked) -> Outcome {
-        let Unchecked { session, request, writer, batch, stamps, tree, bytes } = unchecked;
+        let account = unchecked.account();
+        let Unchecked { request, writer, batch, stamps, tree, bytes, .. } = unchecked;
         // The map may have changed since the batch arrived.
         batch.items.iter().try_for_each(|item| self.check_serves(&item.id))?;
         batch.items.iter().try_for_each(|item| self.check_generation(&writer, &item.version))?;
+        // So may the rotation, and the writer's credential may have gone with it.
+        self.verifier.writer(&writer).ok_or(Refusal::Inapplicable)?;
         if self.staging.is_disk_full() {
             return Err(Refusal::DiskFull.into());
         }
@@ -201,7 +215,7 @@ impl<S: Storage> Replica<S> {
         if has_records {
             self.followers.seen_batches.insert(receipt);
         }
-        let owed = OwedVote { session, request, epoch, root, outbid, accepts, successors, bytes };
+        let owed = OwedVote { account, request, epoch, root, outbid, accepts, successors, bytes };
         self.staging.wait(Waiter::Vote(owed));
         Ok(())
     }
@@ -226,7 +240,6 @@ impl<S: Storage> Replica<S> {
             None => self.records.is_below(key, &record.stamp)?,
         };
         if is_highest {
-            self.remember_writer(record.record.writer());
             self.staging.record(self.now.steady, Arc::new(record));
         }
         Ok(is_highest)
@@ -235,12 +248,12 @@ impl<S: Storage> Replica<S> {
     /// Signs once for all the batches of a durable commit.
     pub(super) fn vote(&mut self, mut owed: Vec<OwedVote>) {
         for vote in &owed {
-            self.credit(vote.session, vote.bytes);
+            self.write_budget.release(vote.account, vote.bytes);
         }
         let (epoch, voting) = (self.state.map.epoch(), self.state.is_voting());
         for late in owed.extract_if(.., |vote| vote.epoch != epoch || !voting) {
             let why = if voting { Refusal::Moved } else { Refusal::CatchingUp };
-            self.sessions.refuse(late.session, late.request, why);
+            self.sessions.refuse(late.account.session, late.request, why);
         }
         let map = self.state.map.clone();
         let Some(group) = self.state.me.and_then(|me| map.layout.group_with(me)) else { return };
@@ -252,7 +265,7 @@ impl<S: Storage> Replica<S> {
             for (index, vote) in owed.iter_mut().enumerate() {
                 let (request, outbid) = (vote.request, std::mem::take(&mut vote.outbid));
                 let reply = Reply::Written { request, path: tree.path(index), signature, outbid };
-                self.sessions.reply(vote.session, reply);
+                self.sessions.reply(vote.account.session, reply);
             }
         }
         for (key, bid) in owed.iter().flat_map(|vote| &vote.accepts) {

@@ -193,7 +193,15 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("base", Request::Base { id, stamp: record().stamp() }),
         ("release", Request::Release { id, ballot: BALLOT }),
         ("fence", Request::Fence { request, incarnation: incarnation() }),
-        ("facts", Request::Facts { request, after, lasting: true }),
+        (
+            "facts",
+            Request::Facts {
+                request,
+                after,
+                lasting: true,
+                since: Some(Cursor { issuer: 18, position: 19 }),
+            },
+        ),
         ("pull", Request::Pull { request, cursor, scope: Scope::Records(1) }),
         ("fetch", Request::Fetch { request, keys: vec![(KEY, None)] }),
         ("status", Request::Status { request }),
@@ -243,7 +251,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         keys: vec![KEY],
         next: Cursor { issuer: 15, position: 16 },
         remaining: 17,
-        facts: Digest([18; 24]),
+        facts: Cursor { issuer: 18, position: 19 },
     };
     let holds = |answer| Reply::Holds { request, answer };
     let header = Some(Box::new((record().stamp(), proof(0))));

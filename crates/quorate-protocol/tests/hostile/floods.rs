@@ -135,7 +135,7 @@ fn a_session_gets_few_costly_answers_in_a_turn() {
     for (caller, costly) in [
         (peer, Request::Pull { request, cursor: Cursor::default(), scope: Scope::Receipts }),
         (peer, Request::Fetch { request, keys: Vec::new() }),
-        (peer, Request::Facts { request, after: None, lasting: true }),
+        (peer, Request::Facts { request, after: None, lasting: true, since: None }),
         (peer, Request::Superseded { request, since: 0, after: None }),
         (reader, Request::List { request, slots, restart: true }),
         (reader, Request::Audit { request, challenges: Vec::new() }),

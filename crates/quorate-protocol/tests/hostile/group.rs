@@ -34,6 +34,7 @@ struct Contents {
     rules: BTreeMap<Namespace, Retain>,
     is_stalled: bool,
     waits: usize,
+    bytes_read: usize,
 }
 
 #[derive(Clone, Default)]
@@ -79,9 +80,16 @@ impl Memory {
         self.0.borrow().waits
     }
 
+    /// The bytes of ciphertext that have been read from it.
+    pub fn bytes_read(&self) -> usize {
+        self.0.borrow().bytes_read
+    }
+
     fn find(&self, key: &Key) -> Option<Record> {
-        let contents = self.0.borrow();
-        contents.places.get(key).map(|&place| contents.log[place].0.clone())
+        let mut contents = self.0.borrow_mut();
+        let record = contents.log[*contents.places.get(key)?].0.clone();
+        contents.bytes_read += record.ciphertext.len();
+        Some(record)
     }
 
     /// Lengthens the feed with copies of its first record, in namespaces that alternate.
@@ -190,7 +198,8 @@ pub struct Group {
     pub most_notes: usize,
     /// Whether member 0's disk is full.
     pub is_full: bool,
-    tuning: Tuning,
+    /// For the members that start from now on.
+    pub tuning: Tuning,
     in_flight: BTreeMap<(Micros, u64), (usize, Event)>,
     serial: u64,
     /// What callers have been sent.

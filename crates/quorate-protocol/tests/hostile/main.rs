@@ -4,6 +4,7 @@
 mod backlog;
 mod catch_up;
 mod cold;
+mod credentials;
 mod floods;
 mod group;
 mod lines;
@@ -16,3 +17,4 @@ mod repair;
 mod retention;
 mod revocations;
 mod rotations;
+mod shares;

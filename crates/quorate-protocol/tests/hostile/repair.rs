@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quorate_protocol::batch::Item;
-use quorate_protocol::crypto::{Digest, Signed};
+use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::proposal::Ceiling;
 use quorate_protocol::record::{Fingerprint, Key, MAX_VALUE, Version};
@@ -64,7 +64,7 @@ fn repair_takes_no_fact_that_only_a_merge_needs() {
         match reply {
             Reply::Page { page, .. } if from == 0 => {
                 serial += 1;
-                page.facts = Digest([serial; 24]);
+                page.facts.issuer = serial;
             }
             Reply::Facts { facts, .. } if from == 0 => facts.clone_from(&offered),
             _ => {}

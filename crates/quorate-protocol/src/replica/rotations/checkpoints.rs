@@ -97,6 +97,7 @@ impl<S: Storage> Replica<S> {
 
     pub(in crate::replica) fn checkpoint_landed(&mut self, namespace: Namespace, at: Checkpoint) {
         self.checkpoints.own.entry(namespace).or_default().durable = at;
+        self.apply_rotation_to_credentials(namespace);
         for session in self.sessions.clients_of(namespace) {
             self.tell_checkpoint(session, namespace);
         }
@@ -172,6 +173,13 @@ impl<S: Storage> Replica<S> {
         let own = self.checkpoints.own.get(&key.namespace);
         self.verifier.generations(&key.namespace).is_void(version)
             && own.is_some_and(|own| own.staged.generation(slot(&key.id)) > version.generation)
+    }
+
+    /// Whether every record of the namespace's first generation is void, in all the slots that it keeps.
+    pub(in crate::replica) fn has_voided_first_generation(&self, namespace: &Namespace) -> bool {
+        let own = self.checkpoints.own.get(namespace);
+        self.verifier.generations(namespace).oldest() > FIRST_GENERATION
+            && own.is_some_and(|own| own.staged.covers(&self.kept, FIRST_GENERATION + 1))
     }
 
     /// Whether a merge may still need old records of some namespace.

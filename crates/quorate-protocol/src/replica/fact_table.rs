@@ -1,0 +1,117 @@
+//! The facts that a replica holds, numbered so that a peer can ask for the new ones alone.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use crate::credential::Holder;
+use crate::crypto::PublicKey;
+use crate::fact::{Fact, Topic};
+use crate::record::Namespace;
+use crate::wire::Cursor;
+
+/// A listing shows one fact in so many even if the peer has it. That bounds the search for a page.
+const MAX_SKIPPED: usize = 4096;
+
+/// How many facts about a namespace's credentials it holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Counts {
+    pub(super) writers: usize,
+    pub(super) revocations: usize,
+}
+
+pub(super) struct FactTable {
+    /// Each with the position that `latest` had once it was inserted.
+    entries: BTreeMap<Topic, (u64, Fact)>,
+    /// Counts the lasting facts inserted. Its issuer is drawn anew at each start.
+    latest: Cursor,
+    counts: BTreeMap<Namespace, Counts>,
+}
+
+impl FactTable {
+    pub(super) fn new(issuer: u64) -> Self {
+        let latest = Cursor { issuer, position: 0 };
+        Self { entries: BTreeMap::new(), latest, counts: BTreeMap::new() }
+    }
+
+    pub(super) fn get(&self, topic: &Topic) -> Option<&Fact> {
+        self.entries.get(topic).map(|(_, fact)| fact)
+    }
+
+    pub(super) fn contains_key(&self, topic: &Topic) -> bool {
+        self.entries.contains_key(topic)
+    }
+
+    pub(super) fn insert(&mut self, fact: Fact) {
+        let topic = fact.topic();
+        self.latest.position += u64::from(topic.is_lasting());
+        if self.entries.insert(topic, (self.latest.position, fact)).is_none() {
+            self.recount(&topic, |count| count + 1);
+        }
+    }
+
+    pub(super) fn remove(&mut self, topic: &Topic) {
+        if self.entries.remove(topic).is_some() {
+            self.recount(topic, |count| count - 1);
+        }
+    }
+
+    fn recount(&mut self, topic: &Topic, change: impl Fn(usize) -> usize) {
+        let (Topic::Writer(holder) | Topic::Revoked(holder)) = topic else { return };
+        let counts = self.counts.entry(holder.namespace).or_default();
+        let is_writer = matches!(topic, Topic::Writer(_));
+        let count = if is_writer { &mut counts.writers } else { &mut counts.revocations };
+        *count = change(*count);
+        if *counts == Counts::default() {
+            self.counts.remove(&holder.namespace);
+        }
+    }
+
+    pub(super) fn counts(&self, namespace: &Namespace) -> Counts {
+        self.counts.get(namespace).copied().unwrap_or_default()
+    }
+
+    /// The holders in `namespace` on whom it has a fact of this `kind`.
+    pub(super) fn holders(
+        &self,
+        kind: fn(Holder) -> Topic,
+        namespace: Namespace,
+    ) -> impl Iterator<Item = Holder> {
+        let [first, last] = [0, u8::MAX].map(|byte| PublicKey([byte; 32]));
+        let range = kind(Holder { namespace, key: first })..=kind(Holder { namespace, key: last });
+        self.entries.range(range).filter_map(|(topic, _)| match topic {
+            Topic::Writer(holder) | Topic::Revoked(holder) => Some(*holder),
+            _ => None,
+        })
+    }
+
+    /// Covers every lasting fact that it holds.
+    pub(super) fn latest(&self) -> Cursor {
+        self.latest
+    }
+
+    /// Lists facts in order, after the topic `after`: the lasting ones that `since` does not cover,
+    /// and unless the listing is `lasting` all the others.
+    pub(super) fn list(
+        &self,
+        after: Option<Topic>,
+        since: Option<Cursor>,
+        lasting: bool,
+    ) -> impl Iterator<Item = Listed<'_>> {
+        let since = since.filter(|since| since.issuer == self.latest.issuer);
+        let seen = since.map_or(0, |since| since.position);
+        let rest = self.entries.range((after.map_or(Unbounded, Excluded), Unbounded));
+        let asked_for = rest.filter(move |(topic, _)| !lasting || topic.is_lasting());
+        asked_for.enumerate().filter_map(move |(index, (topic, (position, fact)))| {
+            let ends_page = index % MAX_SKIPPED == MAX_SKIPPED - 1;
+            let is_wanted = !topic.is_lasting() || *position > seen;
+            (is_wanted || ends_page).then_some(Listed { fact, ends_page })
+        })
+    }
+}
+
+/// An item of [`FactTable::list`].
+pub(super) struct Listed<'a> {
+    pub(super) fact: &'a Fact,
+    /// Whether the search has gone far enough for one reply.
+    pub(super) ends_page: bool,
+}

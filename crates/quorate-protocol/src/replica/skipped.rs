@@ -1,0 +1,52 @@
+//! When repair goes back for what it had no room for.
+//!
+//! Repair skips the records and facts that a namespace has no room for, so that they hold up no other
+//! namespace's. A follower's bookmark stays before the first skipped record, and so a merge finds it.
+
+use std::collections::BTreeSet;
+
+use crate::record::Namespace;
+use crate::time::{Micros, SECOND};
+
+/// Going back reads each peer's facts, and its feed from the bookmark. A namespace that keeps
+/// filling and freeing its room causes that only this often.
+const RETRY_GAP: Micros = 30 * SECOND;
+
+#[derive(Default)]
+pub(super) struct Skipped {
+    /// The namespaces whose records were skipped for lack of disk space.
+    pub(super) for_space: BTreeSet<Namespace>,
+    is_due: bool,
+    not_before: Micros,
+    /// How often it has gone back. A follower that has seen a lower count starts over.
+    retries: u64,
+}
+
+impl Skipped {
+    /// Notes that there may be room now.
+    pub(super) fn retry(&mut self) {
+        self.is_due = true;
+    }
+
+    /// Has every follower start over with its next pass.
+    pub(super) fn retry_now(&mut self) {
+        self.for_space.clear();
+        (self.is_due, self.retries) = (false, self.retries + 1);
+    }
+
+    pub(super) fn poll(&mut self, now: Micros) {
+        if self.is_due && now >= self.not_before {
+            self.not_before = now + RETRY_GAP;
+            self.retry_now();
+        }
+    }
+
+    /// Whether a follower that has `seen` so many retries has one to come.
+    pub(super) fn is_owed_to(&self, seen: u64) -> bool {
+        self.is_due || seen != self.retries
+    }
+
+    pub(super) fn retries(&self) -> u64 {
+        self.retries
+    }
+}

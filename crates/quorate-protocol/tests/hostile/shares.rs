@@ -1,0 +1,182 @@
+//! One namespace with many sessions, against the queues and budgets that all namespaces share.
+
+use bytes::Bytes;
+use quorate_protocol::audit::{Challenge, MAX_CHALLENGES};
+use quorate_protocol::batch::Item;
+use quorate_protocol::crypto::Digest;
+use quorate_protocol::limits::Limits;
+use quorate_protocol::record::{Height, Key, MAX_VALUE, Version};
+use quorate_protocol::replica::Tuning;
+use quorate_protocol::storage::Storage;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::{Answer, Reply, Request, Want};
+
+use crate::group::{Caller, Group, Writer, id};
+
+const SESSIONS: usize = 100;
+const VALUE: usize = 64 << 10;
+const SMALL_BUDGET: usize = 1 << 20;
+
+fn put(writer: &Writer, key: usize, length: usize) -> Request {
+    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+    writer.write(Item { id: id(key), version, bid: None, ciphertext: Bytes::from(vec![7; length]) })
+}
+
+fn get(key: usize) -> Request {
+    Request::Read { request: 1, id: id(key), want: Want::Value }
+}
+
+fn has_value(replies: &[Reply]) -> bool {
+    replies.iter().any(|reply| matches!(reply, Reply::Holds { answer: Answer::Value { .. }, .. }))
+}
+
+fn with_small_budgets() -> Group {
+    let limits =
+        Limits { turn_record_bytes: SMALL_BUDGET, cold_bytes: SMALL_BUDGET, ..Limits::default() };
+    Group::tuned(Tuning { max_staged_bytes: SMALL_BUDGET, limits, ..Tuning::default() })
+}
+
+/// Each of two namespaces stores key 0 at member 0. The first has many sessions, the second one.
+fn crowd_and_neighbour(group: &mut Group, length: usize) -> (Vec<Caller>, Caller) {
+    let [crowd, neighbour] = [1, 2].map(|namespace| group.writer(namespace));
+    let callers: Vec<Caller> = (0..SESSIONS).map(|_| crowd.call(group, 0)).collect();
+    let other = neighbour.call(group, 0);
+    group.send(callers[0], put(&crowd, 0, length));
+    group.send(other, put(&neighbour, 0, 10));
+    group.run(2 * SECOND);
+    group.replies(other);
+    (callers, other)
+}
+
+/// The most bytes of records that member 0 reads in one of the next turns, counting what it has read
+/// since `before`.
+fn most_read_in_a_turn(group: &mut Group, mut before: usize, turns: usize) -> usize {
+    let turn = |_| {
+        group.run(MILLISECOND);
+        let now = group.disks[0].bytes_read();
+        now - std::mem::replace(&mut before, now)
+    };
+    (0..turns).map(turn).max().unwrap()
+}
+
+#[test]
+fn audits_read_little_in_a_turn_and_hold_up_no_other_namespace() {
+    let mut group = Group::new();
+    let (crowd, other) = crowd_and_neighbour(&mut group, MAX_VALUE);
+    let challenges = vec![Challenge { id: id(0), vote: Digest([0; 24]) }; MAX_CHALLENGES];
+    let audit = Request::Audit { request: 1, challenges };
+    let before = group.disks[0].bytes_read();
+    for &caller in &crowd[..2] {
+        (0..4).for_each(|_| group.send(caller, audit.clone()));
+    }
+    group.send(other, audit);
+    let most = most_read_in_a_turn(&mut group, before, 50);
+    assert!(most <= 2 * MAX_VALUE, "it read {} MiB in a turn", most >> 20);
+
+    let is_answered = |group: &mut Group, caller| {
+        group.replies(caller).iter().any(|reply| {
+            matches!(reply, Reply::Audited { testimonies, .. }
+                if testimonies.iter().flatten().count() == MAX_CHALLENGES)
+        })
+    };
+    assert!(is_answered(&mut group, other));
+    group.run(2 * SECOND);
+    assert!(crowd[..2].iter().all(|&caller| is_answered(&mut group, caller)));
+}
+
+/// A low probe is shown a header, and a rival of the same version is compared by its digest. Each
+/// has the replica read and hash the whole record.
+#[test]
+fn small_requests_read_a_bounded_amount_in_a_turn() {
+    let mut group = with_small_budgets();
+    let (crowd, _) = crowd_and_neighbour(&mut group, VALUE);
+    let probe = Request::Probe { request: 1, id: id(0), height: Height::default() };
+    let mut rival = group.writer(1).proposal(id(0), "rival".into()).ciphertext;
+    let held = Key { namespace: group.writer(1).namespace, id: id(0) };
+    let mut record = group.disks[0].record(&held).unwrap().unwrap();
+    let stamp = record.stamp();
+    while quorate_protocol::record::Stamp::of(record.version, &rival) > stamp {
+        rival = [&rival[..], b"x"].concat().into();
+    }
+    record.ciphertext = rival.clone();
+    let item = Item { id: id(0), version: record.version, bid: None, ciphertext: rival };
+    let write = group.writer(1).write_all(vec![item; 2]);
+    for request in [probe, Request::WriteBack { request: 1, record: record.into() }, write] {
+        let before = group.disks[0].bytes_read();
+        crowd.iter().for_each(|&caller| group.send(caller, request.clone()));
+        let most = most_read_in_a_turn(&mut group, before, 10);
+        assert!((1..2 * SMALL_BUDGET).contains(&most), "{most} bytes for {request:?}");
+    }
+}
+
+#[test]
+fn a_crowd_of_readers_leaves_room_in_a_turn_for_another_namespace() {
+    let mut group = with_small_budgets();
+    let (crowd, other) = crowd_and_neighbour(&mut group, VALUE);
+    crowd.iter().for_each(|&caller| group.send(caller, get(0)));
+    group.send(other, get(0));
+    assert!(has_value(&group.replies(other)));
+    assert!(!has_value(&group.replies(crowd[SESSIONS - 1])), "the budget was never reached");
+}
+
+#[test]
+fn a_crowd_of_cold_reads_leaves_room_and_a_turn_for_another_namespace() {
+    let limits = Limits { cold_bytes: SMALL_BUDGET / 8, cold_reads: 1, ..Limits::default() };
+    let mut group = Group::tuned(Tuning { limits, ..Tuning::default() });
+    let (crowd, other) = crowd_and_neighbour(&mut group, 10);
+    group.disks[0].stall(true);
+    crowd.iter().for_each(|&caller| group.send(caller, get(0)));
+    group.send(other, get(0));
+    group.run(MILLISECOND);
+    group.disks[0].stall(false);
+    group.run(2 * MILLISECOND);
+    assert!(has_value(&group.replies(other)));
+    assert!(!has_value(&group.replies(crowd[30])), "the crowd's queue was short");
+}
+
+/// Member 0's disk is slow, and the crowd's writes fill all the room that it is given.
+fn flood_writes(group: &mut Group, crowd: &[Caller]) {
+    group.commit_time = SECOND / 2;
+    let writer = group.writer(1);
+    for (key, &caller) in crowd.iter().enumerate() {
+        group.send(caller, put(&writer, key + 1, VALUE));
+    }
+    let last = group.replies(crowd[SESSIONS - 1]);
+    assert!(matches!(last.last(), Some(Reply::Refused { .. })), "{last:?}");
+}
+
+#[test]
+fn a_crowd_of_writers_leaves_room_for_the_writes_and_write_backs_of_another_namespace() {
+    let mut group = with_small_budgets();
+    let (crowd, other) = crowd_and_neighbour(&mut group, 10);
+    let neighbour = group.writer(2);
+    let elsewhere = neighbour.call(&mut group, 1);
+    group.send(elsewhere, put(&neighbour, 2, 10));
+    group.replies(elsewhere);
+    let key = Key { namespace: neighbour.namespace, id: id(2) };
+    let record = Box::new(group.disks[1].record(&key).unwrap().unwrap());
+
+    flood_writes(&mut group, &crowd);
+    group.send(other, put(&neighbour, 1, 10));
+    group.send(other, Request::WriteBack { request: 2, record });
+    group.run(2 * SECOND);
+    let replies = group.replies(other);
+    assert!(matches!(replies[..], [Reply::Holds { .. }, Reply::Written { .. }]), "{replies:?}");
+}
+
+#[test]
+fn a_crowd_of_writers_does_not_stop_repair() {
+    let mut group = with_small_budgets();
+    let (crowd, _) = crowd_and_neighbour(&mut group, 10);
+    let (flooder, neighbour) = (group.writer(1), group.writer(2));
+    let elsewhere = neighbour.call(&mut group, 1);
+    group.send(elsewhere, put(&neighbour, 1, 10));
+    group.commit_time = 100 * MILLISECOND;
+    let writes: Vec<_> = (0..10).map(|key| put(&flooder, key + 1, VALUE)).collect();
+    for _ in 0..40 {
+        crowd.iter().zip(&writes).for_each(|(&caller, write)| group.send(caller, write.clone()));
+        group.run(50 * MILLISECOND);
+    }
+    let key = Key { namespace: neighbour.namespace, id: id(1) };
+    assert!(group.disks[0].record(&key).unwrap().is_some());
+}
