@@ -15,6 +15,7 @@
 //! # anyhow::Ok(())
 //! ```
 
+mod checkup;
 mod forks;
 mod quorums;
 
@@ -33,6 +34,7 @@ use quorate_protocol::wire::{Denial, Refusal, Reply, Request, RequestId};
 
 use crate::error::OpenError;
 use crate::keys::Access;
+pub use checkup::{Checkup, Fault, Finding};
 
 /// The pause before asking a replica again.
 const RETRY: Duration = Duration::from_millis(10);

@@ -57,6 +57,8 @@ enum Command {
     Audit(audit::Args),
     /// Show the health of each group and replica
     Status(status::Args),
+    /// Check that the cluster would go on serving without these servers. Exits with 1 if not
+    CanStop(status::can_stop::Args),
     /// Serve the Redis protocol, using the keys in the client configuration
     Gateway(quorate_gateway::Args),
     /// Run a whole cluster on this machine
@@ -112,6 +114,7 @@ fn run(command: Command, global: &Global) -> anyhow::Result<Exit> {
         Command::Verify(args) => return args.run(global),
         Command::Audit(args) => return args.run(global),
         Command::Status(args) => return args.run_as_client(global),
+        Command::CanStop(args) => return args.run(global),
         Command::Cluster(args) => return args.run(global),
         Command::Vouch(args) => return args.run(),
         Command::Declare(args) => return args.run(),

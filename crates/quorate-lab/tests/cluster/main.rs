@@ -11,4 +11,5 @@ mod known_faults;
 mod privacy;
 mod recovery;
 mod resources;
+mod status;
 mod store_files;

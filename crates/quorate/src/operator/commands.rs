@@ -95,6 +95,9 @@ impl Args {
                 })?;
                 say(text.trim_end())?;
             }
+            Command::Status(args) if home.has_key() => {
+                return args.run_as_operator(home.newest_map()?, &home.read_key()?, global);
+            }
             Command::Status(args) => return args.run(admin(home, global)?, global),
         }
         Ok(Exit::Success)

@@ -1,13 +1,21 @@
-//! `status`: the cluster's health, from what each replica says and what its peers say of it.
+//! `status`: the cluster's health, from what each replica does, what it says, and what its peers
+//! say of it.
 
+pub(crate) mod can_stop;
 mod render;
 mod report;
 
+use std::io::{self, IsTerminal};
+use std::time::Duration;
+
+use anyhow::bail;
 use quorate_client::ClientConfig;
-use quorate_client::admin::Admin;
-use quorate_client::keys::Access;
+use quorate_client::admin::{Admin, Answers, Problem};
+use quorate_client::keys::{Access, Owner, Role};
+use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::{Map, NodeId};
-use quorate_protocol::status::Wait;
+use quorate_protocol::status::{Status, Wait};
+use quorate_protocol::wire::Denial;
 
 use crate::cli::Global;
 use crate::exit::Exit;
@@ -16,31 +24,80 @@ use crate::output::{count, say};
 pub(crate) use report::phase_name;
 use report::{Health, Report};
 
+const WATCH_PAUSE: Duration = Duration::from_secs(1);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
     /// Exit with 1 if the cluster is degraded. It exits with 3 if unavailable, in any case
     #[arg(long)]
     strict: bool,
+    /// Check again every second, until interrupted
+    #[arg(long, conflicts_with = "strict")]
+    watch: bool,
 }
 
 impl Args {
     pub(crate) fn run_as_client(self, global: &Global) -> anyhow::Result<Exit> {
-        let config = ClientConfig::load(global.config()?)?;
-        let admin =
-            Admin::as_client(config.newest_map()?, &Access::load(&config.credential_file)?)?;
-        self.run(admin, global)
+        self.run(client_admin(global)?, global)
+    }
+
+    /// The operator can read no tenant's keys, so it tests the replicas on an empty namespace of its
+    /// own. A reader's session leaves nothing on a replica.
+    pub(crate) fn run_as_operator(
+        self,
+        map: Map,
+        key: &SecretKey,
+        global: &Global,
+    ) -> anyhow::Result<Exit> {
+        let reader = Owner::create(&map.cluster, key)?.issue(Role::Reader, None);
+        self.run(Admin::as_client(map, &reader)?, global)
     }
 
     pub(crate) fn run(self, mut admin: Admin, global: &Global) -> anyhow::Result<Exit> {
-        let answers = admin.statuses(PATIENCE);
-        let report = Report::new(admin.map(), &answers);
-        say(if global.json { serde_json::to_string(&report)? } else { render::text(&report) })?;
-        Ok(match report.health {
-            Health::Unavailable => Exit::Unavailable,
-            Health::Degraded if self.strict => Exit::No,
-            Health::Degraded | Health::Healthy => Exit::Success,
-        })
+        let clear = if self.watch && io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
+        loop {
+            let report = examine(&mut admin)?;
+            say(if global.json {
+                serde_json::to_string(&report)?
+            } else {
+                format!("{clear}{}", render::text(&report))
+            })?;
+            if !self.watch {
+                return Ok(match report.health {
+                    Health::Unavailable => Exit::Unavailable,
+                    Health::Degraded if self.strict => Exit::No,
+                    Health::Degraded | Health::Healthy => Exit::Success,
+                });
+            }
+            std::thread::sleep(WATCH_PAUSE);
+        }
     }
+}
+
+fn client_admin(global: &Global) -> anyhow::Result<Admin> {
+    let config = ClientConfig::load(global.config()?)?;
+    Ok(Admin::as_client(config.newest_map()?, &Access::load(&config.credential_file)?)?)
+}
+
+fn examine(admin: &mut Admin) -> anyhow::Result<Report> {
+    let checkup = admin.checkup(PATIENCE);
+    if let Some(denial) = honest_denial(admin.map(), &checkup.statuses) {
+        bail!("the servers refuse this client, so their health is unknown: {denial}");
+    }
+    Ok(Report::new(admin.map(), &checkup))
+}
+
+/// A denial that f+1 members of one group agree on, so that an honest one is among them.
+fn honest_denial(map: &Map, answers: &Answers<Status>) -> Option<Denial> {
+    map.layout.groups.keys().find_map(|&group| {
+        let denial = |node| match answers.get(node)? {
+            Err(Problem::Denied(why)) => Some(*why),
+            _ => None,
+        };
+        let denials = || map.layout.members(group).iter().filter_map(denial);
+        denials().find(|why| denials().filter(|other| other == why).count() > map.faults())
+    })
 }
 
 /// The names of those of `ids` that are in the map.

@@ -2,20 +2,23 @@
 
 use std::time::Duration;
 
+use quorate_protocol::status::STALLED_COMMIT;
+use quorate_protocol::time::MILLISECOND;
 use serde::Serialize;
 
-use super::report::{Replica, Report};
+use super::report::{Replica, Report, State};
 use crate::output::{count, table};
 
 pub(super) fn text(report: &Report) -> String {
     let headline = format!(
-        "{}: {} in {}, f = {}, epoch {} ({})",
+        "{}: {} in {}, f = {}, epoch {} ({}); checked {}",
         label(report.health),
         count(report.nodes.len(), "server"),
         count(report.groups.len(), "group"),
         report.faults,
         report.epoch,
         report.phase,
+        count(report.keys_checked, "stored key"),
     );
     let mut groups = vec![["GROUP", "HEALTH", "VOTING", "MARGIN", "SLOTS"].map(Into::into).into()];
     groups.extend(report.groups.iter().map(|group| {
@@ -27,17 +30,21 @@ pub(super) fn text(report: &Report) -> String {
             group.slots.to_string(),
         ]
     }));
-    let heading = ["SERVER", "GROUP", "PROVIDER", "STATE", "LAG", "LEFT", "NOTES"];
+    let heading =
+        ["SERVER", "GROUP", "PROVIDER", "RELEASE", "STATE", "READ", "LAG", "LEFT", "FREE", "NOTES"];
     let mut nodes = vec![heading.map(Into::into).into()];
     nodes.extend(report.nodes.iter().map(|node| {
         vec![
             node.name.clone(),
             or_dash(node.group),
             node.provider.clone(),
+            or_dash(node.release.as_ref()),
             label(node.state),
+            or_dash(node.read_us.map(|micros| format!("{:.1}ms", micros as f64 / 1000.0))),
             or_dash(node.lag),
             or_dash(node.seconds_left.map(Duration::from_secs).map(humantime::format_duration)),
-            notes(node),
+            or_dash(node.free_bytes.map(indicatif::BinaryBytes)),
+            notes(node, report.faults),
         ]
     }));
     let waiting = (report.nodes.iter())
@@ -47,12 +54,35 @@ pub(super) fn text(report: &Report) -> String {
     });
     [headline, table(&groups), table(&nodes)]
         .into_iter()
+        .chain(full_disks(report))
         .chain(advice)
         .collect::<Vec<_>>()
         .join("\n\n")
 }
 
-fn notes(node: &Replica) -> String {
+fn full_disks(report: &Report) -> Option<String> {
+    let full = report.nodes.iter().filter(|node| node.disk_full);
+    let names = full.map(|node| node.name.as_str()).collect::<Vec<_>>().join(", ");
+    (!names.is_empty()).then(|| {
+        format!(
+            "The disk is full on {names}. A server with a full disk refuses writes, and may not \
+             finish a merge, until space is freed."
+        )
+    })
+}
+
+/// Why a member can't be relied on for a quorum, if it has not just shown that it can.
+pub(super) fn why_unsound(node: &Replica) -> Option<String> {
+    let passed = node.read_us.is_some() && node.problem.is_none() && !node.misbehaving;
+    let state = if node.misbehaving { "misbehaving".into() } else { label(node.state) };
+    let cause = node.problem.as_ref().map(|problem| format!(" ({problem})")).unwrap_or_default();
+    let is_sound = passed && matches!(node.state, State::Voting | State::Behind);
+    (!is_sound).then(|| format!("{} is {state}{cause}", node.name))
+}
+
+fn notes(node: &Replica, faults: u8) -> String {
+    let commit_age = node.commit_age_ms.filter(|&age| age >= STALLED_COMMIT / MILLISECOND);
+    let reached_by = node.reached_by.filter(|&peers| peers <= faults.into());
     let accusation = match (node.misbehaving, &node.accused_by[..]) {
         (true, []) => Some("MISBEHAVING".to_owned()),
         (true, peers) => {
@@ -64,6 +94,9 @@ fn notes(node: &Replica) -> String {
     let notes = [
         accusation,
         node.problem.clone(),
+        commit_age.map(|age| format!("a commit has been in flight for {} s", age / 1000)),
+        (node.disk_full && node.state != State::DiskFull).then(|| "its disk is full".into()),
+        reached_by.map(|peers| format!("reached by only {}", count(peers as usize, "peer"))),
         node.waits_for.clone(),
         node.ticket.as_ref().map(|ticket| format!("ticket {ticket}")),
     ];

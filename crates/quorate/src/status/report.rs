@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorate_client::admin::{Answers, Problem};
+use quorate_client::admin::{Checkup, Fault, Finding, Problem};
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{Epoch, GroupId, Map, NodeId, Phase};
 use quorate_protocol::status::Status;
+use quorate_protocol::time::MILLISECOND;
 use serde::Serialize;
 
 use super::{describe_wait, names};
@@ -24,7 +25,11 @@ pub(super) struct Report {
     pub health: Health,
     pub epoch: Epoch,
     pub phase: &'static str,
+    #[serde(skip)]
+    pub is_settled: bool,
     pub faults: u8,
+    /// How many stored keys were read from every member of their groups.
+    pub keys_checked: usize,
     pub groups: Vec<Group>,
     pub nodes: Vec<Replica>,
 }
@@ -46,13 +51,20 @@ pub(super) enum State {
     Voting,
     /// Votes, and has much to fetch.
     Behind,
+    /// Votes, and kept showing an older record than its peers.
+    Stale,
+    /// Says that it votes, but left a read unanswered or answered it wrongly.
+    Failing,
     DiskFull,
+    DiskStalled,
     Adopting,
     Unproven,
     Lost,
     OldMap,
     Joining,
     Leaving,
+    /// Follows a rival map that the operator signed.
+    Forked,
     Unreachable,
 }
 
@@ -67,6 +79,15 @@ pub(super) struct Replica {
     pub lag: Option<u64>,
     pub seconds_left: Option<u64>,
     pub sessions: Option<u64>,
+    pub release: Option<String>,
+    /// The median time of the reads that it was tested with.
+    pub read_us: Option<u64>,
+    /// How long its commit in flight has taken so far.
+    pub commit_age_ms: Option<u64>,
+    pub disk_full: bool,
+    pub free_bytes: Option<u64>,
+    /// How many other members of its group have a session to it.
+    pub reached_by: Option<u32>,
     pub problem: Option<String>,
     pub waits_for: Option<String>,
     /// The overrides that fit its wait.
@@ -74,12 +95,14 @@ pub(super) struct Replica {
     pub ticket: Option<String>,
     /// The peers that say it sent them something invalid.
     pub accused_by: Vec<String>,
-    /// Whether f+1 say so, of whom one is honest, or it claims a map that does not exist.
+    /// Whether f+1 say so, of whom one is honest, or it claims a map that does not exist, or it
+    /// showed a forged record.
     pub misbehaving: bool,
 }
 
 impl Report {
-    pub(super) fn new(map: &Map, answers: &Answers<Status>) -> Self {
+    pub(super) fn new(map: &Map, checkup: &Checkup) -> Self {
+        let answers = &checkup.statuses;
         let mut accusers: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
         for (&id, status) in answers {
             let feeds = status.iter().flat_map(|status| &status.feeds);
@@ -89,7 +112,8 @@ impl Report {
         }
         let replica = |&id: &NodeId| {
             let answer = answers.get(&id).unwrap_or(&Err(Problem::Silent));
-            (id, Replica::new(map, id, answer, accusers.remove(&id).unwrap_or_default()))
+            let accusers = accusers.remove(&id).unwrap_or_default();
+            (id, Replica::new(map, id, answer, checkup.findings.get(&id), accusers))
         };
         let nodes: BTreeMap<NodeId, Replica> = map.nodes.keys().map(replica).collect();
         let groups: Vec<Group> =
@@ -100,7 +124,9 @@ impl Report {
             health: groups.iter().map(|group| group.health).max().unwrap_or(Health::Unavailable),
             epoch: map.epoch(),
             phase: phase_name(&map.phase),
+            is_settled: matches!(map.phase, Phase::Settled),
             faults: map.faults,
+            keys_checked: checkup.keys,
             groups,
             nodes,
         }
@@ -119,10 +145,10 @@ impl Group {
     fn new(map: &Map, group: GroupId, nodes: &BTreeMap<NodeId, Replica>) -> Self {
         let members = || map.layout.members(group).iter().map(|id| &nodes[id]);
         // One with an old map votes as soon as any client shows it the new one.
-        let voters = || {
-            members()
-                .filter(|node| matches!(node.state, State::Voting | State::Behind | State::OldMap))
+        let votes = |node: &&Replica| {
+            matches!(node.state, State::Voting | State::Behind | State::Stale | State::OldMap)
         };
+        let voters = || members().filter(votes);
         let health = if voters().count() < map.quorum() {
             Health::Unavailable
         } else if members().all(|node| node.state == State::Voting && !node.misbehaving) {
@@ -130,7 +156,7 @@ impl Group {
         } else {
             Health::Degraded
         };
-        let sound = voters().filter(|node| !node.misbehaving).count();
+        let sound = voters().filter(|node| !node.misbehaving && node.state != State::Stale).count();
         Self {
             group,
             health,
@@ -147,35 +173,47 @@ impl Replica {
         map: &Map,
         id: NodeId,
         answer: &Result<Status, Problem>,
+        finding: Option<&Finding>,
         accusers: BTreeSet<NodeId>,
     ) -> Self {
         let (node, status) = (&map.nodes[&id], answer.as_ref().ok());
+        let fault = finding.and_then(|finding| finding.fault.as_ref());
         let wait = status.and_then(|status| status.wait.as_ref());
-        let invents_map = status.is_some_and(|Status { standing, .. }| {
-            let digests = map.history.iter().copied().chain([map.digest()]);
-            (1..).zip(digests).all(|known| known != (standing.epoch, standing.map))
-        });
+        let invents_map =
+            status.is_some_and(|s| !map.is_or_follows(s.standing.epoch, s.standing.map));
         Self {
             name: node.name.clone(),
             group: map.layouts().find_map(|layout| layout.group_with(id)),
             provider: node.provider.clone(),
             address: node.address.clone(),
-            state: status.map_or(State::Unreachable, |status| state(map, id, status)),
+            state: match answer {
+                Ok(status) => state(map, id, status, fault),
+                Err(Problem::Forked) => State::Forked,
+                Err(_) => State::Unreachable,
+            },
             epoch: status.map(|status| status.standing.epoch),
             lag: status.map(|status| lag(map, status)),
             seconds_left: status.and_then(|status| status.seconds_left),
             sessions: status.map(|status| status.sessions),
-            problem: answer.as_ref().err().map(Problem::to_string),
+            release: status.map(|status| status.release.map(|part| part.to_string()).join(".")),
+            read_us: finding.and_then(|finding| Some(finding.read_time?.as_micros() as u64)),
+            commit_age_ms: status.map(|status| status.commit_age / MILLISECOND),
+            disk_full: status.is_some_and(|status| status.disk_full),
+            free_bytes: status.map(|status| status.free_bytes),
+            reached_by: status.map(|status| status.reached_by),
+            problem: answer.as_ref().err().map(Problem::to_string).or(fault.map(Fault::to_string)),
             waits_for: wait.map(|wait| describe_wait(map, wait)),
             advice: wait.map(|wait| overrides::advise(map, id, wait)),
             ticket: wait.map(|wait| wait.ticket.to_string()),
-            misbehaving: accusers.len() > map.faults() || invents_map,
+            misbehaving: accusers.len() > map.faults()
+                || invents_map
+                || fault == Some(&Fault::Invalid),
             accused_by: names(map, accusers),
         }
     }
 }
 
-fn state(map: &Map, id: NodeId, status: &Status) -> State {
+fn state(map: &Map, id: NodeId, status: &Status, fault: Option<&Fault>) -> State {
     let standing = &status.standing;
     let is_member = map.layout.group_with(id).is_some();
     match standing.condition {
@@ -183,10 +221,17 @@ fn state(map: &Map, id: NodeId, status: &Status) -> State {
         _ if !is_member => State::Leaving,
         Condition::Lost => State::Lost,
         Condition::Unproven => State::Unproven,
+        Condition::Voting if status.is_stalled() || fault == Some(&Fault::Stalled) => {
+            State::DiskStalled
+        }
+        Condition::Voting if matches!(fault, Some(Fault::Failed(_) | Fault::Invalid)) => {
+            State::Failing
+        }
         Condition::Voting if status.disk_full => State::DiskFull,
         Condition::Voting if standing.adopting => State::Adopting,
         Condition::Voting if standing.epoch < map.epoch() => State::OldMap,
         Condition::Voting if standing.behind => State::Behind,
+        Condition::Voting if fault == Some(&Fault::Stale) => State::Stale,
         Condition::Voting => State::Voting,
     }
 }
@@ -223,7 +268,8 @@ mod tests {
         let status = Status { feeds: (0..4).map(feed).collect(), ..Status::idle(&map) };
         let mut statuses = vec![status; 4];
         tamper(&mut statuses);
-        Report::new(&map, &(0..).map(NodeId).zip(statuses.into_iter().map(Ok)).collect())
+        let statuses = (0..).map(NodeId).zip(statuses.into_iter().map(Ok)).collect();
+        Report::new(&map, &Checkup { statuses, ..Checkup::default() })
     }
 
     #[test]

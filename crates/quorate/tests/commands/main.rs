@@ -1,6 +1,7 @@
 //! Drives the `quorate` binary as its users do, against clusters of real processes.
 
 mod changes;
+mod crowds;
 mod data;
 mod deployment;
 mod dev;
@@ -13,4 +14,5 @@ mod recovery;
 mod released;
 mod rotation;
 mod slips;
+mod status;
 mod system_calls;
