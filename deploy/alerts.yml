@@ -36,6 +36,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses writes, because its disk is full"
+      - alert: QuorateDiskNearlyFull
+        expr: quorate_replica_disk_free_bytes < 0.25 * quorate_replica_store_disk_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The store on {{ $labels.instance }} has filled four fifths of its room"
       - alert: QuorateStoreDamaged
         expr: increase(quorate_replica_damage_total[1h]) > 0
         labels: {severity: warning}
