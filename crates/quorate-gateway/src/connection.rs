@@ -225,6 +225,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
                 return Ok(Intake::Ended);
             }
             if self.is_full() {
+                self.pipeline.lanes.burst.is_long = true;
                 return Ok(Intake::Full);
             }
             if self.take_request(arrival) {

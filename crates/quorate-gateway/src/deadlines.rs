@@ -1,9 +1,9 @@
 //! When a connection's commands must be answered.
 //!
-//! A command's timeout counts from its arrival. The exception is one that waited for room behind
-//! its own pipeline, since a long pipeline can't be answered within one timeout. Its time counts from
-//! the last reply before it, so the peer still never waits a timeout in silence. The exception ends
-//! with the first command that times out: in an outage, all that was sent is answered at once.
+//! A command's timeout counts from its arrival. The exception is one that is held back in a pipeline
+//! that is long, has large values or only reads, which may need more than one timeout in all. Its time
+//! counts from the last reply before it, so the peer still never waits a timeout in silence. The
+//! exception ends with the first command that times out: in an outage, all that was sent is answered.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -21,11 +21,27 @@ pub(crate) struct Arrival {
     pub(crate) earliest: Instant,
 }
 
+/// What a connection has been sent since it last had nothing to answer.
+#[derive(Default)]
+pub(crate) struct Burst {
+    /// Whether it was more than the connection takes at once.
+    pub(crate) is_long: bool,
+    pub(crate) has_writes: bool,
+}
+
+impl Burst {
+    /// go-redis has one timeout for a whole pipeline, and then sends all of it again. So a short
+    /// pipeline of writes gets errors under overload, and is never slowed past its timeout.
+    pub(crate) fn may_take_long(&self) -> bool {
+        self.is_long || !self.has_writes
+    }
+}
+
 pub(crate) struct Deadlines {
     timeout: Duration,
     /// When the peer last had a reply to read.
     replied: Instant,
-    /// The steps that have waited for room.
+    /// The steps that have been held back.
     held_back: Range<StepId>,
     /// When all that the peer had sent had been read.
     drained: Instant,
@@ -74,6 +90,11 @@ impl Deadlines {
         self.timeout / 8
     }
 
+    /// An operation that takes less than this shows that the cluster keeps up.
+    pub(crate) fn quick(&self) -> Duration {
+        self.timeout / 4
+    }
+
     pub(crate) fn replied(&mut self, at: Instant) {
         self.replied = self.replied.max(at);
     }
@@ -97,7 +118,7 @@ impl Deadlines {
         (self.drained, self.has_unread, self.lateness) = (at.earliest, false, Lateness::OnTime);
     }
 
-    /// Notes that the steps before `next` wait for room.
+    /// Notes that the steps before `next` are held back.
     pub(crate) fn hold_back(&mut self, next: StepId) {
         self.held_back.end = next;
     }

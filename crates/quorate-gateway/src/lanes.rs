@@ -20,7 +20,7 @@ use crate::action::{Cell, Method};
 use crate::alarm::Alarm;
 use crate::batch::{Batch, Step, StepId, Steps};
 use crate::budget::Account;
-use crate::deadlines::Deadlines;
+use crate::deadlines::{Burst, Deadlines};
 use crate::resp::Reply;
 use crate::store::{Failure, Found, Operation, Store};
 use crate::window::{Verdict, Window};
@@ -35,6 +35,7 @@ pub(crate) const NO_ROOM: &str = "the gateway has no memory left for the reply";
 pub(crate) struct Lanes<S: Store> {
     store: S,
     pub(crate) deadlines: Deadlines,
+    pub(crate) burst: Burst,
     window: Window,
     /// The waiting steps of each key that is in `idle` or `running`.
     waiting: HashMap<Bytes, Steps>,
@@ -61,11 +62,12 @@ pub(crate) struct Turn<'a> {
 
 impl<S: Store> Lanes<S> {
     pub(crate) fn new(store: S, deadlines: Deadlines, window: Window) -> Self {
-        let (waiting, idle, running, fences, alarm) = Default::default();
+        let (burst, waiting, idle, running, fences, alarm) = Default::default();
         let (next, no_room_before) = (0, 0);
         Self {
             store,
             deadlines,
+            burst,
             window,
             waiting,
             idle,
@@ -80,6 +82,7 @@ impl<S: Store> Lanes<S> {
     /// Queues a step, unless its key is fenced.
     pub(crate) fn push(&mut self, key: &Bytes, step: Step) -> Result<(), Failure> {
         self.next = step.id + 1;
+        self.burst.has_writes |= !step.action.is_read();
         if !self.fences.is_empty() && self.fences.contains_key(&self.fences.hasher().hash_one(key))
         {
             return Err(Failure::not_applied(FENCED));
@@ -104,7 +107,8 @@ impl<S: Store> Lanes<S> {
         loop {
             let now = Instant::now();
             while let Poll::Ready(Some((work, found))) = self.running.poll_next_unpin(cx) {
-                self.window.operation_ended();
+                let is_quick = |work: &Work| now - work.began < self.deadlines.quick();
+                self.window.operation_ended(work.as_ref().is_some_and(is_quick));
                 if let Some(work) = work {
                     self.finish(work, found, now, turn);
                 }
@@ -128,7 +132,7 @@ impl<S: Store> Lanes<S> {
             if steps.is_empty() {
                 self.waiting.remove(&key);
             } else if self.may_start(&steps[0], turn) {
-                self.start(key, steps, turn);
+                self.start(key, steps, now, turn);
             } else {
                 self.alarm.ring_by(self.deadlines.of(&steps[0]) - self.deadlines.margin());
                 self.resume(key, steps);
@@ -156,8 +160,8 @@ impl<S: Store> Lanes<S> {
     fn may_start(&mut self, first: &Step, turn: &Turn) -> bool {
         let needs_room = first.action.returns_value() && first.id >= turn.oldest_end;
         let room = if needs_room { turn.account.room(false) } else { usize::MAX };
-        let verdict = self.window.judge(self.running.len(), room);
-        if verdict == Verdict::Full {
+        let verdict = self.window.judge(self.running.len(), room, self.burst.is_long);
+        if verdict == Verdict::Full || (verdict == Verdict::Crowded && self.burst.may_take_long()) {
             self.deadlines.hold_back(self.next);
         }
         verdict == Verdict::Open
@@ -165,7 +169,7 @@ impl<S: Store> Lanes<S> {
 
     /// Starts the cheapest operation that serves the first step, with all the steps that can ride
     /// on it.
-    fn start(&mut self, key: Bytes, mut steps: Steps, turn: &mut Turn) {
+    fn start(&mut self, key: Bytes, mut steps: Steps, began: Instant, turn: &mut Turn) {
         let method = steps[0].action.method();
         let riders = steps[1..].iter().take_while(|step| step.action.can_ride_on(method)).count();
         if 1 + riders < steps.len() {
@@ -182,11 +186,11 @@ impl<S: Store> Lanes<S> {
         };
         let call = self.store.start(&key, operation, deadline);
         self.alarm.ring_by(deadline + self.deadlines.margin());
-        self.running.push(Run { work: Some(Work { key, method, batch, deadline }), call });
+        self.running.push(Run { work: Some(Work { key, method, batch, began, deadline }), call });
     }
 
     fn finish(&mut self, work: Work, found: Found, now: Instant, turn: &mut Turn) {
-        let Work { key, method, batch, deadline } = work;
+        let Work { key, method, batch, deadline, .. } = work;
         let mut waiting = std::mem::take(self.waiting.get_mut(&key).expect("it is running"));
         match found {
             Ok(found) => {
@@ -287,6 +291,7 @@ struct Work {
     key: Bytes,
     method: Method,
     batch: Arc<Batch>,
+    began: Instant,
     deadline: Instant,
 }
 

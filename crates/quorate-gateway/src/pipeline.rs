@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use crate::batch::{Step, StepId};
 use crate::budget::Account;
 use crate::command::Gather;
-use crate::deadlines::Arrival;
+use crate::deadlines::{Arrival, Burst};
 use crate::lanes::{Lanes, NO_ROOM, Outcome, Turn};
 use crate::limits::{ALLOWANCE, MAX_DEPTH};
 use crate::metrics::Metrics;
@@ -175,6 +175,9 @@ impl<S: Store> Pipeline<S> {
     /// been sent every encoded reply, and has begun no request.
     pub(crate) fn drained(&mut self, at: Arrival, is_informed: bool) {
         self.lanes.deadlines.drained(at);
+        if self.slots.is_empty() {
+            self.lanes.burst = Burst::default();
+        }
         if is_informed {
             self.lanes.lift_fences(self.answered);
         }

@@ -46,8 +46,8 @@ impl Probe {
             let before = self.reachable.lock().unwrap().replace(now.clone());
             match now {
                 _ if before.is_some_and(|before| before.is_ok() == now.is_ok()) => {}
-                Ok(()) => tracing::info!("the cluster answers"),
-                Err(why) => tracing::warn!(cause = why.to_string(), "the cluster does not answer"),
+                Ok(()) => tracing::info!("ready: probe reads succeed"),
+                Err(why) => tracing::warn!(cause = why.to_string(), "not ready: probe reads fail"),
             }
             tokio::time::sleep(PROBE_EVERY).await;
         }

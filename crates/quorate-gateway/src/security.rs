@@ -125,7 +125,7 @@ mod tests {
     }
 
     fn refusal(args: &Args) -> String {
-        Security::load(args).err().expect("refused").to_string()
+        format!("{:#}", Security::load(args).err().expect("refused"))
     }
 
     #[test]
@@ -145,20 +145,26 @@ mod tests {
     }
 
     #[test]
-    fn an_encrypted_key_is_named_as_the_cause() {
+    fn an_old_certificate_or_an_encrypted_key_is_named_as_the_cause() {
+        const VERSION_1: &str = "MIHSMIGFAhQqkoEgO4YFua5aQp2cm82xfhVU5TAFBgMrZXAwDDEKMAgGA1UEAwwB\
+            eDAeFw0yNzAxMDYxMTU0MzRaFw0yNzAyMDUxMTU0MzRaMAwxCjAIBgNVBAMMAXgw\
+            KjAFBgMrZXADIQAcgIggSVhvVgGdi5s9VxAk25i9+Zo0LUy1uORThitRRDAFBgMr\
+            ZXADQQCDe4PajzhMFKaP6vh14ogImQohaJYQ+/mnMJc/3dIPKxdapge48z5HbeUN\
+            wtS6k42DRnlJbLLXJ8DlwjQSGvQD";
         let directory = tempfile::tempdir().unwrap();
         let [chain, key] = ["chain", "key"].map(|name| directory.path().join(name));
-        let pem = |label, headers| {
-            format!("-----BEGIN {label}-----\n{headers}AAAA\n-----END {label}-----\n")
-        };
-        std::fs::write(&chain, pem("CERTIFICATE", "")).unwrap();
+        let pem = |label, body| format!("-----BEGIN {label}-----\n{body}\n-----END {label}-----\n");
+        std::fs::write(&chain, pem("CERTIFICATE", VERSION_1)).unwrap();
         let args =
             Args { tls_cert: Some(chain), tls_key: Some(key.clone()), ..args("[::1]:0", None) };
-        for text in
-            [pem("ENCRYPTED PRIVATE KEY", ""), pem("RSA PRIVATE KEY", "Proc-Type: 4,ENCRYPTED\n\n")]
-        {
-            std::fs::write(&key, text).unwrap();
-            assert!(refusal(&args).contains("the private key is encrypted"));
+        let zero_key = format!("MC4CAQAwBQYDK2VwBCIEI{}", "A".repeat(43));
+        for (label, body, cause) in [
+            ("PRIVATE KEY", &zero_key[..], "X.509 version 1"),
+            ("ENCRYPTED PRIVATE KEY", "AAAA", "key is encrypted"),
+            ("RSA PRIVATE KEY", "Proc-Type: 4,ENCRYPTED\n\nAAAA", "key is encrypted"),
+        ] {
+            std::fs::write(&key, pem(label, body)).unwrap();
+            assert!(refusal(&args).contains(cause), "{}", refusal(&args));
         }
     }
 

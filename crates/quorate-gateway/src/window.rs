@@ -1,7 +1,8 @@
 //! How many operations a connection may have in flight.
 //!
 //! The budget counts a value only once it has been read. A window bounds what is on its way, by
-//! expecting values as large as the connection's recent ones.
+//! expecting values as large as the connection's recent ones. It also keeps a long pipeline from
+//! starting more operations than the cluster ends well within the timeout.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -18,6 +19,8 @@ const CONNECTION_COST: usize = 16 << 20;
 const SHARED_COST: usize = 64 << 20;
 /// What a connection may have in flight however busy the others are.
 const ASSURED_COST: usize = 64 << 10;
+/// How many operations a long pipeline has in flight, at least and at most.
+const WIDTHS: (usize, usize) = (ASSURED_COST / LEAST_COST, CONNECTION_COST / LEAST_COST);
 
 /// What all connections have in flight.
 #[derive(Default)]
@@ -35,34 +38,35 @@ pub(crate) struct Window {
     recent: usize,
     /// What a new connection assumes in place of `recent`. It fades alike.
     assumed: usize,
+    /// For a long pipeline. Each quick operation adds one, and each slow one takes one away.
+    width: usize,
 }
 
 /// Whether one more operation may start.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Verdict {
     Open,
-    /// Not before the connection has seen more of its values' sizes.
-    SlowStart,
+    /// Not until one of the others has ended.
+    Crowded,
+    /// Not until there is memory for its value.
     Full,
 }
 
 impl Window {
     pub(crate) fn new(shared: Arc<InFlight>) -> Self {
-        Self { shared, charged: 0, recent: 0, assumed: MAX_VALUE }
+        Self { shared, charged: 0, recent: 0, assumed: MAX_VALUE, width: WIDTHS.0 }
     }
 
     /// Judges one operation beyond the `running` ones, if all their replies have `room` bytes.
-    pub(crate) fn judge(&self, running: usize, room: usize) -> Verdict {
-        let limit = self.limit();
-        let fits = |size: usize| running == 0 || (running + 1) * size.max(LEAST_COST) <= limit;
-        if (running + 1) * self.recent.max(self.assumed) > room || !fits(self.recent) {
+    pub(crate) fn judge(&self, running: usize, room: usize, is_long: bool) -> Verdict {
+        let (count, size) = (running + 1, self.recent.max(self.assumed));
+        let overruns = |size: usize| running > 0 && count * size.max(LEAST_COST) > self.limit();
+        if count * size > room || (self.recent > LEAST_COST && overruns(self.recent)) {
             Verdict::Full
-        } else if fits(self.assumed) {
-            Verdict::Open
-        } else if limit == CONNECTION_COST {
-            Verdict::SlowStart
+        } else if overruns(size) || (is_long && count > self.width) {
+            Verdict::Crowded
         } else {
-            Verdict::Full
+            Verdict::Open
         }
     }
 
@@ -77,7 +81,9 @@ impl Window {
         self.recent = self.recent.max(size);
     }
 
-    pub(crate) fn operation_ended(&mut self) {
+    pub(crate) fn operation_ended(&mut self, was_quick: bool) {
+        let width = if was_quick { self.width + 1 } else { self.width - 1 };
+        self.width = width.clamp(WIDTHS.0, WIDTHS.1);
         [self.recent, self.assumed] = [self.recent, self.assumed].map(|size| size * 7 / 8);
     }
 

@@ -1,6 +1,8 @@
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tokio::io::AsyncWriteExt;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, advance, sleep};
 
 use super::{Fate, Gateway, each};
@@ -66,20 +68,29 @@ async fn a_connection_works_again_after_a_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn pipelines_that_take_many_timeouts_see_no_error_while_they_advance() {
-    let gateway = Gateway::new();
-    gateway.state().usual_fate = Some(Fate::After(200));
-    let (began, mut loaders) = (Instant::now(), tokio::task::JoinSet::new());
-    for _ in 0..12 {
-        let mut peer = gateway.connect();
-        loaders.spawn(async move {
-            peer.send(each("INCR", 15_000)).await;
-            count(&peer.first_lines(15_000).await, ":")
-        });
+async fn long_pipelines_see_no_error_while_they_advance() {
+    for fate in [Fate::After(200), Fate::Queued(200)] {
+        let gateway = Gateway::new();
+        gateway.state().usual_fate = Some(fate);
+        let (began, mut loaders) = (Instant::now(), JoinSet::new());
+        for _ in 0..12 {
+            let mut peer = gateway.connect();
+            loaders.spawn(async move {
+                peer.send(each("INCR", 15_000)).await;
+                count(&peer.first_lines(15_000).await, ":")
+            });
+        }
+        assert_eq!(loaders.join_all().await, [15_000; 12]);
+        assert!(began.elapsed() > STOCK_TIMEOUT);
+        assert!(gateway.state().most_in_flight < 25_000);
     }
-    assert_eq!(loaders.join_all().await, [15_000; 12]);
-    assert!(began.elapsed() > STOCK_TIMEOUT);
-    assert!((12_000..25_000).contains(&gateway.state().most_in_flight));
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_pipelines_of_writes_are_answered_in_time_under_overload() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::Queued(50));
+    join_all((0..40).map(|_| answered_in_time(&gateway, each("INCR", 3000)))).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -47,6 +47,8 @@ enum Fate {
     Unknown,
     /// It is reported as unknown at its deadline.
     Stalled,
+    /// It takes effect after waiting this many microseconds for each operation in flight.
+    Queued(u64),
     /// It never ends.
     Hung,
 }
@@ -80,10 +82,12 @@ impl Memory {
         state.in_flight += 1;
         state.most_in_flight = state.most_in_flight.max(state.in_flight);
         let fate = state.fates.pop_front().or(state.usual_fate).unwrap_or(Fate::After(1));
+        let queue = state.in_flight as u64;
         let operation = tokio::spawn(async move {
             match fate {
                 Fate::After(delay) => sleep(Duration::from_millis(delay)).await,
                 Fate::NotApplied | Fate::Unknown => sleep(Duration::from_millis(10)).await,
+                Fate::Queued(each) => sleep(Duration::from_micros(each * queue)).await,
                 Fate::Stalled => sleep_until(deadline).await,
                 Fate::Hung => std::future::pending().await,
             }
@@ -92,7 +96,7 @@ impl Memory {
             let apply = || effect(state.values.entry(key).or_default());
             let unknown = Failure { outcome_unknown: true, cause: "deadline".into() };
             match fate {
-                Fate::After(_) => Ok(apply()),
+                Fate::After(_) | Fate::Queued(_) => Ok(apply()),
                 Fate::NotApplied => Err(Failure::not_applied("no\r\nquorum")),
                 Fate::Unknown => {
                     apply();
