@@ -34,7 +34,7 @@ A write that timed out may land later, behind a command that was pipelined after
 
 The first version used the library's default of five seconds. redis-py 8.2's defaults turned out to be a
 socket timeout of five seconds and ten retries. In a stall it would have given up just before the gateway's
-error, and sent its `INCR` again. The gateway's default is therefore four seconds. The error codes are new
+error, and sent its `INCR` again. The gateway's default became four seconds, and [later 1.5](gateway-timeouts.md). The error codes are new
 words for a like reason: clients know Redis's own `TRYAGAIN`, `LOADING` and `CLUSTERDOWN`, and some retry on them.
 
 ## The parser
