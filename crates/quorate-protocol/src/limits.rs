@@ -10,8 +10,11 @@ use crate::time::{Micros, SECOND};
 pub struct Limits {
     /// The bytes of one namespace's open proposals, past which a replica starts no new update.
     pub open_proposal_bytes: usize,
-    /// The bytes of all namespaces' open proposals.
+    /// The bytes of open proposals that a replica accepts, over all namespaces.
     pub total_proposal_bytes: usize,
+    /// The bytes of open proposals that it holds, with those from merges. The store can't commit
+    /// with 1 GiB of them.
+    pub max_proposal_bytes: usize,
     /// How long a proposal stays open before a replica offers it to a writer, and then to another.
     pub abandoned_after: Micros,
     /// The bytes of abandoned proposals that a replica offers to a writer at once.
@@ -52,6 +55,7 @@ impl Default for Limits {
         Self {
             open_proposal_bytes: 64 << 20,
             total_proposal_bytes: 384 << 20,
+            max_proposal_bytes: 960 << 20,
             abandoned_after: 2 * SECOND,
             offer_bytes: 1 << 20,
             chain_bytes: 256 << 10,

@@ -37,8 +37,12 @@ pub fn shrink(env: &mut Env, latency: Micros) -> Limits {
         offer_bytes: draw(usual.offer_bytes, [1, 2 * PROPOSAL]),
         chain_bytes: draw(usual.chain_bytes, [0, 2 * PROPOSAL]),
         superseded_proposal_bytes: draw(usual.superseded_proposal_bytes, [0, 4 * PROPOSAL]),
+        session_prepares: draw(usual.session_prepares, [1, 2]),
+        namespace_prepares: draw(usual.namespace_prepares, [1, 3]),
         idle_promises: draw(usual.idle_promises, [0, 2]),
         batch_bytes_in_flight: draw(usual.batch_bytes_in_flight, [1, PROPOSAL]),
+        total_proposal_bytes: draw(usual.total_proposal_bytes, [256 * PROPOSAL, 1024 * PROPOSAL]),
+        open_proposal_bytes: env.one_of([1, 1, 3 * PROPOSAL, usual.open_proposal_bytes]),
         abandoned_after: env.one_of([10 * latency, 50 * latency, usual.abandoned_after]),
         ..usual
     }

@@ -35,6 +35,7 @@ fn seeds_pass_and_reach_the_rare_paths() {
         "replica: found damage",
         "reply: abandoned proposals offered",
         "reply: forgotten",
+        "reply: no room for proposals",
         "reply: overloaded",
         "reply: proposal shown",
         "request: accept by an adopter",

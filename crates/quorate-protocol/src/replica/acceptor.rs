@@ -11,7 +11,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use super::line::{Line, Mail, Suitor, Verdict};
 use super::offers::Offers;
-use super::open_proposals::OpenProposals;
+use super::open_proposals::{OpenProposals, Room};
 use super::recall::Recalled;
 use crate::limits::Limits;
 use crate::proposal::{Ballot, Bid, Instance, Proposal};
@@ -83,10 +83,13 @@ impl Acceptor {
         self.shares.entry(namespace).or_default()
     }
 
-    /// Counts a suitor in, unless its namespace has too many.
-    pub(super) fn book(&mut self, namespace: Namespace) -> bool {
-        let suitors = &mut self.shares.entry(namespace).or_default().suitors;
-        let has_room = *suitors < self.limits.namespace_prepares;
+    /// Counts a suitor in, unless it would wait and its namespace has too many that do. So a crowd on
+    /// one key keeps nobody from the others.
+    pub(super) fn book(&mut self, now: Micros, key: &Key) -> bool {
+        let is_free = |line: &Line| line.turn_ends <= now && line.waiting.is_empty();
+        let suitors = &mut self.shares.entry(key.namespace).or_default().suitors;
+        let has_room =
+            *suitors < self.limits.namespace_prepares || self.lines.get(key).is_none_or(is_free);
         *suitors += usize::from(has_room);
         has_room
     }
@@ -268,7 +271,7 @@ impl Acceptor {
 
     /// Keeps a proposal from its own disk, whose proposer may have died long ago.
     pub(super) fn keep_live(&mut self, proposal: Proposal) {
-        self.open.insert(proposal, None, 0);
+        self.open.insert(proposal, Room::Ordinary, 0);
     }
 
     /// Drops the live proposals that `is_unwanted` picks, and returns their keys and bases.

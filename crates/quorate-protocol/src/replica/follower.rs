@@ -9,6 +9,7 @@ use std::sync::Arc;
 use super::effort;
 use super::feed::MAX_FACTS;
 use super::intake::GRACE;
+use super::paxos::Merged;
 use super::peers::{Follower, Pass, Step};
 use super::state::Name;
 use super::{Output, Replica};
@@ -166,14 +167,24 @@ impl<S: Storage> Replica<S> {
                 {
                     return Ok(false);
                 }
-                if facts.iter().any(|fact| self.must_wait_for_records(fact)) {
+                if facts.iter().any(|fact| self.must_wait_for_records(follower, fact)) {
                     follower.pass = follower.pass.map(|pass| Pass { is_merge: false, ..pass });
                     self.pull(follower);
                     return Ok(true);
                 }
                 for fact in facts {
                     let topic = Some(fact.topic());
-                    if topic <= after || !self.learn(fact)? {
+                    let is_honest = match fact {
+                        _ if topic <= after => false,
+                        Fact::Proposal(proposal) => {
+                            match self.merge_proposal(follower, proposal)? {
+                                Merged::NoRoom => return Ok(true),
+                                merged => matches!(merged, Merged::Taken),
+                            }
+                        }
+                        fact => self.learn(fact)?,
+                    };
+                    if !is_honest {
                         return Ok(false);
                     }
                     after = topic;
@@ -213,8 +224,9 @@ impl<S: Storage> Replica<S> {
 
     /// Until it has the records, every old proposal that a liar has kept looks live. So past their
     /// room, it lists proposals only once it has reached the end of an honest feed.
-    fn must_wait_for_records(&self, fact: &Fact) -> bool {
-        let finished = self.followers.iter().filter(|other| other.finished.is_some());
+    fn must_wait_for_records(&self, follower: &Follower, fact: &Fact) -> bool {
+        let finished =
+            self.followers.iter().chain([follower]).filter(|other| other.finished.is_some());
         matches!(fact, Fact::Proposal(proposal) if !self.acceptor.open.has_room(&proposal.key.namespace, 0))
             && finished.count() <= self.state.map.faults()
     }

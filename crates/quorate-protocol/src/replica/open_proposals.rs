@@ -8,32 +8,49 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use crate::limits::Limits;
+use crate::map::NodeId;
 use crate::proposal::{Instance, Proposal, Reserve};
-use crate::record::{Key, Namespace, Version};
+use crate::record::{Key, MAX_CIPHERTEXT, Namespace, Version};
 use crate::time::Micros;
 
 /// Gives the order in which instances were opened here. A higher ballot does not change it.
 pub(super) type Serial = u64;
 
+/// What a proposal is charged to, within its namespace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Room {
+    /// It was accepted while the namespace had room, or was found on the disk.
+    Ordinary,
+    Reserve(Reserve),
+    /// This peer listed it in a merge.
+    Merged(NodeId),
+}
+
 struct Entry {
     proposal: Proposal,
     serial: Serial,
-    /// Present if it was accepted while its namespace had no room.
-    reserve: Option<Reserve>,
+    room: Room,
 }
 
 /// What one namespace holds.
 #[derive(Default)]
 struct Holdings {
-    /// Of all its proposals, including those in the reserve.
     bytes: usize,
-    reserved: BTreeMap<Reserve, usize>,
+    /// Those of them that are in reserves.
+    reserved: usize,
+    /// All but the ordinary ones.
+    rooms: BTreeMap<Room, usize>,
     /// Each instance, and when its proposal counts as abandoned.
     oldest_first: BTreeMap<Serial, (Instance, Micros)>,
 }
 
-/// Where an accepted proposal goes: in a reserve, or with `None` in its namespace's room.
-pub(super) type Room = Option<Reserve>;
+impl Holdings {
+    /// What it takes of the room that namespaces share. A merge brings the union of the peers'
+    /// proposals, and other namespaces must not pay for that.
+    fn shared(&self, limits: &Limits) -> usize {
+        (self.bytes - self.reserved).min(limits.open_proposal_bytes) + self.reserved
+    }
+}
 
 pub(super) struct OpenProposals {
     limits: Limits,
@@ -41,13 +58,15 @@ pub(super) struct OpenProposals {
     /// Only for namespaces that have an open proposal.
     holdings: BTreeMap<Namespace, Holdings>,
     bytes: usize,
+    /// The sum of [`Holdings::shared`].
+    shared: usize,
     last_serial: Serial,
 }
 
 impl OpenProposals {
     pub(super) fn new(limits: Limits) -> Self {
         let (entries, holdings) = Default::default();
-        Self { limits, entries, holdings, bytes: 0, last_serial: 0 }
+        Self { limits, entries, holdings, bytes: 0, shared: 0, last_serial: 0 }
     }
 
     pub(super) fn bytes_of(&self, namespace: &Namespace) -> usize {
@@ -90,7 +109,8 @@ impl OpenProposals {
     fn fits_in_total(&self, held: usize) -> bool {
         let thousandths = (held.saturating_mul(1024) / self.limits.open_proposal_bytes).min(1023);
         let doublings = (usize::BITS - thousandths.leading_zeros()) as usize;
-        self.bytes < self.limits.total_proposal_bytes / 16 * (16 - doublings)
+        self.shared < self.limits.total_proposal_bytes / 16 * (16 - doublings)
+            && self.bytes < self.limits.max_proposal_bytes
     }
 
     /// Whether a namespace may add a proposal of this weight without the reserve.
@@ -99,43 +119,69 @@ impl OpenProposals {
         held < self.limits.open_proposal_bytes && self.fits_in_total(held + weight)
     }
 
-    /// Where `proposal` can go, if anywhere. An adopter's accept names a `reserve`.
+    fn bytes_in(&self, namespace: &Namespace, room: Room) -> usize {
+        self.holdings.get(namespace).and_then(|own| own.rooms.get(&room)).copied().unwrap_or(0)
+    }
+
+    /// Where an accepted proposal can go, if anywhere. An adopter's accept names a `reserve`.
     pub(super) fn room_for(&self, proposal: &Proposal, reserve: Option<Reserve>) -> Option<Room> {
         let (namespace, weight) = (proposal.key.namespace, proposal.weight());
         match self.entries.get(&proposal.instance()) {
             // An open instance can always be finished with a proposal that is no larger.
-            Some(held) if weight <= held.proposal.weight() => Some(held.reserve),
-            _ if self.has_room(&namespace, weight) => Some(None),
-            Some(held) if held.reserve.is_some_and(|own| own.is_oldest) => Some(held.reserve),
-            _ => reserve
-                .filter(|reserve| self.reserve_has_room(&namespace, reserve, weight))
-                .map(Some),
+            Some(held) if weight <= held.proposal.weight() => Some(held.room),
+            _ if self.has_room(&namespace, weight) => Some(Room::Ordinary),
+            Some(&Entry { room: room @ Room::Reserve(own), .. }) if own.is_oldest => Some(room),
+            _ => reserve.filter(|r| self.reserve_fits(&namespace, *r, weight)).map(Room::Reserve),
         }
     }
 
     /// A member's oldest proposal has a place of its own, whatever its size. That alone makes sure
     /// that a backlog drains. The room for the rest of its offer makes it drain quickly.
-    fn reserve_has_room(&self, namespace: &Namespace, reserve: &Reserve, weight: usize) -> bool {
-        let reserved = self.holdings.get(namespace).and_then(|own| own.reserved.get(reserve));
-        let held = reserved.copied().unwrap_or(0);
-        let is_free = if reserve.is_oldest { held == 0 } else { held < self.limits.offer_bytes };
+    fn reserve_fits(&self, namespace: &Namespace, reserve: Reserve, weight: usize) -> bool {
+        let held = self.bytes_in(namespace, Room::Reserve(reserve));
+        let is_free =
+            if reserve.is_oldest { held == 0 } else { held + weight <= self.limits.offer_bytes };
         is_free && self.fits_in_total(held + weight)
+    }
+
+    /// Whether a merge may take one more of a namespace's proposals from `peer`.
+    ///
+    /// A liar with a writer's key has any number to give. An honest peer has its own, and those
+    /// that it once merged. Of the latter, only f members' sets can't be had from other peers too.
+    pub(super) fn may_merge(&self, namespace: &Namespace, peer: NodeId, faults: usize) -> bool {
+        let Limits { open_proposal_bytes, offer_bytes, max_proposal_bytes, .. } = self.limits;
+        let reserves = (3 * faults + 1) * (offer_bytes + MAX_CIPHERTEXT);
+        let one_member = open_proposal_bytes + MAX_CIPHERTEXT + reserves;
+        self.bytes_in(namespace, Room::Merged(peer)) < (faults + 1) * one_member
+            && self.bytes < max_proposal_bytes / 16 * 15
+    }
+
+    /// Notes that `peer` has listed an instance. If another was charged for it, the one with more
+    /// to spare now is, so that the first to answer does not pay for what all of them hold.
+    pub(super) fn listed_by(&mut self, instance: &Instance, peer: NodeId) {
+        let (namespace, room) = (instance.0.namespace, Room::Merged(peer));
+        if let Some(&Entry { room: other @ Room::Merged(_), .. }) = self.entries.get(instance)
+            && self.bytes_in(&namespace, room) < self.bytes_in(&namespace, other)
+        {
+            self.move_to(instance, room);
+        }
+    }
+
+    pub(super) fn move_to(&mut self, instance: &Instance, room: Room) {
+        if let Some(proposal) = self.get(instance.0, instance.1).cloned() {
+            self.insert(proposal, room, 0);
+        }
     }
 
     /// Keeps `proposal` in place of any other in its instance. If the instance is new here, it
     /// counts as abandoned from `due`.
-    pub(super) fn insert(&mut self, proposal: Proposal, reserve: Room, due: Micros) {
+    pub(super) fn insert(&mut self, proposal: Proposal, room: Room, due: Micros) {
         let instance = proposal.instance();
         let (serial, due) = self.take(&instance).map_or((self.last_serial + 1, due), |old| old.1);
         self.last_serial = self.last_serial.max(serial);
-        let own = self.holdings.entry(proposal.key.namespace).or_default();
+        let own = self.count(&proposal, room, |bytes, weight| *bytes += weight);
         own.oldest_first.insert(serial, (instance, due));
-        own.bytes += proposal.weight();
-        if let Some(reserve) = reserve {
-            *own.reserved.entry(reserve).or_default() += proposal.weight();
-        }
-        self.bytes += proposal.weight();
-        self.entries.insert(instance, Entry { proposal, serial, reserve });
+        self.entries.insert(instance, Entry { proposal, serial, room });
     }
 
     pub(super) fn remove(&mut self, instance: &Instance) -> Option<Proposal> {
@@ -143,18 +189,29 @@ impl OpenProposals {
     }
 
     fn take(&mut self, instance: &Instance) -> Option<(Proposal, (Serial, Micros))> {
-        let Entry { proposal, serial, reserve } = self.entries.remove(instance)?;
-        let namespace = instance.0.namespace;
-        let own = self.holdings.get_mut(&namespace).expect("every entry is counted");
+        let Entry { proposal, serial, room } = self.entries.remove(instance)?;
+        let own = self.count(&proposal, room, |bytes, weight| *bytes -= weight);
         let (_, due) = own.oldest_first.remove(&serial).expect("every entry has its place");
-        own.bytes -= proposal.weight();
-        if let Some(reserved) = reserve.and_then(|reserve| own.reserved.get_mut(&reserve)) {
-            *reserved -= proposal.weight();
-        }
         if own.oldest_first.is_empty() {
-            self.holdings.remove(&namespace);
+            self.holdings.remove(&instance.0.namespace);
         }
-        self.bytes -= proposal.weight();
         Some((proposal, (serial, due)))
+    }
+
+    /// Applies `change` to every sum that a proposal is part of, and returns its namespace's.
+    fn count(
+        &mut self,
+        proposal: &Proposal,
+        room: Room,
+        change: impl Fn(&mut usize, usize),
+    ) -> &mut Holdings {
+        let own = self.holdings.entry(proposal.key.namespace).or_default();
+        self.shared -= own.shared(&self.limits);
+        let reserved = matches!(room, Room::Reserve(_)).then_some(&mut own.reserved);
+        let in_room = (room != Room::Ordinary).then(|| own.rooms.entry(room).or_default());
+        let sums = [&mut self.bytes, &mut own.bytes].into_iter().chain(reserved).chain(in_room);
+        sums.for_each(|bytes| change(bytes, proposal.weight()));
+        self.shared += own.shared(&self.limits);
+        own
     }
 }

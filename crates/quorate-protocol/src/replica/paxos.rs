@@ -1,8 +1,10 @@
 //! Ties the acceptor to sessions, records and the disk.
 
 use super::budget::Account;
+use super::follower::PENALTY;
 use super::line::{Suitor, Verdict};
 use super::open_proposals::Room;
+use super::peers::Follower;
 use super::staging::Waiter;
 use super::state::Name;
 use super::{Outcome, Replica};
@@ -11,6 +13,14 @@ use crate::proposal::{Ballot, Instance, Proposal, Reserve};
 use crate::record::{Key, Stamp};
 use crate::storage::{Damaged, Storage};
 use crate::wire::{Denial, Notice, Refusal, Reply};
+
+/// What became of a proposal that a peer listed.
+pub(super) enum Merged {
+    Taken,
+    Forged,
+    /// The peer's pass has been abandoned.
+    NoRoom,
+}
 
 impl<S: Storage> Replica<S> {
     /// A ballot may be promised only under a ceiling that is on disk or on its way there.
@@ -31,10 +41,12 @@ impl<S: Storage> Replica<S> {
         self.check_proposal_room(&suitor)?;
         let most = self.tuning.limits.session_prepares;
         match self.sessions.get(suitor.session) {
-            Some(session) if session.in_line < most && self.acceptor.book(suitor.key.namespace) => {
+            Some(session)
+                if session.in_line < most && self.acceptor.book(self.now.steady, &suitor.key) =>
+            {
                 session.in_line += 1
             }
-            _ => return Err(Refusal::Overloaded.into()),
+            _ => return Err(Refusal::Unfinished.into()),
         }
         self.tell_successor(&suitor);
         self.acceptor.prepare(self.now.steady, suitor);
@@ -150,14 +162,42 @@ impl<S: Storage> Replica<S> {
         if let Err(promised) = self.acceptor.admit(self.now.steady, &proposal) {
             return Ok(Some(promised));
         }
-        self.keep_in(room.flatten(), proposal, is_superseded);
+        self.keep_in(room.unwrap_or(Room::Ordinary), proposal, is_superseded);
         Ok(None)
     }
 
-    /// Keeps a verified proposal from a merge, whatever room it has. Showing one is always safe.
+    /// Takes in a proposal that a peer lists. If the peer has given too many, it is not dropped,
+    /// since it may have been chosen: the merge does without that peer, and asks it again later.
+    pub(super) fn merge_proposal(
+        &mut self,
+        follower: &mut Follower,
+        proposal: Box<Proposal>,
+    ) -> Result<Merged, Damaged> {
+        let (instance @ (key, base), peer) = (proposal.instance(), follower.peer);
+        let held = |replica: &Self| replica.acceptor.live(key, base).map(|live| live.bid.ballot);
+        let before = held(self);
+        if before < Some(proposal.bid.ballot)
+            && !self.acceptor.open.may_merge(&key.namespace, peer, self.state.map.faults())
+            && self.records.version(&key)? <= base
+        {
+            follower.abandon(self.now.steady + PENALTY);
+            return Ok(Merged::NoRoom);
+        }
+        if !self.learn(Fact::Proposal(proposal))? {
+            return Ok(Merged::Forged);
+        }
+        if held(self) == before {
+            self.acceptor.open.listed_by(&instance, peer);
+        } else {
+            self.acceptor.open.move_to(&instance, Room::Merged(peer));
+        }
+        Ok(Merged::Taken)
+    }
+
+    /// Keeps a verified proposal from a merge. Showing one is always safe.
     pub(super) fn keep_proposal(&mut self, proposal: Proposal) -> Result<(), Damaged> {
         let is_superseded = self.records.version(&proposal.key)? > proposal.bid.base;
-        self.keep_in(None, proposal, is_superseded);
+        self.keep_in(Room::Ordinary, proposal, is_superseded);
         Ok(())
     }
 

@@ -8,9 +8,10 @@
 use std::collections::BTreeSet;
 
 use super::feed::MAX_FACTS;
+use super::paxos::Merged;
 use super::peers::{Follower, Step};
 use super::{Outcome, Replica, SessionId};
-use crate::fact::{Fact, Topic};
+use crate::fact::Topic;
 use crate::incarnation::Condition;
 use crate::map::{NodeId, slot};
 use crate::proposal::Proposal;
@@ -99,8 +100,13 @@ impl<S: Storage> Replica<S> {
         self.verifier.expect_proposals(news, &mut self.rng);
         for proposal in proposals {
             let place = Some((proposal.key, proposal.bid.base));
-            if place <= after || !self.learn(Fact::Proposal(Box::new(proposal)))? {
+            if place <= after {
                 return Ok(false);
+            }
+            match self.merge_proposal(follower, Box::new(proposal))? {
+                Merged::Taken => {}
+                Merged::Forged => return Ok(false),
+                Merged::NoRoom => return Ok(true),
             }
             after = place;
         }

@@ -11,6 +11,7 @@ mod lines;
 mod memory;
 mod namespaces;
 mod operator;
+mod proposals;
 mod queues;
 mod renames;
 mod repair;
