@@ -38,6 +38,9 @@ pub(super) struct Proposer {
     overruns: u32,
     /// Ballots that failed, for any reason, since the last success.
     losses: u32,
+    /// How often its wait for the last members has doubled since the last success. An accept needs
+    /// as long as the prepare before it did.
+    doublings: u32,
     /// Whether the last accept failed with no higher ballot in its way.
     lacked_room: bool,
 }
@@ -52,6 +55,7 @@ impl Proposer {
             rebuffs: 0,
             overruns: 0,
             losses: 0,
+            doublings: 0,
             lacked_room: false,
         }
     }
@@ -69,6 +73,8 @@ impl Proposer {
     pub(super) fn begin_step(&mut self, cx: &mut Context<impl Cipher>) -> JobId {
         // With a fixed wait, a liar's rebuffs would beat a slow honest member every time.
         let doublings = self.overruns.max(self.rebuffs.saturating_sub(QUICK_REBUFFS)).min(8);
+        let doublings = doublings.max(self.doublings);
+        self.doublings = doublings;
         *self.step.insert(cx.jobs.open(Job::Step { id: self.id, doublings, reserve: self.reserve }))
     }
 
@@ -147,7 +153,7 @@ impl Proposer {
 
     /// Ends the back-off.
     pub(super) fn succeeded(&mut self) {
-        (self.rebuffs, self.overruns, self.losses) = (0, 0, 0);
+        (self.rebuffs, self.overruns, self.losses, self.doublings) = (0, 0, 0, 0);
     }
 
     /// Notes that the ballot failed, and returns the time that the next must pass.
@@ -155,7 +161,7 @@ impl Proposer {
     /// It takes f+1 members' word for a promise. Fewer may be lying, so it moves toward their claim
     /// in steps that double.
     pub(super) fn outbid(&mut self, rebuff: Rebuff, was_accepting: bool) -> Micros {
-        self.lacked_room = was_accepting && self.ballot.is_some_and(|b| b.time == rebuff.claimed);
+        self.lacked_room = was_accepting && self.ballot.is_some_and(|b| b.time == rebuff.proven);
         self.losses += 1;
         self.overruns += u32::from(was_accepting);
         self.rebuffs = if rebuff.proven == 0 { self.rebuffs + 1 } else { 0 };

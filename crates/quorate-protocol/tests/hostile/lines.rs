@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use quorate_protocol::batch::Item;
 use quorate_protocol::client::{Cause, Event, Operation, Output};
-use quorate_protocol::proposal::Ballot;
+use quorate_protocol::proposal::{Ballot, Proposal};
 use quorate_protocol::record::{Key, Version};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{Micros, SECOND};
@@ -106,8 +106,30 @@ fn a_liars_notices_move_no_deadline() {
 
 #[test]
 fn an_update_outwaits_a_slow_member_while_a_liar_refuses_every_ballot() {
+    outwait_a_slow_member(Group::new());
+}
+
+/// Every member offers the proposal to the updating client, whose adoptions are then its rivals.
+#[test]
+fn adopters_do_not_starve_an_update_that_waits_for_a_slow_member() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let Proposal { bid, version, ciphertext, .. } = writer.proposal(id(1), vec![0].into());
+    let accept = writer.write(Item { id: id(1), version, bid: Some(bid), ciphertext });
+    for member in 0..4 {
+        let caller = writer.call(&mut group, member);
+        group.send(caller, accept.clone());
+        group.replies(caller);
+        group.tell(member, quorate_protocol::replica::Event::Closed(caller.1));
+    }
+    group.run(2 * SECOND);
+    outwait_a_slow_member(group);
+}
+
+#[track_caller]
+fn outwait_a_slow_member(group: Group) {
     let (promised, mut held) = (Ballot::highest_at(Micros::MAX), VecDeque::new());
-    let ended = update(Group::new(), 30 * SECOND..=30 * SECOND, |now, member, _, replies| {
+    let ended = update(group, 30 * SECOND..=30 * SECOND, |now, member, _, replies| {
         for reply in replies.iter_mut().filter(|_| member == 0) {
             match reply {
                 &mut Reply::Promised { request, .. } => {
