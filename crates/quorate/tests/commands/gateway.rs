@@ -205,6 +205,28 @@ fn settling_and_erasing_write_even_where_a_read_finds_nothing() {
 }
 
 #[test]
+fn a_gateway_that_was_left_out_of_a_rotation_is_not_ready() {
+    let dev = Dev::start("");
+    let owner = "--owner cluster/client/dev.owner";
+    dev.run(&format!("namespace issue kept {owner} --role writer")).ok();
+    let running = Gateway::start(&dev);
+    running.await_status("/readyz", "200");
+    dev.run(&format!("namespace rotate {owner} --keep kept")).ok();
+
+    let started = Gateway::with(&dev, "started.log", "");
+    let cause = "this credential was not given it";
+    eventually("the new one says why", || {
+        let response = started.get("/readyz");
+        assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+        response.contains(cause)
+    });
+    eventually("the old one says why", || running.get("/readyz").contains(cause));
+    eventually("it logs why", || {
+        fs::read_to_string(dev.path("started.log")).unwrap().contains(cause)
+    });
+}
+
+#[test]
 fn a_crowd_of_connections_leaves_descriptors_for_the_replicas() {
     let dev = Dev::start("");
     let gateway = Gateway::short_of_descriptors(&dev, "");
@@ -229,6 +251,7 @@ fn connections_that_have_not_logged_in_give_way() {
     let mut strangers: Vec<Peer> = (0..500).map(|_| Peer::connect(gateway.address)).collect();
     assert_eq!(Peer::connect(gateway.address).ask("AUTH secret"), "+OK");
     assert_eq!([first.ask("PING"), strangers[0].reply()], ["+PONG", ""]);
+    assert_eq!(strangers[320].ask("AUTH secret"), "+OK", "it waited until their time ran out");
 }
 
 #[test]
