@@ -115,6 +115,17 @@ pub trait Storage {
     /// Lists the feed from `from`, looking at about `limit` records. It always makes progress.
     fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged>;
 
+    /// The same, unless that would wait for the disk. It acts like [`Storage::try_record`].
+    fn try_feed(&self, from: Position, limit: usize) -> Result<Poll<FeedPage>, Damaged> {
+        self.feed(from, limit).map(Poll::Ready)
+    }
+
+    /// A place to go on from, for a reader of the feed that wants only one namespace. No current
+    /// record of it lies between `from` and there. It needs no read, and `from` is always allowed.
+    fn skip_to(&self, _namespace: &Namespace, from: Position) -> Position {
+        from
+    }
+
     /// The feed's end.
     fn feed_end(&self) -> Position;
 

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use quorate_net::Pacer;
+use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::replica;
 use quorate_protocol::wire::MAX_FRAME;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -74,9 +75,14 @@ impl Config {
         Ok(config)
     }
 
-    pub(crate) fn open_store(&self) -> Result<quorate_store::Opened, quorate_store::OpenError> {
+    pub(crate) fn open_store(
+        &self,
+        key: &PublicKey,
+    ) -> Result<quorate_store::Opened, quorate_store::OpenError> {
         let scrub_bytes_per_second = self.tuning.scrub_bytes_per_second;
-        let options = quorate_store::Options { scrub_bytes_per_second, ..Default::default() };
+        let owner = key.0.first_chunk().map(|start| u32::from_be_bytes(*start));
+        let options =
+            quorate_store::Options { scrub_bytes_per_second, owner, ..Default::default() };
         quorate_store::open(&self.data_dir, options)
     }
 

@@ -33,7 +33,7 @@ pub type Replica = replica::Replica<quorate_store::Reader>;
 pub fn format(config: &Config) -> anyhow::Result<()> {
     config.check()?;
     let key = quorate_files::read_key(&config.key_file, quorate_files::NODE_KEY)?;
-    let mut store = config.open_store()?;
+    let mut store = config.open_store(&key.public())?;
     ensure!(
         !store.damaged && store.reader.feed_end() == 0 && store.reader.notes()?.is_empty(),
         "the store in {:?} is not empty; only a new server is formatted",

@@ -108,7 +108,7 @@ impl Server<'_> {
         wrap: &mut impl FnMut(Replica) -> M,
     ) -> anyhow::Result<Exit> {
         let Self { config, key, map, endpoint, marker, health } = self;
-        let store = config.open_store()?;
+        let store = config.open_store(&key.public())?;
         let disk = Disk { marker: marker.marker(), damaged: met_damage || store.damaged };
         info!(marker = disk.marker.is_some(), damaged = disk.damaged, "opened the store");
         let settings = replica::Config {

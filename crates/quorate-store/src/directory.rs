@@ -15,12 +15,9 @@ use quorate_files::Lock;
 use quorate_protocol::crypto::encode;
 use quorate_protocol::storage::Damaged;
 
-use crate::OpenError;
 use crate::name::{self, Name};
+use crate::{OpenError, identity};
 
-const PREFIX: &str = "format-";
-const FORMAT: &str = "log-2";
-const OLD_FORMAT: &str = "log-1";
 /// The format file, until it is complete.
 const DRAFT: &str = "creating";
 /// What a directory may hold and still count as empty.
@@ -34,7 +31,7 @@ pub type Mark = (u64, u64);
 
 pub struct Directory {
     pub path: PathBuf,
-    /// The store's identity. It is random, and its segments' names hold it.
+    /// The store's identity. Its segments' names hold it.
     pub store: u64,
     /// The segments that it held when it was opened, oldest first.
     pub segments: Vec<Name>,
@@ -44,47 +41,8 @@ pub struct Directory {
     damage: OnceLock<Damaged>,
 }
 
-fn format_file(store: u64) -> String {
-    format!("{PREFIX}{FORMAT}-{store:016x}")
-}
-
-/// The identity in a format file's name. The old format has none.
-fn identity(dir: &Path, file: &str) -> Result<Option<u64>, OpenError> {
-    let store = file.rsplit('-').next().and_then(|last| u64::from_str_radix(last, 16).ok());
-    match (&file[PREFIX.len()..], store) {
-        (OLD_FORMAT, _) => Ok(None),
-        (_, Some(store)) if format_file(store) == file => Ok(Some(store)),
-        (found, _) => {
-            Err(OpenError::Format { dir: dir.into(), found: found.into(), expected: FORMAT })
-        }
-    }
-}
-
-/// Refuses the `segments` that can't be part of `store`, going by their names.
-fn check_names(dir: &Path, store: Option<u64>, segments: &[Name]) -> Result<(), OpenError> {
-    if let Some(name) = segments.iter().find(|name| !name.is_log1() && name.store != store) {
-        return Err(foreign(dir, name, "another store wrote it"));
-    }
-    for [older, newer] in segments.array_windows() {
-        let suspect = if older.is_log1() { older } else { newer };
-        if older.number == newer.number {
-            let other = if suspect == older { newer } else { older };
-            let why = format!("it has the same number as {other}");
-            return Err(foreign(dir, suspect, &why));
-        }
-        if newer.is_log1() && !older.is_log1() {
-            return Err(foreign(dir, newer, "it comes after a segment of a later format"));
-        }
-    }
-    Ok(())
-}
-
-fn foreign(dir: &Path, file: &impl ToString, why: &str) -> OpenError {
-    OpenError::Foreign { file: dir.join(file.to_string()), why: why.into() }
-}
-
 impl Directory {
-    pub fn open(path: &Path) -> Result<Self, OpenError> {
+    pub fn open(path: &Path, owner: Option<u32>) -> Result<Self, OpenError> {
         let io = |cause| OpenError::Io { dir: path.into(), cause };
         quorate_files::create_dir(path, 0o700).map_err(io)?;
         let handle = Lock::take(File::open(path).map_err(io)?).map_err(|error| match error {
@@ -97,20 +55,10 @@ impl Directory {
         names.sort();
         let mut segments = Vec::from_iter(names.iter().filter_map(|name| Name::parse(name)));
         segments.sort();
-        let formats = Vec::from_iter(names.iter().filter(|name| name.starts_with(PREFIX)));
-        let identities = formats.iter().map(|file| identity(path, file));
-        let found = match identities.collect::<Result<Vec<_>, _>>()?[..] {
-            [] => segments.iter().find_map(|name| name.store),
-            [store] => store,
-            _ => {
-                let why = format!("{} is there too", formats[1]);
-                return Err(foreign(path, formats[0], &why));
-            }
-        };
-        check_names(path, found, &segments)?;
-
-        let store = found.unwrap_or_else(rand::random);
-        let flag_path = path.join(format_file(store));
+        let formats = Vec::from_iter(names.iter().filter(|name| identity::is_format_file(name)));
+        let found = identity::find(path, &formats, &segments, owner)?;
+        let store = found.unwrap_or_else(|| identity::draw(owner));
+        let flag_path = path.join(identity::format_file(store));
         match formats.first() {
             // Earlier releases must refuse the store before any segment changes.
             Some(old) if found.is_none() => fs::rename(path.join(old), &flag_path).map_err(io)?,
@@ -136,9 +84,14 @@ impl Directory {
         Ok(Self { path, store, segments, handle, flag_file, flagged, damage: OnceLock::new() })
     }
 
-    /// Makes [`crate::open`] refuse the store because of this segment.
-    pub fn refuse(&self, segment: Name, why: &str) -> io::Error {
-        io::Error::other(foreign(&self.path, &segment, why))
+    /// Makes [`crate::open`] refuse the store because these segments can't be in one log.
+    pub fn refuse(&self, older: Name, newer: Name) -> io::Error {
+        let path = |name: Name| self.path.join(name.to_string());
+        // Once a store is upgraded, its checkpoints name every segment of the old format that it has.
+        io::Error::other(match (older.is_log1(), newer.is_log1()) {
+            (true, false) if !self.is_flagged() => OpenError::Foreign(vec![path(older)]),
+            _ => OpenError::Mismatched(vec![path(older), path(newer)]),
+        })
     }
 
     /// The last mark that reached the disk whole.

@@ -4,6 +4,7 @@
 
 mod background;
 mod directory;
+mod identity;
 mod log;
 mod name;
 
@@ -28,11 +29,14 @@ pub struct Options {
     /// The size of the log's files while the store is small. Space is reclaimed a file at a time,
     /// and a little over twice this much is held in reserve.
     pub min_segment_bytes: u64,
+    /// Tells this server from others. A new store's identity starts with it, so that the store knows
+    /// its own files when another's are mixed in. It is never a reason to refuse a store.
+    pub owner: Option<u32>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { scrub_bytes_per_second: 4 << 20, min_segment_bytes: 4 << 20 }
+        Self { scrub_bytes_per_second: 4 << 20, min_segment_bytes: 4 << 20, owner: None }
     }
 }
 
@@ -66,15 +70,15 @@ pub enum OpenError {
     /// The directory holds something else.
     #[error("{0:?} is neither empty nor a store; choose another directory, or empty this one")]
     NotAStore(PathBuf),
-    /// A file is from another store, or from another time in this one's history. No record or note
-    /// was changed.
-    #[error("{file:?} does not fit in this store: {why}; move the stray file out, and start again")]
-    Foreign {
-        /// The file.
-        file: PathBuf,
-        /// How the store can tell.
-        why: String,
-    },
+    /// These files are not part of this store. No record or note was changed.
+    #[error("{0:?} is not part of this store; move that out, and start again")]
+    Foreign(Vec<PathBuf>),
+    /// These files are not all from one store at one time. No record or note was changed.
+    #[error(
+        "{0:?} don't belong together, and the store can't tell which is the stray; if you know, move \
+         it out, and otherwise start on an empty directory and keep this one until that has caught up"
+    )]
+    Mismatched(Vec<PathBuf>),
     /// The disk failed.
     #[error("can't open the store in {dir:?}: {cause}")]
     Io {
@@ -117,7 +121,7 @@ pub struct Stats {
 /// A store of the format `log-1` is upgraded, and earlier releases then refuse it.
 /// Everything that the reader will show is durable by the time this returns.
 pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Opened, OpenError> {
-    let directory = Arc::new(Directory::open(dir.as_ref())?);
+    let directory = Arc::new(Directory::open(dir.as_ref(), options.owner)?);
     let (source, sink) = log::open(&directory, &options).map_err(|cause| {
         cause.downcast().unwrap_or_else(|cause| OpenError::Io { dir: dir.as_ref().into(), cause })
     })?;
@@ -178,6 +182,14 @@ impl Storage for Reader {
 
     fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {
         self.watch(self.source.feed(from, limit.max(1)))
+    }
+
+    fn try_feed(&self, from: Position, limit: usize) -> Result<Poll<FeedPage>, Damaged> {
+        self.watch(self.source.try_feed(from, limit.max(1)))
+    }
+
+    fn skip_to(&self, namespace: &Namespace, from: Position) -> Position {
+        self.source.skip_to(namespace, from)
     }
 
     fn feed_end(&self) -> Position {

@@ -120,10 +120,20 @@ impl Image {
 #[derive(Clone, Default)]
 pub struct Store {
     pub image: Rc<RefCell<Image>>,
-    /// Whether [`Storage::is_surely_below`] ever says yes.
+    /// Whether [`Storage::is_surely_below`] ever says yes, and [`Storage::skip_to`] skips.
     pub shortcuts: bool,
     /// Present if the cache can be cold. Each try stirs it, to pick those that find it so.
     pub cache: Option<Cell<u64>>,
+}
+
+impl Store {
+    /// A number below eight, if the cache can be cold.
+    fn stir(&self) -> Option<u64> {
+        let cache = self.cache.as_ref()?;
+        let stirred = (cache.get() ^ self.feed_end()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        cache.set(stirred.rotate_left(32) ^ 1);
+        Some(stirred >> 61)
+    }
 }
 
 impl Storage for Store {
@@ -136,9 +146,7 @@ impl Storage for Store {
     }
 
     fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
-        let Some(cache) = &self.cache else { return self.record(key).map(Poll::Ready) };
-        let stirred = (cache.get() ^ self.feed_end()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        cache.set(stirred.rotate_left(32) ^ 1);
+        let Some(eighth) = self.stir() else { return self.record(key).map(Poll::Ready) };
         // Some keys are so slow to load that later messages often overtake, and some never come.
         let cold_in_eight = match key.id.0[15] % 16 {
             0 => 8,
@@ -146,7 +154,7 @@ impl Storage for Store {
             _ => 2,
         };
         let record = self.record(key)?;
-        let is_cold = record.is_some() && stirred >> 61 < cold_in_eight;
+        let is_cold = record.is_some() && eighth < cold_in_eight;
         Ok(if is_cold { Poll::Pending } else { Poll::Ready(record) })
     }
 
@@ -162,6 +170,18 @@ impl Storage for Store {
         let entries: Vec<_> = rest.by_ref().take(limit.max(1)).map(|(_, entry)| *entry).collect();
         entries.iter().try_for_each(|(key, _)| image.read(key).map(drop))?;
         Ok(FeedPage { entries, next: rest.next().map_or(image.end, |(at, _)| *at), end: image.end })
+    }
+
+    fn try_feed(&self, from: Position, limit: usize) -> Result<Poll<FeedPage>, Damaged> {
+        let page = self.feed(from, limit)?;
+        let is_cold = !page.entries.is_empty() && self.stir().is_some_and(|eighth| eighth < 2);
+        Ok(if is_cold { Poll::Pending } else { Poll::Ready(page) })
+    }
+
+    fn skip_to(&self, namespace: &Namespace, from: Position) -> Position {
+        let image = self.image.borrow();
+        let next = image.feed.range(from..).find(|(_, (key, _))| key.namespace == *namespace);
+        if self.shortcuts { next.map_or(image.end, |(at, _)| *at).max(from) } else { from }
     }
 
     fn feed_end(&self) -> Position {

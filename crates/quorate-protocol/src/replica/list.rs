@@ -2,10 +2,13 @@
 //!
 //! All listings together get one page of the feed a millisecond, so live traffic never waits for
 //! more than a page. Namespaces take turns, so that none can crowd out another. A reply gathers
-//! several pages, so that distance does not set the pace.
+//! several pages, so that distance does not set the pace. Pages that hold nothing of the namespace
+//! are skipped.
 
 use std::collections::BTreeSet;
+use std::task::Poll;
 
+use super::cold::Stall;
 use super::round_robin::RoundRobin;
 use super::{Outcome, Replica, SessionId};
 use crate::map::{SlotSet, slot};
@@ -35,6 +38,8 @@ struct Asked {
     slots: SlotSet,
     ids: Vec<Id>,
     pages: usize,
+    /// For the next page.
+    stall: Stall,
 }
 
 impl Lists {
@@ -58,8 +63,8 @@ impl<S: Storage> Replica<S> {
         if let Some(open) = self.sessions.get(session).filter(|_| restart) {
             open.listed = 0;
         }
-        let (slots, ids) = (slots.clone(), Vec::new());
-        self.lists.waiting.push(namespace, Asked { session, request, slots, ids, pages: 0 });
+        let (slots, ids, stall) = (slots.clone(), Vec::new(), Stall::default());
+        self.lists.waiting.push(namespace, Asked { session, request, slots, ids, pages: 0, stall });
         Ok(())
     }
 
@@ -71,7 +76,7 @@ impl<S: Storage> Replica<S> {
             let others = self.lists.waiting.len_of(&namespace);
             let share = PAGES.min(self.tuning.page_records) / (others + 1);
             match self.list_page(namespace, &mut asked) {
-                Ok(true) if asked.pages < share && asked.ids.len() < REPLY_IDS => {
+                Ok(true) if asked.pages < share.max(1) && asked.ids.len() < REPLY_IDS => {
                     self.lists.waiting.put_back(namespace, asked);
                 }
                 outcome => {
@@ -96,7 +101,17 @@ impl<S: Storage> Replica<S> {
         }
         let open = self.sessions.get(asked.session).ok_or(Refusal::Inapplicable)?;
         self.lists.next_page = self.now.steady + PAGE_INTERVAL;
-        let page = self.records.storage.feed(open.listed, self.tuning.page_records)?;
+        let (storage, limit) = (&self.records.storage, self.tuning.page_records);
+        open.listed = storage.skip_to(&namespace, open.listed);
+        let page = match storage.try_feed(open.listed, limit)? {
+            Poll::Ready(page) => page,
+            Poll::Pending if asked.stall.go_on(self.now.steady) => {
+                self.lists.next_page = self.lists.next_page.min(asked.stall.until);
+                return Ok(true);
+            }
+            Poll::Pending => storage.feed(open.listed, limit)?,
+        };
+        asked.stall.advance();
         open.listed = page.next;
         let keys = page.entries.iter().map(|(key, _)| key);
         let own = keys.filter(|key| key.namespace == namespace).map(|key| key.id);

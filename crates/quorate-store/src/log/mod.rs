@@ -14,6 +14,8 @@ mod reclaim;
 mod recovery;
 mod retention;
 mod room;
+#[cfg(test)]
+mod scale;
 mod scrub;
 mod segment;
 mod state;

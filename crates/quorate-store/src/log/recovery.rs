@@ -100,7 +100,7 @@ fn index(
     stored: Option<Vec<Entry>>,
 ) -> Result<(), Damaged> {
     let mut entries = stored.map_or_else(|| segment.entries(0..segment.count()), Ok)?;
-    let (retention, totals) = (state.rules.retention(), segment.totals.lock().clone());
+    let (retention, mut totals) = (state.rules.retention(), segment.totals.lock().clone());
     let (mut deltas, mut dropped) = (vec![Delta::default(); totals.bounds.len()], 0);
     for (ordinal, entry) in entries.iter_mut().enumerate() {
         if retention.drops(entry, segment.name.first + ordinal as u64) {
@@ -109,6 +109,7 @@ fn index(
         } else if !entry.is_hole {
             let tag = totals.find(entry.key.namespace).expect("a summary bounds its namespaces");
             deltas[tag].add(entry.size);
+            totals.bounds[tag].place(ordinal);
             loader.push(
                 &entry.key,
                 entry.fingerprint,
@@ -126,12 +127,8 @@ fn index(
     });
     state.release(losers.collect());
     state.namespaces.load(&totals.bounds, &deltas);
+    *segment.totals.lock() = totals;
     Ok(())
-}
-
-fn refuse_pair(directory: &Directory, older: &Segment, newer: &Segment) -> io::Error {
-    let why = format!("{} does not follow from it", newer.name);
-    directory.refuse(older.name, &why)
 }
 
 fn lose(directory: &Directory, segment: &Segment, what: &str) -> io::Result<()> {
@@ -166,6 +163,11 @@ fn read_newest(
     }
     ledger.replay(&found.metas);
     ledger.is_log1 = newest.name.is_log1();
+    // A checkpoint of the new format knows which of two segments with one number is its own.
+    let mut pairs = order.array_windows().filter(|_| ledger.is_log1 || !has_checkpoint);
+    if let Some([one, other]) = pairs.find(|[one, other]| one.name.number == other.name.number) {
+        return Err(directory.refuse(one.name, other.name));
+    }
     // A damaged store of the old format has loaded whatever it found, and may still need it.
     let is_exact = has_checkpoint && !(ledger.is_log1 && directory.is_flagged());
     for [segment, next] in order.array_windows().filter(|_| is_exact) {
@@ -176,12 +178,12 @@ fn read_newest(
                     let (found, _) = scan(segment)?;
                     let is_as_long = found.damaged || found.last.end as u64 == seal.length;
                     if !is_as_long || !log1::can_follow(segment, &found, next) {
-                        return Err(refuse_pair(directory, segment, newest));
+                        return Err(directory.refuse(segment.name, newest.name));
                     }
                 }
                 retired.push(segment.name);
             }
-            Verdict::Unknown => return Err(refuse_pair(directory, segment, newest)),
+            Verdict::Unknown => return Err(directory.refuse(segment.name, newest.name)),
         }
     }
 
@@ -240,7 +242,7 @@ fn read_sealed(
             if old_trailer.as_ref().is_some_and(|trailer| Some(trailer.length) != listed)
                 || !log1::can_follow(segment, &found, next)
             {
-                return Err(refuse_pair(directory, segment, next));
+                return Err(directory.refuse(segment.name, next.name));
             }
         }
         if let Some(trailer) = old_trailer.filter(|_| is_usable) {

@@ -113,7 +113,10 @@ impl Segment {
 
     /// Takes in frames that end at `length`.
     pub fn extend(&self, added: &Summary, length: u64) {
-        self.totals.lock().add(&added.totals);
+        let mut totals = self.totals.lock();
+        totals.add(&added.totals);
+        totals.place(self.count(), &added.entries);
+        drop(totals);
         self.recent.lock().get_or_insert_default().extend_from_slice(&added.entries);
         self.length.store(length, Release);
         self.count.fetch_add(added.entries.len() as u64, Release);
@@ -135,16 +138,36 @@ impl Segment {
 
     /// These entries, with holes for the records that are no longer current.
     pub fn entries(&self, range: Range<usize>) -> Result<Vec<Entry>, Damaged> {
-        let recent = self.recent.lock().as_ref().map(|entries| entries[range.clone()].to_vec());
-        let mut entries = match recent {
+        let stored = || self.read_summary(self.length(), self.count(), range.clone());
+        let entries = self.recent(range.clone()).map_or_else(stored, Ok)?;
+        Ok(self.with_holes(range, entries))
+    }
+
+    /// The same, but it has the kernel fetch in the background whatever is not in its cache.
+    pub fn try_entries(&self, range: Range<usize>) -> Result<Poll<Vec<Entry>>, Damaged> {
+        let entries = match self.recent(range.clone()) {
             Some(entries) => entries,
-            None => self.read_summary(self.length(), self.count(), range.clone())?,
+            None => {
+                let chunks = chunks(self.length(), self.count(), &range);
+                let Poll::Ready(bytes) = self.try_read(chunks.clone())? else {
+                    return Ok(Poll::Pending);
+                };
+                self.decode(&bytes, chunks.start, range.clone())?
+            }
         };
+        Ok(Poll::Ready(self.with_holes(range, entries)))
+    }
+
+    fn recent(&self, range: Range<usize>) -> Option<Vec<Entry>> {
+        self.recent.lock().as_ref().map(|entries| entries[range].to_vec())
+    }
+
+    fn with_holes(&self, range: Range<usize>, mut entries: Vec<Entry>) -> Vec<Entry> {
         let live = self.live.lock();
         for (ordinal, entry) in range.zip(&mut entries) {
             entry.is_hole |= live.is_released(ordinal);
         }
-        Ok(entries)
+        entries
     }
 
     /// Reads `range` from a summary of `count` entries that starts at the offset `length`.
@@ -154,14 +177,16 @@ impl Segment {
         count: usize,
         range: Range<usize>,
     ) -> Result<Vec<Entry>, Damaged> {
-        let first = range.start / CHUNK * CHUNK;
-        let start = length + summary::size(first);
-        let end = length + summary::size(range.end.next_multiple_of(CHUNK).min(count));
-        let bytes = self.read(start..end, Vec::new())?;
-        let entries = summary::decode(&bytes, self.name.seed(start));
+        let chunks = chunks(length, count, &range);
+        self.decode(&self.read(chunks.clone(), Vec::new())?, chunks.start, range)
+    }
+
+    /// Takes `range` from its chunks, which were read at the offset `start`.
+    fn decode(&self, bytes: &[u8], start: u64, range: Range<usize>) -> Result<Vec<Entry>, Damaged> {
+        let entries = summary::decode(bytes, self.name.seed(start));
         let mut entries = entries.ok_or_else(|| self.bad_checksum(start))?;
-        entries.truncate(range.end - first);
-        entries.drain(..range.start - first);
+        entries.drain(..range.start % CHUNK);
+        entries.truncate(range.len());
         Ok(entries)
     }
 
@@ -227,17 +252,23 @@ impl Segment {
 
     /// The same, but it has the kernel fetch in the background whatever is not in its cache.
     pub fn try_record(&self, key: &Key, location: Location) -> Result<Poll<Record>, Damaged> {
-        let Range { start, end } = self.extent(location);
+        match self.try_read(self.extent(location))? {
+            Poll::Ready(bytes) => self.extract(key, location, bytes).map(Poll::Ready),
+            Poll::Pending => Ok(Poll::Pending),
+        }
+    }
+
+    fn try_read(&self, Range { start, end }: Range<u64>) -> Result<Poll<Vec<u8>>, Damaged> {
         let mut bytes = vec![0; (end - start) as usize];
         let parts = &mut [IoSliceMut::new(&mut bytes)];
         let cached = match preadv2(&self.file, parts, start, ReadWriteFlags::NOWAIT) {
             Ok(cached @ 1..) => cached as u64,
             Err(Errno::AGAIN) => 0,
             // Some file systems can't tell. A plain read reports any other error, or an early end.
-            _ => return self.record(key, location).map(Poll::Ready),
+            _ => return self.read(start..end, bytes).map(Poll::Ready),
         };
         let Some(missing) = NonZeroU64::new(end - start - cached) else {
-            return self.extract(key, location, bytes).map(Poll::Ready);
+            return Ok(Poll::Ready(bytes));
         };
         _ = fadvise(&self.file, start + cached, Some(missing), Advice::WillNeed);
         Ok(Poll::Pending)
@@ -272,6 +303,12 @@ impl Segment {
     fn bad_checksum(&self, offset: u64) -> Damaged {
         Damaged(format!("{} at {offset}: bad checksum", self.name))
     }
+}
+
+/// Where the chunks that hold `range` lie, in a summary of `count` entries that starts at `length`.
+fn chunks(length: u64, count: usize, range: &Range<usize>) -> Range<u64> {
+    let end = range.end.next_multiple_of(CHUNK).min(count);
+    length + summary::size(range.start / CHUNK * CHUNK)..length + summary::size(end)
 }
 
 /// Cuts `entries` into runs that are each worth one read.

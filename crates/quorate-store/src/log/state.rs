@@ -3,6 +3,7 @@
 //! Locks are taken in the order of [`State`]'s fields, then a segment's own. None is held over I/O.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -185,6 +186,41 @@ impl State {
         Some((segments.at(location).clone(), location))
     }
 
+    /// The entries of the feed's page at `from`, or else the empty page at its end.
+    fn stretch(
+        &self,
+        from: Position,
+        limit: usize,
+    ) -> Result<(Arc<Segment>, Range<usize>), FeedPage> {
+        let (_showing, segments) = (self.showing.lock(), self.segments.read());
+        let passed = segments.order.partition_point(|segment| segment.end() <= from);
+        let Some(segment) = segments.order[passed..].iter().find(|s| s.count() > 0) else {
+            let end = self.feed_end();
+            return Err(FeedPage { entries: Vec::new(), next: end, end });
+        };
+        let start = from.saturating_sub(segment.name.first) as usize;
+        Ok((segment.clone(), start..segment.count().min(start.saturating_add(limit))))
+    }
+
+    /// Makes a page of the entries `listed` from the ordinal `start`, before which a sweep was or was
+    /// not under way.
+    fn page(
+        &self,
+        segment: &Segment,
+        start: usize,
+        listed: &[Entry],
+        is_sweeping: bool,
+    ) -> FeedPage {
+        let is_hidden = |key, position| is_sweeping && self.rules.retention().hides(key, position);
+        let first = segment.name.first + start as u64;
+        let entries = ((first..).zip(listed))
+            .filter(|(position, entry)| !entry.is_hole && !is_hidden(&entry.key, *position))
+            .map(|(_, entry)| (entry.key, entry.fingerprint))
+            .collect();
+        // Read again, so that it covers whatever superseded the entries that were left out.
+        FeedPage { entries, next: first + listed.len() as u64, end: self.settled_end() }
+    }
+
     pub fn stats(&self) -> Stats {
         let disk_bytes = self.segments.read().disk_bytes();
         Stats { keys: self.index.keys(), disk_bytes, index_bytes: self.index.bytes() }
@@ -222,26 +258,34 @@ impl Storage for State {
     }
 
     fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {
-        let (segment, range) = {
-            let (_showing, segments) = (self.showing.lock(), self.segments.read());
-            let passed = segments.order.partition_point(|segment| segment.end() <= from);
-            let Some(segment) = segments.order[passed..].iter().find(|s| s.count() > 0) else {
-                let end = self.feed_end();
-                return Ok(FeedPage { entries: Vec::new(), next: end, end });
-            };
-            let start = from.saturating_sub(segment.name.first) as usize;
-            (segment.clone(), start..segment.count().min(start.saturating_add(limit)))
+        let (segment, range) = match self.stretch(from, limit) {
+            Ok(stretch) => stretch,
+            Err(empty) => return Ok(empty),
         };
         let is_sweeping = self.rules.is_sweeping();
-        let is_hidden = |key, position| is_sweeping && self.rules.retention().hides(key, position);
-        let listed = segment.entries(range.clone())?;
-        let entries = ((segment.name.first + range.start as u64..).zip(&listed))
-            .filter(|(position, entry)| !entry.is_hole && !is_hidden(&entry.key, *position))
-            .map(|(_, entry)| (entry.key, entry.fingerprint))
-            .collect();
-        // Read again, so that it covers whatever superseded the entries that were left out.
-        let end = self.settled_end();
-        Ok(FeedPage { entries, next: segment.name.first + range.end as u64, end })
+        Ok(self.page(&segment, range.start, &segment.entries(range.clone())?, is_sweeping))
+    }
+
+    fn try_feed(&self, from: Position, limit: usize) -> Result<Poll<FeedPage>, Damaged> {
+        let (segment, range) = match self.stretch(from, limit) {
+            Ok(stretch) => stretch,
+            Err(empty) => return Ok(Poll::Ready(empty)),
+        };
+        let is_sweeping = self.rules.is_sweeping();
+        let listed = segment.try_entries(range.clone())?;
+        Ok(listed.map(|listed| self.page(&segment, range.start, &listed, is_sweeping)))
+    }
+
+    fn skip_to(&self, namespace: &Namespace, from: Position) -> Position {
+        // Read first, so that the segments are sure to cover everything before it.
+        let (end, segments) = (self.feed_end(), self.segments.read());
+        let passed = segments.order.partition_point(|segment| segment.end() <= from);
+        let next = segments.order[passed..].iter().find_map(|segment| {
+            let bound = segment.totals.lock().bound(*namespace)?;
+            let ordinal = bound.next(from.saturating_sub(segment.name.first) as usize)?;
+            Some(segment.name.first + ordinal as u64)
+        });
+        next.map_or(end, |next| next.min(end)).max(from)
     }
 
     fn feed_end(&self) -> Position {

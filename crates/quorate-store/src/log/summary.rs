@@ -18,6 +18,9 @@ const HOLE: u32 = 1 << Size::BITS;
 const GENERATION_SHIFT: u32 = Size::BITS + 1;
 /// An entry records any later generation as this one.
 pub const MAX_GENERATION: u32 = u32::MAX >> GENERATION_SHIFT;
+/// How many entries make a region. The last region also takes whatever lies beyond it.
+const REGION: usize = 8 * CHUNK;
+const LAST_REGION: usize = 127;
 /// A trailer ends with its length and its checksum.
 pub const TRAILER_END: u64 = 8;
 
@@ -74,9 +77,26 @@ pub struct Bound {
     pub oldest_generation: u32,
     generation: u32,
     counter: u64,
+    /// A bit for each region of the segment that holds a record of it. Loading works it out anew.
+    #[borsh(skip)]
+    regions: [u64; 2],
 }
 
 impl Bound {
+    /// Notes that the segment has a record of this namespace at `ordinal`.
+    pub fn place(&mut self, ordinal: usize) {
+        let region = (ordinal / REGION).min(LAST_REGION);
+        self.regions[region / 64] |= 1 << (region % 64);
+    }
+
+    /// The first ordinal, from `ordinal` on, that may be a record of this namespace.
+    pub fn next(&self, ordinal: usize) -> Option<usize> {
+        let regions = u128::from(self.regions[1]) << 64 | u128::from(self.regions[0]);
+        let first = (ordinal / REGION).min(LAST_REGION);
+        let region = first + (regions >> first).trailing_zeros() as usize;
+        (region <= LAST_REGION).then(|| ordinal.max(region * REGION))
+    }
+
     pub fn highest(&self) -> Height {
         Height { generation: self.generation, counter: self.counter }
     }
@@ -112,7 +132,7 @@ impl Totals {
                 let old = self.bounds[at];
                 let oldest_generation = old.oldest_generation.min(new.oldest_generation);
                 let higher = if old.highest() < new.highest() { new } else { old };
-                self.bounds[at] = Bound { oldest_generation, ..higher };
+                self.bounds[at] = Bound { oldest_generation, regions: old.regions, ..higher };
             }
             Err(at) => self.bounds.insert(at, new),
         }
@@ -125,12 +145,20 @@ impl Totals {
         other.bounds.iter().for_each(|&bound| self.cover(bound));
     }
 
+    /// Notes which regions `entries` lie in. The first has the ordinal `first`.
+    pub fn place(&mut self, first: usize, entries: &[Entry]) {
+        for (ordinal, entry) in (first..).zip(entries).filter(|(_, entry)| !entry.is_hole) {
+            let at = self.find(entry.key.namespace).expect("a summary bounds its namespaces");
+            self.bounds[at].place(ordinal);
+        }
+    }
+
     /// Counts a record in the block at `offset`, and returns its entry.
     pub fn count(&mut self, record: &Record, fingerprint: Fingerprint, offset: u32) -> Entry {
         let (key, size) = (record.key, Size::of(record.ciphertext.len()));
         let Height { generation, counter } = record.version.height();
-        let namespace = key.namespace;
-        self.cover(Bound { namespace, oldest_generation: generation, generation, counter });
+        let (namespace, oldest_generation) = (key.namespace, generation);
+        self.cover(Bound { namespace, oldest_generation, generation, counter, regions: [0; 2] });
         self.sizes += size.bytes();
         let generation = generation.min(MAX_GENERATION);
         Entry { key, fingerprint, offset, generation, size, is_hole: false }

@@ -9,8 +9,8 @@ use quorate_protocol::record::MAX_CIPHERTEXT;
 use quorate_protocol::storage::{Commit, Storage};
 use quorate_store::{CommitError, OpenError};
 
-use crate::author::{Author, key};
-use crate::harness::{Model, eventually, follow, listing, open, options, puts};
+use crate::author::{Author, NAMESPACE, key};
+use crate::harness::{Model, eventually, follow, keys_of, listing, open, options, puts};
 
 #[test]
 fn a_commit_is_hidden_until_its_marker_is_written() {
@@ -120,6 +120,7 @@ fn a_follower_misses_nothing_under_churn() {
             let (mut cursor, mut seen) = (0, BTreeMap::new());
             while !done.load(Relaxed) {
                 assert_eq!(listing(&reader).len() as u64, KEYS);
+                assert_eq!(keys_of(&reader, NAMESPACE, 7).0.len() as u64, KEYS);
                 assert!((0..KEYS).all(|n| reader.record(&key(n)).unwrap().is_some()));
                 cursor = follow(&reader, cursor, &mut seen);
             }

@@ -5,10 +5,11 @@ use std::task::Poll;
 
 use quorate_protocol::record::MAX_CIPHERTEXT;
 use quorate_protocol::storage::Storage;
+use quorate_store::Options;
 use rustix::fs::{Advice, fadvise};
 
-use crate::author::{Author, key};
-use crate::harness::{Image, Model, eventually, open, puts};
+use crate::author::{Author, NAMESPACE, OTHER, key};
+use crate::harness::{Image, Model, eventually, keys_of, open, options, puts};
 
 #[test]
 fn a_record_that_is_tried_for_comes_without_a_blocking_read() {
@@ -38,4 +39,28 @@ fn a_try_past_the_end_of_a_cut_file_reports_damage() {
     }
     assert!(store.reader.try_record(&key(0)).is_err());
     assert!(store.reader.damage().is_some());
+}
+
+#[test]
+fn listing_a_namespace_that_is_in_every_segment_reads_a_page_for_each_of_its_records() {
+    const PAGE: u64 = 2048;
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let options = Options { min_segment_bytes: 4 << 20, ..options() };
+    let mut store = quorate_store::open(&dir, options.clone()).unwrap();
+    let mut small = Author::new(OTHER);
+    for round in 0..400 {
+        let mut commit = puts(&mut author, round * 250..round * 250 + 250, 0);
+        commit.records.extend(small.batch((round % 100 == 50).then_some((round, 0))));
+        store.writer.commit(&commit, || Ok(())).unwrap();
+    }
+    for _ in 0..2 {
+        let (keys, read) = keys_of(&store.reader, OTHER, PAGE as usize);
+        assert!(keys.len() == 4 && read <= 4 * PAGE, "{read}");
+        assert_eq!(keys_of(&store.reader, NAMESPACE, PAGE as usize).0.len(), 100_000);
+        drop(store);
+        store = quorate_store::open(&dir, options.clone()).unwrap();
+        for (name, _) in Image::of(dir.path()).data_files() {
+            fadvise(File::open(dir.path().join(name)).unwrap(), 0, None, Advice::DontNeed).unwrap();
+        }
+    }
 }

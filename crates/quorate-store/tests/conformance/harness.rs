@@ -1,9 +1,10 @@
 //! A store beside a model of what it should hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use quorate_protocol::map::{SlotSet, slot};
@@ -15,7 +16,7 @@ use crate::author::{Author, key};
 
 /// Segments are tiny, so that a few commits seal and compact some.
 pub fn options() -> Options {
-    Options { scrub_bytes_per_second: 0, min_segment_bytes: 8 << 10 }
+    Options { scrub_bytes_per_second: 0, min_segment_bytes: 8 << 10, owner: None }
 }
 
 pub fn open(dir: &Path) -> Opened {
@@ -98,6 +99,9 @@ impl Model {
         assert_eq!(reader.record(&key(u64::MAX)), Ok(None));
         assert_eq!(reader.fingerprint(&key(u64::MAX)), Ok(None));
         assert_eq!(listing(reader), self.fingerprints());
+        let namespaces = self.usages().into_iter().map(|(namespace, _)| namespace);
+        let keys = namespaces.flat_map(|namespace| keys_of(reader, namespace, 7).0);
+        assert!(keys.eq(self.records.keys().copied()));
         assert_eq!(BTreeMap::from_iter(reader.notes().unwrap()), self.notes);
         assert_eq!(reader.damage(), None);
     }
@@ -117,6 +121,22 @@ pub fn follow(
         }
         assert!(from < page.next && page.next < page.end);
         from = page.next;
+    }
+}
+
+/// Lists a namespace as a replica does. Also returns how many positions of the feed that read.
+pub fn keys_of(reader: &Reader, namespace: Namespace, limit: usize) -> (BTreeSet<Key>, u64) {
+    let (mut keys, mut from, mut read) = (BTreeSet::new(), 0, 0);
+    loop {
+        from = reader.skip_to(&namespace, from);
+        let Poll::Ready(page) = reader.try_feed(from, limit).unwrap() else { continue };
+        keys.extend(
+            page.entries.iter().map(|(key, _)| *key).filter(|key| key.namespace == namespace),
+        );
+        (read, from) = (read + page.next - from, page.next);
+        if page.next == page.end {
+            return (keys, read);
+        }
     }
 }
 

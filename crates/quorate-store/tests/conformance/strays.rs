@@ -2,16 +2,20 @@
 
 use std::path::{Path, PathBuf};
 
-use quorate_store::OpenError;
+use quorate_store::{OpenError, Options};
 
 use crate::author::Author;
 use crate::harness::{Image, Model, eventually, open, options, puts};
+
+fn owned_by(server: u8) -> Options {
+    Options { owner: Some(server.into()), ..options() }
+}
 
 /// Adds to a store the commits that write `keys`, under a note that tells `server` from others.
 fn extend(image: &Image, model: &mut Model, server: u8, keys: std::ops::Range<u64>) -> Image {
     let (dir, mut author) = (image.restore(), Author::default());
     author.counter = model.records.values().map(|r| r.version.counter).max().unwrap_or(0);
-    let mut store = open(dir.path());
+    let mut store = quorate_store::open(&dir, owned_by(server)).unwrap();
     for start in keys.step_by(5) {
         let mut commit = puts(&mut author, start..start + 6, 200);
         commit.notes.push((b"server".to_vec(), Some(vec![server])));
@@ -52,7 +56,7 @@ fn check_refused(image: &Image, stray: &Path) -> Image {
     let dir = image.restore();
     for _ in 0..2 {
         let error = quorate_store::open(&dir, options()).err().expect("the store opened");
-        assert!(matches!(error, OpenError::Foreign { .. }), "{error}");
+        assert!(matches!(error, OpenError::Foreign(_) | OpenError::Mismatched(_)), "{error}");
         assert!(error.to_string().contains(stray.to_str().unwrap()), "{error}");
     }
     Image::of(dir.path())
@@ -103,13 +107,48 @@ fn a_peers_released_segment_is_refused_in_an_upgraded_store() {
 }
 
 #[test]
+fn moving_out_what_the_errors_call_foreign_leaves_a_servers_own_files() {
+    let ((new, model), old_peer) = (store_of(1), Image::fixture("log-1-peer"));
+    let upgrade = |image: &Image, server| extend(image, &mut Model::default(), server, 0..0);
+    let peers = [store_of(0).0, store_of(2).0, upgrade(&old_peer, 2), old_peer];
+    for own in [new, upgrade(&released_store().0, 1)] {
+        for peer in &peers {
+            let dir = peer.0.iter().fold(own.clone(), |image, file| with(&image, file)).restore();
+            let store = loop {
+                match quorate_store::open(&dir, owned_by(1)) {
+                    Ok(store) => break store,
+                    Err(OpenError::Foreign(files)) => files.iter().for_each(|file| {
+                        assert!(peer.0.keys().any(|name| file.ends_with(name)), "{file:?}");
+                        std::fs::remove_file(file).unwrap();
+                    }),
+                    Err(error) => panic!("{error}"),
+                }
+            };
+            assert!(!store.damaged);
+            model.check(&store.reader);
+        }
+    }
+}
+
+#[test]
+fn no_file_is_called_foreign_on_a_guess() {
+    let (released, old_peer) = (released_store().0, Image::fixture("log-1-peer"));
+    let (new, before_a_wipe, peer) = (store_of(1).0, store_of(1).0, store_of(2).0);
+    for (own, other) in [(&new, &before_a_wipe), (&released, &old_peer), (&released, &peer)] {
+        let dir = other.0.iter().fold(own.clone(), |image, file| with(&image, file)).restore();
+        let error = quorate_store::open(&dir, owned_by(1)).err().unwrap();
+        assert!(matches!(error, OpenError::Mismatched(_)), "{error}");
+    }
+}
+
+#[test]
 fn a_stray_format_file_is_refused() {
     let (own, peer, released) = (store_of(1).0, store_of(2).0, Image::fixture("log-1-own"));
     for other in [&peer, &released] {
         let stray = other.0.get_key_value(other.format_file()).unwrap();
         check_refused(&with(&own, stray), stray.0);
         let swapped = with(&without(&own, own.format_file()), stray);
-        check_refused(&swapped, own.data_files().next().unwrap().0);
+        check_refused(&swapped, stray.0);
     }
 }
 
