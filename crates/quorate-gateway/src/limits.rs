@@ -5,6 +5,8 @@ use std::time::Duration;
 /// Jedis gives up after 2 s, go-redis after 3 s and redis-py after 5 s, and the last two then send
 /// the command again. They must get an error first, or a stalled write could be applied twice.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long the least patient of those clients waits.
+pub(crate) const STOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) const MAX_CONNECTIONS: usize = 16_384;
 /// With this many unanswered commands, or keys in them, a connection's later commands wait.

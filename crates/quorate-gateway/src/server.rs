@@ -21,7 +21,7 @@ use tokio_util::task::TaskTracker;
 use crate::admission::{Strangers, max_connections};
 use crate::budget::Budget;
 use crate::connection::{self, Accepted, Shared};
-use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
+use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES, STOCK_TIMEOUT};
 use crate::listener::{Listener, Stream, detach, has_input};
 use crate::metrics::Metrics;
 use crate::probe::{Probe, Readings};
@@ -43,6 +43,11 @@ pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
     config.timeout_ms = config.timeout_ms.or(NonZeroU64::new(DEFAULT_TIMEOUT.as_millis() as u64));
     let descriptors =
         quorate_net::raise_file_limit().context("can't raise the limit on open files")?;
+    if config.options().timeout >= STOCK_TIMEOUT {
+        tracing::warn!(
+            "timeout_ms is 2 s or more: a Redis client that waits less may apply a write twice"
+        );
+    }
     let mut threads = Threads::new(args.threads)?;
     let descriptors = descriptors.try_into().unwrap_or(usize::MAX);
     threads.first().0.block_on(serve(&config, &args, security, descriptors, &mut threads))
