@@ -17,7 +17,7 @@ The log knows its records' sizes in blocks, but not how much of that is name and
 |---|---|
 | Assume the worst framing, 372 B | That is over the allowance, so it gains nothing |
 | Count ciphertext bytes exactly | Summaries don't hold them, so it needs a new format |
-| A moving average of the framing of what is written | Chosen. Moved records are a sample of the live ones. It starts from no gain after each open |
+| A moving average of the framing of what is written | Chosen. Moved records are a sample of the live ones. It starts from no gain after each open. [The next format](store-format.md) counts bytes, and replaced it |
 
 Tiny records could have 2.3 times their real size. They get 1.7, since more would save little work.
 
@@ -61,6 +61,14 @@ while it moves records, so commits would wait for it longer. So was carrying mov
 one sync for 500 records.
 
 Moved records share the buffer that they were read into, and that buffer is kept. Allocating it anew cost 2% of all CPU, in page faults.
+
+## Long notes
+
+A segment is sealed at 262,144 records, and each begins with every note. With 110 MB of notes and small records, a full segment was 110 MB of
+checkpoint and 25 MB of records, so it looked 80% garbage. Compacting it filled the next segment, which wrote the notes again: 15 GB in 20 s.
+Segments' limit in bytes had been tied to the checkpoint, and the limit in records had not. No test had both long notes and that many records.
+The cost of moving a segment now includes the share of a checkpoint that its records will bring about. Raising the limit in records
+instead would have let a segment's entries take unbounded memory.
 
 ## What it gained, and cost
 
