@@ -22,7 +22,7 @@ nothing, while a group that loses every disk stops. The mark in the format file 
 ## A wrong first version
 
 The first error named one file, and said to move it out. With a peer's whole directory copied in there are two format files, and it named the first in
-order. Half of the time that was the store's own. Following the advice then led on to every one of its segments. A chaos run with a careless operator found it.
+order. Half of the time that was the store's own. Following the advice then led on to every one of its segments. No test had followed the advice.
 
 The identity now starts with four bytes of the server's key, and a file is called foreign only when that, or a checkpoint, decides it. Otherwise the error says
 that it can't tell. The key never refuses a store by itself, since one upgrade under a wrong key would then lock the right one out for good.

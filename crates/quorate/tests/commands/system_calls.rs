@@ -66,3 +66,37 @@ fn an_interrupted_fallocate_does_not_cost_a_replica_its_disk() {
     });
     assert!(fs::read_to_string(&node.log).unwrap().contains("(INJECTED)"));
 }
+
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
+fn a_sync_that_fails_on_every_server_costs_none_its_disk() {
+    for (error, ends) in [("ENOSPC", false), ("EIO", true)] {
+        let dev = Dev::start("--gateways 0");
+        dev.run("put saved value").ok();
+        let nodes = ["node-0", "node-1", "node-2", "node-3"].map(|name| dev.node(name));
+        nodes.iter().for_each(|node| kill(node.pid));
+        let mut replicas = nodes.each_ref().map(|node| {
+            let mut strace = Command::new("strace");
+            strace.args(["-D", "-f", "-e", "trace=fdatasync", "-e"]);
+            strace.arg(format!("inject=fdatasync:error={error}:when=4")).args(&node.command);
+            Background::start(&mut strace, &node.log)
+        });
+        for (node, replica) in nodes.iter().zip(&mut replicas) {
+            eventually("its sync fails", || {
+                let has_failed = fs::read_to_string(&node.log).unwrap().contains("(INJECTED)");
+                if !has_failed {
+                    dev.run("put other value");
+                }
+                has_failed
+            });
+            if ends {
+                eventually("it ends", || replica.0.try_wait().unwrap().is_some());
+                let mut command = Command::new(&node.command[0]);
+                *replica = Background::start(command.args(&node.command[1..]), &node.log);
+            }
+        }
+        eventually("it takes a write", || dev.run("put other value").code == 0);
+        assert_eq!(dev.run("get saved").ok(), "value");
+        assert!(replicas.iter_mut().all(|replica| replica.0.try_wait().unwrap().is_none()));
+    }
+}
