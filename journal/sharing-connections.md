@@ -33,6 +33,12 @@ address, but among equals the oldest goes, since a handshake needs time to finis
 itself. A flood from thousands of networks can still displace an honest handshake, if it brings 4,096 connections within that
 handshake's round trips.
 
+Ranking does nothing for a caller on the flood's own host. On two cores, the test in which a reader keeps dialling a replica with 96 places
+locked `status` out in two runs of three. A handshake takes several turns of the loop, each turn accepts eight callers, and there were twelve places
+for strangers. Leaving new callers in the kernel's backlog while the victim is young mends that. Done always, it would let a flood from
+a few hundred networks slow accepting to a crawl, since the victim is the oldest only of its own network. So the replica waits only for a host
+that has half of the strangers, and for 200 ms. With the default limit the backlog still moves by at least 10,000 callers a second.
+
 ## The same fault elsewhere
 
 Going through every queue and table of the endpoint and of the replica's sessions found these.

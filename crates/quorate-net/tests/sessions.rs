@@ -518,3 +518,13 @@ fn a_server_of_another_wire_version_is_named_as_such() {
     let reason = pair.client.reason().unwrap();
     assert!(reason.contains("another release") && reason.contains("wire version"), "{reason}");
 }
+
+#[test]
+fn a_burst_from_its_own_host_leaves_a_caller_time_for_its_handshake() {
+    let mut pair = Pair::new(Limits { connections: 4, ..Limits::default() });
+    pair.client.endpoint.connect(NODE, &node(pair.address, &key(1)));
+    pair.client.turn();
+    let _burst: Vec<_> = (0..20).map(|_| TcpStream::connect(pair.address).unwrap()).collect();
+    pair.until(|pair| !pair.client.events.is_empty());
+    assert_eq!(pair.client.reason(), None);
+}

@@ -17,6 +17,8 @@ pub(super) struct Listener {
     socket: TcpListener,
     /// When to accept next, unless the backlog is known to be empty.
     due: Option<Instant>,
+    /// Set while there is no place for a new caller.
+    held_until: Option<Instant>,
     failing: bool,
 }
 
@@ -26,11 +28,11 @@ impl Listener {
     }
 
     pub(super) fn next_accept(&self) -> Option<Instant> {
-        self.due
+        self.due.map(|due| self.held_until.map_or(due, |held| held.max(due)))
     }
 
     fn take(&mut self, now: Instant) -> Option<(TcpStream, SocketAddr)> {
-        self.due.filter(|&due| due <= now)?;
+        self.next_accept().filter(|&due| due <= now)?;
         match self.socket.accept() {
             Ok(accepted) => {
                 self.failing = false;
@@ -58,15 +60,20 @@ impl Endpoint {
         let mut socket = socket::listen(address)?;
         self.poller.watch(&mut socket, LISTENER)?;
         let bound = socket.local_addr()?;
-        self.listener = Some(Listener { socket, due: None, failing: false });
+        self.listener = Some(Listener { socket, due: None, held_until: None, failing: false });
         Ok(bound)
     }
 
     pub(super) fn accept(&mut self, now: Instant) {
         for _ in 0..ACCEPTS_PER_TURN {
-            let Some((socket, from)) = self.listener.as_mut().and_then(|l| l.take(now)) else {
+            if self.listener.as_ref().is_none_or(|listener| listener.due.is_none()) {
                 return;
-            };
+            }
+            let full_until = self.full_until().filter(|&until| until > now);
+            let Some(listener) = &mut self.listener else { return };
+            // Handshakes that end free their places sooner, so it looks again on every turn.
+            listener.held_until = full_until;
+            let Some((socket, from)) = listener.take(now) else { return };
             let accepted = self.make_room()
                 && self.tls.accept().and_then(|tls| self.add(socket, tls, from, None)).is_ok();
             self.shared.traffic.dropped += u64::from(!accepted);

@@ -27,6 +27,7 @@ pub(super) struct Connection {
     /// The replica, if this side dialled.
     pub(super) node: Option<NodeId>,
     pub(super) address: IpAddr,
+    pub(super) began: Instant,
     pub(super) account: Account,
     pub(super) phase: Phase,
     /// When it is dropped, unless it is open by then.

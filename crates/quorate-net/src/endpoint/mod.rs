@@ -287,6 +287,7 @@ impl Endpoint {
             stream: Stream::new(socket, tls),
             node,
             address,
+            began: Instant::now(),
             account,
             phase: Phase::Handshake,
             deadline: Instant::now() + self.limits.handshake,

@@ -1,5 +1,7 @@
 //! Shares out an endpoint's connections and buffer memory.
 
+use std::time::{Duration, Instant};
+
 use quorate_protocol::credential::Caller;
 use quorate_protocol::replica::SessionId;
 
@@ -9,6 +11,8 @@ use crate::stream::Failure;
 
 /// Every caller starts as a stranger, so strangers are sure of one part in this many of each limit.
 const STRANGERS_PART: usize = 8;
+/// How long a caller is safe from later callers on its own host.
+const GRACE: Duration = Duration::from_millis(200);
 
 /// The connections that may have to give way. Those of peers and the operator never do.
 pub(super) struct Places {
@@ -57,6 +61,18 @@ impl Endpoint {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         self.places.remove(std::mem::replace(&mut connection.account, account), id);
         self.places.insert(account, id);
+    }
+
+    /// The time before which new callers should stay in the kernel's backlog, if there is one.
+    ///
+    /// Ranking can't tell apart the callers of one host, so a burst from it would displace each
+    /// before it had shown who it is. Only a host with half of the strangers is waited for. The
+    /// backlog then still moves quickly, by that many places in each [`GRACE`].
+    pub(super) fn full_until(&self) -> Option<Instant> {
+        let strangers = &self.places.strangers;
+        let is_full = self.connections.len() >= self.limits.connections;
+        let victim = &self.connections[&strangers.victim().filter(|_| is_full)?];
+        (2 * strangers.weight_of(victim.account) >= strangers.total()).then(|| victim.began + GRACE)
     }
 
     /// Frees a place for a new caller if need be, and says whether there is one.

@@ -96,6 +96,10 @@ impl Shares {
         self.total
     }
 
+    pub(super) fn weight_of(&self, account: Account) -> usize {
+        self.members.ranks.get(&account).map_or(0, |&(weight, _)| weight)
+    }
+
     pub(super) fn insert(&mut self, account: Account, connection: u64, weight: usize) {
         self.change(account, connection, weight.cast_signed());
     }
