@@ -169,12 +169,17 @@ impl World {
     /// After the faults, a disk is rebuilt, a key that nothing has touched takes an update, and the
     /// bounded things drain.
     pub fn demand_service(&mut self) {
-        if (self.plan.abandonments > 0 || self.env.chance(0.2)) && self.wipe_one() {
+        let was_strained = self.plan.abandonments > 0 || self.tenant.is_some();
+        if (was_strained || self.env.chance(0.2)) && self.wipe_one() {
             self.demand("a rebuild from an empty disk ends", Self::is_settled);
             self.env.count("calm: rebuilt from an empty disk");
             self.nemesis.settled = true;
             self.restart_liars();
             self.run_for(self.plan.weather.worst * 4 + self.env.now / 8);
+        }
+        if was_strained {
+            self.rotate_again();
+            self.demand("operations end", Self::is_idle);
         }
         let fresh = self.add_key();
         self.submit(0, fresh, Kind::Update, PATIENCE);

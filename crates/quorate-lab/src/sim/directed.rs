@@ -12,7 +12,7 @@ use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use self::Loss::{RolledBack, Wiped};
 use super::env::Host;
-use super::rotation::{old_record_resurfaces, restores};
+use super::rotation::{old_record_resurfaces, restores, revoked};
 use super::user::Kind::{Get, Put, Update};
 use super::user::PATIENCE;
 use super::world::World;
@@ -99,6 +99,7 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("restored-after-a-rotation", restores::restored_after_the_end),
     on_four("restored-during-a-rotation", restores::restored_before_the_report),
     on_four("old-record-left-over", restores::leftover_record),
+    on_four("saved-then-revoked", revoked::saved_then_revoked),
     on_seven("fences-forgotten", |world| fences_forgotten(world, Wiped, false)),
     on_seven("fences-outlived", |world| fences_forgotten(world, Wiped, true)),
     on_seven("old-disks-fences-forgotten", |world| fences_forgotten(world, RolledBack, false)),

@@ -59,6 +59,8 @@ pub enum Task {
     Relist,
     /// The owner goes on with its rotation.
     Rotate,
+    /// The hostile namespace makes a call.
+    Tenant,
 }
 
 pub struct Env {

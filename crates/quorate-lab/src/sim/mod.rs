@@ -22,6 +22,7 @@ mod rotation;
 mod run;
 mod server;
 mod stage;
+mod tenant;
 #[cfg(test)]
 mod tests;
 mod thief;

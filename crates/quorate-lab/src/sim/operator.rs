@@ -5,8 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use quorate_protocol::credential::{Admission, Credential, Grant, Role};
+use quorate_protocol::credential::{Admission, Credential, Grant, Holder, Revocation, Role};
 use quorate_protocol::crypto::{Cluster, Digest, PublicKey, SecretKey, Signed};
+use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::{Override, Remedy};
 use quorate_protocol::map::{Map, MapBody, Node, NodeId, Phase};
 use quorate_protocol::placement::{self, Reports};
@@ -76,6 +77,12 @@ impl Operator {
     pub fn decree(&self, rotation: Rotation) -> Decree {
         let rotation = Signed::new(&self.map().cluster, &self.owner, rotation);
         Decree((self.admission.clone(), rotation).into())
+    }
+
+    pub fn revoke(&self, key: PublicKey) -> Fact {
+        let revocation = Revocation(Holder { namespace: self.admission.body.namespace, key });
+        let revocation = Signed::new(&self.map().cluster, &self.owner, revocation);
+        Fact::Revoked((self.admission.clone(), revocation).into())
     }
 
     pub fn grant(&self, holder: PublicKey, role: Role) -> Credential {

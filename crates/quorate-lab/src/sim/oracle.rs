@@ -234,7 +234,12 @@ impl World {
             if !keys.insert(key) || stamp <= server.store.image.borrow().stamp(&key) {
                 self.oracle.fail(Check::Contract, format!("{host} goes back to {stamp:?}"));
             }
-            if self.oracle.stored.get(&(key, stamp.version)).is_none_or(|(sent, _)| *sent != stamp)
+            if key.namespace == self.keys[0].namespace
+                && self
+                    .oracle
+                    .stored
+                    .get(&(key, stamp.version))
+                    .is_none_or(|(sent, _)| *sent != stamp)
             {
                 self.oracle.fail(Check::Authentic, format!("{host} stores {stamp:?}"));
             }

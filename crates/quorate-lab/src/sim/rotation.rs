@@ -6,6 +6,7 @@
 
 mod checkpoints;
 pub mod restores;
+pub mod revoked;
 
 use quorate_protocol::batch::{Batch, Item};
 use quorate_protocol::credential::{Credential, Role};
@@ -45,6 +46,8 @@ pub struct Rotator {
     locked_out: Option<u64>,
     /// Whether the thief signs anything.
     forges: bool,
+    /// The thief's, if the owner revokes it as well.
+    revocation: Option<Fact>,
     pub reports: Reports,
     /// The servers that the owner never hears from.
     unreachable: Vec<usize>,
@@ -104,6 +107,15 @@ impl World {
         self.storm();
     }
 
+    /// In a run that rotates, one more rotation must end.
+    pub fn rotate_again(&mut self) {
+        let Some(rotator) = &mut self.rotator else { return };
+        rotator.left += 1;
+        self.demand_listing();
+        self.env.after(0, Task::Rotate);
+        self.demand("a last rotation ends", |w| w.rotator.as_ref().is_none_or(Rotator::is_done));
+    }
+
     fn enter_thief(&mut self, rotations: usize) {
         self.stop_user(OWNER);
         let key = self.operator.owner.clone();
@@ -111,6 +123,7 @@ impl World {
         self.users[OWNER].key = key;
         self.start_user(OWNER);
         let thief = SecretKey::generate(&mut self.env.rng);
+        let revocation = self.env.chance(0.5).then(|| self.operator.revoke(thief.public()));
         self.rotator = Some(Rotator {
             left: rotations,
             decree: None,
@@ -120,6 +133,7 @@ impl World {
             forgeries: Forgeries::default(),
             locked_out: None,
             forges: true,
+            revocation,
             reports: Reports::default(),
             unreachable: Vec::new(),
             is_undone: false,

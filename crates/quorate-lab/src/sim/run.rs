@@ -50,6 +50,9 @@ impl World {
         if self.env.chance(0.3) {
             self.enter_lister();
         }
+        if self.env.chance(0.3) {
+            self.enter_tenant();
+        }
         self.plan_abandonments();
         let (storm, latency) = (self.plan.storm, self.plan.weather.latency);
         let bursts: Vec<Micros> = (0..self.plan.bursts).map(|_| self.env.up_to(storm)).collect();

@@ -17,6 +17,7 @@ use super::oracle::Oracle;
 use super::plan::Plan;
 use super::rotation::Rotator;
 use super::server::{Server, TWIN};
+use super::tenant::Tenant;
 use super::user::User;
 
 /// A run that takes more steps than this is going round in circles.
@@ -49,6 +50,7 @@ pub struct World {
     pub abandoners: Abandoners,
     pub rotator: Option<Rotator>,
     pub lister: Option<Lister>,
+    pub tenant: Option<Tenant>,
     pub oracle: Oracle,
     pub keys: Vec<Key>,
     pub steps: u64,
@@ -69,6 +71,7 @@ impl World {
             abandoners: Abandoners::default(),
             rotator: None,
             lister: None,
+            tenant: None,
             oracle: Oracle::default(),
             keys,
             steps: 0,
@@ -162,6 +165,7 @@ impl World {
             }
             Task::Abandon => self.abandon_a_burst(),
             Task::Rotate => self.rotate(),
+            Task::Tenant => self.tenant_calls(),
             Task::Strike => self.strike_anywhere(),
             Task::Rewire => self.rewire(),
             Task::Relist => self.relist(),

@@ -222,7 +222,9 @@ impl Read {
         let has_quorum = self.sightings.answered() >= cx.quorum();
         let written = self.written.iter().map(|(_, stamp)| *stamp).max();
         if written.is_some_and(|stamp| self.sightings.at_most(&stamp).count() >= cx.quorum()) {
-            // The honest members' answers to that write-back will end the read, however slow.
+            // The honest members' answers to that write-back will end the read, however slow. They
+            // fetch a revoked writer's record from their peers instead, and so are asked again.
+            self.written.retain(|&(place, _)| !late || round.seats[place].outstanding > 0);
             self.write_back(cx, round);
             return Progress::Waiting;
         }

@@ -34,6 +34,7 @@ impl<S: Storage> Replica<S> {
                 let Key { namespace, id } = &proposal.key;
                 self.kept.contains(slot(id))
                     && !self.verifier.generations(namespace).is_old(&proposal.version)
+                    && self.verifier.admits(&proposal.key, proposal.proof.signer, &proposal.version)
                     && live.is_none_or(|live| live.bid.ballot < proposal.bid.ballot)
                     && !self.acceptor.has_superseded(proposal)
             }
@@ -92,6 +93,7 @@ impl<S: Storage> Replica<S> {
                 self.trim_revocations(holder.namespace, Some(holder));
             }
             Topic::Rotation(namespace) => self.apply_rotation_to_credentials(namespace),
+            Topic::Writer(writer) => self.await_credential(writer),
             _ => {}
         }
     }

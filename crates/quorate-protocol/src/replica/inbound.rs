@@ -4,13 +4,20 @@
 //! Replicas get a write at nearly one time, but commit it at different ones. Answered at once, such
 //! a read would find them split, and need a second round that waits for the same commits. Holding it
 //! changes no answer's meaning: to its client, the request was only slow to arrive.
+//!
+//! A new writer's probes wait in the same way, until its credential is on disk. So 2f+1 replicas have
+//! a credential before its holder signs a record, and no one damaged disk can take the only copy.
 
-use super::Replica;
+use std::collections::BTreeMap;
+
 use super::lookups::Lookup;
+use super::{Outcome, Replica};
+use crate::credential::Holder;
 use crate::record::Key;
 use crate::storage::Storage;
 use crate::table::{Table, table};
 use crate::time::{MILLISECOND, Micros};
+use crate::wire::Refusal;
 
 /// A slow disk holds up reads for no longer than this.
 const LONGEST_HOLD: Micros = 5 * MILLISECOND;
@@ -38,12 +45,22 @@ pub(super) struct Inbound {
     open: Load,
     flying: Load,
     ready: Vec<Lookup>,
+    /// The credentials that are on their way to the disk, each with the count of commits at which it
+    /// is there.
+    unsaved: BTreeMap<Holder, u64>,
+    probes: Vec<(Holder, Lookup)>,
 }
 
 impl Inbound {
     pub(super) fn new(seed: u64) -> Self {
         let load = || Load { keys: table(seed), reads: Vec::new(), until: None };
-        Self { open: load(), flying: load(), ready: Vec::new() }
+        Self {
+            open: load(),
+            flying: load(),
+            ready: Vec::new(),
+            unsaved: BTreeMap::new(),
+            probes: Vec::new(),
+        }
     }
 
     /// Notes a record that will be in the next commit.
@@ -87,9 +104,43 @@ impl Inbound {
 }
 
 impl<S: Storage> Replica<S> {
+    /// Notes that a writer's credential has just been staged.
+    pub(super) fn await_credential(&mut self, writer: Holder) {
+        self.inbound.unsaved.insert(writer, self.counters.commits + self.staging.commits_owed());
+    }
+
+    /// Whether `writer` must wait for its credential to reach the disk, which this hurries. With a
+    /// full disk nobody does, or a new credential could not delete.
+    pub(super) fn waits_for_credential(&mut self, writer: &Holder) -> bool {
+        let is_unsaved =
+            self.inbound.unsaved.get(writer).is_some_and(|&at| self.counters.commits < at);
+        let waits = is_unsaved && !self.staging.is_disk_full();
+        if waits {
+            self.staging.make_room();
+        }
+        waits
+    }
+
+    pub(super) fn queue_probe(&mut self, writer: Holder, probe: Lookup) -> Outcome {
+        if !self.waits_for_credential(&writer) {
+            self.lookups.push(probe);
+        } else if self.inbound.probes.len() < MAX_HELD {
+            self.inbound.probes.push((writer, probe));
+        } else {
+            return Err(Refusal::Overloaded.into());
+        }
+        Ok(())
+    }
+
     /// Makes lookups of the reads that have waited enough. They are checked as if they had just come.
     pub(super) fn release_reads(&mut self) {
         self.inbound.expire(self.now.steady);
+        let Inbound { unsaved, probes, ready, .. } = &mut self.inbound;
+        unsaved.retain(|_, at| self.counters.commits < *at);
+        let is_due = |(writer, _): &mut (Holder, _)| {
+            self.staging.is_disk_full() || !unsaved.contains_key(writer)
+        };
+        ready.extend(probes.extract_if(.., is_due).map(|(_, probe)| probe));
         for read in std::mem::take(&mut self.inbound.ready) {
             match self.check_closed(&read.key.namespace) {
                 Ok(()) => self.lookups.push(read),

@@ -28,6 +28,8 @@ const LOOK_GAP: Micros = MILLISECOND;
 /// For each needless fetch of a record that was not the one listed. An honest peer causes one only
 /// when a key is overwritten in between, and a false feed is slowed to a trickle.
 const MISLISTED: Micros = 2 * MILLISECOND;
+/// The shortest pause between passes that a client can bring about.
+const HASTENED: Micros = 20 * MILLISECOND;
 /// How many keys are prefetched together.
 const CHUNK: usize = 64;
 
@@ -64,6 +66,16 @@ impl<S: Storage> Replica<S> {
     /// Whether a merge, or a change of the map, may be waiting for its followers.
     fn is_pressed(&self) -> bool {
         self.is_merging() || !self.sources.is_empty()
+    }
+
+    /// Has the idle followers begin a pass soon, since a client says that peers have a record that it lacks.
+    pub(super) fn hasten_repair(&mut self) {
+        let soon = self.now.steady + HASTENED;
+        for follower in self.followers.each.values_mut().flatten() {
+            if matches!(follower.step, Step::Idle) && follower.standing.is_some() {
+                follower.wake = follower.wake.min(soon.max(follower.not_before));
+            }
+        }
     }
 
     /// Begins on a page that lists records, or whose receipts have all been seen.
@@ -266,6 +278,10 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Checks and stages a slice of the records that have arrived. Returns false if one is forged.
+    ///
+    /// It passes over a record whose signer it does not admit. An honest peer sends its decree and
+    /// the signer's credential first, so that never befalls a saved record of a namespace whose owner
+    /// and writers keep to the protocol.
     fn check_arrived(
         &mut self,
         follower: &mut Follower,
@@ -283,11 +299,11 @@ impl<S: Storage> Replica<S> {
             self.followers.claims.remove(&next.0.key);
             if self.may_have_turned_down(follower, &next.0.writer()) {
                 follower.skip();
-            } else if self.wants_from_peer(&next.0) {
+            } else if !self.wants_from_peer(&next.0) {
+                follower.ahead.get_or_insert(follower.bookmark.cursor);
+            } else if self.verifier.admits(&next.0.key, next.0.proof.signer, &next.0.version) {
                 records.push(next.0);
                 listed.push(next.1);
-            } else {
-                follower.ahead.get_or_insert(follower.bookmark.cursor);
             }
         }
         let Some(records) = self.verifier.records(records, &mut self.rng) else { return Ok(false) };

@@ -105,10 +105,14 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Sends a promise, once its ceiling is on disk.
+    /// Sends a promise, once its ceiling and its proposer's credential are on disk.
     pub(super) fn promise(&mut self, suitor: Suitor) -> Outcome {
         let Suitor { session, key, prepare, .. } = suitor;
-        if !self.acceptor.covers(&key.namespace, &prepare.ballot) {
+        let writer =
+            self.sessions.get(session).and_then(|open| Some(open.grant.as_ref()?.holder()));
+        if !self.acceptor.covers(&key.namespace, &prepare.ballot)
+            || writer.is_some_and(|writer| self.waits_for_credential(&writer))
+        {
             self.check_ceiling(&key, &prepare.ballot)?;
             self.check_room()?;
             self.staging.wait(Waiter::Promise(suitor));

@@ -92,6 +92,11 @@ impl<S: Storage> Replica<S> {
         if !self.records.is_below(&key, &stamp)? {
             return self.confirm_write_back(session, request, key, stamp);
         }
+        // A record of a lapsed writer may be new, and only a member that holds it can show otherwise.
+        if self.has_lapsed(&record.writer()) && self.staging.stamp(&key) < Some(&stamp) {
+            self.hasten_repair();
+            return self.confirm_write_back(session, request, key, stamp);
+        }
         if self.lacks_room_for(&record.writer()) {
             return Err(Refusal::TooManyWriters.into());
         }
@@ -111,7 +116,8 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
-    /// Answers a write-back of the record with `stamp`, now that it or a higher one is durable.
+    /// Answers a write-back of the record with `stamp`: by its fingerprint if that is the one held,
+    /// and otherwise by the record that is.
     pub(super) fn confirm_write_back(
         &mut self,
         session: SessionId,

@@ -148,13 +148,8 @@ impl<S: Storage> Replica<S> {
                 self.write_back(session, request, *record)
             }
             Request::Probe { request, id, height } if writes => {
-                self.lookups.push(Lookup {
-                    session,
-                    request,
-                    key: key(id),
-                    question: Question::Probe(height),
-                });
-                Ok(())
+                let question = Question::Probe(height);
+                self.queue_probe(holder, Lookup { session, request, key: key(id), question })
             }
             Request::Write { request, batch }
                 if writes

@@ -83,6 +83,13 @@ impl<S: Storage> Replica<S> {
         }
     }
 
+    /// Whether the writer's credential could no longer open a session. Feeds and merges never ask,
+    /// since what it saved before must stay.
+    pub(super) fn has_lapsed(&self, writer: &Holder) -> bool {
+        let credential = self.verifier.writer(writer);
+        credential.is_some_and(|credential| self.check_access(credential).is_err())
+    }
+
     /// Shows a revocation of one of `keys`, so that the owner gives the data key to none that has one.
     pub(super) fn show_revoked(
         &mut self,

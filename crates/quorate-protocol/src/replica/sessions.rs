@@ -255,7 +255,10 @@ impl Sessions {
 
     pub(super) fn tell_rotation(&mut self, id: SessionId, decree: &Decree, frozen: bool) {
         if let Some(session) = self.open.get_mut(&id) {
-            session.rotations.insert(decree.namespace, decree.rank());
+            if session.rotations.insert(decree.namespace, decree.rank()) != Some(decree.rank()) {
+                // A peer may have dropped the credential of a writer that this decree takes back in.
+                session.introduced.retain(|writer| writer.namespace != decree.namespace);
+            }
             self.reply(id, Reply::Rotation { decree: decree.clone(), frozen });
         }
     }

@@ -264,9 +264,10 @@ impl<S: Storage> Replica<S> {
         let Some(record) = record else {
             return Ok(effort::of_lookups(1));
         };
-        // Damage may have taken the writer's credential, which a merge brings back. Nobody needs that
-        // of a void record.
-        if self.verifier.writer(&record.writer()).is_none() && !self.is_void(key, &record.version) {
+        // Damage may have taken the writer's credential. A merge brings it back, unless the writer
+        // signed before 2f+1 had it. Nobody needs that of a void record.
+        let is_owed = !self.state.is_voting() && !self.is_void(key, &record.version);
+        if is_owed && self.verifier.writer(&record.writer()).is_none() {
             return Err(Refusal::CatchingUp.into());
         }
         let bytes = record.ciphertext.len();

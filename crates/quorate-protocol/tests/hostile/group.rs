@@ -102,6 +102,12 @@ impl Memory {
         }
     }
 
+    /// Loses a fact, as damage may.
+    pub fn lose(&self, fact: &Fact) {
+        let lost = borsh::to_vec(fact).unwrap();
+        self.0.borrow_mut().notes.retain(|_, note| *note != lost);
+    }
+
     pub fn note_bytes(&self) -> usize {
         self.0.borrow().notes.values().map(Vec::len).sum()
     }
@@ -293,6 +299,11 @@ impl Group {
 
     pub fn is_voting(&self, member: usize) -> bool {
         self.replicas[member].status().standing.is_voting()
+    }
+
+    /// How many lies the members have seen from each other since each started.
+    pub fn lies(&self) -> u64 {
+        self.replicas.iter().flat_map(|replica| replica.status().feeds).map(|feed| feed.lies).sum()
     }
 
     pub fn incarnation(&self, member: usize, number: u32) -> Signed<Incarnation> {

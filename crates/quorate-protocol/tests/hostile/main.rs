@@ -17,5 +17,6 @@ mod renames;
 mod repair;
 mod retention;
 mod revocations;
+mod rivals;
 mod rotations;
 mod shares;

@@ -1,10 +1,10 @@
 //! A revoked credential, against slow and lost disks.
 
-use quorate_protocol::batch::Item;
-use quorate_protocol::credential::Revocation;
+use quorate_protocol::batch::{Batch, Item};
+use quorate_protocol::credential::{Credential, Grant, Revocation, Role};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
-use quorate_protocol::record::{Key, Version};
+use quorate_protocol::record::{Key, Proof, Record, Version};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
@@ -75,4 +75,44 @@ fn a_revocation_is_acknowledged_only_once_it_is_on_disk() {
         group.send(caller, Request::Status { request: 2 });
         assert!(matches!(group.replies(caller).last(), Some(Reply::Status { .. })));
     }
+}
+
+/// Whether any member stores a new record of the writer, which a reader passes on as a write-back.
+fn is_planted(mut group: Group, writer: &Writer) -> bool {
+    let (cluster, namespace) = (group.map.cluster, writer.namespace);
+    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+    let item = Item { id: id(1), version, bid: None, ciphertext: "planted".into() };
+    let (batch, tree) = Batch::sign(&cluster, &writer.key, namespace, vec![item.clone()]);
+    let proof =
+        Proof { signer: writer.key.public(), signature: batch.signature, path: tree.path(0) };
+    let record =
+        Record { key: Key { namespace, id: item.id }, version, ciphertext: item.ciphertext, proof };
+    let grant = Grant { namespace, holder: key(50).public(), role: Role::Reader, expires: None };
+    let reader =
+        Credential { grant: Signed::new(&cluster, &key(101), grant), ..writer.credential.clone() };
+    for member in 0..4 {
+        let caller = group.call(member, key(50).public(), Some(reader.clone()));
+        group.send(caller, Request::Learn(Fact::Writer(writer.credential.clone().into())));
+        group.send(caller, Request::WriteBack { request: 1, record: record.clone().into() });
+    }
+    group.run(SECOND);
+    group.disks.iter().any(|disk| disk.record(&record.key).unwrap().is_some())
+}
+
+#[test]
+fn a_reader_cannot_plant_the_record_of_a_revoked_or_expired_writer() {
+    let mut group = Group::new();
+    let mut writer = group.writer(1);
+    assert!(is_planted(Group::new(), &writer), "that of a writer in good standing is taken");
+
+    for member in 0..4 {
+        let operator = group.call(member, key(OPERATOR).public(), None);
+        group.send(operator, revoke(&group, &writer));
+    }
+    let cluster = group.map.cluster;
+    assert!(!is_planted(group, &writer));
+
+    let expired = Grant { expires: Some(1), ..writer.credential.grant.body };
+    writer.credential.grant = Signed::new(&cluster, &key(101), expired);
+    assert!(!is_planted(Group::new(), &writer));
 }

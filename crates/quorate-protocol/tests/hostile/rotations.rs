@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quorate_protocol::batch::Item;
-use quorate_protocol::crypto::Signed;
+use quorate_protocol::crypto::{PublicKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::record::{Key, Version};
 use quorate_protocol::rotation::{Decree, Member, Rotation};
@@ -13,15 +13,12 @@ use quorate_protocol::wire::Request;
 
 use crate::group::{Group, Writer, id, key};
 
-fn second_generation(group: &Group, writer: &Writer) -> Request {
-    let members = vec![Member { key: writer.key.public(), generation: 2, share: "".into() }];
-    let rotation = Rotation {
-        namespace: writer.namespace,
-        generation: 2,
-        complete: false,
-        serial: 0,
-        members,
-    };
+/// Offers a decree that begins the second generation.
+pub fn decree(group: &Group, writer: &Writer, serial: u32, members: &[PublicKey]) -> Request {
+    let members =
+        members.iter().map(|&key| Member { key, generation: 2, share: "".into() }).collect();
+    let rotation =
+        Rotation { namespace: writer.namespace, generation: 2, complete: false, serial, members };
     let rotation = Signed::new(&group.map.cluster, &key(101), rotation);
     let decree = Decree(Arc::new((writer.credential.admission.clone(), rotation)));
     Request::Learn(Fact::Rotation(decree))
@@ -39,7 +36,7 @@ fn a_merge_goes_back_for_an_old_record_that_repair_passed_over() {
     }
     group.run(5 * MILLISECOND);
     for caller in callers {
-        group.send(caller, second_generation(&group, &writer));
+        group.send(caller, decree(&group, &writer, 0, &[writer.key.public()]));
     }
     let record = Key { namespace: writer.namespace, id: id(1) };
     let holds = |group: &Group| group.disks[0].record(&record).unwrap().is_some();

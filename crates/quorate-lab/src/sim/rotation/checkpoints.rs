@@ -35,7 +35,12 @@ impl World {
                 let ask =
                     Request::Checkpoint { namespace: decree.namespace, carried: carried.clone() };
                 let offer = Request::Learn(Fact::Rotation(decree.clone()));
-                self.visit(index, (visitor, &credential), [offer, ask]);
+                let revocation = self.rotator().revocation.clone().map(Request::Learn);
+                self.visit(
+                    index,
+                    (visitor, &credential),
+                    revocation.into_iter().chain([offer, ask]),
+                );
             }
         }
     }

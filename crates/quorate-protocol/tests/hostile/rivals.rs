@@ -1,0 +1,100 @@
+//! Records and proposals that an honest replica holds, and its peers can't accept.
+
+use quorate_protocol::batch::Item;
+use quorate_protocol::fact::Fact;
+use quorate_protocol::proposal::{Ballot, Bid};
+use quorate_protocol::record::{Height, Key, Version};
+use quorate_protocol::storage::Storage;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::{Reply, Request};
+
+use crate::group::{Group, id};
+use crate::rotations::decree;
+
+/// Has member 1 take `item` under a decree that the others then see replaced, or never see.
+fn rebuilds_in_spite_of(item: Item, serial: u32) {
+    let mut group = Group::new();
+    let tenant = group.writer(1);
+    let callers = [0, 1, 2, 3].map(|member| tenant.call(&mut group, member));
+    group.send(callers[1], decree(&group, &tenant, 0, &[tenant.key.public()]));
+    group.run(5 * MILLISECOND);
+    group.send(callers[1], tenant.write(item));
+    let is_taken =
+        |reply: &Reply| matches!(reply, Reply::Written { outbid, .. } if outbid.is_empty());
+    assert!(group.replies(callers[1]).iter().any(is_taken));
+    for member in [0, 2, 3] {
+        group.send(callers[member], decree(&group, &tenant, serial, &[]));
+    }
+    group.run(5 * MILLISECOND);
+    check_rebuilds(group);
+}
+
+/// A write of another namespace follows in member 1's feed. Each other member must get it when it is
+/// rebuilt, and nobody may be blamed.
+fn check_rebuilds(mut group: Group) {
+    let neighbour = group.writer(2);
+    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+    let caller = neighbour.call(&mut group, 1);
+    group.send(
+        caller,
+        neighbour.write(Item { id: id(2), version, bid: None, ciphertext: "v".into() }),
+    );
+    group.run(3 * SECOND);
+
+    for member in [0, 2, 3] {
+        assert_eq!(group.lies(), 0);
+        group.wipe(member);
+        group.run(3 * SECOND);
+        let saved = Key { namespace: neighbour.namespace, id: id(2) };
+        assert!(group.is_voting(member) && group.disks[member].record(&saved).unwrap().is_some());
+    }
+}
+
+const BASE: Version = Version { generation: 2, counter: 1, tag: 0, step: 0 };
+
+#[test]
+fn a_record_that_a_later_or_rival_decree_disowns_stops_no_rebuild() {
+    for serial in [0, 1] {
+        rebuilds_in_spite_of(
+            Item { id: id(1), version: BASE, bid: None, ciphertext: "v".into() },
+            serial,
+        );
+    }
+}
+
+#[test]
+fn a_proposal_that_a_later_or_rival_decree_disowns_stops_no_rebuild() {
+    let bid = Some(Bid { base: BASE, ballot: Ballot { time: 2 * SECOND, proposer: 0 } });
+    for serial in [0, 1] {
+        let version = Version { step: 1, ..BASE };
+        rebuilds_in_spite_of(Item { id: id(1), version, bid, ciphertext: "v".into() }, serial);
+    }
+}
+
+#[test]
+fn a_record_whose_writers_credential_was_lost_stops_no_rebuild() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let (caller, version) = (writer.call(&mut group, 1), Version { generation: 1, ..BASE });
+    group
+        .send(caller, writer.write(Item { id: id(1), version, bid: None, ciphertext: "v".into() }));
+    group.run(5 * MILLISECOND);
+    group.disks[1].lose(&Fact::Writer(writer.credential.into()));
+    group.reboot(1);
+    group.run(SECOND);
+    check_rebuilds(group);
+}
+
+/// So 2f+1 have it before the writer signs a record, and a damaged replica's merge brings it back.
+#[test]
+fn a_first_probe_is_answered_only_once_the_credential_is_on_disk() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    group.commit_time = SECOND;
+    let caller = group.call(0, writer.key.public(), Some(writer.credential));
+    group.send(caller, Request::Probe { request: 1, id: id(1), height: Height::default() });
+    let is_answer = |reply: &Reply| matches!(reply, Reply::Probed { .. });
+    assert!(!group.replies(caller).iter().any(is_answer));
+    group.run(3 * SECOND);
+    assert!(group.replies(caller).iter().any(is_answer));
+}
