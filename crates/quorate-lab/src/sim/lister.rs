@@ -86,7 +86,9 @@ impl World {
             first: (0..SLOTS).find(|&s| scan.remaining.contains(s)).expect("the scan is not over"),
             wanted: scan.remaining.clone(),
             slack: self.env.one_of([2, 100]),
-            timeout: self.plan.storm / self.env.one_of([1, 4]),
+            // In the calm it grows, or a short storm's would never cover a replica's wait for a cold page.
+            timeout: self.plan.storm / self.env.one_of([1, 4])
+                + if self.nemesis.storming { 0 } else { self.env.now / 8 },
         };
         let listing = Listing::new(now, scan.map.clone(), pass);
         for node in listing.members() {
