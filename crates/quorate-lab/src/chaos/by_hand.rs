@@ -79,12 +79,20 @@ impl Command {
 fn read_back(config: &Path, origin: u64, to: &Path, files: &[PathBuf]) -> anyhow::Result<usize> {
     ensure!(!to.exists(), "{} exists", to.display());
     let keys = BTreeSet::from_iter(history::read_all(files)?.iter().map(|entry| entry.key));
-    let client = Client::open(config)?;
+    read_keys(&Client::open(config)?, origin, to, &keys).map(|()| keys.len())
+}
+
+/// Reads each key, and records that in the history `to`. No read may fail.
+pub(super) fn read_keys(
+    client: &Client,
+    origin: u64,
+    to: &Path,
+    keys: &BTreeSet<u64>,
+) -> anyhow::Result<()> {
     let history = Mutex::new(history::Writer::create(to)?);
     let recorder = || Recorder::new(Door::Library(client.clone()), 0, origin, &history);
     keys.par_iter().try_for_each_init(recorder, |recorder, &key| {
         let read = recorder.perform(key, Operation::Get)?;
         read.map(drop).map_err(|failed| anyhow!("key {key}: {}", failed.why))
-    })?;
-    Ok(keys.len())
+    })
 }

@@ -30,6 +30,11 @@ pub fn empty(dir: &Path) -> io::Result<()> {
 /// Makes `to` hold what `from` holds, and nothing else.
 pub fn mirror(from: &Path, to: &Path) -> io::Result<()> {
     empty(to)?;
+    overlay(from, to)
+}
+
+/// Copies what `from` holds into `to`, and leaves the other files there.
+pub fn overlay(from: &Path, to: &Path) -> io::Result<()> {
     for file in files_under(from)? {
         let copy = to.join(file.strip_prefix(from).map_err(io::Error::other)?);
         fs::create_dir_all(copy.parent().unwrap_or(to))?;

@@ -50,6 +50,11 @@ pub(super) fn clock() -> u64 {
     crate::bench::clock::now() / 1000
 }
 
+/// The first key of the window that clients work on now.
+pub(super) fn window(origin: u64) -> u64 {
+    (clock() - origin) / WINDOW_MICROS * WINDOW_KEYS
+}
+
 pub(super) fn is_counter(key: u64) -> bool {
     key.is_multiple_of(8)
 }
@@ -83,8 +88,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 fn work(mut recorder: Recorder, mut rng: impl RngExt, stop: &AtomicBool) -> anyhow::Result<()> {
     while !stop.load(Ordering::Relaxed) {
-        let window = (clock() - recorder.origin) / WINDOW_MICROS * WINDOW_KEYS;
-        let key = window + rng.random_range(0..WINDOW_KEYS);
+        let key = window(recorder.origin) + rng.random_range(0..WINDOW_KEYS);
         let is_deleted = key % 8 == 1;
         let result = match rng.random_range(0..100) {
             0..10 => recorder.perform(rng.random_range(0..=key), Operation::Get)?,

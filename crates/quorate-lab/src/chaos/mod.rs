@@ -1,6 +1,7 @@
 //! Real processes under load and under faults, judged by what their clients sent and got.
 
 pub mod by_hand;
+mod careless;
 mod crowd;
 pub mod disks;
 mod door;
@@ -26,6 +27,8 @@ use quorate::dev::{self, Manifest, NodeEntry};
 use quorate_client::Client;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+use self::careless::Operator;
+pub use self::careless::Slip;
 use self::crowd::Crowd;
 use self::door::{Door, Operation};
 use self::load::Recorder;
@@ -57,6 +60,10 @@ pub struct Args {
     /// Inflict only these. The default is all but power-cut.
     #[arg(long, value_delimiter = ',', value_name = "FAULT")]
     only: Vec<Fault>,
+    /// In place of faults, have an operator make these mistakes, or all, each at least once.
+    #[arg(long, num_args = 0..=1, value_delimiter = ',', value_name = "SLIP")]
+    #[arg(conflicts_with_all = ["only", "gap"])]
+    careless: Option<Vec<Slip>>,
     /// How many liars each group of 3f+1 tolerates.
     #[arg(long, value_name = "F", default_value_t = 3)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..))]
@@ -77,7 +84,7 @@ pub struct Args {
     /// How many replicas of the first group lie. More than f should fail the run [default: f]
     #[arg(long, value_name = "N")]
     liars: Option<u8>,
-    /// A built-in attack, or a script's path [default: mixed]
+    /// A built-in attack, or a script's path [default: mixed, or amnesiac with --careless]
     #[arg(long, value_name = "NAME_OR_SCRIPT")]
     attack: Option<String>,
     /// A new directory for the run's files. The default is a temporary one, kept only on failure.
@@ -90,6 +97,8 @@ pub struct Args {
 pub struct Report {
     /// How often each fault was inflicted.
     pub faults: BTreeMap<Fault, u32>,
+    /// How often the careless operator made each mistake.
+    pub slips: BTreeMap<Slip, u32>,
     /// The lies that the liars delivered.
     pub lies: u64,
     /// What was checked.
@@ -145,7 +154,9 @@ impl Args {
             base_port: Some(0),
             ..dev::Args::default()
         };
-        let (liars, attack) = (self.liars.unwrap_or(self.faults).into(), self.attack.clone());
+        let liars = self.liars.unwrap_or(self.faults).into();
+        // This liar always backs a replica that has forgotten a write.
+        let attack = self.attack.clone().or(self.careless.as_ref().map(|_| "amnesiac".into()));
         cluster::Args { dev, liars, attack, seed: self.seed, rtt: Some(0), ..Default::default() }
     }
 
@@ -167,33 +178,44 @@ impl Args {
             images.install(&mut rig)?;
             rig.wait_until_voting(RECOVERY_LIMIT)?;
         }
+        let take_over = |_| Operator::new(self.seed, dir, &quorate, &mut rig, interrupted);
+        let operator = self.careless.as_ref().map(take_over).transpose()?;
         let origin = load::clock();
         let nemesis = Nemesis::new(self.seed, menu, dir.to_owned(), quorate)?;
         let surge = Surge::start(&lab, dir.join("surge"), &rig.manifest(), self.surge)?;
         let crowd = Crowd::start(lab, dir.join("clients"), rig.manifest(), self.seed, origin)?;
-        let mut run = Run { nemesis, crowd, surge, rig, images: &images, origin, interrupted };
+        let mut run =
+            Run { nemesis, crowd, surge, operator, rig, images: &images, origin, interrupted };
         run.wait("start the surge", |run| Ok(run.surge.has_begun()))?;
 
         let (duration, gap) = (self.duration.into(), self.gap.into());
-        let afflicted = run.afflict(Duration::from_secs(duration), Duration::from_millis(gap));
+        let (duration, mut rereads) = (Duration::from_secs(duration), Vec::new());
+        let afflicted = match self.careless.as_deref() {
+            None => run.afflict(duration, Duration::from_millis(gap)),
+            Some([]) => run.make_slips(Slip::value_variants(), duration, &mut rereads),
+            Some(slips) => run.make_slips(slips, duration, &mut rereads),
+        };
         let healed_at = load::clock() - origin;
         let served = afflicted.and_then(|()| Ok((run.heal()?, run.read_back()?)));
 
         // A wrong answer matters more than a stall, so the record is checked whatever happened.
         let mut entries = run.crowd.entries()?;
+        entries.append(&mut rereads);
         entries.extend(served.iter().flat_map(|(_, last)| last));
         let checked = history::check(&entries)?;
         let (recovery, _) = served?;
         ensure!(checked.undecided == 0, "{} keys could not be decided", checked.undecided);
         let in_time = |entry: &&Entry| entry.outcome == Outcome::Done && entry.end < healed_at;
         let answered = entries.iter().filter(in_time).count();
-        let lies = run.rig.lies().values().sum();
+        let lies = run.operator.as_mut().map_or(0, Operator::stop_all)
+            + run.rig.lies().values().sum::<u64>();
         let searched = run.search_replicas(dir, &entries)?;
         Ok(Report {
             planted: history::plant_faults(&entries)?,
             certificates: inquest::verify_certificates(&dir.join("clients"), &dir.join("cluster"))?,
             surge: run.surge.reports()?,
             faults: run.nemesis.inflicted,
+            slips: run.operator.map(|operator| operator.made).unwrap_or_default(),
             lies,
             checked,
             answered,
@@ -207,6 +229,8 @@ struct Run<'a> {
     nemesis: Nemesis,
     crowd: Crowd,
     surge: Surge,
+    // Before the rig, which deletes the markers of the operator's replicas.
+    operator: Option<Operator<'a>>,
     rig: Rig,
     images: &'a Images,
     origin: u64,
@@ -232,6 +256,32 @@ impl Run<'_> {
                 self.nemesis.strike(&mut self.rig, &mut self.crowd, self.images)?;
                 next = Instant::now() + self.nemesis.draw_gap(gap);
             }
+        }
+        Ok(())
+    }
+
+    /// Has the operator make each of `menu`, and go on until `duration` is over. After each slip, a
+    /// new client reads every key, which adds to `rereads`.
+    fn make_slips(
+        &mut self,
+        menu: &[Slip],
+        duration: Duration,
+        rereads: &mut Vec<Entry>,
+    ) -> anyhow::Result<()> {
+        let (began, mut deck, mut made) = (Instant::now(), Vec::new(), 0);
+        while made < menu.len() || began.elapsed() < duration {
+            let operator = self.operator.as_mut().context("there is no operator")?;
+            if deck.is_empty() {
+                deck = operator.shuffle(menu);
+            }
+            operator.make(deck.pop().context("no slip is allowed")?)?;
+            made += 1;
+            self.tick()?;
+            let client = Client::open(self.rig.manifest().client_config)?;
+            let path = self.crowd.history(0).with_file_name(format!("after-slip-{made}.jsonl"));
+            let keys = BTreeSet::from_iter(0..load::window(self.origin));
+            by_hand::read_keys(&client.with_timeout(RECOVERY_LIMIT), self.origin, &path, &keys)?;
+            rereads.append(&mut history::read(&path)?);
         }
         Ok(())
     }
@@ -343,9 +393,11 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Summary { operations, unknown, keys, .. } = self.checked;
         let each = |(fault, count): (&Fault, &u32)| format!("{count} {}", fault.name());
+        let slips = self.slips.iter().map(|(slip, count)| format!("{count} {}", slip.name()));
+        let faults = Vec::from_iter(self.faults.iter().map(each).chain(slips));
         let planted = self.planted.iter().map(|(kind, count)| format!("{count} {kind}"));
         write!(f, "{}", self.surge)?;
-        writeln!(f, "faults     {}", self.faults.iter().map(each).collect::<Vec<_>>().join(", "))?;
+        writeln!(f, "faults     {}", faults.join(", "))?;
         writeln!(f, "lies       {}", self.lies)?;
         writeln!(f, "answered   {} operations under faults", self.answered)?;
         writeln!(f, "{}", self.recovery)?;

@@ -17,6 +17,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use self::relay::Relay;
 pub use self::rig::Rig;
+pub(crate) use self::rig::take_lies;
 use crate::attack::Script;
 
 /// Run a whole cluster on this machine, with replicas that lie.

@@ -1,7 +1,7 @@
 //! A cluster whose processes and links the caller can break and mend.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -127,9 +127,7 @@ impl Rig {
         doomed.iter().try_for_each(Process::wait)?;
         let is_named = |node: &&NodeEntry| names.iter().any(|name| name.as_ref() == node.name);
         for node in self.nodes().iter().filter(is_named) {
-            add_lies(&mut self.past_lies, node);
-            // An honest replica has none.
-            let _ = fs::remove_file(node.runtime_dir.join(LIES_FILE));
+            add_lies(&mut self.past_lies, take_lies(&node.runtime_dir));
         }
         Ok(())
     }
@@ -191,13 +189,24 @@ impl Rig {
     /// By kind, the lies that the liars have delivered, but for those of their last moments.
     pub fn lies(&self) -> BTreeMap<String, u64> {
         let mut totals = self.past_lies.clone();
-        self.nodes().iter().for_each(|node| add_lies(&mut totals, node));
+        self.nodes().iter().for_each(|node| add_lies(&mut totals, read_lies(&node.runtime_dir)));
         totals
     }
 }
 
-fn add_lies(totals: &mut BTreeMap<String, u64>, node: &NodeEntry) {
-    let text = fs::read(node.runtime_dir.join(LIES_FILE)).unwrap_or_default();
-    let counts: BTreeMap<String, u64> = serde_json::from_slice(&text).unwrap_or_default();
+fn read_lies(runtime_dir: &Path) -> BTreeMap<String, u64> {
+    let text = fs::read(runtime_dir.join(LIES_FILE)).unwrap_or_default();
+    serde_json::from_slice(&text).unwrap_or_default()
+}
+
+/// By kind, the lies of a replica that was killed. They are counted only once.
+pub(crate) fn take_lies(runtime_dir: &Path) -> BTreeMap<String, u64> {
+    let counts = read_lies(runtime_dir);
+    // An honest replica has none.
+    let _ = fs::remove_file(runtime_dir.join(LIES_FILE));
+    counts
+}
+
+fn add_lies(totals: &mut BTreeMap<String, u64>, counts: BTreeMap<String, u64>) {
     counts.into_iter().for_each(|(kind, count)| *totals.entry(kind).or_default() += count);
 }

@@ -43,3 +43,37 @@ fn a_group_is_added_under_faults() {
     let report = run("--seed 2 --duration 6 --faults 1 --only grow,kill");
     assert!(report.faults.contains_key(&Fault::Grow), "{report}");
 }
+
+/// Makes each of the `slips` once.
+fn run_careless(slips: &str) {
+    let flags = format!("chaos --faults 1 --gateways 1 --duration 1 --careless {slips}");
+    let args = Args::parse_from(flags.split(' '));
+    let report = args.execute(&PROGRAMS, &AtomicBool::new(false)).unwrap();
+    assert!(report.answered > 0 && report.lies > 0, "{report}");
+    assert_eq!(report.slips.len(), slips.split(',').count(), "{report}");
+}
+
+#[test]
+fn a_careless_operator_lists_removed_servers_again() {
+    run_careless("relist-swapped,relist-replaced");
+}
+
+#[test]
+fn a_careless_operator_swaps_in_a_peers_segment() {
+    run_careless("peers-segment");
+}
+
+#[test]
+fn a_careless_operator_restores_the_wrong_files() {
+    run_careless("old-store,old-files,peers-files,missing-file,format-lost-disk");
+}
+
+#[test]
+fn a_careless_operator_starts_servers_twice_and_on_the_wrong_directories() {
+    run_careless("start-twice,start-copy,peers-directory,unmounted,unwritable");
+}
+
+#[test]
+fn a_careless_operator_repeats_and_races_commands() {
+    run_careless("old-directory,race-rotate,misfit-commands,repeat-jobs");
+}

@@ -22,6 +22,7 @@ use std::time::Duration;
 
 pub use change::{grow, replace};
 pub use manifest::{GatewayEntry, Manifest, NodeEntry};
+pub use ports::free_address;
 use quorate_protocol::map::GroupId;
 use signal_hook::consts::{SIGINT, SIGTERM};
 pub use site::{operator_home, remove_runtime_dirs};

@@ -29,6 +29,11 @@ pub(super) fn check_free(port: u16) -> anyhow::Result<()> {
     bound.with_context(|| format!("can't use port {port}"))
 }
 
+/// A loopback address for one more server, which this user's other clusters will not pick.
+pub fn free_address() -> anyhow::Result<SocketAddr> {
+    pick_base(1).map(address)
+}
+
 /// The first of `count` free ports in a row.
 pub(super) fn pick_base(count: u16) -> anyhow::Result<u16> {
     let candidate = |_| {
