@@ -324,3 +324,6 @@ impl Sessions {
         });
     }
 }
+
+#[cfg(test)]
+mod tests;
