@@ -54,3 +54,4 @@ In the last two the budget is really exhausted, and bystanders notice. redis-py'
 
 The accounting costs the serving thread some CPU. In two runs of redis-benchmark with 16 connections, 128 deep, a `GET` took 1.6 and 1.8 µs against 1.4 and 1.2, and a `SET`
 2.7 and 2.8 against 2.4 and 2.3.
+On the wallet mix with 8,192 in flight, three alternating runs gave that thread 1.85 to 1.96 µs an operation, against 1.70 to 1.81. Its profile is still flat.
