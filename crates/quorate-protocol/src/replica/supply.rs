@@ -19,7 +19,7 @@ use crate::wire::{
 
 /// How many records are prefetched together.
 const CHUNK: usize = 16;
-/// The most records in a page. Each takes up to 40 bytes, and the page must fit in a frame.
+/// The most records in a page. Each takes up to 52 bytes, and the page must fit in a frame.
 const MAX_LISTED: usize = 1 << 17;
 
 struct Order {
@@ -40,6 +40,8 @@ struct Listing {
     so_far: FeedPage,
     /// How many more records it should look at.
     left: usize,
+    /// For the next entries.
+    stall: Stall,
 }
 
 #[derive(Default)]
@@ -54,7 +56,10 @@ struct Fetch {
 
 impl Order {
     fn due(&self) -> Micros {
-        if let Work::Fetch(fetch) = &self.work { fetch.stall.until } else { 0 }
+        match &self.work {
+            Work::Fetch(Fetch { stall, .. }) | Work::List(Listing { stall, .. }) => stall.until,
+            Work::Pull(..) => 0,
+        }
     }
 }
 
@@ -181,13 +186,18 @@ impl<S: Storage> Replica<S> {
                 };
                 let so_far = FeedPage { next: from, ..FeedPage::default() };
                 let left = MAX_LISTED.min(usize::from(span) * limit);
-                order.work = Work::List(Listing { from, so_far, left });
+                order.work = Work::List(Listing { from, so_far, left, stall: Stall::default() });
                 Ok(None)
             }
-            Work::List(Listing { from, so_far, left }) => {
+            Work::List(Listing { from, so_far, left, stall }) => {
                 let step = (*left).min(slice as usize * effort::LISTED_PER_MICRO);
-                let FeedPage { entries, next, end } =
-                    self.records.storage.feed(so_far.next, step)?;
+                let storage = &self.records.storage;
+                let FeedPage { entries, next, end } = match storage.try_feed(so_far.next, step)? {
+                    Poll::Ready(page) => page,
+                    Poll::Pending if stall.go_on(self.now.steady) => return Ok(None),
+                    Poll::Pending => storage.feed(so_far.next, step)?,
+                };
+                stall.advance();
                 *spent += effort::of_listing(step.min(next.saturating_sub(so_far.next) as usize));
                 so_far.entries.extend(entries);
                 (so_far.next, *left) = (next, *left - step);

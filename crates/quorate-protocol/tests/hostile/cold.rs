@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use quorate_protocol::batch::Item;
+use quorate_protocol::map::SlotSet;
 use quorate_protocol::proposal::{Ballot, Bid};
 use quorate_protocol::record::{Key, Stamp, Version};
 use quorate_protocol::storage::Storage;
@@ -102,4 +103,23 @@ fn a_false_base_does_not_let_a_lower_record_in() {
     assert_eq!(answered(&mut group, caller), [1]);
     let key = Key { namespace: writer.namespace, id: id(0) };
     assert_eq!(group.disks[0].record(&key).unwrap().unwrap().version, BASE);
+}
+
+#[test]
+fn a_cold_feed_holds_up_nothing_and_is_waited_for_in_the_end() {
+    for comes in [true, false] {
+        let (mut group, _, caller) = stalled();
+        let slots = SlotSet::from_fn(|_| true);
+        group.send(caller, Request::List { request: 10, slots, restart: true });
+        group.send(caller, read(11, 0, Want::Fingerprint));
+        group.run(20 * MILLISECOND);
+        assert_eq!(answered(&mut group, caller), [11]);
+        assert_eq!(group.disks[0].waits(), 0);
+
+        group.disks[0].stall(!comes);
+        group.run(SECOND);
+        let listed = Reply::Listed { request: 10, ids: vec![id(0)], more: false };
+        assert_eq!(group.replies(caller), [listed]);
+        assert_eq!(group.disks[0].waits() == 0, comes);
+    }
 }

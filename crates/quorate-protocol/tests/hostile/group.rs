@@ -85,6 +85,11 @@ impl Memory {
         self.0.borrow().bytes_read
     }
 
+    /// Only its first entry is ever too old to be in memory.
+    fn is_feed_cold(&self, from: Position) -> bool {
+        from == 0 && self.0.borrow().is_stalled
+    }
+
     fn find(&self, key: &Key) -> Option<Record> {
         let mut contents = self.0.borrow_mut();
         let record = contents.log[*contents.places.get(key)?].0.clone();
@@ -137,9 +142,19 @@ impl Storage for Memory {
     }
 
     fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {
+        let is_cold = self.is_feed_cold(from);
+        self.0.borrow_mut().waits += usize::from(is_cold);
         let log = &self.0.borrow().log[from as usize..];
         let entries: Vec<_> = log.iter().take(limit).map(|(r, listed)| (r.key, *listed)).collect();
         Ok(FeedPage { next: from + entries.len() as Position, entries, end: self.feed_end() })
+    }
+
+    fn try_feed(&self, from: Position, limit: usize) -> Result<Poll<FeedPage>, Damaged> {
+        if self.is_feed_cold(from) {
+            Ok(Poll::Pending)
+        } else {
+            self.feed(from, limit).map(Poll::Ready)
+        }
     }
 
     fn feed_end(&self) -> Position {
