@@ -32,3 +32,23 @@ as a lie.
 
 Passing over loses nothing of a well-behaved namespace. A peer sends its decree before the records that need it, and such an owner's later decrees allow all that its
 earlier ones did. A record that is passed over costs the follower no pause, unlike a stale one, or a tenant could slow everybody's repair.
+
+## A record whose credential is lost
+
+Damage can take a writer's credential and leave its record. If no peer had the credential, that replica refused every fetch of the record, and so stopped its feed.
+
+Simply passing over it is unsafe. The record may be an unsaved one that hides a saved lower one, which the replica then neither stores nor hands on. If that replica is the only honest
+witness in a later merge, the saved write is lost. We looked at letting the lower record overwrite it, which breaks the acceptor's assumption that a key never goes down, and at dropping the
+namespace and merging again, which throws away intact data. Instead the case is now prevented. A replica answers a writer's first probe or prepare only once the credential is on disk, so 2f+1
+have it before any record is signed, and the damaged replica's merge brings it back. That costs a new credential's first write one commit.
+
+A record that still lacks its credential after a merge is from a writer that skipped that round, was first seen on full disks, or was stored by the first release. It is passed over.
+
+## The hostile namespace
+
+Three seeds in ten now have a second namespace, whose owner, writers and reader sign what they like and show each server something else. Before the fix it failed ten of the first 200 seeds, which is
+where the run stops: seven with merges that never ended, and three with an honest server called a liar.
+
+Our first unit tests of the fault passed against the old code. The write had come before the decree was on disk, and was refused. They now assert that it was taken.
+
+Adding a rotation after the calm also showed a flaw in the simulator: its listing timed out after 30 ms, while a replica may wait 100 ms for a cold page. That timeout now grows in the calm.

@@ -1,14 +1,18 @@
-//! Records and proposals that an honest replica holds, and its peers can't accept.
+//! Records and proposals that an honest replica holds, and its peers can't accept. And the register,
+//! by which a careful owner signs no rival decrees.
 
 use quorate_protocol::batch::Item;
+use quorate_protocol::credential::{Credential, Grant};
+use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::proposal::{Ballot, Bid};
 use quorate_protocol::record::{Height, Key, Version};
+use quorate_protocol::rotation::REGISTER_ID;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Reply, Request};
+use quorate_protocol::wire::{Denial, Reply, Request};
 
-use crate::group::{Group, id};
+use crate::group::{Group, id, key};
 use crate::rotations::decree;
 
 /// Has member 1 take `item` under a decree that the others then see replaced, or never see.
@@ -97,4 +101,24 @@ fn a_first_probe_is_answered_only_once_the_credential_is_on_disk() {
     assert!(!group.replies(caller).iter().any(is_answer));
     group.run(3 * SECOND);
     assert!(group.replies(caller).iter().any(is_answer));
+}
+
+#[test]
+fn only_the_owner_reaches_the_register_and_only_for_one_record() {
+    let mut group = Group::new();
+    let mut write = |holder, id| {
+        let mut writer = group.writer(1);
+        (writer.key, writer.namespace) = (key(holder), writer.namespace.register());
+        let (namespace, holder) = (writer.namespace, writer.key.public());
+        let grant = Grant { namespace, holder, ..writer.credential.grant.body };
+        let grant = Signed::new(&group.map.cluster, &key(101), grant);
+        writer.credential = Credential { grant, ..writer.credential };
+        let (caller, version) = (writer.call(&mut group, 0), Version { generation: 1, ..BASE });
+        group.send(caller, writer.write(Item { id, version, bid: None, ciphertext: "v".into() }));
+        group.replies(caller).pop().unwrap()
+    };
+    let (owner, other) = (101, 201);
+    assert!(matches!(write(owner, REGISTER_ID), Reply::Written { .. }));
+    assert_eq!(write(owner, id(1)), Reply::Denied(Denial::Violation));
+    assert_eq!(write(other, REGISTER_ID), Reply::Denied(Denial::BadCredential));
 }

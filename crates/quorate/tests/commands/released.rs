@@ -175,6 +175,8 @@ impl Site {
         self.restart(false);
         self.check_data();
         self.check_counters();
+        // A rotation that the release had completed needs no carrying again.
+        self.run(&format!("namespace rotate {OWNER}")).fails(2, "no rotation is under way");
         let keep = "--keep writer.credential reader.credential";
         let rotated = self.run(&format!("namespace rotate {OWNER} {keep}")).ok();
         assert!(rotated.contains(&format!("generation {next_generation}")), "{rotated}");

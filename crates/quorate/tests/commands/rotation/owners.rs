@@ -1,10 +1,11 @@
-//! An owner with two copies of its file, and records that are older, foreign or cut short.
+//! An owner's slips: two copies of its file, revoked credentials, and records that are older, foreign
+//! or cut short.
 
 use std::fs;
 use std::thread;
 
-use super::{OWNER, issue};
-use crate::harness::Dev;
+use super::{OWNER, issue, left_behind};
+use crate::harness::{Dev, run};
 
 const RECORD: &str = "cluster/client/dev.owner.rotation";
 
@@ -55,4 +56,66 @@ fn a_rotation_record_that_is_older_cut_short_or_foreign_misleads_nobody() {
     dev.run("namespace issue theirs --owner other --role reader").ok();
     fs::copy(dev.path(RECORD), dev.path("other.rotation")).unwrap();
     dev.run("namespace rotate --owner other --keep theirs").fails(2, "not signed by the owner");
+}
+
+#[test]
+fn a_revoked_credential_is_not_given_the_data_key() {
+    let dev = Dev::start("");
+    let [_, (thief, _)] = ["kept", "thief"].map(|name| issue(&dev, name, "writer"));
+    fs::copy(dev.path("cluster/client/dev.owner"), dev.path("copy.owner")).unwrap();
+    dev.run("namespace revoke thief --owner copy.owner").ok();
+    let refusal = format!("{thief} has been revoked");
+    dev.run(&format!("namespace rotate {OWNER} --keep kept thief")).fails(2, &refusal);
+    assert!(
+        dev.run(&format!("namespace rotate {OWNER} --keep kept")).ok().contains("generation 2")
+    );
+    dev.run(&format!("namespace share thief {OWNER}")).fails(2, &refusal);
+}
+
+#[test]
+fn a_list_of_issued_credentials_that_is_foreign_or_cut_short_vouches_for_no_key() {
+    let dev = Dev::start("");
+    let (key, client) = issue(&dev, "ours", "writer");
+    dev.run("namespace create other").ok();
+    let theirs = dev.run("namespace issue theirs --owner other --role reader").ok();
+    let list = dev.path("cluster/client/dev.owner.issued");
+    let (own, foreign) = (fs::read(&list).unwrap(), fs::read(dev.path("other.issued")).unwrap());
+
+    fs::write(&list, [&foreign, &own[..own.len() - 9]].concat()).unwrap();
+    for key in [&key, &theirs] {
+        dev.run(&format!("namespace revoke {key} {OWNER}")).fails(2, "nothing was done");
+    }
+    client.put("k", "value").wait().unwrap();
+    fs::write(&list, own.repeat(2)).unwrap();
+    dev.run(&format!("namespace revoke {key} {OWNER}")).ok();
+    assert!(client.put("k", "value").wait().is_err());
+}
+
+/// It runs them with no configuration in the environment, as an owner's offline machine has none.
+#[test]
+fn the_manuals_commands_lock_out_a_stolen_credential() {
+    let dev = Dev::start("");
+    let [(_, web), (reports_key, reports), (stolen_key, stolen), (_, forgotten)] =
+        ["web.cred", "reports", "stolen", "forgotten"].map(|name| issue(&dev, name, "writer"));
+    web.put("k", "value").wait().unwrap();
+    for (from, to) in [
+        ("client/dev.owner", "shop.owner"),
+        ("client/dev.owner.issued", "shop.owner.issued"),
+        ("operator/cluster.map", "cluster.map"),
+    ] {
+        fs::copy(dev.path("cluster").join(from), dev.path(to)).unwrap();
+    }
+    let manual = include_str!("../../../../../docs/keys.md");
+    let section =
+        manual.split("\n## ").find(|text| text.starts_with("When a credential is stolen"));
+    for line in section.unwrap().lines().filter_map(|line| line.strip_prefix("quorate ")) {
+        let line = line.replace("STOLEN_PUBLIC_KEY", &stolen_key);
+        run(dev.dir(), &line.replace("REPORTS_PUBLIC_KEY", &reports_key)).ok();
+    }
+
+    assert_eq!(reports.get("k").wait(), Ok(Some(b"value".into())));
+    assert!(stolen.get("k").wait().is_err());
+    for name in ["k", "never written"] {
+        assert_eq!(forgotten.get(name).wait(), Err(left_behind(2)));
+    }
 }

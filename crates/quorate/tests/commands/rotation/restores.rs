@@ -73,13 +73,15 @@ fn disks_from_before_a_rotation_lose_no_key() {
 
     with_each_disk(&mut dev, restore);
     dev.run("--config kept.toml put since saved").ok();
-    dev.run(&format!("namespace share kept {OWNER}"));
+    dev.run(&format!("namespace share kept {OWNER}")).ok();
     let client = Client::open(dev.path("kept.toml")).unwrap();
     assert_eq!(unreadable(&client, &names), names.len());
     let update = client.update("key0", |_| Change::Set("from nothing".into())).wait();
     assert!(update.unwrap_err().to_string().contains(CAUSE));
     dev.run("--config kept.toml get since").fails(2, CAUSE);
     dev.run("--config kept.toml export all.jsonl").fails(2, CAUSE);
+    dev.run("backup-key key").ok();
+    dev.run("--config kept.toml backup copy --recipient key.pub --skip-unreadable").fails(2, CAUSE);
     assert_eq!(client.get("never written").wait(), Ok(None));
     client.put("later", "saved too").wait().unwrap();
 
