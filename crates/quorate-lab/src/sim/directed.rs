@@ -6,13 +6,15 @@
 mod adoption;
 mod slips;
 mod turns;
+mod unknown;
 
 use quorate_protocol::map::NodeId;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use self::Loss::{RolledBack, Wiped};
+pub use self::unknown::put_in_doubt;
 use super::env::Host;
-use super::rotation::{old_record_resurfaces, restores, revoked};
+use super::rotation::{leftovers, old_record_resurfaces, restores, revoked};
 use super::user::Kind::{Get, Put, Update};
 use super::user::PATIENCE;
 use super::world::World;
@@ -69,6 +71,14 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("invented-offer", adoption::invented_offer),
     on_four("offer-that-has-lost", adoption::offer_that_has_lost),
     on_four("offer-that-lost-long-ago", adoption::offer_that_lost_long_ago),
+    on_four("outbid-while-one-is-down", outbid_while_one_is_down),
+    on_four("ballots-run-ahead", leftovers::ballots_run_ahead),
+    on_four("settle", |world| unknown::proposal_outlives_its_client(world, false)),
+    on_four("settle-absent", |world| unknown::proposal_outlives_its_client(world, true)),
+    on_four("put-after-unknown-put", |world| unknown::write_after_unknown_put(world, Put)),
+    on_four("update-after-unknown-put", |world| unknown::write_after_unknown_put(world, Update)),
+    on_four("unknown-put-is-finished", unknown::put_is_finished),
+    on_four("unknown-put-is-carried", leftovers::unknown_put_is_carried),
     on_four("ceiling-never-written", ceiling_never_written),
     on_four("chosen-then-killed", |world| chosen_then(world, |world| world.kill(ALL))),
     on_four("chosen-then-wiped", |world| chosen_then(world, wipe_in_turn)),
@@ -167,6 +177,16 @@ fn busy_key_under_the_floor(world: &mut World) {
     world.exchange(1, ALL);
     (0..2).for_each(|_| world.perform(2, Update, 0, ALL));
     world.talk(1, ALL);
+}
+
+/// No update can get a quorum for a minute, and a liar outbids each of their ballots.
+fn outbid_while_one_is_down(world: &mut World) {
+    world.turn_liar(L, "false-outbid");
+    world.talk(0, &[A, B, L]);
+    for _ in 0..6 {
+        world.begin(0, Update, 0);
+        world.run_for(10 * SECOND);
+    }
 }
 
 /// The ceiling over a high ballot finds every disk full, and then every server is killed.

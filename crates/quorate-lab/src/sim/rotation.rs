@@ -5,6 +5,7 @@
 //! signs in a later generation.
 
 mod checkpoints;
+pub mod leftovers;
 pub mod restores;
 pub mod revoked;
 

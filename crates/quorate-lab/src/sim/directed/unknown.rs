@@ -1,0 +1,54 @@
+//! Directed schedules for writes whose outcome is unknown.
+
+use quorate_protocol::time::{MILLISECOND, SECOND};
+
+use super::{A, ALL, B, C, D};
+use crate::sim::env::Host;
+use crate::sim::user::Kind::{self, Get, Put, Settle, Update};
+use crate::sim::world::World;
+
+/// Only A accepts a dead client's proposal. A settle does not hear A, and the next update does.
+pub fn proposal_outlives_its_client(world: &mut World, is_absent: bool) {
+    if !is_absent {
+        world.perform(0, Put, 0, ALL);
+    }
+    world.begin(0, Update, 0);
+    world.exchange(0, ALL);
+    world.exchange(0, &[A]);
+    world.stop_user(0);
+    world.perform(1, Settle, 0, &[B, C, D]);
+    world.perform(2, Update, 0, &[A, B, C]);
+}
+
+/// Has a put reach only D, and end as unknown. The others' disks stay full.
+pub fn put_in_doubt(world: &mut World, user: usize) {
+    [A, B, C].into_iter().for_each(|server| world.server(server).full_until = 100 * SECOND);
+    world.submit(user, 0, Put, 100 * MILLISECOND);
+    world.talk(user, ALL);
+    world.expect(!world.users[user].in_doubt.is_empty(), "no put is in doubt");
+}
+
+/// The disks get room while the client pauses between two attempts to finish its put.
+fn make_room(world: &mut World) {
+    world.run_for(7 * SECOND);
+    [A, B, C].into_iter().for_each(|server| world.server(server).full_until = 0);
+}
+
+/// The client's next write of the key does not hear D, and comes after its clock has been set back.
+pub fn write_after_unknown_put(world: &mut World, kind: Kind) {
+    world.process(Host::User(0)).skew = 100 * SECOND as i64;
+    put_in_doubt(world, 0);
+    world.process(Host::User(0)).skew = 0;
+    make_room(world);
+    world.perform(0, kind, 0, &[A, B, C]);
+    world.expect(world.users[0].is_idle(), "the write did not end");
+    world.perform(1, Get, 0, &[A, B, D]);
+}
+
+/// The client never uses the key again.
+pub fn put_is_finished(world: &mut World) {
+    put_in_doubt(world, 0);
+    make_room(world);
+    world.run_for(10 * SECOND);
+    world.expect(world.users[0].in_doubt.is_empty(), "the put is still in doubt");
+}
