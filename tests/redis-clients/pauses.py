@@ -25,7 +25,7 @@ class Balanced(redis.Connection):
     """Reconnects to the second gateway, as it would through a load balancer."""
 
     def _connect(self) -> socket.socket:
-        connected = super()._connect()
+        connected: socket.socket = super()._connect()  # type: ignore[no-untyped-call]
         self.port = PORTS[1]
         return connected
 
