@@ -190,7 +190,9 @@ impl World {
                 .fail(Check::PromiseKept, format!("{host} makes f+1 under a prepared ballot"));
         }
         self.env.count(match reply {
-            Reply::Checkpoint { ticket, checkpoint, .. } if wire >= FIRST_VISIT => {
+            Reply::Checkpoint { namespace, ticket, checkpoint }
+                if wire >= FIRST_VISIT && *namespace == self.keys[0].namespace =>
+            {
                 if let Some(rotator) = &mut self.rotator {
                     rotator.reports.hear(index, *ticket, checkpoint);
                 }
