@@ -50,4 +50,8 @@ still read as absent. For the others we chose the side that loses no data: the c
 Six new mutants, and the old one that never voids, are each caught by a directed schedule. One shows that the tickets are needed: without them, a
 restore between the last carry and the report breaks linearizability.
 
+Four random seeds then failed with this error in clusters that were never restored. All four had the hostile namespace, and in the one that we traced the
+simulator's owner had taken that namespace's checkpoints for its own. That was the simulator's fault. But the trace also showed that one liar with a thief's record could fail an absent key wherever 2f+1 lacked
+the checkpoint. Clients other than the owner now need f+1 members to show an old record. The owner does not, or one silent liar could block its repair.
+
 The cost of a report each second was not measured.
