@@ -65,7 +65,7 @@ fn a_careless_operator_swaps_in_a_peers_segment() {
 
 #[test]
 fn a_careless_operator_restores_the_wrong_files() {
-    run_careless("old-store,old-files,peers-files,missing-file,format-lost-disk");
+    run_careless("old-store,old-files,peers-files,missing-file,format-lost-disk,false-loss");
 }
 
 #[test]

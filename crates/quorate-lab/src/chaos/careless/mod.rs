@@ -75,6 +75,8 @@ pub enum Slip {
     MissingFile,
     /// Format a server that has lost its disk.
     FormatLostDisk,
+    /// Make intact disks look lost, with old markers or by deleting their format files.
+    FalseLoss,
 }
 
 impl Slip {
@@ -93,6 +95,8 @@ pub(super) struct Operator<'a> {
     fleet: Fleet,
     shell: Shell,
     probes: Probes,
+    /// For each server, the first copy that was made of its store.
+    first_copies: BTreeMap<String, PathBuf>,
     journal: File,
     began: Instant,
     interrupted: &'a AtomicBool,
@@ -117,6 +121,7 @@ impl<'a> Operator<'a> {
             fleet: Fleet::take_over(rig, &dir, quorate)?,
             shell: Shell::new(quorate, &dir)?,
             probes: Probes::new(manifest.client_config),
+            first_copies: BTreeMap::new(),
             journal: File::create(dir.join("slips.log"))?,
             began: Instant::now(),
             names: 0,
@@ -157,6 +162,7 @@ impl<'a> Operator<'a> {
             Slip::PeersFiles => self.add_peers_files(),
             Slip::MissingFile => self.lose_file(),
             Slip::FormatLostDisk => self.format_lost_disk(),
+            Slip::FalseLoss => self.feign_loss(),
         };
         let mended = made.and_then(|()| self.recover()).and_then(|()| self.probes.expect_all());
         mended.with_context(|| format!("after the slip {}; see slips.log", slip.name()))?;
@@ -175,10 +181,12 @@ impl<'a> Operator<'a> {
     fn recover(&mut self) -> anyhow::Result<()> {
         let members = self.members()?;
         self.fleet.start(&members)?;
-        self.wait("have every server vote", |operator| {
-            let states = operator.states()?;
-            Ok(members.iter().all(|name| states.get(name).is_some_and(|state| state == "voting")))
-        })
+        self.wait("have every server vote", |operator| operator.are_voting(&members))
+    }
+
+    fn are_voting(&mut self, names: &[String]) -> anyhow::Result<bool> {
+        let states = self.states()?;
+        Ok(names.iter().all(|name| states.get(name).is_some_and(|state| state == "voting")))
     }
 
     /// Each server's state, as `quorate cluster status` gives it.

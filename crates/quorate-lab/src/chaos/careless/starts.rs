@@ -75,7 +75,7 @@ impl Operator<'_> {
         self.probes.expect_all()
     }
 
-    /// One server, the whole group or any number between. Their real directories return one by one.
+    /// Their real directories return one by one.
     pub(super) fn start_unmounted(&mut self) -> anyhow::Result<()> {
         self.save_on_bare_quorum(false)?;
         let (members, names) = (self.members()?, self.some_members()?);
@@ -135,7 +135,8 @@ impl Operator<'_> {
         self.probes.expect_no_wrong_answer()
     }
 
-    fn some_members(&mut self) -> anyhow::Result<Vec<String>> {
+    /// The whole group half of the time, and otherwise any number of its members.
+    pub(super) fn some_members(&mut self) -> anyhow::Result<Vec<String>> {
         let mut names = self.members()?;
         names.shuffle(&mut self.rng);
         if self.rng.random() {

@@ -5,6 +5,7 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::slice::from_ref;
 
@@ -13,7 +14,7 @@ use memchr::memmem::find;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::Operator;
+use super::{HOME, Operator, Slip};
 use crate::chaos::disks::{self, files_under};
 
 /// The honest members of a group, once a write was saved on a bare quorum. All are stopped.
@@ -42,7 +43,14 @@ impl Operator<'_> {
             (self.fleet[&victim].config.data_dir.clone(), self.spare_dir("old"));
         self.note(&format!("the victim is {victim}, and {absent:?} miss a write"))?;
         self.fleet.stop(from_ref(&victim));
-        disks::mirror(&store, &old_store)?;
+        // An early copy has also missed changes of the map, rotations and compactions.
+        let first = self.first_copies.get(&victim).filter(|_| self.rng.random());
+        disks::mirror(first.unwrap_or(&store), &old_store)?;
+        if !self.first_copies.contains_key(&victim) {
+            let first = self.spare_dir("first");
+            disks::mirror(&store, &first)?;
+            self.first_copies.insert(victim.clone(), first);
+        }
         self.fleet.start(from_ref(&victim))?;
         self.fleet.stop(&absent);
         let ids = self.probes.save()?;
@@ -96,7 +104,7 @@ impl Operator<'_> {
         let theirs = segments(&self.fleet[&cast.absent[0]].config.data_dir)?;
         let twin = theirs.iter().find(|theirs| number(theirs) == number(&own));
         let theirs = twin.or(theirs.last()).context("the peer has no segment")?;
-        let keeps_name = !self.made.contains_key(&super::Slip::PeersSegment) || self.rng.random();
+        let keeps_name = !self.made.contains_key(&Slip::PeersSegment) || self.rng.random();
         let copy = if keeps_name { cast.store.join(file_name(theirs)) } else { own.clone() };
         self.note(&format!("{theirs:?} replaces {own:?} as {copy:?}"))?;
         fs::remove_file(own)?;
@@ -145,6 +153,44 @@ impl Operator<'_> {
         self.format(&cast.victim)?.expect_success()?;
         self.restart_victim(&cast)?;
         self.override_for(&cast.victim, "vouch --only-copy")?.expect_refusal("refused")
+    }
+
+    /// No record is gone, so salvaging must lose nothing, if `status` asks for it.
+    pub(super) fn feign_loss(&mut self) -> anyhow::Result<()> {
+        let (members, names, by_marker) =
+            (self.members()?, self.some_members()?, self.rng.random());
+        self.note(&format!("{names:?} seem lost, by their markers: {by_marker}"))?;
+        let markers = Vec::from_iter(names.iter().map(|_| self.spare_dir("marker")));
+        self.fleet.stop(&names);
+        for (name, marker) in names.iter().zip(&markers) {
+            disks::mirror(&self.fleet[name].config.runtime_dir, marker)?;
+        }
+        self.recover()?;
+        self.save_on_bare_quorum(false)?;
+        self.fleet.stop(&names);
+        for (name, marker) in names.iter().zip(&markers) {
+            let config = &self.fleet[name].config;
+            if by_marker {
+                disks::mirror(marker, &config.runtime_dir)?;
+            } else {
+                let is_format = |file: &PathBuf| file_name(file).as_bytes().starts_with(b"format-");
+                files_under(&config.data_dir)?
+                    .into_iter()
+                    .filter(is_format)
+                    .try_for_each(fs::remove_file)?;
+            }
+        }
+        self.fleet.start(&members)?;
+        self.wait_until_up(&members)?;
+        self.probes.expect_no_wrong_answer()?;
+        self.wait("bring the group back as `status` advises", |operator| {
+            let status = operator.shell.ask(&format!("cluster status --dir {HOME}"))?;
+            if status.contains("`quorate salvage --group 0`") {
+                operator.note("status advises salvaging")?;
+                operator.shell.run(&format!("salvage --group 0 --accept-loss --dir {HOME}"))?;
+            }
+            operator.are_voting(&members)
+        })
     }
 
     /// Copies one file, all of them, or any number between.
