@@ -29,6 +29,8 @@ use quorate_protocol::crypto::{SecretKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Override;
 use quorate_protocol::map::{Map, MapError, Node, NodeId};
+use quorate_protocol::quota::{NamespaceUsage, Order};
+use quorate_protocol::record::Namespace;
 use quorate_protocol::status::Status;
 use quorate_protocol::wire::{Denial, Refusal, Reply, Request, RequestId};
 
@@ -129,14 +131,7 @@ impl Admin {
     /// The report of every server in [`Admin::map`], as that stands afterwards. Each newer map
     /// that it meets may add one `timeout`.
     pub fn statuses(&mut self, timeout: Duration) -> Answers<Status> {
-        loop {
-            let epoch = self.map.epoch();
-            let answers = self.statuses_of(self.map.nodes.clone(), timeout);
-            // Only the operator can make an epoch, so this ends.
-            if self.map.epoch() == epoch {
-                return answers;
-            }
-        }
+        self.in_newest_map(|admin| admin.statuses_of(admin.map.nodes.clone(), timeout))
     }
 
     /// The reports of these servers, whose addresses need not be those in the map.
@@ -177,13 +172,7 @@ impl Admin {
 
     /// Delivers a lasting fact, such as a revocation, to every server.
     pub fn deliver(&mut self, fact: &Fact, timeout: Duration) -> Answers<Delivery> {
-        loop {
-            let epoch = self.map.epoch();
-            let answers = self.deliver_once(fact, timeout);
-            if self.map.epoch() == epoch {
-                return answers;
-            }
-        }
+        self.in_newest_map(|admin| admin.deliver_once(fact, timeout))
     }
 
     fn deliver_once(&mut self, fact: &Fact, timeout: Duration) -> Answers<Delivery> {
@@ -205,6 +194,65 @@ impl Admin {
             }
             _ => Step::Ignore,
         })
+    }
+
+    /// Each server's report on every namespace, or `only` on one. Only the operator may ask.
+    pub fn usage(
+        &mut self,
+        only: Option<Namespace>,
+        timeout: Duration,
+    ) -> Answers<Vec<NamespaceUsage>> {
+        self.usage_after(None, only, timeout, Some)
+    }
+
+    /// Delivers the operator's order to every server. An `Ok` answer is the order that the server has
+    /// on disk: this one, or a genuine one that outranks it.
+    pub fn deliver_order(&mut self, order: &Signed<Order>, timeout: Duration) -> Answers<Order> {
+        let (cluster, namespace) = (self.map.cluster, order.body.namespace);
+        self.usage_after(
+            Some(Fact::Order(order.clone())),
+            Some(namespace),
+            timeout,
+            |mut usages| {
+                let held = usages.pop()?.order?;
+                let is_genuine =
+                    held.body.namespace == namespace && held.is_by(&cluster, &cluster.operator);
+                (is_genuine && held.body.rank() >= order.body.rank()).then_some(held.body)
+            },
+        )
+    }
+
+    fn usage_after<T>(
+        &mut self,
+        fact: Option<Fact>,
+        only: Option<Namespace>,
+        timeout: Duration,
+        judge: impl Fn(Vec<NamespaceUsage>) -> Option<T>,
+    ) -> Answers<T> {
+        self.in_newest_map(|admin| {
+            let request = admin.next_request();
+            let learn = fact.clone().map(Request::Learn);
+            let requests =
+                Vec::from_iter(learn.into_iter().chain([Request::Usage { request, only }]));
+            admin.ask(admin.map.nodes.clone(), &requests, timeout, |reply| match reply {
+                Reply::Usage { request: answered, namespaces } if answered == request => {
+                    judge(namespaces).map_or(Step::Ignore, Step::Finish)
+                }
+                _ => Step::Ignore,
+            })
+        })
+    }
+
+    /// Asks again for as long as asking brings a newer map.
+    fn in_newest_map<T>(&mut self, mut ask: impl FnMut(&mut Self) -> T) -> T {
+        loop {
+            let epoch = self.map.epoch();
+            let answers = ask(self);
+            // Only the operator can make an epoch, so this ends.
+            if self.map.epoch() == epoch {
+                return answers;
+            }
+        }
     }
 
     /// Delivers the operator's override to the replica that it names.

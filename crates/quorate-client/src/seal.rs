@@ -66,6 +66,10 @@ impl Cipher for Sealer {
         self.keys.last().map_or(0, |key| key.0)
     }
 
+    fn overhead(&self) -> usize {
+        NONCE + TAG
+    }
+
     fn rekey(&mut self, generation: u32, share: &[u8]) {
         let Some(keys) = share::open(share, &self.holder) else { return };
         for (generation, key) in [generation.saturating_sub(1), generation].into_iter().zip(&*keys)

@@ -7,6 +7,7 @@ use crate::crypto::Signed;
 use crate::incarnation::Incarnation;
 use crate::map::NodeId;
 use crate::proposal::{Ceiling, Proposal};
+use crate::quota::Order;
 use crate::record::{Key, Namespace, Version};
 use crate::rotation::Decree;
 
@@ -25,6 +26,8 @@ pub enum Fact {
     Proposal(Box<Proposal>),
     /// The latest rotation of a namespace's data key.
     Rotation(Decree),
+    /// The operator's latest order about a namespace.
+    Order(Signed<Order>),
 }
 
 /// What a fact is about. A replica keeps one fact on each topic, and lists them in this order.
@@ -37,6 +40,7 @@ pub enum Topic {
     Ceiling(Namespace),
     Proposal(Key, Version),
     Rotation(Namespace),
+    Order(Namespace),
 }
 
 impl Topic {
@@ -52,7 +56,8 @@ impl Topic {
             Self::Writer(holder) | Self::Revoked(holder) => Some(holder.namespace),
             Self::Ceiling(namespace)
             | Self::Proposal(Key { namespace, .. }, _)
-            | Self::Rotation(namespace) => Some(*namespace),
+            | Self::Rotation(namespace)
+            | Self::Order(namespace) => Some(*namespace),
         }
     }
 }
@@ -67,6 +72,7 @@ impl Fact {
             Self::Ceiling(signed) => Topic::Ceiling(signed.body.namespace),
             Self::Proposal(proposal) => Topic::Proposal(proposal.key, proposal.bid.base),
             Self::Rotation(decree) => Topic::Rotation(decree.namespace),
+            Self::Order(signed) => Topic::Order(signed.body.namespace),
         }
     }
 
@@ -77,6 +83,7 @@ impl Fact {
             (Self::Ceiling(new), Self::Ceiling(old)) => new.body.time > old.body.time,
             (Self::Proposal(new), Self::Proposal(old)) => new.bid.ballot > old.bid.ballot,
             (Self::Rotation(new), Self::Rotation(old)) => new.rank() > old.rank(),
+            (Self::Order(new), Self::Order(old)) => new.body.rank() > old.body.rank(),
             _ => false,
         }
     }

@@ -18,6 +18,7 @@ pub mod map;
 pub mod merkle;
 pub mod placement;
 pub mod proposal;
+pub mod quota;
 pub mod record;
 pub mod replica;
 pub mod rotation;

@@ -37,6 +37,8 @@ pub struct Limits {
     pub writers: usize,
     /// The revocations at which a namespace is restricted to the members of its rotation.
     pub revocations: usize,
+    /// The least that a namespace may store past its quota, so that writes in flight can finish.
+    pub quota_overdraft_bytes: u64,
     /// The requests for which the disk reads at once. With its queue full, even starting a read waits.
     pub cold_reads: usize,
     /// The bytes of requests that wait for a record to be read. One session gets a quarter.
@@ -67,6 +69,7 @@ impl Default for Limits {
             session_reply_bytes: 8 << 20,
             writers: 1 << 14,
             revocations: 1 << 15,
+            quota_overdraft_bytes: 32 << 20,
             cold_reads: 128,
             cold_bytes: 64 << 20,
             batch_bytes_in_flight: 8 << 20,

@@ -23,7 +23,7 @@ pub struct Status {
     pub copied: bool,
     /// A guess at the seconds until it has caught up, if it is behind and making progress.
     pub seconds_left: Option<u64>,
-    /// Whether its last commit found the disk full.
+    /// Whether its disk is too full for writes that grow a record.
     pub disk_full: bool,
     /// What is free on its disk, apart from the store's reserve.
     pub free_bytes: u64,

@@ -98,6 +98,10 @@ impl Verifier {
         self.rotations.insert(decree.namespace, decree);
     }
 
+    pub(crate) fn forget_rotation(&mut self, namespace: &Namespace) {
+        self.rotations.remove(namespace);
+    }
+
     pub(crate) fn rotation(&self, namespace: &Namespace) -> Option<&Decree> {
         self.rotations.get(namespace)
     }
@@ -268,6 +272,7 @@ impl Verifier {
             }
             Fact::Proposal(proposal) => self.proposal(proposal),
             Fact::Rotation(decree) => decree.is_valid(&cluster),
+            Fact::Order(signed) => signed.is_by(&cluster, &cluster.operator),
         }
     }
 }

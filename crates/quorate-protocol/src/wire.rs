@@ -20,6 +20,7 @@ use crate::incarnation::{Incarnation, Override, Standing};
 use crate::map::{Epoch, SignedMap, SlotSet};
 use crate::merkle::Path;
 use crate::proposal::{Ballot, Bid, Proposal};
+use crate::quota::{NamespaceUsage, Order};
 use crate::record::{Fingerprint, Height, Id, Key, Namespace, Proof, Record, Stamp, Version};
 use crate::rotation::{Carried, Checkpoint, Decree, Ticket};
 use crate::status::Status;
@@ -57,8 +58,9 @@ pub enum Request {
     Learn(Fact),
     /// Asks what the replica holds. Answered by [`Reply::Holds`].
     Read { request: RequestId, id: Id, want: Want },
-    /// Asks whether its record is strictly lower than `height`.
-    Probe { request: RequestId, id: Id, height: Height },
+    /// Asks whether its record is strictly lower than `height`. It is refused if there is no room for
+    /// a ciphertext of this `length` in that record's place.
+    Probe { request: RequestId, id: Id, height: Height, length: u32 },
     /// Stores records and accepts proposals.
     Write { request: RequestId, batch: Arc<Batch> },
     /// Stores a record that a read found. Answered by [`Reply::Holds`] once durable: with the
@@ -105,6 +107,8 @@ pub enum Request {
     /// From a client: asks for a commit soon, even an empty one, so that later reports show whether
     /// the disk works. It has no reply.
     Sync,
+    /// From the operator: reports on every namespace, or `only` on one.
+    Usage { request: RequestId, only: Option<Namespace> },
 }
 
 impl Request {
@@ -132,6 +136,7 @@ impl Request {
             | Self::Fetch { request, .. }
             | Self::Revoked { request, .. }
             | Self::Status { request }
+            | Self::Usage { request, .. }
             | Self::List { request, .. }
             | Self::Override { request, .. } => Some(request),
         }
@@ -318,6 +323,14 @@ pub enum Reply {
         ticket: Ticket,
         checkpoint: Checkpoint,
     },
+    /// To a peer, before any reply that lacks the evicted namespace's records.
+    Evicted(Signed<Order>),
+    /// To a proposer, when it changes: why the namespace's records can't grow, if they can't.
+    Shortage(Option<Refusal>),
+    Usage {
+        request: RequestId,
+        namespaces: Vec<NamespaceUsage>,
+    },
 }
 
 /// What a replica tells a proposer that waits in line.
@@ -346,6 +359,8 @@ impl Reply {
             | Self::Map(_)
             | Self::Writer(_)
             | Self::Denied(_)
+            | Self::Evicted(_)
+            | Self::Shortage(_)
             | Self::Checkpoint { .. }
             | Self::Abandoned(_)
             | Self::Rotation { .. } => None,
@@ -362,6 +377,7 @@ impl Reply {
             | Self::Fetched { request, .. }
             | Self::Status { request, .. }
             | Self::Listed { request, .. }
+            | Self::Usage { request, .. }
             | Self::Done { request }
             | Self::Refused { request, .. } => Some(request),
         }
@@ -410,6 +426,8 @@ pub enum Denial {
     Restricted,
     #[error("the namespace has no room for more revocations; rotate its data key to make room")]
     TooManyRevocations,
+    #[error("the operator has evicted the namespace")]
+    Evicted,
 }
 
 /// Why a request was not served. A refused write may still have been stored.
@@ -430,6 +448,15 @@ pub enum Refusal {
     Unfinished,
     #[error("the namespace has no room for more writers; rotate its data key to make room")]
     TooManyWriters,
+    #[error("the namespace has reached its quota")]
+    OverQuota,
+}
+
+impl Refusal {
+    /// Whether it lasts until somebody frees some room.
+    pub fn is_for_lack_of_room(self) -> bool {
+        matches!(self, Self::DiskFull | Self::TooManyWriters | Self::OverQuota)
+    }
 }
 
 /// Appends the frame of `message` to `buffer`.

@@ -77,7 +77,7 @@ enum Command {
     Declare(overrides::Declare),
     /// Let a group that has lost more than f disks vote on what its members have left
     Salvage(overrides::Salvage),
-    /// Create namespaces, and issue and revoke their credentials
+    /// Create namespaces, issue and revoke their credentials, and limit or evict them
     #[command(subcommand)]
     Namespace(namespace::Command),
     /// Print a shell's completion script

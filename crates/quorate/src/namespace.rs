@@ -1,4 +1,4 @@
-//! `namespace`: creating namespaces, and issuing and revoking credentials.
+//! `namespace`: creating namespaces, issuing and revoking credentials, and quotas.
 
 use std::path::PathBuf;
 use std::time::SystemTime;
@@ -12,7 +12,7 @@ use quorate_protocol::map::Map;
 use crate::cli::Global;
 use crate::exit::Exit;
 use crate::holders::{self, Target};
-use crate::operator::{Home, PATIENCE};
+use crate::operator::{Home, PATIENCE, quotas, report_delivery};
 use crate::output::{note, say};
 use crate::rotate;
 
@@ -62,6 +62,8 @@ pub(crate) enum Command {
         #[command(flatten)]
         target: Target,
     },
+    #[command(flatten)]
+    Operator(quotas::Command),
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -102,6 +104,7 @@ impl Command {
                 }
             }
             Self::Rotate { keep, target } => rotate::rotate(&target, &keep, global)?,
+            Self::Operator(command) => return command.run(global),
             Self::Share { with, target } => rotate::share(&target, &with, global)?,
             Self::Revoke { credential, target } => {
                 let owner = Owner::load(&target.owner)?;
@@ -117,20 +120,9 @@ fn revoke(owner: &Owner, holder: PublicKey, map: Map) -> anyhow::Result<Exit> {
     let mut admin = Admin::as_client(map, &owner.own_access())?;
     let answers = admin.deliver(&owner.revoke(holder), PATIENCE);
     let map = admin.map();
-    for (id, node) in &map.nodes {
-        if let Some(Err(problem)) = answers.get(id) {
-            note(format_args!("{} has not been told: {problem}", node.name));
-        }
-    }
-    let is_told = |id: &&_| answers.get(*id).is_some_and(Result::is_ok);
-    let mut groups = map.layouts().flat_map(|layout| &layout.groups);
-    if let Some((group, _)) =
-        groups.find(|(_, ids)| ids.iter().filter(is_told).count() < map.quorum())
-    {
-        note(format_args!("error: fewer than 2f+1 of group {group} were told; run this again"));
+    let Some(told) = report_delivery(map, &answers, "were told") else {
         return Ok(Exit::Unavailable);
-    }
-    let told = map.nodes.keys().filter(is_told).count();
+    };
     say(format_args!("revoked at {told} of {} servers", map.nodes.len()))?;
     Ok(Exit::Success)
 }

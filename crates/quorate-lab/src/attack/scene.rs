@@ -32,7 +32,7 @@ impl Question {
         let key = |&id| Key { namespace, id };
         Some(match asked {
             Request::Read { request, id, want } => (*request, Self::Read(key(id), *want)),
-            Request::Probe { request, id, height } => (*request, Self::Probe(key(id), *height)),
+            Request::Probe { request, id, height, .. } => (*request, Self::Probe(key(id), *height)),
             Request::WriteBack { request, record } => {
                 (*request, Self::WriteBack(record.key, record.fingerprint()))
             }

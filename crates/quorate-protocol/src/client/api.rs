@@ -21,6 +21,11 @@ pub trait Cipher {
     /// version.
     fn seal(&mut self, key: &Key, version: &Version, plaintext: &[u8]) -> Bytes;
 
+    /// How much longer a ciphertext is than its plaintext.
+    fn overhead(&self) -> usize {
+        0
+    }
+
     /// Decrypts, or returns `None` if it can't.
     fn open(&mut self, key: &Key, version: &Version, ciphertext: &[u8]) -> Option<Vec<u8>>;
 
@@ -82,6 +87,8 @@ pub enum Cause {
     Unavailable { group: GroupId, obstacles: Vec<(String, Obstacle)> },
     #[error("{0}")]
     Denied(Denial),
+    #[error("group {group} has no room for the write: {why}")]
+    NoRoom { group: GroupId, why: Refusal },
     #[error("the credential allows reading only")]
     ReadOnly,
     #[error("too many operations are in flight")]

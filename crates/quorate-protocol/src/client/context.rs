@@ -171,6 +171,22 @@ impl<C: Cipher> Context<C> {
         Some(*last)
     }
 
+    /// Fails if more than f members of a group, and so an honest one, have no room for a write.
+    /// `refusal` gives what the member at a place has said.
+    pub(super) fn check_room(
+        &mut self,
+        group: GroupId,
+        refusal: impl Fn(usize, &Link) -> Option<Refusal>,
+    ) -> Result<(), Cause> {
+        let faults = self.faults();
+        let said = self.group(group).links.iter().enumerate().filter_map(|(at, l)| refusal(at, l));
+        let said: Vec<Refusal> = said.filter(|why| why.is_for_lack_of_room()).collect();
+        let commonest = said.iter().max_by_key(|why| said.iter().filter(|w| w == why).count());
+        commonest
+            .filter(|_| said.len() > faults)
+            .map_or(Ok(()), |&why| Err(Cause::NoRoom { group, why }))
+    }
+
     /// Why a group has no quorum, if more than f of its members are known to be no help.
     /// `refusal` gives what the member at a place last said to the round in question.
     pub(super) fn blockage(

@@ -48,6 +48,8 @@ pub(super) struct Session {
     pub(super) ceiling: Micros,
     /// Whether the replica has been asked to hold reads that race a write.
     pub(super) holds_reads: bool,
+    /// Why the replica last said that the namespace's records can't grow.
+    pub(super) shortage: Option<Refusal>,
     /// The generation since whose start the replica has taken no older record.
     pub(super) frozen_for: Option<u32>,
     /// How far it says that the namespace's rotations have got.

@@ -235,6 +235,9 @@ impl<C: Cipher> Client<C> {
             Event::Reply(node, Reply::Checkpoint { checkpoint, .. }) => {
                 self.told_checkpoint(node, checkpoint)
             }
+            Event::Reply(node, Reply::Shortage(why)) => {
+                links.session(node).into_iter().for_each(|session| session.shortage = why)
+            }
             Event::Reply(node, reply) => self.hear(node, reply),
         }
     }

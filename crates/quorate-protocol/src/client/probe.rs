@@ -50,6 +50,11 @@ impl Probe {
         if self.proposed.counter == u64::MAX {
             return Some(Err(Cause::VersionExhausted));
         }
+        if (0..round.seats.len()).any(|place| round.has_refused(place))
+            && let Err(cause) = cx.check_room(round.group, |place, _| round.refusal(place))
+        {
+            return Some(Err(cause));
+        }
         let quorum = cx.quorum();
         while self.answers.len() >= quorum {
             self.answers.sort_by_key(|(_, header)| header.as_ref().map(|shown| shown.0.version));
@@ -91,7 +96,8 @@ impl Probe {
                 round.wide |= late || (asked >= cx.quorum() && !round.is_waiting());
                 for place in round.recruits(cx) {
                     let (request, id, height) = (round.request, self.key.id, self.proposed);
-                    round.ask(cx, place, Request::Probe { request, id, height });
+                    let length = (self.plaintext.len() + cx.cipher.overhead()) as u32;
+                    round.ask(cx, place, Request::Probe { request, id, height, length });
                 }
                 return Progress::Waiting;
             }

@@ -154,6 +154,10 @@ impl Round {
         (seat.asked, seat.refusal) = (false, Some(why));
     }
 
+    pub(super) fn refusal(&self, place: usize) -> Option<Refusal> {
+        self.seats[place].refusal
+    }
+
     pub(super) fn has_refused(&self, place: usize) -> bool {
         self.seats[place].refusal.is_some()
     }
@@ -235,9 +239,7 @@ impl Round {
         }
         cx.links.explore();
         let is_lasting = |(_, obstacle): &&(String, Obstacle)| match obstacle {
-            Obstacle::Refused(why) => {
-                matches!(why, Refusal::DiskFull | Refusal::Overloaded | Refusal::TooManyWriters)
-            }
+            Obstacle::Refused(why) => why.is_for_lack_of_room() || *why == Refusal::Overloaded,
             _ => !stubborn,
         };
         let hopeless = obstacles.iter().filter(is_lasting).count() > cx.faults();

@@ -19,6 +19,7 @@ use crate::batch::Item;
 use crate::certificate::Certificate;
 use crate::proposal::Bid;
 use crate::record::{Id, Stamp, Version};
+use crate::storage::size;
 use crate::time::Micros;
 use crate::wire::{self, Pursuit};
 
@@ -200,6 +201,11 @@ impl Updates {
                     ..
                 } = *base;
                 let written = self.evaluate(cx, plaintext);
+                if let Some(plaintext) = &written
+                    && let Err(cause) = self.check_growth(cx, &record.1, plaintext)
+                {
+                    return self.fail(cx, cause);
+                }
                 if written.is_some() && stamp != Stamp::ABSENT {
                     cx.tell_all(self.id, &wire::Request::Base { id: self.id, stamp });
                 }
@@ -231,6 +237,21 @@ impl Updates {
                 self.prepare(cx, 0)
             }
         }
+    }
+
+    /// A proposal that found no room would leave its outcome unknown, so none is signed that grows a
+    /// record in a full namespace.
+    fn check_growth(
+        &self,
+        cx: &mut Context<impl Cipher>,
+        ciphertext: &[u8],
+        plaintext: &[u8],
+    ) -> Result<(), Cause> {
+        let length = plaintext.len() + cx.cipher.overhead();
+        if !ciphertext.is_empty() && size(length) <= size(ciphertext.len()) {
+            return Ok(());
+        }
+        cx.check_room(cx.group_of(&self.id), |_, link| link.session.as_ref()?.shortage)
     }
 
     fn propose(&mut self, cx: &mut Context<impl Cipher>, base: Version, plaintext: &[u8]) -> Next {

@@ -40,7 +40,9 @@ impl<S: Storage> Replica<S> {
     /// Whether a credential whose signatures are good may have a session.
     pub(super) fn check_access(&self, credential: &Credential) -> Result<(), Denial> {
         let holder = credential.holder();
-        if credential.grant.body.has_expired(self.now.wall) {
+        if self.evictions.contains(&holder.namespace) {
+            Err(Denial::Evicted)
+        } else if credential.grant.body.has_expired(self.now.wall) {
             Err(Denial::Expired)
         } else if self.facts.contains_key(&Topic::Revoked(holder)) {
             Err(Denial::Revoked)

@@ -70,6 +70,12 @@ impl FactTable {
         self.counts.get(namespace).copied().unwrap_or_default()
     }
 
+    /// The namespaces that have a credential, a revocation or an order.
+    pub(super) fn namespaces(&self) -> impl Iterator<Item = Namespace> {
+        let orders = self.entries.range(Topic::Order(Namespace([0; 8]))..);
+        self.counts.keys().copied().chain(orders.filter_map(|(topic, _)| topic.namespace()))
+    }
+
     /// The holders in `namespace` on whom it has a fact of this `kind`.
     pub(super) fn holders(
         &self,

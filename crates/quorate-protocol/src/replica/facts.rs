@@ -23,6 +23,7 @@ impl<S: Storage> Replica<S> {
     /// Takes in `fact` if it is news. Returns false if it is news that does not prove itself.
     pub(super) fn learn(&mut self, fact: Fact) -> Result<bool, Damaged> {
         let is_news = match &fact {
+            _ if fact.topic().namespace().is_some_and(|n| self.evictions.contains(&n)) => false,
             Fact::Incarnation(signed) if Some(signed.body.node) == self.next.me => {
                 self.is_rival(&signed.body)
             }
@@ -92,6 +93,7 @@ impl<S: Storage> Replica<S> {
                 self.sessions.revoke(holder);
                 self.trim_revocations(holder.namespace, Some(holder));
             }
+            Topic::Order(namespace) => self.apply_order(namespace),
             Topic::Rotation(namespace) => self.apply_rotation_to_credentials(namespace),
             Topic::Writer(writer) => self.await_credential(writer),
             _ => {}

@@ -18,7 +18,7 @@ const FENCE_GAP: Micros = 50 * MILLISECOND;
 
 /// The acceptor has the proposals, whose place in a listing is before these.
 fn is_after_proposals(topic: Topic) -> bool {
-    matches!(topic, Topic::Rotation(_))
+    matches!(topic, Topic::Rotation(_) | Topic::Order(_))
 }
 
 impl<S: Storage> Replica<S> {

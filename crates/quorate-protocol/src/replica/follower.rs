@@ -81,8 +81,10 @@ impl<S: Storage> Replica<S> {
         reply: Reply,
     ) -> Result<(), Damaged> {
         let now = self.now.steady;
-        let may_be_forged =
-            matches!(reply, Reply::Map(_) | Reply::Writer(_) | Reply::Rotation { .. });
+        let may_be_forged = matches!(
+            reply,
+            Reply::Map(_) | Reply::Writer(_) | Reply::Rotation { .. } | Reply::Evicted(_)
+        );
         let is_honest = match reply {
             Reply::Standing(standing) if !follower.allowance.take(now, &self.state.map) => {
                 (follower.standing, follower.postponed) = (None, Some(standing));
@@ -97,6 +99,7 @@ impl<S: Storage> Replica<S> {
                 self.hear_checkpoint(follower.peer, namespace, checkpoint);
                 true
             }
+            Reply::Evicted(order) => self.learn(Fact::Order(order))?,
             Reply::Rotation { decree, .. } => self.learn(Fact::Rotation(decree))?,
             reply => {
                 let is_awaited = |(asked, _): &mut (RequestId, _)| Some(*asked) == reply.request();
@@ -244,7 +247,7 @@ impl<S: Storage> Replica<S> {
         }
         // Repair has room of its own, which no client can take.
         let has_room = self.staging.own_bytes() <= self.tuning.max_staged_bytes / 4;
-        if !has_room || self.check_room().is_err() {
+        if !has_room || self.check_room().and(self.check_pace(0)).is_err() {
             self.staging.make_room();
             // The other followers wait for the disk too, which is not their peers' fault.
             if let Step::Taking(intake) = &mut follower.step {
@@ -369,7 +372,12 @@ impl<S: Storage> Replica<S> {
             (follower.step, follower.wake) = (Step::Pulling, now + gap);
             return;
         }
-        (follower.finished, follower.brief) = (follower.pass.take(), true);
+        // A merge that had no room for a record must go back for it.
+        let pass = follower
+            .pass
+            .take()
+            .map(|pass| Pass { is_merge: pass.is_merge && !follower.has_skipped, ..pass });
+        (follower.finished, follower.brief) = (pass, true);
         // What a new owner has not copied by the switch, it must fetch while the keys wait.
         let is_source = self.sources.iter().any(|members| members.contains(&follower.peer));
         let interval = if is_source || self.is_merging() { RETRY } else { Micros::MAX };

@@ -160,7 +160,9 @@ impl<S: Storage> Replica<S> {
         while intake.claimed.len() < room && self.followers.effort_left > 0 {
             let is_last_look = intake.unread.is_empty();
             let list = if is_last_look { &mut intake.left } else { &mut intake.unread };
-            let is_kept = |(key, _): &Entry| self.kept.contains(slot(&key.id));
+            let is_kept = |(key, _): &Entry| {
+                self.kept.contains(slot(&key.id)) && !self.evictions.contains(&key.namespace)
+            };
             if list.is_empty() {
                 break;
             }
@@ -227,7 +229,7 @@ impl<S: Storage> Replica<S> {
     /// Whether the map has `peer` keep `key`. It lists only what it holds, and drops nothing else.
     fn must_keep(&self, peer: NodeId, key: &Key) -> bool {
         let holds = |layout: &Layout| layout.members(layout.group_of(&key.id)).contains(&peer);
-        self.state.map.layouts().any(holds)
+        self.state.map.layouts().any(holds) && !self.evictions.contains(&key.namespace)
     }
 
     /// Takes the answer to a fetch. Returns false if it is not one.
@@ -297,6 +299,9 @@ impl<S: Storage> Replica<S> {
             let signature = if is_new { effort::SIGNATURE } else { 0 };
             self.followers.spend(effort::of_record(ciphertext.len()) + signature);
             self.followers.claims.remove(&next.0.key);
+            if self.evictions.contains(&next.0.key.namespace) {
+                continue;
+            }
             if self.may_have_turned_down(follower, &next.0.writer()) {
                 follower.skip();
             } else if !self.wants_from_peer(&next.0) {
@@ -310,7 +315,10 @@ impl<S: Storage> Replica<S> {
         let mut news = 0;
         for (record, listed) in records.into_iter().zip(listed) {
             let is_as_listed = record.fingerprint == listed;
-            if self.stage(record)? {
+            if !self.has_room_for_fetched(&record)? {
+                self.followers.skipped.for_space.insert(record.record.key.namespace);
+                follower.skip();
+            } else if self.stage(record)? {
                 news += 1;
             } else {
                 // A peer that lists old records costs little.

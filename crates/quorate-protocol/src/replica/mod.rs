@@ -11,6 +11,8 @@
 //! | `cold` | Requests that wait for a record to be read |
 //! | `budget`, `round_robin` | Sharing memory and time among namespaces |
 //! | `facts`, `fact_table` | Maps, incarnations, credentials and ceilings |
+//! | `orders` | The operator's quotas and evictions |
+//! | `space`, `admission` | What a full namespace may still store |
 //! | `access` | The bounds on credentials and revocations |
 //! | `rotations` | Closing a generation of a data key, and how far its keys have been carried |
 //! | `feed`, `supply`, `receipts` | What it gives the peers that follow it |
@@ -21,6 +23,7 @@
 
 mod acceptor;
 mod access;
+mod admission;
 mod api;
 mod budget;
 mod cold;
@@ -37,6 +40,7 @@ mod lookups;
 mod merge;
 mod offers;
 mod open_proposals;
+mod orders;
 mod paxos;
 mod peers;
 mod reads;
@@ -48,6 +52,7 @@ mod rotations;
 mod round_robin;
 mod sessions;
 mod skipped;
+mod space;
 mod staging;
 mod start;
 mod state;
@@ -132,6 +137,9 @@ pub struct Replica<S> {
     turn_budget: Budget,
     /// Whose writes and write-backs wait for the disk.
     write_budget: Budget,
+    overdrafts: space::Overdrafts,
+    expected: space::Expected,
+    evictions: orders::Evictions,
     unchecked: Vec<Unchecked>,
     unchecked_bytes: usize,
     staging: Staging,
@@ -247,7 +255,7 @@ impl<S: Storage> Replica<S> {
         // liar could have every session sent a standing with every reply.
         self.announce();
         self.acceptor.sweep(now, self.tuning.proposal_memory);
-        self.followers.skipped.poll(now);
+        self.review_space();
         self.followers.claims.retain(|_, (_, since)| now < *since + 10 * SECOND);
     }
 }
@@ -347,7 +355,7 @@ impl<S: Storage> Machine for Replica<S> {
             feeds: self.followers.report(),
             copied: self.has_copied(),
             seconds_left: self.followers.seconds_left(self.now.steady).filter(|_| is_catching_up),
-            disk_full: self.staging.is_disk_full(),
+            disk_full: self.is_out_of_space(),
             free_bytes: self.records.storage.space().free_bytes,
             commit_age: self.staging.commit_age(self.now.steady),
             reached_by: self.sessions.reached_by(self.followers.mates()),

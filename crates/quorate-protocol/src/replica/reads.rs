@@ -3,6 +3,7 @@
 use std::task::Poll;
 
 use super::budget::Account;
+use super::space::Source;
 use super::staging::Waiter;
 use super::{Outcome, Replica, SessionId};
 use crate::credential::Holder;
@@ -106,6 +107,8 @@ impl<S: Storage> Replica<S> {
         if self.staging.stamp(&key) < Some(&stamp) {
             let verified = self.verifier.records(vec![record], &mut self.rng);
             for record in verified.ok_or(Denial::Violation)? {
+                self.check_pace(bytes as u64)?;
+                self.admit_record(&key, record.record.ciphertext.len(), Source::WriteBack)?;
                 self.stage(record)?;
             }
         }

@@ -53,8 +53,8 @@ impl<S: Storage> Replica<S> {
             {
                 Ok(())
             }
-            // Whoever revokes takes the next answer for a receipt.
-            (_, Request::Status { .. } | Request::Facts { .. }, _)
+            // Whoever revokes, or gives an order, takes the next answer for a receipt.
+            (_, Request::Status { .. } | Request::Facts { .. } | Request::Usage { .. }, _)
                 if self.counters.commits < open.saved_at =>
             {
                 Err(Refusal::Overloaded.into())
@@ -147,7 +147,8 @@ impl<S: Storage> Replica<S> {
             Request::WriteBack { request, record } if record.key.namespace == namespace => {
                 self.write_back(session, request, *record)
             }
-            Request::Probe { request, id, height } if writes => {
+            Request::Probe { request, id, height, length } if writes => {
+                self.check_growth(&key(id), length as usize)?;
                 let question = Question::Probe(height);
                 self.queue_probe(holder, Lookup { session, request, key: key(id), question })
             }
@@ -161,6 +162,7 @@ impl<S: Storage> Replica<S> {
                 Ok(())
             }
             Request::Prepare { request, prepare } if writes => {
+                self.tell_shortage(session, namespace);
                 self.prepare(Suitor { session, request, key: key(prepare.id), prepare })
             }
             Request::Base { id, stamp } if writes => {
@@ -209,6 +211,7 @@ impl<S: Storage> Replica<S> {
             (Request::Facts { request, after, lasting, since }, _) => {
                 self.list_facts(session, request, after, lasting, since)
             }
+            (Request::Usage { request, only }, None) => self.report_usage(session, request, only),
             (Request::Override { request, order }, _) => {
                 self.apply_override(order)?;
                 self.sessions.reply(session, Reply::Done { request });
@@ -236,9 +239,10 @@ impl<S: Storage> Replica<S> {
 
     /// Proposals come only by an accept or a merge.
     fn offered(&mut self, session: SessionId, fact: Fact) -> Outcome {
-        let is_revocation = matches!(fact, Fact::Revoked(_));
+        let needs_receipt = matches!(fact, Fact::Revoked(_) | Fact::Order(_));
         let valid = match fact.topic() {
             Topic::Proposal(..) => false,
+            Topic::Revoked(holder) if self.evictions.contains(&holder.namespace) => true,
             // It is about to be acknowledged, so it is kept even if a restriction makes it needless.
             topic @ Topic::Revoked(holder) if !self.facts.contains_key(&topic) => {
                 self.check_revocation_room(holder)?;
@@ -250,7 +254,7 @@ impl<S: Storage> Replica<S> {
             }
             _ => self.learn(fact)?,
         };
-        if let Some(open) = self.sessions.get(session).filter(|_| is_revocation) {
+        if let Some(open) = self.sessions.get(session).filter(|_| needs_receipt) {
             open.saved_at = self.counters.commits + self.staging.commits_owed();
         }
         if valid { Ok(()) } else { Err(Denial::Violation.into()) }

@@ -38,13 +38,17 @@ pub(super) struct Session {
     pub(super) credential: Option<Arc<Verified<Credential>>>,
     /// Whether the replica keeps that credential, as it must before the session writes.
     pub(super) is_admitted: bool,
+    /// What it was last told of its namespace's room.
+    pub(super) shortage_told: Option<Refusal>,
+    /// How many of the evictions it has been sent.
+    pub(super) evictions_told: usize,
     /// The newest map that it has. Present once it has said hello.
     pub(super) epoch: Option<Epoch>,
     /// How many of its prepares wait in line.
     pub(super) in_line: usize,
     /// How far into the feed its listing has got.
     pub(super) listed: Position,
-    /// The count of commits at which the revocations that it has offered are on disk.
+    /// The count of commits at which the revocations and orders that it has offered are on disk.
     pub(super) saved_at: u64,
     /// Whether its reads wait for the writes just ahead of them.
     pub(super) holds_reads: bool,
@@ -114,6 +118,8 @@ impl Sessions {
             grant: None,
             credential: None,
             is_admitted: false,
+            shortage_told: None,
+            evictions_told: 0,
             epoch: None,
             in_line: 0,
             listed: 0,

@@ -6,18 +6,14 @@
 use std::collections::BTreeSet;
 
 use crate::record::Namespace;
-use crate::time::{Micros, SECOND};
-
-/// Going back reads each peer's facts, and its feed from the bookmark. A namespace that keeps
-/// filling and freeing its room causes that only this often.
-const RETRY_GAP: Micros = 30 * SECOND;
+use crate::time::Micros;
 
 #[derive(Default)]
 pub(super) struct Skipped {
     /// The namespaces whose records were skipped for lack of disk space.
     pub(super) for_space: BTreeSet<Namespace>,
     is_due: bool,
-    not_before: Micros,
+    last_retry: Option<Micros>,
     /// How often it has gone back. A follower that has seen a lower count starts over.
     retries: u64,
 }
@@ -34,9 +30,10 @@ impl Skipped {
         (self.is_due, self.retries) = (false, self.retries + 1);
     }
 
-    pub(super) fn poll(&mut self, now: Micros) {
-        if self.is_due && now >= self.not_before {
-            self.not_before = now + RETRY_GAP;
+    /// Goes back if that is due, and it last did so at least `gap` ago.
+    pub(super) fn poll(&mut self, now: Micros, gap: Micros) {
+        if self.is_due && self.last_retry.is_none_or(|last| now >= last + gap) {
+            self.last_retry = Some(now);
             self.retry_now();
         }
     }

@@ -13,7 +13,7 @@ use crate::incarnation::Condition;
 use crate::map::SlotSet;
 use crate::record::{Fingerprint, Hashed, Key, Namespace, Stamp};
 use crate::rotation::{Checkpoint, Rank};
-use crate::storage::Commit;
+use crate::storage::{Commit, Retain, size};
 use crate::table::{Table, table};
 use crate::time::{MILLISECOND, Micros, Now, SECOND};
 use crate::wire::RequestId;
@@ -89,13 +89,16 @@ pub(super) struct Stage {
     bytes: usize,
     /// The part of `bytes` that clients' writes and write-backs brought.
     client_bytes: usize,
+    /// The [`size`] of each namespace's records.
+    sizes: BTreeMap<Namespace, u64>,
     /// When it should go to the disk.
     due: Micros,
 }
 
 impl Stage {
     fn new(seed: u64) -> Self {
-        let (commit, places) = (Commit::default(), table(seed));
+        // Whatever is staged has been found room, if need be in the reserve.
+        let (commit, places) = (Commit { is_essential: true, ..Commit::default() }, table(seed));
         Self {
             commit,
             waiters: Vec::new(),
@@ -105,12 +108,17 @@ impl Stage {
             replaceable: BTreeMap::new(),
             bytes: 0,
             client_bytes: 0,
+            sizes: BTreeMap::new(),
             due: Micros::MAX,
         }
     }
 
+    fn held(&self, key: &Key) -> Option<&Held> {
+        self.places.get(key).map(|&place| &self.commit.records[place])
+    }
+
     fn stamp(&self, key: &Key) -> Option<&Stamp> {
-        self.places.get(key).map(|&place| &self.commit.records[place].stamp)
+        self.held(key).map(|held| &held.stamp)
     }
 }
 
@@ -149,9 +157,18 @@ impl Staging {
         std::iter::once(&self.open).chain(self.flying.as_ref().map(|(stage, _)| stage))
     }
 
-    /// The stamp of the highest record of `key` that is on its way to the disk.
+    /// The highest record of `key` that is on its way to the disk.
+    pub(super) fn held(&self, key: &Key) -> Option<&Held> {
+        self.stages().find_map(|stage| stage.held(key))
+    }
+
+    /// The [`size`] of the records of `namespace` that are on their way to the disk.
+    pub(super) fn size_of(&self, namespace: &Namespace) -> u64 {
+        self.stages().filter_map(|stage| stage.sizes.get(namespace)).sum()
+    }
+
     pub(super) fn stamp(&self, key: &Key) -> Option<&Stamp> {
-        self.stages().find_map(|stage| stage.stamp(key))
+        self.held(key).map(|held| &held.stamp)
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -208,7 +225,9 @@ impl Staging {
 
     /// Adds a record that is higher than any other of its key. Whoever needs it soon must wait for it.
     pub(super) fn record(&mut self, now: Micros, record: Held) {
-        let Stage { commit, places, bytes, .. } = &mut self.open;
+        let Stage { commit, places, bytes, sizes, .. } = &mut self.open;
+        *sizes.entry(record.record.key.namespace).or_default() +=
+            size(record.record.ciphertext.len());
         *bytes += record.record.ciphertext.len() + size_of::<Hashed>();
         let place = *places.entry(record.record.key).or_insert(commit.records.len());
         match commit.records.get_mut(place) {
@@ -238,6 +257,11 @@ impl Staging {
         let length = |note: &Note| note.1.as_ref().map_or(0, Vec::len);
         *bytes = *bytes + length(&note) - length(earlier);
         *earlier = note;
+    }
+
+    /// Has the store drop every record of `namespace`, staged ones too.
+    pub(super) fn evict(&mut self, namespace: Namespace) {
+        self.open.commit.retain.push((namespace, Retain::Nothing));
     }
 
     pub(super) fn keep_only(&mut self, slots: SlotSet) {

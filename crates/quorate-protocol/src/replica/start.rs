@@ -19,7 +19,7 @@ use super::state::{Identity, Name, Notes, State};
 use super::supply::Supply;
 use super::{Config, Disk, Marker, Replica, StartError};
 use crate::crypto::Verified;
-use crate::fact::Fact;
+use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Standing};
 use crate::map::{Map, MapError};
 use crate::status::Counters;
@@ -100,6 +100,9 @@ impl<S: Storage> Replica<S> {
             value_bytes: 0,
             turn_budget: Default::default(),
             write_budget: Default::default(),
+            overdrafts: Default::default(),
+            expected: Default::default(),
+            evictions: Default::default(),
             unchecked: Vec::new(),
             unchecked_bytes: 0,
             staging,
@@ -156,7 +159,11 @@ impl<S: Storage> Replica<S> {
                 Fact::Rotation(decree) => self.verifier.adopt(decree.clone()),
                 _ => {}
             }
+            let topic = fact.topic();
             self.facts.insert(fact);
+            if let Topic::Order(namespace) = topic {
+                self.apply_order(namespace);
+            }
         }
         self.forget(None);
         Ok(())

@@ -127,7 +127,10 @@ impl<S: Storage> Replica<S> {
             let (session, request) = (order.session, order.request);
             match self.fill(&mut order, slice, &mut spent) {
                 Ok(None) => self.supply.orders.push_back(order),
-                Ok(Some(reply)) => self.sessions.reply(session, reply),
+                Ok(Some(reply)) => {
+                    self.tell_evictions(session);
+                    self.sessions.reply(session, reply);
+                }
                 Err(setback) => self.conclude(session, request, Err(setback)),
             }
         }

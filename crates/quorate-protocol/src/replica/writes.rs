@@ -135,13 +135,7 @@ impl<S: Storage> Replica<S> {
 
     /// Whether it holds `stamp` or higher once everything staged is durable.
     fn will_hold(&mut self, account: Account, key: &Key, stamp: &Stamp) -> bool {
-        match self.staging.stamp(key) {
-            Some(staged) => staged >= stamp,
-            None => {
-                let is_below = |replica: &mut Self| Ok(replica.records.is_below(key, stamp)?);
-                matches!(self.metered(account, is_below), Ok(false))
-            }
-        }
+        matches!(self.metered(account, |replica| Ok(replica.is_highest(key, stamp)?)), Ok(false))
     }
 
     fn check_and_stage(&mut self, batches: Vec<Unchecked>) {
@@ -181,6 +175,7 @@ impl<S: Storage> Replica<S> {
         if self.staging.is_disk_full() {
             return Err(Refusal::DiskFull.into());
         }
+        self.admit_batch(writer.namespace, &batch.items, &stamps)?;
         let (epoch, root) = (self.state.map.epoch(), tree.root());
         let (mut outbid, mut accepts, mut successors) = (Vec::new(), Vec::new(), Vec::new());
         let Batch { items, signature, adopted } = Arc::unwrap_or_clone(batch);
@@ -234,15 +229,19 @@ impl<S: Storage> Replica<S> {
 
     /// The same, for a record that its batch's receipt covers.
     fn stage_covered(&mut self, record: Verified<Hashed>) -> Result<bool, Damaged> {
-        let key = &record.record.key;
-        let is_highest = match self.staging.stamp(key) {
-            Some(staged) => *staged < record.stamp,
-            None => self.records.is_below(key, &record.stamp)?,
-        };
+        let is_highest = self.is_highest(&record.record.key, &record.stamp)?;
         if is_highest {
             self.staging.record(self.now.steady, Arc::new(record));
         }
         Ok(is_highest)
+    }
+
+    /// Whether `stamp` outranks all that it holds or has staged of `key`.
+    pub(super) fn is_highest(&self, key: &Key, stamp: &Stamp) -> Result<bool, Damaged> {
+        match self.staging.stamp(key) {
+            Some(staged) => Ok(staged < stamp),
+            None => self.records.is_below(key, stamp),
+        }
     }
 
     /// Signs once for all the batches of a durable commit.

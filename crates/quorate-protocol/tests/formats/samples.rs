@@ -184,7 +184,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("map", Request::Map(map(1).signed().clone())),
         ("learn", Request::Learn(Fact::Ceiling(ceiling()))),
         ("read", Request::Read { request, id, want: Want::Value }),
-        ("probe", Request::Probe { request, id, height: BASE.height() }),
+        ("probe", Request::Probe { request, id, height: BASE.height(), length: 300 }),
         ("write", Request::Write { request, batch: Arc::new(batch().0) }),
         ("write-adopted", Request::Write { request, batch: Arc::new(adoption()) }),
         ("write-back", Request::WriteBack { request, record: Box::new(record()) }),

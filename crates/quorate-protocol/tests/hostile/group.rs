@@ -32,6 +32,7 @@ struct Contents {
     notes: BTreeMap<Vec<u8>, Vec<u8>>,
     slots: Option<SlotSet>,
     rules: BTreeMap<Namespace, Retain>,
+    space: Option<Space>,
     is_stalled: bool,
     waits: usize,
     bytes_read: usize,
@@ -43,7 +44,14 @@ pub struct Memory(Rc<RefCell<Contents>>);
 impl Memory {
     fn commit(&self, commit: Commit) {
         let mut contents = self.0.borrow_mut();
-        let Contents { log, places, slots, rules, .. } = &mut *contents;
+        let Contents { log, places, slots, rules, space, .. } = &mut *contents;
+        if let Some(Space { reserve_left, .. }) = space {
+            let records = commit.records.iter().map(|held| held.record.ciphertext.len() + 200);
+            let notes = commit.notes.iter().flat_map(|(_, value)| value).map(Vec::len);
+            let lasting = notes.filter(|&length| length > 1000);
+            let left = reserve_left.checked_sub(records.chain(lasting).sum::<usize>() as u64);
+            *reserve_left = left.expect("the reserve is used up");
+        }
         for held in commit.records {
             places.insert(held.record.key, log.len());
             log.push((held.record.clone(), held.fingerprint));
@@ -68,6 +76,11 @@ impl Memory {
                 None => contents.notes.remove(&name),
             };
         }
+    }
+
+    /// From now on, records and large notes come out of this reserve, and nothing refills it.
+    pub fn set_space(&self, space: Space) {
+        self.0.borrow_mut().space = Some(space);
     }
 
     /// While it is stalled, no record is in memory or comes there.
@@ -162,7 +175,8 @@ impl Storage for Memory {
     }
 
     fn size(&self, key: &Key) -> Option<u64> {
-        self.find(key).map(|record| storage::size(record.ciphertext.len()))
+        let contents = self.0.borrow();
+        Some(storage::size(contents.log[*contents.places.get(key)?].0.ciphertext.len()))
     }
 
     fn usage(&self, namespace: &Namespace) -> Usage {
@@ -181,7 +195,7 @@ impl Storage for Memory {
     }
 
     fn space(&self) -> Space {
-        Space::UNLIMITED
+        self.0.borrow().space.unwrap_or(Space::UNLIMITED)
     }
 
     fn notes(&self) -> Result<Vec<Note>, Damaged> {

@@ -20,3 +20,4 @@ mod revocations;
 mod rivals;
 mod rotations;
 mod shares;
+mod space;

@@ -96,7 +96,10 @@ fn a_first_probe_is_answered_only_once_the_credential_is_on_disk() {
     let writer = group.writer(1);
     group.commit_time = SECOND;
     let caller = group.call(0, writer.key.public(), Some(writer.credential));
-    group.send(caller, Request::Probe { request: 1, id: id(1), height: Height::default() });
+    group.send(
+        caller,
+        Request::Probe { request: 1, id: id(1), height: Height::default(), length: 0 },
+    );
     let is_answer = |reply: &Reply| matches!(reply, Reply::Probed { .. });
     assert!(!group.replies(caller).iter().any(is_answer));
     group.run(3 * SECOND);

@@ -90,7 +90,7 @@ fn audits_read_little_in_a_turn_and_hold_up_no_other_namespace() {
 fn small_requests_read_a_bounded_amount_in_a_turn() {
     let mut group = with_small_budgets();
     let (crowd, _) = crowd_and_neighbour(&mut group, VALUE);
-    let probe = Request::Probe { request: 1, id: id(0), height: Height::default() };
+    let probe = Request::Probe { request: 1, id: id(0), height: Height::default(), length: 0 };
     let mut rival = group.writer(1).proposal(id(0), "rival".into()).ciphertext;
     let held = Key { namespace: group.writer(1).namespace, id: id(0) };
     let mut record = group.disks[0].record(&held).unwrap().unwrap();

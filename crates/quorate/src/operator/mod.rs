@@ -15,6 +15,7 @@ pub(crate) mod commands;
 mod ledger;
 pub(crate) mod overrides;
 mod preview;
+pub(crate) mod quotas;
 mod server_list;
 
 use std::path::{Path, PathBuf};
@@ -23,14 +24,34 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 pub use change::{Change, Outcome, Pace, Patience, Signer};
 pub use ledger::Ledger;
-use quorate_client::admin::Admin;
+use quorate_client::admin::{Admin, Answers};
 use quorate_client::keys::NotTheOperator;
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::Map;
 pub use server_list::ServerList;
 
+use crate::output::note;
+
 /// How long replicas get to answer one question.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Names the servers that did not do as asked. Returns how many did, if those are 2f+1 of every group.
+pub(crate) fn report_delivery<T>(map: &Map, answers: &Answers<T>, did: &str) -> Option<usize> {
+    for (id, node) in &map.nodes {
+        if let Some(Err(problem)) = answers.get(id) {
+            note(format_args!("{}: {problem}", node.name));
+        }
+    }
+    let is_done = |id: &&_| answers.get(*id).is_some_and(Result::is_ok);
+    let mut groups = map.layouts().flat_map(|layout| &layout.groups);
+    if let Some((group, _)) =
+        groups.find(|(_, ids)| ids.iter().filter(is_done).count() < map.quorum())
+    {
+        note(format_args!("error: fewer than 2f+1 of group {group} {did}; run this again"));
+        return None;
+    }
+    Some(map.nodes.keys().filter(is_done).count())
+}
 
 /// The operator's directory.
 #[derive(Clone, Debug, clap::Args)]

@@ -14,5 +14,6 @@ mod recovery;
 mod released;
 mod rotation;
 mod slips;
+mod space;
 mod status;
 mod system_calls;

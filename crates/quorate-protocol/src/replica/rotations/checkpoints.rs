@@ -87,6 +87,13 @@ impl<S: Storage> Replica<S> {
         }
     }
 
+    pub(in crate::replica) fn drop_checkpoint(&mut self, namespace: Namespace) {
+        self.checkpoints.surveys.remove(&namespace);
+        if self.checkpoints.own.remove(&namespace).is_some() {
+            self.staging.note(self.now.steady, Name::Checkpoint(namespace).delete());
+        }
+    }
+
     /// Call it when its slots or its peers may have changed.
     pub(in crate::replica) fn review_checkpoints(&mut self) {
         self.checkpoints.surveys.clear();
@@ -96,7 +103,9 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(in crate::replica) fn checkpoint_landed(&mut self, namespace: Namespace, at: Checkpoint) {
-        self.checkpoints.own.entry(namespace).or_default().durable = at;
+        // An eviction may have come meanwhile.
+        let Some(own) = self.checkpoints.own.get_mut(&namespace) else { return };
+        own.durable = at;
         self.apply_rotation_to_credentials(namespace);
         for session in self.sessions.clients_of(namespace) {
             self.tell_checkpoint(session, namespace);

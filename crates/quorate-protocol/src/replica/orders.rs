@@ -1,0 +1,122 @@
+//! Carries out the operator's orders about namespaces, and reports on each namespace.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use super::{Outcome, Replica, SessionId};
+use crate::credential::Credential;
+use crate::crypto::Signed;
+use crate::fact::{Fact, Topic};
+use crate::proposal::Proposal;
+use crate::quota::{MAX_USAGES, NamespaceUsage, Order, Terms};
+use crate::record::Namespace;
+use crate::storage::Storage;
+use crate::wire::{Reply, RequestId};
+
+#[derive(Default)]
+pub(super) struct Evictions {
+    namespaces: BTreeSet<Namespace>,
+    /// Their orders, oldest first.
+    orders: Vec<Signed<Order>>,
+}
+
+impl Evictions {
+    pub(super) fn contains(&self, namespace: &Namespace) -> bool {
+        self.namespaces.contains(namespace)
+    }
+}
+
+impl<S: Storage> Replica<S> {
+    fn order(&self, namespace: Namespace) -> Option<&Signed<Order>> {
+        match self.facts.get(&Topic::Order(namespace)) {
+            Some(Fact::Order(order)) => Some(order),
+            _ => None,
+        }
+    }
+
+    pub(super) fn quota(&self, namespace: Namespace) -> Option<u64> {
+        match self.order(namespace)?.body.terms {
+            Terms::Quota(bytes) => Some(bytes),
+            Terms::Unlimited | Terms::Evicted => None,
+        }
+    }
+
+    /// Acts on the order that it holds for `namespace`. What an eviction drops goes in the commit that
+    /// has the order, so no restart finds one without the other.
+    pub(super) fn apply_order(&mut self, namespace: Namespace) {
+        self.staging.hurry();
+        let is_eviction = |order: &&Signed<Order>| order.body.terms == Terms::Evicted;
+        let Some(order) = self.order(namespace).filter(is_eviction).cloned() else { return };
+        self.evictions.orders.push(order);
+        self.evict(namespace);
+        self.evict(namespace.register());
+    }
+
+    fn evict(&mut self, namespace: Namespace) {
+        self.evictions.namespaces.insert(namespace);
+        self.review_sessions(namespace);
+        self.staging.evict(namespace);
+
+        let writers = self.facts.holders(Topic::Writer, namespace).map(Topic::Writer);
+        let revoked = self.facts.holders(Topic::Revoked, namespace).map(Topic::Revoked);
+        let others = [Topic::Ceiling(namespace), Topic::Rotation(namespace)];
+        let held = writers.chain(revoked).chain(others).filter(|t| self.facts.contains_key(t));
+        for topic in held.collect::<Vec<_>>() {
+            self.drop_fact(topic);
+        }
+        let open = self.acceptor.open.after(None).filter(|open| open.key.namespace == namespace);
+        self.drop_proposals(open.map(Proposal::instance).collect());
+        self.acceptor.start_afresh(namespace);
+        self.verifier.forget_rotation(&namespace);
+        self.closures.remove(&namespace);
+        self.drop_checkpoint(namespace);
+    }
+
+    /// Sends a peer the evictions that its session has not had. They must precede any reply that lacks
+    /// the evicted records, or the peer could finish a merge without those, and say that they are absent.
+    pub(super) fn tell_evictions(&mut self, session: SessionId) {
+        let Some(open) = self.sessions.get(session) else { return };
+        let told = std::mem::replace(&mut open.evictions_told, self.evictions.orders.len());
+        for order in &self.evictions.orders[told..] {
+            self.sessions.reply(session, Reply::Evicted(order.clone()));
+        }
+    }
+
+    /// A register is part of the namespace that it serves, and goes with it.
+    fn is_register(&self, namespace: Namespace) -> bool {
+        let writer = self.facts.holders(Topic::Writer, namespace).next();
+        writer
+            .and_then(|writer| self.verifier.writer(&writer))
+            .is_some_and(Credential::is_for_register)
+    }
+
+    pub(super) fn report_usage(
+        &mut self,
+        session: SessionId,
+        request: RequestId,
+        only: Option<Namespace>,
+    ) -> Outcome {
+        let all = || {
+            let stored = self.records.storage.usages().into_iter().map(|(namespace, _)| namespace);
+            stored.chain(self.facts.namespaces()).filter(|n| !self.is_register(*n)).collect()
+        };
+        let usage = |namespace| {
+            let (stored, facts) =
+                (self.records.storage.usage(&namespace), self.facts.counts(&namespace));
+            NamespaceUsage {
+                namespace,
+                bytes: stored.bytes,
+                keys: stored.keys,
+                writers: facts.writers as u64,
+                revocations: facts.revocations as u64,
+                order: self.order(namespace).cloned(),
+            }
+        };
+        let named: BTreeSet<Namespace> = only.map_or_else(all, |only| [only].into());
+        let mut namespaces: Vec<_> = named.into_iter().map(usage).collect();
+        namespaces.sort_by_key(|usage| Reverse(usage.bytes));
+        namespaces.truncate(MAX_USAGES);
+        self.sessions.reply(session, Reply::Usage { request, namespaces });
+        Ok(())
+    }
+}

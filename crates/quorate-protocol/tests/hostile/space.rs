@@ -1,0 +1,277 @@
+//! Namespaces at their quota, on full disks, and evicted.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use quorate_protocol::batch::Item;
+use quorate_protocol::crypto::Signed;
+use quorate_protocol::fact::Fact;
+use quorate_protocol::limits::Limits;
+use quorate_protocol::proposal::{Ballot, Bid};
+use quorate_protocol::quota::{Order, Terms};
+use quorate_protocol::record::{Height, Key, Record, Version};
+use quorate_protocol::replica::{Machine, Tuning};
+use quorate_protocol::storage::{Space, Storage, size};
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
+
+use crate::group::{Caller, Group, OPERATOR, Writer, id, key};
+
+const VALUE: usize = 4000;
+const TOMBSTONE: usize = 50;
+const RESERVE: u64 = 400_000;
+const OVERDRAFT: u64 = 40_000;
+const FULL: Space =
+    Space { is_full: true, free_bytes: 0, reserve_size: RESERVE, reserve_left: RESERVE };
+
+fn group() -> Group {
+    let limits = Limits { quota_overdraft_bytes: OVERDRAFT, ..Limits::default() };
+    Group::tuned(Tuning { limits, ..Tuning::default() })
+}
+
+fn item(key: usize, counter: u64, length: usize) -> Item {
+    let version = Version { generation: 1, counter, tag: 0, step: 0 };
+    Item { id: id(key), version, bid: None, ciphertext: Bytes::from(vec![7; length]) }
+}
+
+fn ask(group: &mut Group, caller: Caller, request: Request) -> Result<(), Refusal> {
+    group.send(caller, request);
+    group.run(2 * MILLISECOND);
+    match group.replies(caller).pop() {
+        Some(Reply::Refused { why, .. }) => Err(why),
+        Some(reply) if reply.request().is_some() => Ok(()),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn write(group: &mut Group, writer: &Writer, member: usize, item: Item) -> Result<(), Refusal> {
+    let caller = writer.call(group, member);
+    ask(group, caller, writer.write(item))
+}
+
+fn store(group: &mut Group, writer: &Writer, members: Range<usize>, keys: Range<usize>) {
+    for member in members {
+        let caller = writer.call(group, member);
+        let items = keys.clone().map(|key| item(key, 1, VALUE)).collect();
+        ask(group, caller, writer.write_all(items)).unwrap();
+    }
+}
+
+fn record(group: &Group, writer: &Writer, member: usize, key: usize) -> Option<Record> {
+    group.disks[member].record(&Key { namespace: writer.namespace, id: id(key) }).unwrap()
+}
+
+/// Passes member 3's record of `key` on to member 0.
+fn write_back(group: &mut Group, writer: &Writer, key: usize) -> Result<(), Refusal> {
+    let record = Box::new(record(group, writer, 3, key).unwrap());
+    let caller = writer.call(group, 0);
+    ask(group, caller, Request::WriteBack { request: 1, record })
+}
+
+fn signed(group: &Group, signer: u8, serial: u64, terms: Terms) -> Fact {
+    let order = Order { namespace: group.writer(1).namespace, serial, terms };
+    Fact::Order(Signed::new(&group.map.cluster, &key(signer), order))
+}
+
+/// Gives `member` an order about namespace 1.
+fn order(group: &mut Group, member: usize, serial: u64, terms: Terms) {
+    let operator = group.call(member, key(OPERATOR).public(), None);
+    group.send(operator, Request::Learn(signed(group, OPERATOR, serial, terms)));
+    group.run(5 * MILLISECOND);
+}
+
+fn probe(group: &mut Group, member: usize, key: usize, length: usize) -> Result<(), Refusal> {
+    let (caller, height) = (group.writer(1).call(group, member), Height::default());
+    ask(group, caller, Request::Probe { request: 1, id: id(key), height, length: length as u32 })
+}
+
+fn is_evicted(group: &mut Group, member: usize) -> bool {
+    let caller = group.writer(1).call(group, member);
+    group.replies(caller) == [Reply::Denied(Denial::Evicted)]
+}
+
+fn lies(group: &Group) -> u64 {
+    group.replicas.iter().flat_map(|replica| replica.status().feeds).map(|feed| feed.lies).sum()
+}
+
+#[test]
+fn a_quota_spreads_outlives_a_disk_and_is_not_undone_by_an_old_order() {
+    let mut group = group();
+    let writer = group.writer(1);
+    store(&mut group, &writer, 0..4, 0..10);
+    order(&mut group, 0, 2, Terms::Quota(10 * size(VALUE)));
+    group.run(2 * SECOND);
+    group.wipe(3);
+    group.run(2 * SECOND);
+    for member in 0..4 {
+        order(&mut group, member, 1, Terms::Unlimited);
+        assert_eq!(probe(&mut group, member, 10, VALUE), Err(Refusal::OverQuota));
+        assert_eq!(probe(&mut group, member, 0, 2 * VALUE), Err(Refusal::OverQuota));
+        assert_eq!(probe(&mut group, member, 0, VALUE), Ok(()));
+    }
+    assert!(record(&group, &writer, 3, 9).is_some());
+
+    let tenant = writer.call(&mut group, 0);
+    group.send(tenant, Request::Learn(signed(&group, 101, 3, Terms::Unlimited)));
+    assert_eq!(group.replies(tenant).pop(), Some(Reply::Denied(Denial::Violation)));
+    assert_eq!(probe(&mut group, 0, 10, VALUE), Err(Refusal::OverQuota));
+
+    order(&mut group, 0, 3, Terms::Unlimited);
+    assert_eq!(probe(&mut group, 0, 10, VALUE), Ok(()));
+}
+
+#[test]
+fn neither_writes_nor_write_backs_nor_repair_take_a_namespace_far_past_its_quota() {
+    let mut group = group();
+    let (writer, neighbour, quota) = (group.writer(1), group.writer(2), 10 * size(VALUE));
+    store(&mut group, &writer, 3..4, 0..100);
+    order(&mut group, 0, 1, Terms::Quota(quota));
+    for key in 100..150 {
+        _ = write(&mut group, &writer, 0, item(key, 1, VALUE));
+    }
+    store(&mut group, &neighbour, 3..4, 0..1);
+    group.run(3 * SECOND);
+    (0..100).for_each(|key| _ = write_back(&mut group, &writer, key));
+    assert!(group.disks[0].usage(&writer.namespace).bytes <= quota + OVERDRAFT + size(VALUE));
+    assert!(record(&group, &neighbour, 0, 0).is_some(), "it holds up no other's repair");
+    assert_eq!(lies(&group), 0);
+
+    // Repair goes back for the rest once there is room.
+    order(&mut group, 0, 2, Terms::Unlimited);
+    group.run(5 * SECOND);
+    assert!((0..100).all(|key| record(&group, &writer, 0, key).is_some()));
+}
+
+#[test]
+fn a_merge_takes_what_is_over_the_quota() {
+    let mut group = group();
+    let writer = group.writer(1);
+    store(&mut group, &writer, 1..4, 0..100);
+    order(&mut group, 0, 1, Terms::Quota(0));
+    group.run(3 * SECOND);
+    assert!(record(&group, &writer, 0, 99).is_none());
+    group.reboot(0);
+    group.run(2 * SECOND);
+    assert!(group.is_voting(0) && (0..100).all(|key| record(&group, &writer, 0, key).is_some()));
+}
+
+#[test]
+fn a_hostile_namespace_leaves_the_reserve_to_the_others() {
+    let mut group = group();
+    let (hostile, victim) = (group.writer(1), group.writer(2));
+    store(&mut group, &hostile, 0..4, 0..1);
+    store(&mut group, &victim, 0..4, 0..2);
+    group.run(2 * SECOND);
+    group.disks[0].set_space(FULL);
+    assert!(group.replicas[0].status().disk_full);
+
+    store(&mut group, &hostile, 3..4, 1..200);
+    group.run(2 * SECOND);
+    for n in 1..150 {
+        _ = write_back(&mut group, &hostile, n);
+        _ = write(&mut group, &hostile, 0, item(1000 + n, 1, VALUE));
+        _ = write(&mut group, &hostile, 0, item(0, 1 + n as u64, VALUE));
+        let base = record(&group, &hostile, 0, 0).unwrap().version;
+        let bid = Some(Bid { base, ballot: Ballot { time: n as u64, proposer: 0 } });
+        let version = base.successor(1).unwrap();
+        _ = write(&mut group, &hostile, 0, Item { version, bid, ..item(0, 0, VALUE / 3) });
+    }
+    assert!(group.disks[0].space().reserve_left > RESERVE / 4);
+
+    store(&mut group, &victim, 3..4, 2..3);
+    assert_eq!(write_back(&mut group, &victim, 2), Ok(()));
+    assert_eq!(write(&mut group, &victim, 0, item(0, 2, TOMBSTONE)), Ok(()));
+    let base = item(1, 1, VALUE).version;
+    let delete = Item { version: base.successor(1).unwrap(), ..item(1, 0, TOMBSTONE) };
+    let bid = Some(Bid { base, ballot: Ballot { time: 1, proposer: 0 } });
+    assert_eq!(write(&mut group, &victim, 0, Item { bid, ..delete.clone() }), Ok(()));
+    assert_eq!(write(&mut group, &victim, 0, delete), Ok(()));
+    assert_eq!(write(&mut group, &hostile, 0, item(0, 1000, TOMBSTONE)), Ok(()));
+}
+
+#[test]
+fn a_merge_that_lacks_room_does_not_end_until_an_eviction_gives_it_some() {
+    let mut group = group();
+    let (hostile, victim) = (group.writer(1), group.writer(2));
+    group.disks[0].set_space(FULL);
+    store(&mut group, &hostile, 1..4, 0..200);
+    store(&mut group, &victim, 1..4, 0..40);
+    group.reboot(0);
+    group.run(5 * SECOND);
+    assert!(!group.is_voting(0));
+
+    order(&mut group, 0, 1, Terms::Evicted);
+    assert_eq!(group.disks[0].usage(&hostile.namespace).keys, 0, "the order found no room");
+    group.disks[0].set_space(FULL);
+    group.run(5 * SECOND);
+    assert!(group.is_voting(0) && (0..40).all(|key| record(&group, &victim, 0, key).is_some()));
+    assert_eq!(lies(&group), 0);
+}
+
+#[test]
+fn an_eviction_drops_everything_and_no_liar_or_order_revives_it() {
+    let mut group = group();
+    let (writer, neighbour) = (group.writer(1), group.writer(2));
+    store(&mut group, &neighbour, 0..4, 0..1);
+    group.run(2 * SECOND);
+    let notes = group.disks[1].note_bytes();
+    store(&mut group, &writer, 0..4, 0..10);
+    let proposal = writer.proposal(id(10), vec![7; VALUE].into());
+    let open = Item { version: proposal.version, bid: Some(proposal.bid), ..item(10, 0, VALUE) };
+    write(&mut group, &writer, 1, open).unwrap();
+    let session = writer.call(&mut group, 1);
+
+    // Member 0 goes on offering all that it had, as it had it.
+    let kept = record(&group, &writer, 0, 0).unwrap();
+    let facts = [Fact::Writer(writer.credential.clone().into()), Fact::Proposal(proposal.into())];
+    group.script = Box::new(move |from, _, reply| {
+        match reply {
+            Reply::Page { page, .. } if from == 0 => {
+                (page.keys, page.fingerprints) = (vec![kept.key], vec![kept.fingerprint()]);
+            }
+            Reply::Fetched { records, .. } if from == 0 => *records = vec![kept.clone()],
+            Reply::Facts { facts: listed, more, .. } if from == 0 => {
+                let is_merge = listed.iter().any(|fact| !fact.topic().is_lasting());
+                (*listed, *more) = (facts[..1 + usize::from(is_merge)].to_vec(), false);
+            }
+            _ => {}
+        }
+        MILLISECOND
+    });
+    order(&mut group, 1, 1, Terms::Evicted);
+    assert_eq!(group.replies(session).pop(), Some(Reply::Denied(Denial::Evicted)));
+    group.run(2 * SECOND);
+    order(&mut group, 2, 2, Terms::Unlimited);
+    group.reboot(2);
+    group.run(2 * SECOND);
+    group.wipe(3);
+    group.run(3 * SECOND);
+    for member in 1..4 {
+        assert!(group.is_voting(member) && is_evicted(&mut group, member));
+        assert_eq!(group.disks[member].usage(&writer.namespace).keys, 0);
+        assert!(group.disks[member].note_bytes() < notes + 250, "only the order is left");
+        assert!(record(&group, &neighbour, member, 0).is_some());
+        let feeds = group.replicas[member].status().feeds;
+        assert!(feeds.iter().all(|feed| feed.lies == 0 || feed.peer == group.node(0)));
+    }
+}
+
+/// The peers list their facts, then are told of the eviction, and then give a feed without the records.
+#[test]
+fn a_merge_that_an_eviction_overtakes_never_finds_the_keys_absent() {
+    for delay in (0..400).step_by(25) {
+        let mut group = group();
+        let writer = group.writer(1);
+        store(&mut group, &writer, 0..4, 0..3);
+        group.script = Box::new(|_, _, _| 50 * MILLISECOND);
+        group.wipe(3);
+        group.run(delay * MILLISECOND);
+        (0..3).for_each(|member| order(&mut group, member, 1, Terms::Evicted));
+        while !group.is_voting(3) {
+            assert!(group.now < 20 * SECOND, "it never merged");
+            group.run(MILLISECOND);
+        }
+        assert!(record(&group, &writer, 3, 0).is_some() || is_evicted(&mut group, 3), "{delay}");
+        assert_eq!(lies(&group), 0, "after {delay} ms");
+    }
+}
