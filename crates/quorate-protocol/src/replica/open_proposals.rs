@@ -19,8 +19,10 @@ pub(super) type Serial = u64;
 /// What a proposal is charged to, within its namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Room {
-    /// It was accepted while the namespace had room, or was found on the disk.
+    /// Nothing in particular, as when it was found on the disk.
     Ordinary,
+    /// It was accepted since the replica started, without a reserve.
+    Accepted,
     Reserve(Reserve),
     /// This peer listed it in a merge.
     Merged(NodeId),
@@ -38,7 +40,6 @@ struct Holdings {
     bytes: usize,
     /// Those of them that are in reserves.
     reserved: usize,
-    /// All but the ordinary ones.
     rooms: BTreeMap<Room, usize>,
     /// Each instance, and when its proposal counts as abandoned.
     oldest_first: BTreeMap<Serial, (Instance, Micros)>,
@@ -113,10 +114,20 @@ impl OpenProposals {
             && self.bytes < self.limits.max_proposal_bytes
     }
 
-    /// Whether a namespace may add a proposal of this weight without the reserve.
+    /// Whether a proposal of this weight fits in its namespace's room.
     pub(super) fn has_room(&self, namespace: &Namespace, weight: usize) -> bool {
         let held = self.bytes_of(namespace);
         held < self.limits.open_proposal_bytes && self.fits_in_total(held + weight)
+    }
+
+    /// Whether a proposal of this weight may be accepted without a reserve. A restart or a merge can
+    /// leave a namespace far over its room, and a few updates need not wait for all that to drain.
+    pub(super) fn may_accept(&self, namespace: &Namespace, weight: usize) -> bool {
+        let few = self.limits.offer_bytes.min(self.limits.open_proposal_bytes);
+        self.has_room(namespace, weight) || {
+            let accepted = self.bytes_in(namespace, Room::Accepted) + weight;
+            accepted < few && self.fits_in_total(accepted)
+        }
     }
 
     fn bytes_in(&self, namespace: &Namespace, room: Room) -> usize {
@@ -129,7 +140,7 @@ impl OpenProposals {
         match self.entries.get(&proposal.instance()) {
             // An open instance can always be finished with a proposal that is no larger.
             Some(held) if weight <= held.proposal.weight() => Some(held.room),
-            _ if self.has_room(&namespace, weight) => Some(Room::Ordinary),
+            _ if self.may_accept(&namespace, weight) => Some(Room::Accepted),
             Some(&Entry { room: room @ Room::Reserve(own), .. }) if own.is_oldest => Some(room),
             _ => reserve.filter(|r| self.reserve_fits(&namespace, *r, weight)).map(Room::Reserve),
         }
@@ -208,8 +219,8 @@ impl OpenProposals {
         let own = self.holdings.entry(proposal.key.namespace).or_default();
         self.shared -= own.shared(&self.limits);
         let reserved = matches!(room, Room::Reserve(_)).then_some(&mut own.reserved);
-        let in_room = (room != Room::Ordinary).then(|| own.rooms.entry(room).or_default());
-        let sums = [&mut self.bytes, &mut own.bytes].into_iter().chain(reserved).chain(in_room);
+        let in_room = own.rooms.entry(room).or_default();
+        let sums = [&mut self.bytes, &mut own.bytes, in_room].into_iter().chain(reserved);
         sums.for_each(|bytes| change(bytes, proposal.weight()));
         self.shared += own.shared(&self.limits);
         own

@@ -61,8 +61,9 @@ impl<S: Storage> Replica<S> {
             return Ok(());
         }
         let is_new = prepare.pursuit.is_none() && open.of_key(key).next().is_none();
+        let is_refused = is_new && !open.may_accept(&key.namespace, size_of::<Proposal>());
         self.acceptor.offers.waits(key.namespace, session);
-        if is_new { Err(Refusal::Unfinished.into()) } else { Ok(()) }
+        if is_refused { Err(Refusal::Unfinished.into()) } else { Ok(()) }
     }
 
     /// Tells a pursuer how its instance ended, if this replica knows. That needs no turn.

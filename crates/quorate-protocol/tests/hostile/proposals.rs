@@ -177,3 +177,23 @@ fn merges_stop_short_of_what_the_store_can_hold() {
     let taken = open_bytes(&group, 3, &writer);
     assert!((6 * MIB..9 * MIB).contains(&taken), "{taken} bytes");
 }
+
+#[test]
+fn small_updates_go_on_while_the_backlog_from_before_a_restart_drains() {
+    let mut group = limited(Limits { open_proposal_bytes: 4 * MIB, ..Limits::default() });
+    let writer = group.writer(1);
+    (0..4).for_each(|member| fill(&mut group, &writer, member, 100 * member, MAX_VALUE));
+    group.reboot(0);
+    group.run(SECOND);
+    assert!(open_bytes(&group, 0, &writer) > 12 * MIB);
+    let caller = writer.call(&mut group, 0);
+    let accepts_above_the_floor = |&key: &usize| {
+        let Proposal { mut bid, version, ciphertext, .. } =
+            writer.proposal(id(key), vec![0; 100 << 10].into());
+        bid.ballot = Ballot::highest_at(u64::MAX);
+        group.send(caller, writer.write(Item { id: id(key), version, bid: Some(bid), ciphertext }));
+        let is_taken = |r: &Reply| matches!(r, Reply::Written { outbid, .. } if outbid.is_empty());
+        group.replies(caller).iter().any(is_taken)
+    };
+    assert_eq!((1000..1100).filter(accepts_above_the_floor).count(), 10);
+}
