@@ -63,6 +63,7 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("accept-dies-with-its-commit", turns::accept_dies_with_its_commit),
     on_four("chosen-and-never-stored", turns::chosen_and_never_stored),
     on_four("full-of-different-proposals", adoption::full_of_different_proposals),
+    on_four("accepts-past-the-room", adoption::accepts_past_the_room),
     on_four("adopters-die", adoption::adopters_die),
     on_four("liar-fills-the-reserve", adoption::liar_fills_the_reserve),
     on_four("offers-from-before-a-restart", adoption::offers_from_before_a_restart),

@@ -1,5 +1,6 @@
 //! Whole clusters: real processes, sockets and disks, used through the client library.
 
+mod abandoned;
 mod attacks;
 mod audit;
 mod by_hand;

@@ -101,6 +101,14 @@ pub fn full_of_different_proposals(world: &mut World) {
     world.expect_no_jam();
 }
 
+/// Many more proposals are sent than the replicas have room for, and each reaches only one.
+pub fn accepts_past_the_room(world: &mut World) {
+    world.shrink_room(15);
+    let each: Vec<(usize, &[usize])> = (0..15).map(|key| (key, &ALL[key % 3..][..1])).collect();
+    world.abandon(&each);
+    world.expect_no_jam();
+}
+
 /// Each one's offer is adopted by a writer that dies, and leaves it in the next one's reserve.
 pub fn adopters_die(world: &mut World) {
     world.shrink_room(3);

@@ -1,0 +1,126 @@
+//! A process dies with more updates half done than a replica has room for.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::process::{Command, Stdio};
+use std::sync::{Arc, Barrier, Once};
+use std::{env, fs, io};
+
+use quorate::dev::NodeEntry;
+use quorate_client::{Change, Client, MAX_VALUE};
+use quorate_lab::cluster::relay::Cut;
+use quorate_protocol::limits::Limits;
+
+use crate::fixture::{Fixture, PATIENCE, PROGRAMS, name};
+
+/// How many of the largest proposals fill a namespace's room.
+fn capacity() -> usize {
+    Limits::default().open_proposal_bytes / MAX_VALUE
+}
+
+/// Takes each update as far as its function, says so, and lets them go on at a line of input.
+#[test]
+#[ignore = "the tests below run it, and kill it"]
+fn doomed_writers() {
+    let Some(config) = env::var_os("DOOMED_CONFIG") else { return };
+    let barrier = Arc::new(Barrier::new(capacity() + 1));
+    // A client would wait for the answers to its first few proposals before it sent more.
+    let begin = |key| {
+        let (barrier, once) = (barrier.clone(), Once::new());
+        let client = Client::open(&config).unwrap().with_timeout(PATIENCE);
+        client.put("sessions are open", "").wait().unwrap();
+        client.update(name(key), move |_| {
+            once.call_once(|| (0..2).for_each(|_| _ = barrier.wait()));
+            Change::Set(vec![7; MAX_VALUE])
+        })
+    };
+    let updates: Vec<_> = (0..capacity() as u32).map(begin).collect();
+    barrier.wait();
+    println!("\nprepared");
+    io::stdin().read_line(&mut String::new()).unwrap();
+    barrier.wait();
+    updates.into_iter().for_each(|update| drop(update.wait()));
+}
+
+fn logged_bytes(node: &NodeEntry) -> usize {
+    let files = fs::read_dir(&node.data_dir).unwrap().flatten();
+    let logs = files.filter(|file| file.path().extension().is_some_and(|kind| kind == "log"));
+    let contents = logs.filter_map(|file| fs::read(file.path()).ok());
+    // A segment may have zeros ahead of its end, and ciphertext has few.
+    contents.map(|bytes| bytes.chunks(4096).filter(|page| page != &[0; 4096]).count() * 4096).sum()
+}
+
+/// A cluster whose replicas are full of proposals that nobody will store.
+fn jammed(gateways: u16) -> Fixture {
+    let mut cluster = Fixture::start(1, |args| {
+        (args.rtt, args.dev.gateways) = (Some(0), Some(gateways));
+    });
+    cluster.wait_until_voting(PATIENCE).unwrap();
+    let mut writers = Command::new(env::current_exe().unwrap())
+        .args(["--ignored", "--exact", "--nocapture", "abandoned::doomed_writers"])
+        .env("DOOMED_CONFIG", cluster.manifest().client_config)
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut output = BufReader::new(writers.stdout.take().unwrap()).lines();
+    assert!(output.any(|line| line.unwrap() == "prepared"));
+
+    let cut = |cluster: &Fixture, cut| {
+        cluster.nodes().iter().for_each(|node| cluster.relay(&node.name, |r| r.cut(cut)).unwrap());
+    };
+    cut(&cluster, Cut { outbound: 1.0, ..Cut::default() });
+    writeln!(writers.stdin.as_ref().unwrap()).unwrap();
+    cluster.eventually("more than f replicas have accepted them all", |cluster| {
+        let is_full = |node: &&NodeEntry| logged_bytes(node) >= capacity() * MAX_VALUE;
+        cluster.nodes().iter().filter(is_full).count() >= 2
+    });
+    writers.kill().unwrap();
+    writers.wait().unwrap();
+    cut(&cluster, Cut::default());
+    cluster
+}
+
+#[test]
+fn the_library_updates_again_and_finishes_what_was_abandoned() {
+    let mut cluster = jammed(0);
+    let client = cluster.client();
+    assert!(client.create("fresh", "value").wait().unwrap().wrote());
+    // A get never looks at proposals, so only an adopter can have stored these.
+    for key in 0..capacity() as u32 {
+        let stored = || client.get(name(key)).wait().unwrap();
+        cluster.eventually("the proposal is stored", |_| stored().is_some());
+        assert!(stored() == Some(vec![7; MAX_VALUE]));
+    }
+}
+
+#[test]
+fn a_lone_command_updates_after_the_replicas_have_restarted() {
+    let mut cluster = jammed(0);
+    let all = crate::fixture::names(&cluster.nodes());
+    cluster.kill(&all).unwrap();
+    all.iter().for_each(|name| cluster.revive(name).unwrap());
+    cluster.wait_until_voting(PATIENCE).unwrap();
+    let mut swap = Command::new(&PROGRAMS.quorate);
+    swap.arg("--config").arg(cluster.manifest().client_config);
+    swap.args(["cas", "fresh", "value", "--expect-absent"]);
+    // On a slow machine one command may time out, and a later one finds the value or writes it.
+    cluster.eventually("the swap is decided", |_| {
+        matches!(swap.output().unwrap().status.code(), Some(0 | 1))
+    });
+    assert_eq!(cluster.client().get("fresh").wait().unwrap(), Some("value".into()));
+}
+
+#[test]
+fn a_gateway_counts_again_and_leaves_no_outcome_unknown() {
+    let mut cluster = jammed(1);
+    let mut gateway =
+        BufReader::new(TcpStream::connect(cluster.manifest().gateways[0].address).unwrap());
+    cluster.eventually("an increment succeeds", |_| {
+        let mut reply = String::new();
+        gateway.get_mut().write_all(b"INCR fresh\r\n").unwrap();
+        gateway.read_line(&mut reply).unwrap();
+        assert!(reply == ":1\r\n" || reply.starts_with("-NOTAPPLIED"), "{reply}");
+        reply == ":1\r\n"
+    });
+}
