@@ -81,9 +81,9 @@ impl World {
         user
     }
 
-    /// With the liar silent, an update of a fresh key succeeds and no proposal stays open.
+    /// With no help from the fourth server, an update of a fresh key succeeds and no proposal stays open.
     fn expect_no_jam(&mut self) {
-        self.turn_liar(L, "silent");
+        self.restart_server(L, 30 * SECOND);
         self.abandoners.spare_all();
         let (user, key) = (self.newcomer(), self.add_key());
         self.submit(user, key, Update, PATIENCE);
