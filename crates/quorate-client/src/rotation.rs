@@ -125,7 +125,9 @@ impl Rotator {
             for slots in Vec::from_iter(one_each.into_values()).chunks(self.client.room().count(0))
             {
                 let reads: Vec<_> = slots.iter().copied().map(read).collect();
-                reads.into_iter().try_for_each(|read| read.wait().map(drop))?;
+                // A thief can store rubbish under these ids, and a quorum has answered even then.
+                let mut errors = reads.into_iter().filter_map(|read| read.wait().err());
+                errors.find(|error| !error.reason().is_unreadable_record()).map_or(Ok(()), Err)?;
             }
             // Only the operator can make an epoch, so this ends.
             if self.client.map().epoch() == map.epoch() {
@@ -136,6 +138,9 @@ impl Rotator {
 
     /// Carries each key into the current generation, deleted ones too. A position holds only within
     /// one generation, and only while no disks are restored. [`Rotator::carry_all`] sees to both.
+    ///
+    /// It passes over a key whose record in the current generation does not decrypt. Whoever signed
+    /// that could as well have deleted the key, and only the next rotation can lock it out.
     pub fn carry(&self, position: ScanPosition) -> Carry {
         let map = self.client.map();
         let groups: Vec<_> = map.layout.groups.keys().collect();
@@ -144,7 +149,7 @@ impl Rotator {
         let part_of =
             |slot| groups.partition_point(|&&group| group < map.layout.slots[slot]) % parts;
         let scan = |part| client.scan_from(position.part(|slot| part_of(slot) == part)).carrying();
-        Carry((0..parts).map(scan).collect())
+        Carry((0..parts).map(scan).map(Scan::skip_unreadable).collect())
     }
 
     /// The newest map that it knows.

@@ -1,0 +1,118 @@
+//! A stolen writer must not be able to stop the rotation that locks it out.
+
+mod support;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use quorate_client::Options;
+use quorate_client::keys::{Access, Role};
+use quorate_client::rotation::{Decree, Rotator};
+use quorate_net::{Endpoint, Event};
+use quorate_protocol::batch::{Batch, Item};
+use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::record::{Id, Version};
+use quorate_protocol::wire::{Reply, Request};
+use support::{PATIENCE, TestCluster};
+
+/// Has every server store a record that does not decrypt, and that no put can replace.
+fn plant_rubbish(cluster: &TestCluster, thief: &Access, id: Id, generation: u32) {
+    let version = Version { generation, counter: u64::MAX, tag: 0, step: 0 };
+    let item = Item { id, version, bid: None, ciphertext: vec![7; 64].into() };
+    let namespace = cluster.owner.namespace();
+    let batch = Arc::new(Batch::sign(&thief.cluster, &thief.key, namespace, vec![item]).0);
+    let write = Request::Write { request: 1, batch };
+    let credential = Some(Box::new(thief.credential.clone()));
+    let hello = Request::Hello { credential, epoch: cluster.map.epoch() };
+
+    let mut endpoint = Endpoint::new(&thief.key).unwrap();
+    cluster.map.nodes.iter().for_each(|(&id, node)| endpoint.connect(id, node));
+    let (mut stored, mut events, started) = (0, Vec::new(), Instant::now());
+    while stored < cluster.servers.len() {
+        assert!(started.elapsed() < PATIENCE, "only {stored} servers took the record");
+        endpoint.flush();
+        endpoint.poll(Some(PATIENCE), |event| events.push(event)).unwrap();
+        for event in events.drain(..) {
+            match event {
+                Event::Connected(node) => {
+                    endpoint.send(node, &hello);
+                    endpoint.send(node, &write);
+                }
+                Event::Reply(node, Reply::Refused { .. }) => endpoint.send(node, &write),
+                Event::Reply(_, Reply::Written { .. }) => stored += 1,
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Takes the steps of `quorate namespace rotate`.
+struct Rotation<'a> {
+    cluster: &'a TestCluster,
+    rotator: Rotator,
+    decree: Option<Decree>,
+}
+
+impl<'a> Rotation<'a> {
+    fn open(cluster: &'a TestCluster) -> Self {
+        let options = Options { timeout: PATIENCE, ..Options::default() };
+        let mut rotator =
+            Rotator::open(&cluster.owner, cluster.map.clone(), options, None).unwrap();
+        let decree = rotator.latest().unwrap();
+        Self { cluster, rotator, decree }
+    }
+
+    fn publish(&mut self, next: &Decree) {
+        self.rotator.agree(self.decree.as_ref(), next).unwrap();
+        self.decree = Some(self.rotator.deliver(next).unwrap());
+    }
+
+    fn begin(&mut self, keep: &[PublicKey]) {
+        self.publish(&self.cluster.owner.begin_rotation(self.decree.as_ref(), keep).unwrap());
+    }
+
+    fn finish(&mut self) {
+        let begun = self.decree.clone().unwrap();
+        self.rotator.carry_all(&begun, |_| {}).unwrap();
+        self.publish(&self.cluster.owner.complete_rotation(&begun).unwrap());
+    }
+}
+
+/// Saves some keys, lets `theft` rotate with a thief at work, and checks who can do what afterwards.
+fn survive(theft: impl FnOnce(&TestCluster, &Access, PublicKey)) {
+    let cluster = TestCluster::start(1);
+    let [kept, thief] = [(); 2].map(|()| cluster.owner.issue(Role::Writer, None));
+    let (client, names) = (cluster.client_with(&kept), ["a", "b", "c", "d", "e", "f"]);
+    names.iter().for_each(|name| drop(client.put(name, name).wait().unwrap()));
+    theft(&cluster, &thief, kept.key.public());
+    for name in names {
+        assert_eq!(client.get(name).wait().unwrap(), Some(name.into()));
+    }
+    assert!(cluster.client_with(&thief).put("a", "stolen").wait().is_err());
+}
+
+/// A rotation reads the first id of one slot in each group, to learn the latest decree.
+#[test]
+fn rubbish_at_the_ids_that_a_rotation_reads_does_not_stop_it() {
+    survive(|cluster, thief, kept| {
+        let mut last_slot = Id([0; 16]);
+        last_slot.0[..2].copy_from_slice(&[0xff, 0xf0]);
+        [Id([0; 16]), last_slot].into_iter().for_each(|id| plant_rubbish(cluster, thief, id, 1));
+        let mut rotation = Rotation::open(cluster);
+        rotation.begin(&[kept]);
+        rotation.finish();
+    });
+}
+
+/// A rotation can't begin until the last has ended.
+#[test]
+fn a_credential_stolen_during_a_rotation_does_not_keep_it_from_ending() {
+    survive(|cluster, thief, kept| {
+        let mut rotation = Rotation::open(cluster);
+        rotation.begin(&[kept, thief.key.public()]);
+        plant_rubbish(cluster, thief, Id([1; 16]), 2);
+        rotation.finish();
+        rotation.begin(&[kept]);
+        rotation.finish();
+    });
+}
