@@ -1,0 +1,67 @@
+# Full disks, quotas and eviction
+
+## The problem
+
+A replica learned that its disk was full when a commit failed. It then retried that commit for ever,
+and refused everything behind it: deletes, write-backs, fences and its own new incarnation. So nothing
+could be deleted, a key whose put had reached some replicas could not be read, and a group that
+rebooted could never vote again. The tests filled disks from outside and then freed them, so none
+needed the product to get itself out.
+
+## Decide before staging
+
+The store has a reserve, and a commit can be marked as essential. Marking by content would not work: a
+group commit mixes every namespace's writes, and one that has failed can't be taken apart, since
+cursors, receipts and proposals in memory already depend on it. So every commit may use the reserve,
+and the replica decides what to stage from the room that the store reports. Near the end of the free
+space it also stages less at once, since other replicas on the same disk see the same free bytes.
+
+## An overdraft, not a list of trusted kinds
+
+The first idea was to let write-backs, repair and recovery use the reserve, and refuse the rest. But a
+writer can send any new record as a write-back, or give it to one replica with room and let repair
+carry it, and the same two paths go round a quota. Nor can all growth be refused: a put that some
+replicas hold must reach the others, and an update must finish a proposal that it finds before it can
+delete the key.
+
+So the rule is about bytes. A full namespace has an overdraft, whatever path its records take, and
+those of all namespaces are a quarter of the reserve. Writes stop first and write-backs last. Writes
+that don't grow a key leave garbage, and are metered once half the reserve is gone. Only those that at
+least halve a record are exempt: shrinking by a byte at a time could go on for ever, and so could
+proposals, which free nothing.
+
+Honest clients seldom need the overdraft. A probe names the ciphertext's length, and a prepare is
+answered with the namespace's state, so growth is refused before it is signed. That is what makes the
+answer *not applied*. It also stops the 2f replicas that have room from collecting failed puts, which
+the full ones would have to merge after a reboot.
+
+The test with two small disks of four found that this was not enough. Twenty puts of 100 KB passed their
+probes together, the two large disks stored them all, and the overdraft of 1 MiB could not cover the
+write-backs, so those keys could not be read. A replica now counts the bytes that have passed its
+probe, and lets through a sixteenth of its free space at a time.
+
+Repair skips what does not fit and goes on, or one namespace would stop the repair of all. A merge
+ignores quotas. If it has to skip a record, its pass does not count.
+
+## Quotas are for each server
+
+A cluster-wide figure would need groups to agree on their usage, and what a quota protects is one disk.
+
+## Eviction
+
+An eviction outranks every later order. If it could be lifted, servers that had dropped the records
+would answer that saved keys are absent.
+
+It is a fact like any other, but that is not enough. A merge lists a peer's facts and then reads its
+feed. If the peer evicts in between, the merge ends with neither the order nor the records, and that
+replica says "absent". So a replica sends its evictions in line, before any page or fetch that lacks
+the records. The same message keeps a follower from blaming a peer for a record that it listed and no
+longer has.
+
+## What is left
+
+- A delete leaves a record, so a namespace of tiny values can't free much.
+- A hostile writer can skip the probe and fill the replicas that have room. If the group then reboots,
+  the full ones can't merge until the operator evicts it.
+- If another program takes all the free space while a commit larger than the reserve is on its way,
+  that commit still waits for space.
