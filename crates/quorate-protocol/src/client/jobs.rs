@@ -124,6 +124,11 @@ impl Jobs {
         matches!(self.open.get(&job), Some(Job::Operation { .. }))
     }
 
+    /// Whether it is an open operation whose deadline is still ahead.
+    pub(super) fn has_time(&self, job: JobId, now: Micros) -> bool {
+        matches!(self.open.get(&job), Some(Job::Operation { deadline, .. }) if now < *deadline)
+    }
+
     /// How long a step waits for the last members, where `grace` is the usual.
     pub(super) fn stretch(&self, job: JobId, grace: Micros) -> Micros {
         match self.open.get(&job) {

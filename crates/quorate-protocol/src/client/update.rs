@@ -109,9 +109,7 @@ impl Updates {
         if self.riders.is_empty() {
             return Next::Idle;
         }
-        let in_doubt = cx.in_doubt.get(&self.id).filter(|_| self.own.is_none());
-        if let Some(put) = in_doubt.filter(|put| !cx.generations.is_old(&put.version)) {
-            let put = (put.version, put.ciphertext.clone());
+        if let Some(put) = self.put_to_store(cx) {
             return self.send(cx, None, put);
         }
         match self.proposer.prepare(cx, above, self.own.as_ref().map(|own| own.pursuit)) {
@@ -120,13 +118,21 @@ impl Updates {
         }
     }
 
+    /// The client's put in doubt, which must be saved before the riders read the key.
+    fn put_to_store(&self, cx: &Context<impl Cipher>) -> Option<Successor> {
+        let put = cx.in_doubt.get(&self.id).filter(|_| self.own.is_none())?;
+        (!cx.generations.is_old(&put.version)).then(|| (put.version, put.ciphertext.clone()))
+    }
+
     /// Applies the riders' functions in order. Returns the result if any of them wrote.
+    ///
+    /// It leaves out those whose deadlines have passed, since their callers may have given up.
     fn evaluate(
         &mut self,
         cx: &mut Context<impl Cipher>,
         mut current: Option<Vec<u8>>,
     ) -> Option<Vec<u8>> {
-        self.riders.retain(|rider| cx.jobs.is_open(rider.job));
+        self.riders.retain(|rider| cx.jobs.has_time(rider.job, cx.now.steady));
         for rider in &mut self.riders {
             let written = (rider.function)(current.as_deref());
             rider.wrote = written.is_some();
@@ -186,6 +192,8 @@ impl Updates {
     fn prepared(&mut self, cx: &mut Context<impl Cipher>, prepared: Prepared) -> Next {
         self.proposer.promised();
         match (prepared, &self.own) {
+            // The put's deadline may have passed before the riders began, and been noticed since.
+            (Prepared::Base(_), _) if self.put_to_store(cx).is_some() => self.prepare(cx, 0),
             (Prepared::Base(mut base), _) => {
                 if let Some(next) = self.cross(cx, &mut base) {
                     return next;

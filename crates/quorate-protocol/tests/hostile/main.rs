@@ -7,6 +7,7 @@ mod cold;
 mod credentials;
 mod floods;
 mod group;
+mod late;
 mod lines;
 mod memory;
 mod namespaces;

@@ -1,0 +1,120 @@
+//! A client whose thread runs late. Its gateway has then answered "unknown" in its place, and the
+//! application may already be settling the key.
+
+use std::collections::BTreeMap;
+
+use quorate_protocol::client::{Client, Event, Failure, Operation, Output, Success, Token};
+use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::wire::Request;
+
+use crate::group::{self, Caller, Group, Plain, id};
+
+const TIMEOUT: Micros = SECOND;
+const LONG: Micros = 30 * SECOND;
+
+fn is_put(request: &Request) -> bool {
+    matches!(request, Request::Write { batch, .. } if batch.items[0].version.step == 0)
+}
+
+struct Scene {
+    group: Group,
+    client: Client<Plain>,
+    callers: Vec<Caller>,
+    /// While it is set, puts wait here.
+    held: Option<Vec<(Caller, Request)>>,
+    ended: BTreeMap<Token, Result<Success, Failure>>,
+}
+
+impl Scene {
+    /// Key 1 holds `[0]`.
+    fn new() -> Self {
+        let mut group = Group::new();
+        let (writer, mut client, mut callers) = (group.writer(1), group::client(&group), vec![]);
+        for member in 0..4 {
+            client.handle(group.clock(), Event::Connected(group.node(member)));
+            callers.push(group.call(member, writer.key.public(), Some(writer.credential.clone())));
+        }
+        let mut scene = Self { group, client, callers, held: None, ended: [].into() };
+        scene.call(Operation::Put(vec![0]));
+        scene
+    }
+
+    fn submit(&mut self, token: Token, operation: Operation, timeout: Micros) {
+        self.client.submit(self.group.clock(), token, id(1), operation, self.group.now + timeout);
+    }
+
+    fn poll(&mut self) {
+        let mut outputs = Vec::new();
+        self.client.poll(self.group.clock(), &mut outputs);
+        for output in outputs {
+            match output {
+                Output::Send(_, Request::Hello { .. }) => {}
+                Output::Send(node, request) => {
+                    let caller = self.callers.iter().find(|c| self.group.node(c.0) == node);
+                    match (&mut self.held, *caller.unwrap()) {
+                        (Some(held), caller) if is_put(&request) => held.push((caller, request)),
+                        (_, caller) => self.group.send(caller, request),
+                    }
+                }
+                Output::Done(token, result) => drop(self.ended.insert(token, result)),
+                _ => {}
+            }
+        }
+    }
+
+    fn receive(&mut self) {
+        for caller in self.callers.clone() {
+            for reply in self.group.replies(caller) {
+                let event = Event::Reply(self.group.node(caller.0), reply);
+                self.client.handle(self.group.clock(), event);
+            }
+        }
+    }
+
+    fn run(&mut self, time: Micros) {
+        let end = self.group.now + time;
+        while self.group.now < end {
+            self.poll();
+            self.receive();
+        }
+    }
+
+    /// Runs an operation and whatever follows it, and returns what it found.
+    fn call(&mut self, operation: Operation) -> Option<Vec<u8>> {
+        self.submit(Token::MAX, operation, LONG);
+        self.run(TIMEOUT);
+        self.ended.remove(&Token::MAX).expect("it has ended").unwrap().found
+    }
+}
+
+#[test]
+fn a_settle_covers_a_put_whose_deadline_had_passed_unnoticed() {
+    let mut scene = Scene::new();
+    scene.held = Some(Vec::new());
+    scene.submit(1, Operation::Put(vec![1]), TIMEOUT);
+    scene.run(TIMEOUT / 2);
+    scene.group.run(TIMEOUT);
+    scene.submit(2, Operation::Settle(Vec::new()), LONG);
+    scene.run(TIMEOUT / 2);
+    for (caller, put) in scene.held.take().unwrap() {
+        scene.group.send(caller, put);
+    }
+    scene.run(TIMEOUT);
+    let settled = scene.ended.remove(&2).unwrap().unwrap().found;
+    assert!(scene.ended[&1].as_ref().unwrap_err().outcome_unknown);
+    assert_eq!(scene.call(Operation::Get), settled);
+}
+
+#[test]
+fn an_update_past_its_deadline_does_not_ride_with_another() {
+    let mut scene = Scene::new();
+    let append = |byte| Operation::Update(Box::new(move |found| Some([found?, &[byte]].concat())));
+    scene.submit(1, append(1), TIMEOUT);
+    scene.submit(2, append(2), LONG);
+    scene.poll();
+    scene.group.run(2 * TIMEOUT);
+    scene.receive();
+    scene.run(TIMEOUT);
+    assert_eq!(scene.call(Operation::Get), Some(vec![0, 2]));
+    assert!(!scene.ended[&1].as_ref().unwrap_err().outcome_unknown);
+}
