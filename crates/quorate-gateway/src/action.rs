@@ -93,8 +93,8 @@ impl Action {
             (Method::Get, _) | (Method::Settle, Method::Settle) => true,
             // Reads go without the writes behind them, since those may then need no consensus.
             (Method::Settle, _) | (_, Method::Get | Method::Settle) => false,
-            // A blind delete must outrank unknown writes, and only a put's version does.
-            (Method::Put, Method::Update) => !matches!(self, Self::Write { value: None, .. }),
+            // A blind write must outrank unknown writes, and only a put's version does.
+            (Method::Put, Method::Update) => false,
             (Method::Put | Method::Update, _) => true,
         }
     }

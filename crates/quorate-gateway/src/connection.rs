@@ -22,6 +22,7 @@ use crate::limits::{
 };
 use crate::metrics::Metrics;
 use crate::output::Output;
+use crate::overdue::OverduePuts;
 use crate::pipeline::Pipeline;
 use crate::resp::{MAX_REQUEST, Parsed, Parser, Reply};
 use crate::security::Password;
@@ -44,6 +45,7 @@ pub(crate) struct Shared<S> {
     pub(crate) password: Option<Password>,
     pub(crate) budget: Arc<Budget>,
     pub(crate) in_flight: Arc<InFlight>,
+    pub(crate) overdue: Arc<OverduePuts>,
     pub(crate) strangers: Strangers,
     pub(crate) metrics: Metrics,
     /// Once cancelled, connections answer the commands that they have taken, and close.
@@ -66,7 +68,8 @@ pub(crate) async fn serve<S: Store>(
 ) -> io::Result<()> {
     let Accepted { id, heartbeat, delay } = accepted;
     let deadlines = Deadlines::new(shared.timeout, Instant::now() - delay);
-    let lanes = Lanes::new(shared.store.clone(), deadlines, Window::new(shared.in_flight.clone()));
+    let window = Window::new(shared.in_flight.clone());
+    let lanes = Lanes::new(shared.store.clone(), deadlines, window, shared.overdue.clone());
     let mut connection = Connection {
         socket: &mut socket,
         id,

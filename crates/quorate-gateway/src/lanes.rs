@@ -21,6 +21,7 @@ use crate::alarm::Alarm;
 use crate::batch::{Batch, Step, StepId, Steps};
 use crate::budget::Account;
 use crate::deadlines::{Burst, Deadlines};
+use crate::overdue::{OverduePut, OverduePuts};
 use crate::resp::Reply;
 use crate::store::{Failure, Found, Operation, Store};
 use crate::window::{Verdict, Window};
@@ -28,6 +29,7 @@ use crate::window::{Verdict, Window};
 pub(crate) type Outcome = Result<Reply, Failure>;
 
 const FENCED: &str = "an earlier write to this key in the pipeline may yet take effect";
+const UNFINISHED: &str = "an earlier write to this key is still running";
 const EXPIRED: &str = "the timeout passed before the gateway could start the command";
 const OVERDUE: &str = "the timeout passed before the replicas answered";
 pub(crate) const NO_ROOM: &str = "the gateway has no memory left for the reply";
@@ -37,6 +39,7 @@ pub(crate) struct Lanes<S: Store> {
     pub(crate) deadlines: Deadlines,
     pub(crate) burst: Burst,
     window: Window,
+    overdue: Arc<OverduePuts>,
     /// The waiting steps of each key that is in `idle` or `running`.
     waiting: HashMap<Bytes, Steps>,
     /// Keys with waiting steps and nothing in flight, in the order of their first steps.
@@ -61,7 +64,12 @@ pub(crate) struct Turn<'a> {
 }
 
 impl<S: Store> Lanes<S> {
-    pub(crate) fn new(store: S, deadlines: Deadlines, window: Window) -> Self {
+    pub(crate) fn new(
+        store: S,
+        deadlines: Deadlines,
+        window: Window,
+        overdue: Arc<OverduePuts>,
+    ) -> Self {
         let (burst, waiting, idle, running, fences, alarm) = Default::default();
         let (next, no_room_before) = (0, 0);
         Self {
@@ -69,6 +77,7 @@ impl<S: Store> Lanes<S> {
             deadlines,
             burst,
             window,
+            overdue,
             waiting,
             idle,
             running,
@@ -128,7 +137,7 @@ impl<S: Store> Lanes<S> {
         let (now, running) = (Instant::now(), self.running.len());
         while let Some((_, key)) = self.idle.pop_front() {
             let mut steps = std::mem::take(self.waiting.get_mut(&key).expect("it is idle"));
-            self.refuse_hopeless(&mut steps, now, turn);
+            self.refuse_hopeless(&key, &mut steps, now, turn);
             if steps.is_empty() {
                 self.waiting.remove(&key);
             } else if self.may_start(&steps[0], turn) {
@@ -142,13 +151,18 @@ impl<S: Store> Lanes<S> {
         self.running.len() > running
     }
 
-    fn refuse_hopeless(&mut self, steps: &mut Steps, now: Instant, turn: &mut Turn) {
+    fn refuse_hopeless(&mut self, key: &Bytes, steps: &mut Steps, now: Instant, turn: &mut Turn) {
+        let has_overdue_put = self.overdue.contains(key);
         steps.retain(|step| {
             let cause = if step.id < self.no_room_before {
                 NO_ROOM
             } else if self.deadlines.of(step) <= now + self.deadlines.margin() {
                 self.deadlines.timed_out(self.next);
                 EXPIRED
+            } else if has_overdue_put
+                && matches!(step.action.method(), Method::Update | Method::Settle)
+            {
+                UNFINISHED
             } else {
                 return true;
             };
@@ -186,7 +200,8 @@ impl<S: Store> Lanes<S> {
         };
         let call = self.store.start(&key, operation, deadline);
         self.alarm.ring_by(deadline + self.deadlines.margin());
-        self.running.push(Run { work: Some(Work { key, method, batch, began, deadline }), call });
+        let work = Some(Work { key, method, batch, began, deadline });
+        self.running.push(Run { work, overdue: None, call });
     }
 
     fn finish(&mut self, work: Work, found: Found, now: Instant, turn: &mut Turn) {
@@ -255,8 +270,10 @@ impl<S: Store> Lanes<S> {
     fn give_up_overdue(&mut self, turn: &mut Turn) {
         let (now, margin, mut overdue) = (Instant::now(), self.deadlines.margin(), Vec::new());
         for run in &mut self.running {
-            overdue.extend(run.work.take_if(|work| work.deadline + margin <= now));
-            if let Some(work) = &run.work {
+            if let Some(work) = run.work.take_if(|work| work.deadline + margin <= now) {
+                run.overdue = (work.method == Method::Put).then(|| self.overdue.add(&work.key));
+                overdue.push(work);
+            } else if let Some(work) = &run.work {
                 self.alarm.ring_by(work.deadline + margin);
             }
         }
@@ -286,6 +303,14 @@ impl<S: Store> Lanes<S> {
     }
 }
 
+impl<S: Store> Drop for Lanes<S> {
+    /// An overdue put goes on after its connection has ended, and must be counted until it ends too.
+    fn drop(&mut self) {
+        let running = std::mem::take(&mut self.running).into_iter();
+        running.filter(|run| run.overdue.is_some()).for_each(|run| drop(tokio::spawn(run)));
+    }
+}
+
 /// What an operation is for.
 struct Work {
     key: Bytes,
@@ -298,6 +323,7 @@ struct Work {
 /// An operation in flight. Once given up it has no work, but keeps its place in the window.
 struct Run<C> {
     work: Option<Work>,
+    overdue: Option<OverduePut>,
     call: C,
 }
 

@@ -30,6 +30,7 @@ mod limits;
 mod listener;
 mod metrics;
 mod output;
+mod overdue;
 mod pipeline;
 mod probe;
 mod resp;

@@ -75,6 +75,7 @@ async fn serve(
         timeout: config.options().timeout,
         password: security.password,
         in_flight: Arc::default(),
+        overdue: Arc::default(),
         strangers: Strangers::default(),
         budget: Budget::new(SHARED_BYTES),
         metrics: Metrics::new(&mut registry),

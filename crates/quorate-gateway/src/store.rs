@@ -26,7 +26,7 @@ pub(crate) enum Operation {
 
 /// The cluster, or in tests a map whose operations end when and how the test chooses.
 pub(crate) trait Store: Clone {
-    type Call: Future<Output = Found> + Unpin;
+    type Call: Future<Output = Found> + Unpin + Send + 'static;
 
     fn start(&self, key: &Bytes, operation: Operation, deadline: Instant) -> Self::Call;
 }

@@ -140,6 +140,7 @@ impl Gateway {
             timeout: DEFAULT_TIMEOUT,
             password: None,
             in_flight: Arc::default(),
+            overdue: Arc::default(),
             strangers: Default::default(),
             budget: Budget::new(SHARED_BYTES),
             metrics: Metrics::new(&mut Default::default()),

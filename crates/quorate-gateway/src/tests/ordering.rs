@@ -144,3 +144,30 @@ proptest! {
         });
     }
 }
+
+/// The put's client is late, so no other client knows of the put.
+#[tokio::test(start_paused = true)]
+async fn nothing_settles_a_key_while_its_answered_put_is_still_running() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::After(10_000)]);
+    let mut setter = gateway.connect();
+    setter.send("SET k late\n").await;
+    sleep(Duration::from_secs(2)).await;
+    assert!(setter.replies().await.starts_with("-UNKNOWN"));
+    setter.stream.shutdown().await.unwrap();
+    setter.closed().await.unwrap();
+
+    let mut peer = gateway.connect();
+    let refusal = "-NOTAPPLIED an earlier write to this key is still running|";
+    assert_eq!(peer.ask("SETTLE k|DEL k|INCR j").await, format!("{refusal}{refusal}:1|"));
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(peer.ask("SETTLE k").await, "$4|late|");
+}
+
+/// Only a put's version outranks another gateway's unknown put.
+#[tokio::test(start_paused = true)]
+async fn a_plain_set_is_a_put_even_behind_an_update() {
+    let gateway = Gateway::new();
+    assert_eq!(gateway.connect().ask("DEL k|SET k 1|INCR k").await, ":0|+OK|:2|");
+    assert_eq!(gateway.started(), ["update", "put"]);
+}
