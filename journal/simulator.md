@@ -82,7 +82,10 @@ before the sixth failure, so a run is unchanged until a client has lost six ball
 
 To rule out a mere shift of the schedule, a trial build began to pause only after 100 failures. Each of the six runs was then
 identical to its failing one for over 13 s of the duel, and ended within a second of the first difference.
-The schedule `duel-on-a-cold-key` sets up the same duel.
+The schedule `duel-on-a-cold-key` sets up the same duel, and catches the mutant `no-pause-between-ballots`. A test that replayed the
+six seeds was removed: every change of the schedule made them six arbitrary seeds, and it went on passing.
+
+Why those millions of seeds never filled a replica is in [abandoned proposals](abandoned-proposals.md).
 
 ## A second hello
 
