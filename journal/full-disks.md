@@ -23,6 +23,13 @@ The cost of that in writes was not measured.
 A mistake: the reserve's target rose with the newest segment, but the file grew only later. In between, the disk looked nearly full, and compaction sealed the newest segment
 for nothing. The test that runs out of file descriptors noticed the early segment.
 
+A second mistake showed only on two cores, where the test of overwrites failed in seven runs of eight. Compaction moved up to 256 KiB at once, whatever room its segment had left. The test's
+segments grew to three times their limit, the reserve grew with the longest, and the disk was then really full. A move now ends about where the segment does.
+
+That was not all of it. Overwrites scatter batches, so records share fewer signatures, and the same keys came to take 5 to 8% more. With the reserve, no segment was then 5% garbage. Once commits
+have no room, 2% is now enough: that can move 50 bytes for each one freed, but the alternative is to refuse the write. The test had a fault too: it loaded keys until the
+files took 80%, and with the summaries still unwritten that was up to a tenth too many.
+
 ## Dropping records
 
 Dropped slots were only taken out of the index, so they returned after a restart, and freed nothing in segments that were over 80% live.

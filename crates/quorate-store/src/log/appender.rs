@@ -145,7 +145,8 @@ impl Appender {
         {
             return Err(error);
         }
-        appender.survey(true);
+        appender.room.survey();
+        appender.publish(true);
         Ok(appender)
     }
 
@@ -163,12 +164,7 @@ impl Appender {
 
     /// Tells readers how much room there is. A disk does not begin to count as full while
     /// compaction is making room, unless it `is_stuck`.
-    pub fn survey(&mut self, is_stuck: bool) {
-        self.room.survey();
-        self.publish(is_stuck);
-    }
-
-    fn publish(&self, is_stuck: bool) {
+    pub fn publish(&self, is_stuck: bool) {
         let mut space = self.state.space.lock();
         space.is_full = self.room.is_full() && (is_stuck || space.is_full);
         space.free_bytes = self.room.free;
@@ -217,6 +213,13 @@ impl Appender {
     /// Records how far the log reaches, so that losing its end can't pass for a torn write.
     fn mark(&self) -> io::Result<()> {
         self.state.directory.set_mark((self.active.name.number, self.active.length()))
+    }
+
+    /// How many more bytes the segment that gets the next frame takes before it is sealed.
+    pub fn until_sealed(&self) -> u64 {
+        Some(self.limit.saturating_sub(self.active.length()))
+            .filter(|&left| left > 0)
+            .unwrap_or(self.limit)
     }
 
     /// How many bytes of checkpoints it takes, at the least, to write this many `records`.
@@ -326,6 +329,7 @@ impl Appender {
             let allocate = |_| room::allocate(&self.active.file, self.allocated, padded);
             let allocated = self.room.spend(claim, padded - self.allocated, allocate);
             allocated.map_err(|error| self.refusal(error))?;
+            self.room.free = self.room.free.saturating_sub(padded - self.allocated);
             self.allocated = padded;
         }
         // Writing part of a page that is not cached would read it first.

@@ -23,6 +23,8 @@ pub enum Pressure {
     Overdue,
     /// The disk is nearly full.
     Low,
+    /// Commits are being refused.
+    Full,
     /// Essential commits are running out of their part of the reserve.
     Critical,
 }

@@ -94,7 +94,8 @@ impl Writer {
                     || !reclaim::can_make_room(state, appender)
                     || reclaimed.wait_until(appender, deadline).timed_out()
                 {
-                    appender.survey(true);
+                    appender.room.survey();
+                    appender.publish(true);
                     return result;
                 }
             }

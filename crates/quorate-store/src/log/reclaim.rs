@@ -26,6 +26,8 @@ use crate::name::SPARE;
 const MAX_LIVE_PERCENT: u64 = 80;
 /// On a disk that is nearly full, a segment is worth moving if at most this much of its records is.
 const MAX_LIVE_PERCENT_WHEN_LOW: u64 = 95;
+/// The same, once commits are being refused.
+const MAX_LIVE_PERCENT_WHEN_FULL: u64 = 98;
 /// A segment is always compacted once one part in this many of its records is dropped. With no such
 /// threshold, a namespace with a record in each segment could have the whole log rewritten at will.
 const DROPPED_SHARE: u64 = 32;
@@ -70,7 +72,12 @@ pub(super) fn spawn(log: Arc<Log>) -> io::Result<Background> {
             Reclaimer { log, state, pacer, buffer: Vec::new(), last_warning: String::new() };
         loop {
             let stepped = reclaimer.step();
-            log.take_turn(|appender| appender.survey(!matches!(stepped, Ok(true))));
+            log.take_turn(|appender| {
+                appender.room.survey();
+                let is_stuck =
+                    stepped.is_err() || appender.salvaged || victim(state, appender).is_none();
+                appender.publish(is_stuck);
+            });
             log.reclaimed.notify_all();
             match stepped {
                 Ok(busy) => pacer.sleep(if busy { Duration::ZERO } else { IDLE })?,
@@ -95,6 +102,13 @@ pub fn can_make_room(state: &State, appender: &Appender) -> bool {
     appender.room.has_refused && !appender.salvaged && (state.rules.is_sweeping() || has_work())
 }
 
+/// How many bytes to move at once. A move that ran far past its segment's limit would raise the
+/// reserve, just when the disk may have no room for that.
+fn next_move(appender: &Appender) -> usize {
+    let room = appender.until_sealed() + appender.limit / 8;
+    (appender.commit_bytes * 4).clamp(MIN_MOVE, MAX_MOVE).min(room as usize)
+}
+
 fn pressure(state: &State, appender: &Appender) -> Pressure {
     appender.room.pressure().max(budget::pressure(state))
 }
@@ -107,6 +121,7 @@ fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appende
         || segment.dropped.load(Acquire) * DROPPED_SHARE >= all
         || (pressure >= Pressure::Due && cost() * 100 <= segment.length() * MAX_LIVE_PERCENT)
         || (pressure >= Pressure::Low && live * 100 <= all * MAX_LIVE_PERCENT_WHEN_LOW)
+        || (pressure >= Pressure::Full && live * 100 <= all * MAX_LIVE_PERCENT_WHEN_FULL)
         || (pressure == Pressure::Critical && live < all)
 }
 
@@ -209,11 +224,12 @@ impl Reclaimer<'_> {
 
     /// Moves a segment's current records to the end of the log, and takes it out of the log.
     fn compact(&mut self, victim: &Segment) -> Result<(), Interrupted> {
-        let (mut run, mut bytes, mut quota) = (Vec::<(usize, Entry)>::new(), 0, MIN_MOVE);
+        let (mut run, mut bytes) = (Vec::<(usize, Entry)>::new(), 0);
+        let mut quota = self.log.take_turn(|appender| next_move(appender));
         for page in victim.pages().take_while(|_| victim.live_bytes() > 0) {
             for (ordinal, entry) in current(victim, page)? {
                 let spread = run.first().map_or(0, |(_, first)| entry.offset - first.offset);
-                if bytes >= quota || spread as usize >= quota * MAX_SPREAD {
+                if bytes >= quota || spread as usize >= quota.max(MIN_MOVE) * MAX_SPREAD {
                     let began = Instant::now();
                     quota = self.relocate(victim, &run, None)?;
                     run.clear();
@@ -253,12 +269,14 @@ impl Reclaimer<'_> {
             let moved =
                 appender.append(Claim::Compaction, &meta, moving.into_iter(), &mut || Ok(()))?;
             appender.room.moved += moved as u64;
+            appender.room.survey();
+            appender.publish(false);
             if retired.is_some() {
                 assert_eq!(victim.live_bytes(), 0, "compaction left a record behind");
                 self.state.segments.write().remove(victim);
                 appender.retired.push(victim.name);
             }
-            Ok::<_, CommitError>((appender.commit_bytes * 4).clamp(MIN_MOVE, MAX_MOVE))
+            Ok::<_, CommitError>(next_move(appender))
         })?;
         drop(records);
         self.buffer = span.map_or_else(Vec::new, |span| span.bytes.into());

@@ -54,7 +54,7 @@ pub struct Room {
     /// Set if the store opened with its reserve short. Essential commits may take it down to here,
     /// or a replica could never record its recovery.
     opening_floor: Option<u64>,
-    /// What the disk had free when it was last asked.
+    /// What the disk had free when it was last asked, less what the log has taken since.
     pub free: u64,
     /// Something has found no space since compaction last made some.
     pub has_refused: bool,
@@ -126,7 +126,9 @@ impl Room {
     pub fn pressure(&self) -> Pressure {
         if self.held + self.moved < self.for_compaction + self.for_essentials / 2 {
             Pressure::Critical
-        } else if self.has_refused || self.is_short() || self.free < self.for_compaction {
+        } else if self.has_refused || self.is_full() {
+            Pressure::Full
+        } else if self.free < self.for_compaction {
             Pressure::Low
         } else {
             Pressure::None

@@ -6,7 +6,7 @@ use quorate_protocol::storage::{Commit, Retain, Storage, Usage};
 use quorate_store::{Opened, Options};
 
 use crate::author::{Author, NAMESPACE, OTHER, key};
-use crate::harness::{Model, eventually, listing, open, options, puts};
+use crate::harness::{Image, Model, eventually, listing, open, options, puts};
 
 fn keep(slots: impl Fn(usize) -> bool) -> Commit {
     Commit { keep_only: Some(SlotSet::from_fn(slots)), ..Commit::default() }
@@ -56,14 +56,15 @@ fn an_evicted_namespace_gives_its_space_back_even_from_segments_that_are_nearly_
         shared(&mut store, &mut model);
         drop(store);
         store = open(dir.path());
-        let before = store.reader.stats().disk_bytes;
+        let (before, image) = (store.reader.stats().disk_bytes, Image::of(dir.path()));
         model.commit(&mut store, &retain(OTHER, Retain::Nothing));
         assert_eq!(store.reader.record(&Key { namespace: OTHER, ..key(0) }), Ok(None));
         if restarts {
             drop(store);
             store = open(dir.path());
         }
-        eventually(|| store.reader.stats().disk_bytes < before - 40 * 300);
+        eventually(|| image.data_files().all(|(name, _)| !dir.path().join(name).exists()));
+        assert!(store.reader.stats().disk_bytes < before);
         eventually(|| store.reader.usage(&OTHER) == Usage::default());
         model.check(&store.reader);
     }

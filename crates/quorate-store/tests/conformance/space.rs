@@ -190,11 +190,12 @@ fn random_overwrites_go_on_when_the_records_take_four_fifths_of_the_disk() {
     on_a_small_disk("size=4m", |disk| {
         let (dir, mut author) = (disk.join("store"), Author::default());
         let (mut store, mut model) = (open_with_small_segments(&dir), Model::default());
-        let mut keys = 0;
-        while store.reader.stats().disk_bytes < (4 << 20) * 4 / 5 {
-            model.commit(&mut store, &puts(&mut author, keys..keys + 16, 300));
-            keys += 16;
+        let keys = 7040;
+        for start in (0..keys).step_by(16) {
+            model.commit(&mut store, &puts(&mut author, start..start + 16, 300));
         }
+        // Summaries count only once they are written.
+        eventually(|| store.reader.stats().disk_bytes > (4 << 20) * 4 / 5);
         for _ in 0..3 * keys / 16 {
             let picked = rand::seq::index::sample(&mut rand::rng(), keys as usize, 16);
             model.commit(&mut store, &puts(&mut author, picked.iter().map(|n| n as u64), 300));
@@ -251,10 +252,11 @@ fn essential_commits_leave_room_for_a_restart_and_for_compaction() {
         drop(store);
         fill(disk);
         store = open_with_small_segments(&dir);
-        let full = store.reader.stats().disk_bytes;
+        let (full, image) = (store.reader.stats().disk_bytes, Image::of(&dir));
         let keep_only = Some(SlotSet::from_fn(|slot| slot % 8 != 0));
         model.commit(&mut store, &essential(Commit { keep_only, ..puts(&mut author, [], 0) }));
-        eventually(|| store.reader.stats().disk_bytes < full * 11 / 12);
+        eventually(|| image.data_files().all(|(name, _)| !dir.join(name).exists()));
+        assert!(store.reader.stats().disk_bytes < full * 19 / 20);
         eventually(|| !store.reader.space().is_full);
         model.commit(&mut store, &puts(&mut author, 0..20, 1000));
         eventually(|| store.reader.usages() == model.usages());
