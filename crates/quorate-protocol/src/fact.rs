@@ -6,10 +6,11 @@ use crate::credential::{Admission, Credential, Holder, Revocation};
 use crate::crypto::Signed;
 use crate::incarnation::Incarnation;
 use crate::map::NodeId;
-use crate::proposal::{Ceiling, Proposal};
+use crate::proposal::{Ceiling, OldCeiling, Proposal};
 use crate::quota::Order;
 use crate::record::{Key, Namespace, Version};
 use crate::rotation::Decree;
+use crate::time::Micros;
 
 /// Something that proves itself, whoever passes it on.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,14 +21,16 @@ pub enum Fact {
     Writer(Box<Credential>),
     /// A revocation, with the admission that names the owner who signed it.
     Revoked(Box<(Signed<Admission>, Signed<Revocation>)>),
-    /// A bound on a namespace's ballots.
-    Ceiling(Signed<Ceiling>),
+    /// A bound on a namespace's ballots that names no generation.
+    OldCeiling(Signed<OldCeiling>),
     /// An accepted proposal whose base is not yet superseded.
     Proposal(Box<Proposal>),
     /// The latest rotation of a namespace's data key.
     Rotation(Decree),
     /// The operator's latest order about a namespace.
     Order(Signed<Order>),
+    /// A bound on a namespace's ballots.
+    Ceiling(Signed<Ceiling>),
 }
 
 /// What a fact is about. A replica keeps one fact on each topic, and lists them in this order.
@@ -69,6 +72,7 @@ impl Fact {
             Self::Incarnation(signed) => Topic::Incarnation(signed.body.node),
             Self::Writer(credential) => Topic::Writer(credential.holder()),
             Self::Revoked(revoked) => Topic::Revoked(revoked.1.body.0),
+            Self::OldCeiling(signed) => Topic::Ceiling(signed.body.namespace),
             Self::Ceiling(signed) => Topic::Ceiling(signed.body.namespace),
             Self::Proposal(proposal) => Topic::Proposal(proposal.key, proposal.bid.base),
             Self::Rotation(decree) => Topic::Rotation(decree.namespace),
@@ -80,7 +84,7 @@ impl Fact {
     pub fn outranks(&self, known: &Self) -> bool {
         match (self, known) {
             (Self::Incarnation(new), Self::Incarnation(old)) => new.body.number > old.body.number,
-            (Self::Ceiling(new), Self::Ceiling(old)) => new.body.time > old.body.time,
+            (Self::Ceiling(_) | Self::OldCeiling(_), _) => self.ceiling() > known.ceiling(),
             (Self::Proposal(new), Self::Proposal(old)) => new.bid.ballot > old.bid.ballot,
             (Self::Rotation(new), Self::Rotation(old)) => new.rank() > old.rank(),
             (Self::Order(new), Self::Order(old)) => new.body.rank() > old.body.rank(),
@@ -88,11 +92,21 @@ impl Fact {
         }
     }
 
+    /// The highest ballot time that it allows, if it is a ceiling.
+    pub fn ceiling(&self) -> Option<Micros> {
+        match self {
+            Self::Ceiling(signed) => Some(signed.body.time),
+            Self::OldCeiling(signed) => Some(signed.body.time),
+            _ => None,
+        }
+    }
+
     /// The writer whose credential is needed to check it.
     pub fn signer(&self) -> Option<Holder> {
         match self {
-            Self::Ceiling(Signed { body, .. }) => {
-                Some(Holder { namespace: body.namespace, key: body.signer })
+            &Self::Ceiling(Signed { body: Ceiling { namespace, signer, .. }, .. })
+            | &Self::OldCeiling(Signed { body: OldCeiling { namespace, signer, .. }, .. }) => {
+                Some(Holder { namespace, key: signer })
             }
             Self::Proposal(proposal) => Some(proposal.writer()),
             _ => None,

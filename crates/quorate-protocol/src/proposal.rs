@@ -104,7 +104,7 @@ pub struct Reserve {
     pub is_oldest: bool,
 }
 
-/// A writer's bound on the ballots in use in its namespace.
+/// A writer's bound on the ballots in use in its namespace, for one generation of the data key.
 ///
 /// A replica promises only ballots under a ceiling that it has on disk. So promises need no fsync:
 /// after a restart or a merge it refuses everything up to the highest ceiling. Being signed, a
@@ -115,10 +115,26 @@ pub struct Ceiling {
     pub namespace: Namespace,
     /// The writer that signs it.
     pub signer: PublicKey,
+    /// The generation in which it counts. Each starts its ballots afresh.
+    pub generation: u32,
     /// The highest [`Ballot::time`] that it allows.
     pub time: Micros,
 }
 
 impl Statement for Ceiling {
+    const DOMAIN: &'static str = "quorate/1/generation-ceiling";
+}
+
+/// A [`Ceiling`] as stores of the format `log-1` hold it. It counts in whichever generation is
+/// current, and no client signs one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct OldCeiling {
+    pub namespace: Namespace,
+    pub signer: PublicKey,
+    pub time: Micros,
+}
+
+impl Statement for OldCeiling {
     const DOMAIN: &'static str = "quorate/1/ceiling";
 }

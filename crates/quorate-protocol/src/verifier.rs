@@ -7,7 +7,7 @@ use rand::CryptoRng;
 use crate::batch::{BatchRoot, is_well_formed};
 use crate::credential::{Credential, Holder, Role};
 use crate::crypto::{
-    Claim, Cluster, Digest, HashDomain, PublicKey, Signature, Statement, Verified,
+    Claim, Cluster, Digest, HashDomain, PublicKey, Signature, Signed, Statement, Verified,
 };
 use crate::fact::Fact;
 use crate::map::Map;
@@ -142,6 +142,23 @@ impl Verifier {
             && self.permits(&writer, version)
     }
 
+    /// Whether `writer` may sign in its namespace's current generation.
+    pub(crate) fn is_member(&self, writer: &Holder) -> bool {
+        self.permits(writer, &self.generations(&writer.namespace).origin())
+    }
+
+    /// Whether `fact` is a ceiling that would count now, if its signature is valid.
+    pub(crate) fn is_current_ceiling(&self, fact: &Fact) -> bool {
+        let is_current = match fact {
+            Fact::Ceiling(Signed { body, .. }) => {
+                let current = self.generations(&body.namespace).origin().generation;
+                body.generation == current.max(FIRST_GENERATION)
+            }
+            _ => matches!(fact, Fact::OldCeiling(_)),
+        };
+        is_current && fact.signer().is_some_and(|by| self.is_member(&by))
+    }
+
     /// Whether a writer that may do so signed the record of `key` with this stamp.
     pub(crate) fn record(&mut self, key: &Key, stamp: &Stamp, proof: &Proof) -> bool {
         self.admits(key, proof.signer, &stamp.version)
@@ -265,6 +282,10 @@ impl Verifier {
                 admission.body.namespace == revocation.body.0.namespace
                     && admission.is_by(&cluster, &cluster.operator)
                     && revocation.is_by(&cluster, &admission.body.owner)
+            }
+            Fact::OldCeiling(signed) => {
+                fact.signer().is_some_and(|signer| self.writer(&signer).is_some())
+                    && signed.is_by(&cluster, &signed.body.signer)
             }
             Fact::Ceiling(signed) => {
                 fact.signer().is_some_and(|signer| self.writer(&signer).is_some())

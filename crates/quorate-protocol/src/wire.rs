@@ -248,10 +248,11 @@ pub enum Reply {
         forgotten: bool,
         accepted: Option<Bid>,
     },
-    /// It has promised this higher ballot.
+    /// It has promised this higher ballot. Its ceiling shows that the ballot is not made up.
     Outbid {
         request: RequestId,
         promised: Ballot,
+        ceiling: Option<Box<Fact>>,
     },
     Facts {
         request: RequestId,

@@ -7,6 +7,7 @@ use foldhash::{HashMap, HashSet};
 use quorate_protocol::batch::MAX_ITEMS;
 use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::{PublicKey, SecretKey, Signed};
+use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::{Condition, Incarnation, Standing};
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::record::{Key, Namespace};
@@ -188,6 +189,7 @@ impl<M: Machine> Liar<M> {
                 session.namespace = Some(credential.holder().namespace);
                 memory.keep_writer(credential);
             }
+            (Request::Learn(Fact::Ceiling(ceiling)), _) => memory.ceiling = Some(ceiling.clone()),
             (Request::Write { batch, .. }, Some(namespace)) if batch.items.len() <= MAX_ITEMS => {
                 if self.running_set.needing(Need::Proposals).is_some() {
                     memory.keep_proposals(Holder { namespace, key: session.key }, batch);

@@ -5,8 +5,9 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use quorate_protocol::batch::Batch;
 use quorate_protocol::credential::{Credential, Holder};
+use quorate_protocol::crypto::Signed;
 use quorate_protocol::merkle::Tree;
-use quorate_protocol::proposal::Proposal;
+use quorate_protocol::proposal::{Ceiling, Proposal};
 use quorate_protocol::record::{Hashed, Key, Proof, Record};
 
 /// Each hoard stops growing at about this many bytes. Only keys that are overwritten take room, so
@@ -63,6 +64,8 @@ pub(super) struct Memory {
     pub any_record: Option<Hashed>,
     /// The key generation that writers use.
     pub generation: u32,
+    /// The last ceiling that a client sent.
+    pub ceiling: Option<Signed<Ceiling>>,
     writers: HashMap<Holder, Credential>,
 }
 

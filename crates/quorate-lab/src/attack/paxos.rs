@@ -1,5 +1,6 @@
 //! Lies about promises and proposals.
 
+use quorate_protocol::fact::Fact;
 use quorate_protocol::proposal::{Ballot, Proposal};
 use quorate_protocol::record::{Record, Stamp};
 use quorate_protocol::time::SECOND;
@@ -35,7 +36,8 @@ impl Attack for FalsePromises {
     }
 }
 
-/// Answers prepares and accepts with a promise that it never made: a little, or far, ahead.
+/// Answers prepares and accepts with a promise that it never made: a little, or far, ahead. It
+/// shows the latest ceiling, as it is or raised to that promise.
 pub struct FalseOutbid;
 
 impl Attack for FalseOutbid {
@@ -44,7 +46,18 @@ impl Attack for FalseOutbid {
         let time = scene.pick(&[wall + SECOND, wall + 3600 * SECOND, u64::MAX]);
         let promised = Ballot { time, proposer: u64::MAX };
         Some(Lie::Instead(match *honest {
-            Reply::Promised { request, .. } => Reply::Outbid { request, promised },
+            Reply::Promised { request, .. } => {
+                let mut ceiling = scene.props.memory.ceiling.clone();
+                if let Some(forged) = ceiling.as_mut().filter(|_| scene.pick(&[false, false, true]))
+                {
+                    forged.body.time = time;
+                }
+                Reply::Outbid {
+                    request,
+                    promised,
+                    ceiling: ceiling.map(Fact::Ceiling).map(Box::new),
+                }
+            }
             Reply::Written { request, ref path, signature, .. } => {
                 // A client ignores an answer that lists more items than its batch has.
                 let outbid = (0..scene.pick(&[1, 4])).map(|index| (index, promised)).collect();

@@ -73,6 +73,7 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("offer-that-has-lost", adoption::offer_that_has_lost),
     on_four("offer-that-lost-long-ago", adoption::offer_that_lost_long_ago),
     on_four("outbid-while-one-is-down", outbid_while_one_is_down),
+    on_four("lone-promise-far-ahead", lone_promise_far_ahead),
     on_four("ballots-run-ahead", leftovers::ballots_run_ahead),
     on_four("settle", |world| unknown::proposal_outlives_its_client(world, false)),
     on_four("settle-absent", |world| unknown::proposal_outlives_its_client(world, true)),
@@ -188,6 +189,18 @@ fn outbid_while_one_is_down(world: &mut World) {
         world.begin(0, Update, 0);
         world.run_for(10 * SECOND);
     }
+}
+
+/// Only A has promised a ballot from a clock that is a day fast, and a quorum needs A.
+fn lone_promise_far_ahead(world: &mut World) {
+    world.process(Host::User(0)).skew = 86_400 * SECOND as i64;
+    world.begin(0, Update, 0);
+    world.exchange(0, &[A]);
+    world.stop_user(0);
+    world.perform(1, Update, 0, &[A, B, C]);
+    // The ceiling proves all but the last two seconds, which the client's clock must cover.
+    world.run_for(3 * SECOND);
+    world.expect(world.users[1].is_idle(), "the update did not pass A's promise");
 }
 
 /// The ceiling over a high ballot finds every disk full, and then every server is killed.

@@ -1,12 +1,14 @@
 //! The checks. Some judge only what users saw. The others watch disks and messages, and fail as
 //! soon as some schedule could give a wrong answer, whether or not this one goes on to.
 
+mod ballots;
 mod unknown;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use quorate_protocol::certificate::Certificate;
+use quorate_protocol::fact::Fact;
 use quorate_protocol::map::{Epoch, NodeId};
 use quorate_protocol::record::{Key, Stamp, Version};
 use quorate_protocol::storage::Commit;
@@ -18,7 +20,7 @@ use super::promises::Promises;
 use super::server::Server;
 use super::values::{Lineage, exposed, lineage};
 use super::visits::FIRST_VISIT;
-use super::world::World;
+use super::world::{EPOCH, World};
 use crate::history::{self, Action, Entry, Outcome, Value};
 
 /// What a run must satisfy.
@@ -40,6 +42,8 @@ pub enum Check {
     OneSuccessor,
     /// At most f honest replicas take a ballot below one that 2f+1 have promised.
     PromiseKept,
+    /// Ballots stay near the clients' clocks whatever liars claim, and a rotation brings them back.
+    Ballots,
     /// Honest replicas store only what a writer sent as a record.
     Authentic,
     /// Each write's certificate verifies, and covers it.
@@ -76,6 +80,7 @@ pub struct Oracle {
     pub finding: Option<Finding>,
     pub history: Vec<Entry>,
     pub promises: Promises,
+    pub leads: ballots::Leads,
     pub unknowns: unknown::Unknowns,
     /// The keys on which a settle has begun.
     pub settling: BTreeSet<Key>,
@@ -173,6 +178,13 @@ impl World {
                     self.oracle.note_stored(key, item.stamp(), lineage(exposed(&item.ciphertext)));
                 }
             }
+            // A coarse clock adds its grain to the lead each time that a client learns it.
+            Request::Learn(Fact::Ceiling(ceiling)) if self.plan.clock_grain == 1 => {
+                if let Some(excess) = self.oracle.leads.excess(&ceiling.body, EPOCH + self.env.now)
+                {
+                    self.oracle.fail(Check::Ballots, format!("a ceiling is {excess} µs too high"));
+                }
+            }
             Request::WriteBack { .. } => self.env.count("request: write-back"),
             Request::Prepare { prepare, .. } if prepare.pursuit.is_some() => {
                 self.env.count("request: prepare in pursuit");
@@ -199,7 +211,10 @@ impl World {
                 return;
             }
             Reply::Probed { header: Some(_), .. } => "reply: probe shown a header",
-            Reply::Written { outbid, .. } if !outbid.is_empty() => "reply: accept outbid",
+            Reply::Written { outbid, .. } if !outbid.is_empty() => {
+                outbid.iter().for_each(|(_, promised)| self.oracle.leads.note_promise(*promised));
+                "reply: accept outbid"
+            }
             Reply::Promised { forgotten: true, .. } => {
                 if let Some(Host::User(user)) = self.network.dialer(wire) {
                     self.users[user].was_told_forgotten = true;
@@ -207,7 +222,10 @@ impl World {
                 "reply: forgotten"
             }
             Reply::Promised { proposals, .. } if !proposals.is_empty() => "reply: proposal shown",
-            Reply::Outbid { .. } => "reply: prepare outbid",
+            Reply::Outbid { promised, .. } => {
+                self.oracle.leads.note_promise(*promised);
+                "reply: prepare outbid"
+            }
             Reply::Refused { why: Refusal::CatchingUp, .. } => "reply: catching up",
             Reply::Refused { why: Refusal::Unfinished, .. } => "reply: no room for proposals",
             Reply::Refused { why: Refusal::Overloaded, .. } => "reply: overloaded",

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use quorate_protocol::fact::Fact;
 use quorate_protocol::map::{Epoch, NodeId};
 use quorate_protocol::proposal::Ballot;
 use quorate_protocol::record::Id;
@@ -19,6 +20,8 @@ type Item = (u16, Id, Ballot);
 pub struct Promises {
     /// The highest ballot of each key that 2f+1 have promised.
     prepared: BTreeMap<Id, Ballot>,
+    /// The latest generation that a client has offered. Each starts its ballots afresh.
+    generation: u32,
     /// For requests that came too late: each late item, with the ballot that it undercuts.
     late: BTreeMap<(Wire, RequestId), Vec<Item>>,
     /// Who has taken a ballot below a prepared one.
@@ -39,11 +42,18 @@ fn ballots(request: &Request) -> Vec<Item> {
 impl Promises {
     /// A client sends `request`.
     pub fn sent(&mut self, request: &Request) {
-        if matches!(request, Request::Write { .. }) {
-            for (_, id, ballot) in ballots(request) {
-                let prepared = self.prepared.entry(id).or_default();
-                *prepared = ballot.max(*prepared);
+        match request {
+            Request::Learn(Fact::Rotation(decree)) if decree.generation > self.generation => {
+                *self = Self { generation: decree.generation, ..Self::default() };
             }
+            Request::Write { batch, .. } => {
+                for item in batch.items.iter().filter(|i| i.version.generation >= self.generation) {
+                    let Some(bid) = item.bid else { continue };
+                    let prepared = self.prepared.entry(item.id).or_default();
+                    *prepared = bid.ballot.max(*prepared);
+                }
+            }
+            _ => {}
         }
     }
 

@@ -264,7 +264,12 @@ impl World {
                     let cluster = self.operator.map().cluster;
                     let rotator = self.rotator();
                     let (namespace, signer) = (decree.namespace, rotator.thief.public());
-                    let ceiling = Ceiling { namespace, signer, time: Micros::MAX };
+                    let ceiling = Ceiling {
+                        namespace,
+                        signer,
+                        generation: decree.generation,
+                        time: Micros::MAX,
+                    };
                     let ceiling = Signed::new(&cluster, &rotator.thief, ceiling);
                     rotator.forgeries.borrow_mut().ceiling = Some(ceiling);
                     rotator.stage = Stage::Idle;

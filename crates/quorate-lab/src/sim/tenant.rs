@@ -36,7 +36,7 @@ pub struct Tenant {
 }
 
 impl Tenant {
-    fn namespace(&self) -> Namespace {
+    pub fn namespace(&self) -> Namespace {
         self.admission.body.namespace
     }
 
@@ -77,8 +77,9 @@ impl Tenant {
     /// A writer's records, proposals and prepares, none of which it sees through.
     fn writes(&self, env: &mut Env, (key, credential): &Party) -> Vec<Request> {
         let (namespace, signer) = (credential.holder().namespace, key.public());
-        let time = env.one_of([env.now, Micros::MAX]);
-        let ceiling = Signed::new(&self.cluster, key, Ceiling { namespace, signer, time });
+        let (time, generation) = (env.one_of([env.now, Micros::MAX]), self.generation);
+        let ceiling =
+            Signed::new(&self.cluster, key, Ceiling { namespace, signer, generation, time });
         let mut requests = vec![Request::Learn(Fact::Ceiling(ceiling))];
         let ballot = Ballot { time, proposer: env.rng.random() };
         for _ in 0..=env.below(4) {

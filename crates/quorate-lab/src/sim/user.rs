@@ -9,6 +9,7 @@ use quorate_protocol::client::{
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::{SecretKey, encode};
 use quorate_protocol::record::Id;
+use quorate_protocol::rotation::FIRST_GENERATION;
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 use rand::RngExt;
@@ -221,8 +222,10 @@ impl World {
 
     pub fn poll_user(&mut self, index: usize) {
         let host = Host::User(index);
-        let now = self.clock(host);
+        let (now, skew) = (self.clock(host), self.process(host).skew);
         let Some(client) = &mut self.users[index].client else { return };
+        let generation = client.rotation().map_or(FIRST_GENERATION, |decree| decree.generation);
+        self.oracle.leads.note_clock(index, skew, generation);
         let mut outputs = Vec::new();
         client.poll(now, &mut outputs);
         if let Some(wake) = client.next_wake() {
@@ -317,7 +320,12 @@ impl World {
             self.oracle.fail(Check::Settled, detail);
         }
         // A put that a completed rotation made void may live on in a proposal to carry it over.
-        if self.rotator.is_none() || success.found.is_some() || success.certificate.is_some() {
+        let client = self.users[entry.client as usize].client.as_ref();
+        let oldest = client.and_then(Client::rotation).map(|decree| decree.generations().oldest());
+        if oldest <= Some(FIRST_GENERATION)
+            || success.found.is_some()
+            || success.certificate.is_some()
+        {
             let settled = self.oracle.unknowns.settle(entry, kind, &found);
             self.env.add("operation: settled an unknown write", settled);
         }
@@ -337,6 +345,7 @@ impl World {
             Cause::Deadline { .. } => "failure: deadline",
             Cause::Unavailable { .. } => "failure: unavailable",
             Cause::TooManyInDoubt { .. } => "failure: too many puts in doubt",
+            Cause::NoRoom { .. } => "failure: no room",
             Cause::Forgotten => "failure: forgotten",
             Cause::Restored(_) if self.rotator.as_ref().is_some_and(|r| r.is_undone) => {
                 "failure: restored"

@@ -24,7 +24,7 @@ use super::user::User;
 const MAX_STEPS: u64 = 10_000_000;
 
 /// The wall clock at time 0.
-const EPOCH: Micros = 1_800_000_000 * SECOND;
+pub const EPOCH: Micros = 1_800_000_000 * SECOND;
 
 /// What every host has.
 #[derive(Default)]

@@ -134,6 +134,9 @@ impl<C: Cipher> Client<C> {
         let closes = cx.generations.origin().generation < decree.generation;
         cx.verifier.adopt(decree.clone());
         cx.generations = decree.generations();
+        if closes {
+            cx.ballots.start_afresh();
+        }
         if let Some(member) = decree.member(&holder.key) {
             cx.cipher.rekey(decree.generation, &member.share);
         }
@@ -149,7 +152,7 @@ impl<C: Cipher> Client<C> {
         resumed.sort_unstable();
         for id in resumed {
             if let Some(updates) = self.updates.get_mut(&id) {
-                let next = updates.resume_turn(&mut self.cx);
+                let next = updates.restart(&mut self.cx);
                 self.take_step(id, next);
             }
         }

@@ -2,36 +2,22 @@
 
 use rand::rngs::ChaCha12Rng;
 
+use super::ballots::Ballots;
 use super::in_doubt::InDoubt;
 use super::jobs::{JobId, Jobs};
 use super::links::{Group, Link, Links};
 use super::outbox::Outbox;
 use super::{Cause, Cipher, Counters, Obstacle, Output, Tuning};
 use crate::credential::{Credential, Holder};
-use crate::crypto::{SecretKey, Signed};
+use crate::crypto::SecretKey;
 use crate::fact::Fact;
 use crate::map::GroupId;
-use crate::proposal::{Ballot, Ceiling};
+use crate::proposal::Ballot;
 use crate::record::{Id, Key};
 use crate::rotation::Generations;
-use crate::time::{Micros, Now, SECOND};
+use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
 use crate::wire::{Refusal, Request, RequestId, Want};
-
-/// Issues ballots that follow the wall clock and never repeat.
-#[derive(Default)]
-pub(super) struct Ballots {
-    last: Ballot,
-    /// How far the namespace's ballots are known to run ahead of this client's clock.
-    lead: Micros,
-    ceiling: Option<Signed<Ceiling>>,
-}
-
-impl Ballots {
-    pub(super) fn new(proposer: u64) -> Self {
-        Self { last: Ballot { time: 0, proposer }, ..Self::default() }
-    }
-}
 
 pub(super) struct Context<C> {
     pub(super) now: Now,
@@ -152,23 +138,6 @@ impl<C: Cipher> Context<C> {
         for place in self.group(group).ranking.places.clone() {
             self.send(group, place, request.clone());
         }
-    }
-
-    /// A new ballot later than `above`, under a ceiling that this client has signed.
-    pub(super) fn ballot(&mut self, above: Micros) -> Option<Ballot> {
-        let Ballots { last, lead, ceiling } = &mut self.ballots;
-        *lead = (*lead).max(above.checked_add(1)?.saturating_sub(self.now.wall));
-        let time = self.now.wall.checked_add(*lead)?.max(last.time.checked_add(1)?);
-        // Whole seconds, so that most clients sign the same one and replicas check only the first.
-        // It is renewed early, so that it is on disk before a ballot needs it.
-        let limit = (time / SECOND + 2).checked_mul(SECOND)?;
-        if ceiling.as_ref().is_none_or(|ceiling| ceiling.body.time < time + SECOND / 2) {
-            let Holder { namespace, key: signer } = self.credential.holder();
-            let body = Ceiling { namespace, signer, time: limit };
-            *ceiling = Some(Signed::new(&self.links.map.cluster, &self.key, body));
-        }
-        last.time = time;
-        Some(*last)
     }
 
     /// Fails if more than f members of a group, and so an honest one, have no room for a write.

@@ -5,7 +5,7 @@
 //! | `read`, `sightings`, `contended` | get |
 //! | `probe` | The first round of a put |
 //! | `in_doubt` | Finishing puts whose outcome was unknown |
-//! | `update`, `prepare`, `proposer` | compare-and-swap and update |
+//! | `update`, `prepare`, `proposer`, `ballots` | compare-and-swap and update |
 //! | `adoption` | Finishing proposals that other clients abandoned |
 //! | `carry`, `checkpoints` | Following a rotation of the data key |
 //! | `outbox`, `write` | Signed batches, accepts and certificates |
@@ -14,6 +14,7 @@
 
 mod adoption;
 mod api;
+mod ballots;
 mod carry;
 mod checkpoints;
 mod contended;
@@ -51,8 +52,9 @@ use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
 use crate::wire::{Reply, Request, RequestId};
 use adoption::Adoptions;
+use ballots::Ballots;
 use contended::Contended;
-use context::{Ballots, Context};
+use context::Context;
 use in_doubt::InDoubt;
 use jobs::{Job, JobId, Jobs, News, Patience};
 use links::{Links, Session};

@@ -9,6 +9,7 @@ use super::jobs::{JobId, News};
 use super::round::Round;
 use super::sightings::Sightings;
 use super::{Cause, Cipher, Progress};
+use crate::fact::Fact;
 use crate::map::GroupId;
 use crate::proposal::{Ballot, Bid, Proposal};
 use crate::record::{Stamp, Version};
@@ -51,7 +52,9 @@ pub(super) struct Rebuff {
     /// An honest replica has promised this much.
     pub(super) proven: Micros,
     /// A quorum would take a ballot above this, if all of them told the truth.
-    pub(super) claimed: Micros,
+    claimed: Micros,
+    /// How much of that the ceilings shown bear out. The answer to an accept shows none.
+    pub(super) credible: Micros,
 }
 
 impl Rebuff {
@@ -71,8 +74,10 @@ impl Rebuff {
         let proven = outbid.iter().rev().nth(cx.faults()).map(|ballot| ballot.time);
         let short = cx.quorum().checked_sub(taken + 1)?;
         match (proven, outbid.get(short)) {
-            (Some(proven), _) => Some(Self { proven, claimed: proven }),
-            (None, Some(needed)) if impatient => Some(Self { proven: 0, claimed: needed.time }),
+            (Some(proven), _) => Some(Self { proven, claimed: proven, credible: 0 }),
+            (None, Some(needed)) if impatient => {
+                Some(Self { proven: 0, claimed: needed.time, credible: 0 })
+            }
             _ => None,
         }
     }
@@ -91,9 +96,14 @@ pub(super) struct Retreat {
 
 enum Stance {
     Unknown,
-    Promised { proposals: Vec<Proposal>, accepted: Option<Bid>, asked_for_record: bool },
+    Promised {
+        proposals: Vec<Proposal>,
+        accepted: Option<Bid>,
+        asked_for_record: bool,
+    },
     Forgotten,
-    Outbid(Ballot),
+    /// With the ceiling that it showed.
+    Outbid(Ballot, Option<Box<Fact>>),
     Lied,
 }
 
@@ -175,10 +185,17 @@ impl Prepare {
         is_sound
     }
 
-    pub(super) fn outbid(&mut self, place: usize, promised: Ballot) -> bool {
-        let is_sound = promised >= self.request.ballot;
+    pub(super) fn outbid(
+        &mut self,
+        place: usize,
+        promised: Ballot,
+        ceiling: Option<Box<Fact>>,
+    ) -> bool {
+        let is_sound = promised >= self.request.ballot
+            && ceiling.as_ref().is_none_or(|fact| fact.ceiling().is_some());
         if matches!(self.stances[place], Stance::Unknown) {
-            self.stances[place] = if is_sound { Stance::Outbid(promised) } else { Stance::Lied };
+            self.stances[place] =
+                if is_sound { Stance::Outbid(promised, ceiling) } else { Stance::Lied };
         }
         is_sound
     }
@@ -379,7 +396,7 @@ impl Prepare {
         }
         let due = *self.passed_at.get_or_insert(cx.now.steady) + Rebuff::grace(cx, round.group);
         round.wake = round.wake.min(due);
-        (due <= cx.now.steady).then_some(Rebuff { proven: 0, claimed: 0 })
+        (due <= cx.now.steady).then_some(Rebuff { proven: 0, claimed: 0, credible: 0 })
     }
 
     fn decide(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Option<News> {
@@ -392,7 +409,7 @@ impl Prepare {
             return found;
         }
         let outbid = self.stances.iter().filter_map(|stance| match stance {
-            Stance::Outbid(promised) => Some(*promised),
+            Stance::Outbid(promised, _) => Some(*promised),
             _ => None,
         });
         let (outbid, promises): (Vec<Ballot>, _) = (outbid.collect(), self.promises());
@@ -435,7 +452,14 @@ impl Prepare {
             return Progress::Waiting;
         }
         self.recruit(cx, round);
-        let Some(news) = self.decide(cx, round) else { return Progress::Waiting };
+        let Some(mut news) = self.decide(cx, round) else { return Progress::Waiting };
+        if let News::Outbid(rebuff @ Rebuff { proven: 0, claimed: 1.., .. }) = &mut news {
+            let ceilings = self.stances.iter().filter_map(|stance| match stance {
+                Stance::Outbid(_, ceiling) => ceiling.as_deref(),
+                _ => None,
+            });
+            rebuff.credible = cx.credible(rebuff.claimed, ceilings.collect());
+        }
         if let (News::Outbid(rebuff), pause @ 1..) = (&news, self.retreat.pause) {
             cx.release(self.request.id, self.request.ballot);
             self.failure = Some((*rebuff, cx.now.steady + pause));

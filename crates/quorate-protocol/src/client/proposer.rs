@@ -105,7 +105,7 @@ impl Proposer {
         Ok(self.prepare_under(cx, ballot, pursuit))
     }
 
-    pub(super) fn prepare_under(
+    fn prepare_under(
         &mut self,
         cx: &mut Context<impl Cipher>,
         ballot: Ballot,
@@ -157,16 +157,11 @@ impl Proposer {
     }
 
     /// Notes that the ballot failed, and returns the time that the next must pass.
-    ///
-    /// It takes f+1 members' word for a promise. Fewer may be lying, so it moves toward their claim
-    /// in steps that double.
     pub(super) fn outbid(&mut self, rebuff: Rebuff, was_accepting: bool) -> Micros {
         self.lacked_room = was_accepting && self.ballot.is_some_and(|b| b.time == rebuff.proven);
         self.losses += 1;
         self.overruns += u32::from(was_accepting);
         self.rebuffs = if rebuff.proven == 0 { self.rebuffs + 1 } else { 0 };
-        let stride = MILLISECOND << (2 * self.rebuffs).min(36);
-        let reach = self.ballot.map_or(0, |ballot| ballot.time).saturating_add(stride);
-        rebuff.proven.max(rebuff.claimed.min(reach))
+        rebuff.proven.max(rebuff.credible)
     }
 }

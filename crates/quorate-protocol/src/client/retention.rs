@@ -34,7 +34,7 @@ impl<C: Cipher> Client<C> {
     /// Counts what rounds still keep of a member's replies, and cuts it to half of the limit.
     ///
     /// The oldest rounds keep their answers, at every member, so some round can always end. The
-    /// others ask again when they next move.
+    /// others ask again after their next timeout.
     pub(super) fn shed_replies(&mut self, group: GroupId, place: usize) {
         let holders = self.tasks.values_mut().filter(|task| task.round.group == group);
         let mut holders: Vec<_> =

@@ -24,12 +24,14 @@ pub(super) struct Seat {
     /// What the kept answers [weigh](super::retention::weight).
     pub(super) bytes: u32,
     refusal: Option<Refusal>,
+    /// Whether its answers were dropped for lack of room, since the last timeout.
+    is_deferred: bool,
 }
 
 impl Seat {
     /// Whether it has yet to be asked, or has not refused since the last timeout.
     pub(super) fn is_free(&self) -> bool {
-        !self.asked && self.refusal.is_none()
+        !self.asked && self.refusal.is_none() && !self.is_deferred
     }
 }
 
@@ -158,8 +160,13 @@ impl Round {
         self.seats[place].refusal
     }
 
+    /// Leaves a member to be asked anew after the next timeout. Its answer would find no room sooner.
+    pub(super) fn defer(&mut self, place: usize) {
+        self.seats[place] = Seat { is_deferred: true, ..Seat::default() };
+    }
+
     pub(super) fn has_refused(&self, place: usize) -> bool {
-        self.seats[place].refusal.is_some()
+        self.seats[place].refusal.is_some() || self.seats[place].is_deferred
     }
 
     pub(super) fn is_waiting(&self) -> bool {
@@ -229,6 +236,7 @@ impl Round {
         let hedge = cx.hedge(self.group);
         self.wake = now + (hedge << self.timeouts.min(10)).min(LONGEST_WAIT.max(hedge));
         self.timeouts += 1;
+        self.seats.iter_mut().for_each(|seat| seat.is_deferred = false);
         let refusals: Vec<_> = self.seats.iter_mut().map(|seat| seat.refusal.take()).collect();
         let cause = cx.blockage(self.group, |place| refusals[place])?;
         let Cause::Unavailable { obstacles, .. } = &cause else { return Some(cause) };

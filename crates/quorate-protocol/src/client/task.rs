@@ -8,7 +8,7 @@ use super::jobs::{JobId, News};
 use super::prepare::Prepare;
 use super::probe::Probe;
 use super::read::Read;
-use super::round::{Round, Seat};
+use super::round::Round;
 use super::write::Write;
 use super::{Cipher, Progress};
 use crate::table::SerialTable;
@@ -76,7 +76,7 @@ impl Task {
 
     /// Drops a member's answers, as if it had never been asked.
     pub(super) fn discard(&mut self, place: usize) {
-        self.round.seats[place] = Seat::default();
+        self.round.defer(place);
         self.forget(place);
     }
 
@@ -121,8 +121,8 @@ impl Task {
                 Question::Prepare(prepare),
                 Reply::Promised { answer, proposals, forgotten, accepted, .. },
             ) => prepare.promised(place, answer, proposals, forgotten, accepted),
-            (Question::Prepare(prepare), Reply::Outbid { promised, .. }) => {
-                prepare.outbid(place, promised)
+            (Question::Prepare(prepare), Reply::Outbid { promised, ceiling, .. }) => {
+                prepare.outbid(place, promised, ceiling)
             }
             (Question::Prepare(prepare), Reply::Holds { answer, .. }) => {
                 prepare.answer(place, answer)

@@ -33,10 +33,12 @@ struct Kept {
 #[derive(Clone, Copy, Default)]
 struct Bounds {
     floor: Micros,
-    /// Never above the floor.
+    /// Never above the floor, unless it is above the ceiling too.
     horizon: Micros,
     /// The highest ceiling on disk.
     ceiling: Micros,
+    /// The generation that the other three are for. Older proposals raise none of them.
+    generation: u32,
 }
 
 /// What one namespace keeps in memory.
@@ -140,9 +142,14 @@ impl Acceptor {
         open.map(|(namespace, _)| *namespace).collect()
     }
 
+    /// At start-up: names the generation of the ceiling on disk.
+    pub(super) fn set_generation(&mut self, namespace: Namespace, generation: u32) {
+        self.bounds.entry(namespace).or_default().generation = generation;
+    }
+
     /// Drops a namespace's promises and bounds, which all belong to a closed generation.
-    pub(super) fn start_afresh(&mut self, namespace: Namespace) {
-        self.bounds.remove(&namespace);
+    pub(super) fn start_afresh(&mut self, namespace: Namespace, generation: u32) {
+        self.bounds.insert(namespace, Bounds { generation, ..Bounds::default() });
         for (_, line) in self.lines.extract_if(|key, _| key.namespace == namespace) {
             let left = line.waiting.into_values().map(|suitor| (suitor, Verdict::Left));
             self.mail.verdicts.extend(left);
@@ -150,10 +157,11 @@ impl Acceptor {
     }
 
     fn line(&mut self, now: Micros, key: Key) -> &mut Line {
-        let Bounds { floor, horizon, .. } = self.bounds(&key.namespace);
+        let Bounds { floor, horizon, ceiling, .. } = self.bounds(&key.namespace);
         let line = self.lines.entry(key).or_insert_with(|| Line::new(floor, horizon));
         // A pursuit from under the horizon would be told "forgotten".
-        (line.promised, line.used) = (line.promised.max(Ballot::highest_at(line.horizon)), now);
+        let least = Ballot::highest_at(line.horizon.min(ceiling));
+        (line.promised, line.used) = (line.promised.max(least), now);
         line
     }
 
@@ -316,8 +324,13 @@ impl Acceptor {
             let proposal = kept.proposal;
             self.share(namespace).superseded_bytes -= proposal.weight();
             let bounds = self.bounds.entry(proposal.key.namespace).or_default();
+            if proposal.version.generation < bounds.generation {
+                return;
+            }
             bounds.horizon = bounds.horizon.max(proposal.bid.ballot.time);
-            bounds.floor = bounds.floor.max(bounds.horizon);
+            // A liar may have passed on the proposal without its ceiling. Clients follow no promise
+            // above the ceiling, and nobody has accepted such a proposal in this replica's place.
+            bounds.floor = bounds.floor.max(bounds.horizon.min(bounds.ceiling));
             if let Some(line) = self.lines.get_mut(&proposal.key) {
                 line.horizon = line.horizon.max(proposal.bid.ballot.time);
             }

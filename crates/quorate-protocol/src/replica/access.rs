@@ -22,7 +22,7 @@ use crate::wire::{Denial, Refusal};
 impl<S: Storage> Replica<S> {
     /// Whether the namespace's rotation gives `holder` the current data key.
     fn has_data_key(&self, holder: &Holder) -> bool {
-        self.verifier.rotation(&holder.namespace).is_some() && self.is_member(holder)
+        self.verifier.rotation(&holder.namespace).is_some() && self.verifier.is_member(holder)
     }
 
     fn is_owner_or_member(&self, credential: &Credential) -> bool {

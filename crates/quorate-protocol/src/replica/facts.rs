@@ -39,7 +39,7 @@ impl<S: Storage> Replica<S> {
                     && live.is_none_or(|live| live.bid.ballot < proposal.bid.ballot)
                     && !self.acceptor.has_superseded(proposal)
             }
-            Fact::Ceiling(_) if fact.signer().is_some_and(|by| !self.is_member(&by)) => false,
+            _ if fact.ceiling().is_some() && !self.verifier.is_current_ceiling(&fact) => false,
             Fact::Writer(credential) if !self.wants_writer(credential) => false,
             Fact::Revoked(revoked) if !self.needs_revocation(&revoked.1.body.0) => false,
             _ => self.facts.get(&fact.topic()).is_none_or(|known| fact.outranks(known)),
@@ -102,8 +102,8 @@ impl<S: Storage> Replica<S> {
 
     fn stage_fact(&mut self, fact: &Fact) {
         self.staging.replace_note(self.now.steady, Name::Fact(fact.topic()).set(fact));
-        if let Fact::Ceiling(Signed { body, .. }) = fact {
-            self.staging.wait(Waiter::Ceiling(body.namespace, body.time));
+        if let (Topic::Ceiling(namespace), Some(time)) = (fact.topic(), fact.ceiling()) {
+            self.staging.wait(Waiter::Ceiling(namespace, time));
         }
     }
 

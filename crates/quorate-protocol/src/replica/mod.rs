@@ -207,7 +207,7 @@ impl<S: Storage> Replica<S> {
             match waiter {
                 Waiter::Vote(vote) => votes.push(vote),
                 Waiter::Ceiling(namespace, time) => self.acceptor.raise_ceiling(namespace, time),
-                Waiter::CeilingDropped(namespace) => self.acceptor.start_afresh(namespace),
+                Waiter::Generation(namespace, new) => self.acceptor.start_afresh(namespace, new),
                 Waiter::Rotation(namespace, rank) => self.rotation_landed(namespace, rank),
                 Waiter::Checkpoint(namespace, at) => self.checkpoint_landed(namespace, at),
                 Waiter::Fence { session, request } => {

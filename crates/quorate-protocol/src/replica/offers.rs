@@ -124,7 +124,7 @@ impl<S: Storage> Replica<S> {
     fn may_adopt(&mut self, session: SessionId) -> bool {
         let grant = self.sessions.get(session).and_then(|open| open.grant.as_ref());
         let writer = grant.filter(|grant| grant.role == Role::Writer).map(|grant| grant.holder());
-        writer.is_some_and(|writer| self.is_member(&writer))
+        writer.is_some_and(|writer| self.verifier.is_member(&writer))
     }
 
     /// A writer that waits for room, unless it has just `failed` to make any, or else the next one.

@@ -66,7 +66,7 @@ impl<S: Storage> Replica<S> {
         }
         let open = self.acceptor.open.after(None).filter(|open| open.key.namespace == namespace);
         self.drop_proposals(open.map(Proposal::instance).collect());
-        self.acceptor.start_afresh(namespace);
+        self.acceptor.start_afresh(namespace, u32::MAX);
         self.verifier.forget_rotation(&namespace);
         self.closures.remove(&namespace);
         self.drop_checkpoint(namespace);

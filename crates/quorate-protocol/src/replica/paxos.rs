@@ -26,7 +26,7 @@ impl<S: Storage> Replica<S> {
     /// A ballot may be promised only under a ceiling that is on disk or on its way there.
     fn check_ceiling(&self, key: &Key, ballot: &Ballot) -> Outcome {
         match self.facts.get(&Topic::Ceiling(key.namespace)) {
-            Some(Fact::Ceiling(ceiling)) if ballot.time <= ceiling.body.time => Ok(()),
+            Some(fact) if Some(ballot.time) <= fact.ceiling() => Ok(()),
             // A rotation may have dropped the ceiling since the client sent it.
             _ if self.verifier.rotation(&key.namespace).is_some() => {
                 Err(Refusal::Inapplicable.into())
@@ -92,7 +92,12 @@ impl<S: Storage> Replica<S> {
                         self.conclude(session, request, outcome);
                     }
                     Verdict::Outbid(promised) => {
-                        self.sessions.reply(session, Reply::Outbid { request, promised });
+                        let ceiling = self.facts.get(&Topic::Ceiling(key.namespace));
+                        if let Some(writer) = ceiling.and_then(Fact::signer) {
+                            self.sessions.introduce(session, writer, &self.verifier);
+                        }
+                        let ceiling = ceiling.cloned().map(Box::new);
+                        self.sessions.reply(session, Reply::Outbid { request, promised, ceiling });
                     }
                     Verdict::Left => {}
                 }

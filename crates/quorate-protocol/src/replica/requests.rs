@@ -161,6 +161,10 @@ impl<S: Storage> Replica<S> {
                 records.for_each(|item| self.inbound.expect(key(item.id)));
                 Ok(())
             }
+            // A writer that a rotation left behind could outbid the others for ever.
+            Request::Prepare { .. } if writes && !self.verifier.is_member(&holder) => {
+                Err(Refusal::Inapplicable.into())
+            }
             Request::Prepare { request, prepare } if writes => {
                 self.tell_shortage(session, namespace);
                 self.prepare(Suitor { session, request, key: key(prepare.id), prepare })

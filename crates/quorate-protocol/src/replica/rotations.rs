@@ -7,7 +7,7 @@ use super::staging::Waiter;
 use super::{Outcome, Replica, SessionId};
 use crate::credential::Holder;
 use crate::crypto::PublicKey;
-use crate::fact::{Fact, Topic};
+use crate::fact::Topic;
 use crate::map::slot;
 use crate::record::{Namespace, Record, Version};
 use crate::rotation::{Decree, FIRST_GENERATION, MAX_MEMBERS, Rank};
@@ -34,23 +34,16 @@ impl<S: Storage> Replica<S> {
         if known != Some(decree.generation) {
             closure.frozen = !is_merging;
         }
-        let rank = decree.rank();
+        let (rank, generation) = (decree.rank(), decree.generation);
         self.verifier.adopt(decree);
         self.advance_checkpoint(namespace, |_| FIRST_GENERATION);
-        // No ballot of the new generation has been promised under a non-member's ceiling, and none
-        // may be, since merges refuse it from now on.
-        let topic = Topic::Ceiling(namespace);
-        if self.facts.get(&topic).and_then(Fact::signer).is_some_and(|by| !self.is_member(&by)) {
-            self.drop_fact(topic);
-            self.staging.wait(Waiter::CeilingDropped(namespace));
+        // Every ballot so far belongs to a closed generation, and so does the ceiling over them.
+        if known != Some(generation) {
+            self.drop_fact(Topic::Ceiling(namespace));
+            self.staging.wait(Waiter::Generation(namespace, generation));
         }
         self.staging.wait(Waiter::Rotation(namespace, rank));
         self.tell_rotation_to_clients(namespace);
-    }
-
-    /// Whether `writer` may sign in its namespace's current generation.
-    pub(super) fn is_member(&self, writer: &Holder) -> bool {
-        self.verifier.permits(writer, &self.verifier.generations(&writer.namespace).origin())
     }
 
     pub(super) fn rotation_landed(&mut self, namespace: Namespace, rank: Rank) {

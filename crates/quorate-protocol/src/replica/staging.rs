@@ -39,11 +39,21 @@ pub(super) type Held = Arc<Verified<Hashed>>;
 /// Something to do once a commit is durable.
 pub(super) enum Waiter {
     Vote(OwedVote),
-    WriteBack { session: SessionId, request: RequestId, key: Key, stamp: Stamp, bytes: usize },
+    WriteBack {
+        session: SessionId,
+        request: RequestId,
+        key: Key,
+        stamp: Stamp,
+        bytes: usize,
+    },
     Promise(Suitor),
-    Fence { session: SessionId, request: RequestId },
+    Fence {
+        session: SessionId,
+        request: RequestId,
+    },
     Ceiling(Namespace, Micros),
-    CeilingDropped(Namespace),
+    /// The namespace's ballots start afresh in this generation.
+    Generation(Namespace, u32),
     Rotation(Namespace, Rank),
     Checkpoint(Namespace, Checkpoint),
 }
@@ -68,7 +78,7 @@ impl Waiter {
             | Self::Promise(Suitor { session, request, .. })
             | Self::Fence { session, request } => Some((session, request)),
             Self::Ceiling(..)
-            | Self::CeilingDropped(_)
+            | Self::Generation(..)
             | Self::Rotation(..)
             | Self::Checkpoint(..) => None,
         }

@@ -146,8 +146,10 @@ impl<S: Storage> Replica<S> {
                     continue;
                 }
                 Fact::Writer(credential) => self.verifier.trust(Verified((**credential).clone())),
-                Fact::Ceiling(ceiling) => {
-                    self.acceptor.raise_ceiling(ceiling.body.namespace, ceiling.body.time);
+                _ if let (Topic::Ceiling(namespace), Some(time)) =
+                    (fact.topic(), fact.ceiling()) =>
+                {
+                    self.acceptor.raise_ceiling(namespace, time);
                 }
                 Fact::Proposal(proposal) => {
                     self.acceptor.keep_live((**proposal).clone());
@@ -156,7 +158,10 @@ impl<S: Storage> Replica<S> {
                     }
                     continue;
                 }
-                Fact::Rotation(decree) => self.verifier.adopt(decree.clone()),
+                Fact::Rotation(decree) => {
+                    self.acceptor.set_generation(decree.namespace, decree.generation);
+                    self.verifier.adopt(decree.clone());
+                }
                 _ => {}
             }
             let topic = fact.topic();

@@ -11,7 +11,7 @@ use quorate_protocol::fact::{Fact, Topic};
 use quorate_protocol::incarnation::{Condition, Incarnation, Override, Remedy, Standing};
 use quorate_protocol::map::{Epoch, Layout, Map, MapBody, Node, NodeId, Phase, SLOTS, SlotSet};
 use quorate_protocol::merkle::Tree;
-use quorate_protocol::proposal::{Ballot, Bid, Ceiling, Proposal, Reserve};
+use quorate_protocol::proposal::{Ballot, Bid, Ceiling, OldCeiling, Proposal, Reserve};
 use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
 use quorate_protocol::status::{Counters, FeedStatus, Status, Wait};
 use quorate_protocol::wire::{
@@ -131,8 +131,15 @@ fn incarnation() -> Signed<Incarnation> {
     signed(&server(1), Incarnation { node: NodeId(1), number: 2, nonce: 3 })
 }
 
+fn old_ceiling() -> Signed<OldCeiling> {
+    signed(&writer(), OldCeiling { namespace: NAMESPACE, signer: writer().public(), time: 11 })
+}
+
 fn ceiling() -> Signed<Ceiling> {
-    signed(&writer(), Ceiling { namespace: NAMESPACE, signer: writer().public(), time: 11 })
+    signed(
+        &writer(),
+        Ceiling { namespace: NAMESPACE, signer: writer().public(), generation: 1, time: 11 },
+    )
 }
 
 fn revocation() -> Signed<Revocation> {
@@ -148,6 +155,7 @@ pub fn facts() -> Vec<Fact> {
         Fact::Incarnation(incarnation()),
         Fact::Writer(Box::new(credential(Role::Writer))),
         Fact::Revoked(Box::new((credential(Role::Writer).admission, revocation()))),
+        Fact::OldCeiling(old_ceiling()),
         Fact::Ceiling(ceiling()),
         Fact::Proposal(Box::new(proposal())),
     ]
@@ -166,6 +174,7 @@ pub fn statements() -> Vec<(&'static str, Vec<u8>)> {
         entry(&BatchRoot(batch().1.root())),
         entry(&VoteRoot { epoch: 1, incarnations: &[1, 2, 3, 4], root: Digest([5; 24]) }),
         entry(&incarnation().body),
+        entry(&old_ceiling().body),
         entry(&ceiling().body),
         entry(&order(Remedy::Vouch).body),
     ]
@@ -279,7 +288,14 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ),
         ("notice", Reply::Notice { request, notice: Notice::Decided(record().stamp()) }),
         ("abandoned", Reply::Abandoned(vec![proposal()])),
-        ("outbid", Reply::Outbid { request, promised: BALLOT }),
+        (
+            "outbid",
+            Reply::Outbid {
+                request,
+                promised: BALLOT,
+                ceiling: Some(Box::new(Fact::Ceiling(ceiling()))),
+            },
+        ),
         ("facts", Reply::Facts { request, facts: facts(), more: true }),
         ("page", Reply::Page { request, page: Box::new(page) }),
         ("fetched", Reply::Fetched { request, records: vec![record(), record()], covered: 2 }),

@@ -447,11 +447,14 @@ impl Writer {
     /// Opens a session, under a ceiling that allows any ballot.
     pub fn call(&self, group: &mut Group, member: usize) -> Caller {
         let caller = group.call(member, self.key.public(), Some(self.credential.clone()));
-        let ceiling =
-            Ceiling { namespace: self.namespace, signer: self.key.public(), time: Micros::MAX };
-        let ceiling = Signed::new(&self.cluster, &self.key, ceiling);
-        group.send(caller, Request::Learn(Fact::Ceiling(ceiling)));
+        group.send(caller, self.ceiling(1, Micros::MAX));
         caller
+    }
+
+    pub fn ceiling(&self, generation: u32, time: Micros) -> Request {
+        let ceiling =
+            Ceiling { namespace: self.namespace, signer: self.key.public(), generation, time };
+        Request::Learn(Fact::Ceiling(Signed::new(&self.cluster, &self.key, ceiling)))
     }
 
     /// A proposal on an absent key.

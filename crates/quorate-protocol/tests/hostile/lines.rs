@@ -133,7 +133,7 @@ fn outwait_a_slow_member(group: Group) {
         for reply in replies.iter_mut().filter(|_| member == 0) {
             match reply {
                 &mut Reply::Promised { request, .. } => {
-                    *reply = Reply::Outbid { request, promised }
+                    *reply = Reply::Outbid { request, promised, ceiling: None }
                 }
                 Reply::Written { outbid, .. } => *outbid = vec![(0, promised)],
                 _ => {}

@@ -92,7 +92,12 @@ fn ceilings_do_not_pile_up_while_the_disk_is_full() {
     let caller = group.call(0, writer.key.public(), Some(writer.credential.clone()));
     group.is_full = true;
     for time in 1..=CROWD {
-        let ceiling = Ceiling { namespace: writer.namespace, signer: writer.key.public(), time };
+        let ceiling = Ceiling {
+            namespace: writer.namespace,
+            signer: writer.key.public(),
+            generation: 1,
+            time,
+        };
         let ceiling = Signed::new(&group.map.cluster, &writer.key, ceiling);
         group.send(caller, Request::Learn(Fact::Ceiling(ceiling)));
         group.run(MILLISECOND);

@@ -54,7 +54,12 @@ fn a_liar_cannot_keep_a_key_from_being_fetched() {
 fn repair_takes_no_fact_that_only_a_merge_needs() {
     let mut group = Group::new();
     let writer = group.writer(1);
-    let ceiling = Ceiling { namespace: writer.namespace, signer: writer.key.public(), time: 1 };
+    let ceiling = Ceiling {
+        namespace: writer.namespace,
+        signer: writer.key.public(),
+        generation: 1,
+        time: 1,
+    };
     let offered = vec![
         Fact::Writer(Box::new(writer.credential.clone())),
         Fact::Ceiling(Signed::new(&group.map.cluster, &writer.key, ceiling)),

@@ -22,6 +22,7 @@ fn rebuilds_in_spite_of(item: Item, serial: u32) {
     let callers = [0, 1, 2, 3].map(|member| tenant.call(&mut group, member));
     group.send(callers[1], decree(&group, &tenant, 0, &[tenant.key.public()]));
     group.run(5 * MILLISECOND);
+    group.send(callers[1], tenant.ceiling(2, u64::MAX));
     group.send(callers[1], tenant.write(item));
     let is_taken =
         |reply: &Reply| matches!(reply, Reply::Written { outbid, .. } if outbid.is_empty());

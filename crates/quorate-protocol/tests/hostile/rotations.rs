@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use quorate_protocol::batch::Item;
+use quorate_protocol::credential::Grant;
 use quorate_protocol::crypto::{PublicKey, Signed};
 use quorate_protocol::fact::Fact;
+use quorate_protocol::proposal::{Ballot, Ceiling, OldCeiling};
 use quorate_protocol::record::{Key, Version};
 use quorate_protocol::rotation::{Decree, Member, Rotation};
 use quorate_protocol::storage::Storage;
-use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::Request;
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
+use quorate_protocol::wire::{Prepare, Reply, Request, Want};
 
 use crate::group::{Group, Writer, id, key};
 
@@ -46,4 +48,84 @@ fn a_merge_goes_back_for_an_old_record_that_repair_passed_over() {
     group.reboot(0);
     group.run(10 * SECOND);
     assert!(group.is_voting(0) && holds(&group));
+}
+
+/// Prepares a key under a ballot and a ceiling, and says how member 0 answers.
+fn prepare(group: &mut Group, writer: &Writer, ceiling: Ceiling, time: Micros) -> Reply {
+    let caller = group.call(0, writer.key.public(), Some(writer.credential.clone()));
+    let ceiling = Signed::new(&group.map.cluster, &writer.key, ceiling);
+    group.send(caller, Request::Learn(Fact::Ceiling(ceiling)));
+    let (ballot, want) = (Ballot { time, proposer: 0 }, Want::Fingerprint);
+    let prepare = Prepare { id: id(1), ballot, want, turn: 0, pursuit: None };
+    group.send(caller, Request::Prepare { request: 1, prepare });
+    group.replies(caller).into_iter().find(|reply| reply.request() == Some(1)).unwrap()
+}
+
+#[test]
+fn a_members_ceiling_from_a_closed_generation_never_counts_again() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let (namespace, signer) = (writer.namespace, writer.key.public());
+    let ceiling = |generation, time| Ceiling { namespace, signer, generation, time };
+    let last = prepare(&mut group, &writer, ceiling(1, Micros::MAX), Micros::MAX);
+    assert!(matches!(last, Reply::Promised { .. }), "{last:?}");
+
+    // Each session offers the first generation's highest ceiling, as a liar could.
+    for member in [0, 1, 2, 3, 0, 1, 2, 3] {
+        let caller = writer.call(&mut group, member);
+        group.send(caller, decree(&group, &writer, 0, &[writer.key.public()]));
+        group.run(5 * MILLISECOND);
+    }
+    let first = prepare(&mut group, &writer, ceiling(2, 10), 10);
+    assert!(matches!(first, Reply::Promised { .. }), "{first:?}");
+
+    group.reboot(0);
+    group.run(10 * SECOND);
+    let repeated = prepare(&mut group, &writer, ceiling(2, 20), 10);
+    assert!(matches!(repeated, Reply::Outbid { .. }), "{repeated:?}");
+    let next = prepare(&mut group, &writer, ceiling(2, 20), 11);
+    assert!(matches!(next, Reply::Promised { .. }), "{next:?}");
+}
+
+#[test]
+fn a_writer_that_was_left_behind_gets_no_promise() {
+    let mut group = Group::new();
+    let (writer, mut thief) = (group.writer(1), group.writer(1));
+    thief.key = key(77);
+    let grant = Grant { holder: thief.key.public(), ..writer.credential.grant.body };
+    thief.credential.grant = Signed::new(&group.map.cluster, &key(101), grant);
+    let caller = writer.call(&mut group, 0);
+    group.send(caller, decree(&group, &writer, 0, &[writer.key.public()]));
+    group.run(5 * MILLISECOND);
+
+    let (namespace, signer) = (writer.namespace, writer.key.public());
+    let ceiling = Ceiling { namespace, signer, generation: 2, time: 20 };
+    let member = prepare(&mut group, &writer, ceiling.clone(), 10);
+    assert!(matches!(member, Reply::Promised { .. }), "{member:?}");
+    let other = prepare(&mut group, &thief, ceiling, 20);
+    assert!(matches!(other, Reply::Refused { .. }), "{other:?}");
+}
+
+#[test]
+fn a_ceiling_that_names_no_generation_is_a_floor_until_the_next_rotation() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let (namespace, signer) = (writer.namespace, writer.key.public());
+    let old =
+        Signed::new(&group.map.cluster, &writer.key, OldCeiling { namespace, signer, time: 50 });
+    let caller = group.call(1, signer, Some(writer.credential.clone()));
+    group.send(caller, writer.ceiling(1, 1));
+    group.send(caller, Request::Learn(Fact::OldCeiling(old)));
+    group.run(5 * MILLISECOND);
+    group.wipe(0);
+    group.run(10 * SECOND);
+    let ceiling = |generation| Ceiling { namespace, signer, generation, time: 20 };
+    let before = prepare(&mut group, &writer, ceiling(1), 10);
+    assert!(matches!(before, Reply::Outbid { .. }), "{before:?}");
+
+    let caller = group.call(0, signer, Some(writer.credential.clone()));
+    group.send(caller, decree(&group, &writer, 0, &[writer.key.public()]));
+    group.run(5 * MILLISECOND);
+    let after = prepare(&mut group, &writer, ceiling(2), 10);
+    assert!(matches!(after, Reply::Promised { .. }), "{after:?}");
 }

@@ -32,16 +32,9 @@ impl Updates {
         }
     }
 
-    /// Prepares again under the same ballot, which has proposed nothing in the new generation. So
-    /// the client that had the turn is usually the one to carry the key, and knows its write's fate.
-    pub(in crate::client) fn resume_turn(&mut self, cx: &mut Context<impl Cipher>) -> Next {
-        match self.proposer.ballot() {
-            Some(ballot) if cx.check_has_key().is_ok() => {
-                self.riders.append(&mut self.queue);
-                Next::Prepare(self.proposer.prepare_under(cx, ballot, None))
-            }
-            _ => self.prepare(cx, 0),
-        }
+    /// Prepares in the new generation.
+    pub(in crate::client) fn restart(&mut self, cx: &mut Context<impl Cipher>) -> Next {
+        self.prepare(cx, 0)
     }
 
     /// Acts on the fates of the stranded riders. If any is covered, only those stay aboard.
