@@ -50,8 +50,7 @@ Three things came out of working it through:
 
 The price is in the writes that are in flight at the close. The client that carries the key knows
 their fate. Another client has only the carried record's tag, which holds the old counter. That
-settles a put unless the counters tie, but seldom an update, which then ends as unknown. To make
-that rarer, a client that has a key's turn keeps its ballot across the close.
+settles a put unless the counters tie, but seldom an update, which then ends as unknown.
 
 ## Handing out the key
 
@@ -65,7 +64,8 @@ forgetting one in a list of those to drop would leave a thief in.
 - **Ceilings.** A thief's ceiling at the end of time would stop updates at every replica that restarts
   or merges. Ignoring it is not enough, since honest ballots may have been promised under it. But those
   all belong to the closed generation, so a replica drops such a ceiling and its promises as it closes.
-  A huge ceiling that an honest client has signed, in following the thief's ballots, still stands.
+  A huge ceiling that an honest client had signed, in following the thief's ballots, still stood, until
+  [ceilings named their generation](ballots.md).
 - **Bookmarks.** Repair passes over old records after the close, and its cursor moved on. A later
   merge resumed from there, and ended without a saved record. The simulator found it in 2 of 8,000
   seeds. Now the cursor on disk stays before the first such record until the rotation is complete.

@@ -33,5 +33,8 @@ Freeing a value has one trap. A read that has written a record back waits for th
 has been freed meanwhile, they can't be ordered, and the read would wait until its deadline. So the read also forgets that it wrote the
 record back.
 
-With the limit cut to 400 bytes, 3,000 seeds passed, including their checks of liveness. The effect on large values at full speed was
-not measured.
+At first a round asked again for a dropped answer as soon as it next moved. With the limit cut to 400 bytes, 3,000 seeds passed. A seed with a
+rotation then took ten million steps in 0.15 s: each answer was dropped at once, and each led to more requests. A round now waits for its next
+timeout. Seeds shrink this limit along with the others.
+
+The effect on large values at full speed was not measured.
