@@ -4,6 +4,8 @@
 //! To the protocol that is only a slow network. The store fetches in the background and says nothing
 //! when it is done, so each request is tried again, at growing intervals.
 
+use std::collections::BTreeSet;
+
 use super::budget::{Account, Budget, Level};
 use super::records::Need;
 use super::round_robin::RoundRobin;
@@ -11,10 +13,11 @@ use super::{Outcome, Replica, SessionId};
 use crate::batch::MAX_ITEMS;
 use crate::credential::Role;
 use crate::limits::Limits;
-use crate::record::Key;
+use crate::proposal::Ballot;
+use crate::record::{Id, Key};
 use crate::storage::{Damaged, Storage};
 use crate::time::{MILLISECOND, Micros};
-use crate::wire::{Refusal, Request, Want};
+use crate::wire::{Refusal, Request, RequestId, Want};
 
 /// What a request counts as, beyond its length.
 const REQUEST_BYTES: usize = 4096;
@@ -60,10 +63,21 @@ struct Waiting {
     stall: Stall,
 }
 
+/// A round that starts over asks again under the same ballot.
+type PrepareId = (SessionId, Id, Ballot, RequestId);
+
+fn as_prepare(session: SessionId, request: &Request) -> Option<PrepareId> {
+    let Request::Prepare { request, prepare } = request else { return None };
+    Some((session, prepare.id, prepare.ballot, *request))
+}
+
 pub(super) struct Cold {
     loading: Vec<Waiting>,
     /// The disk has not begun on these.
     queued: RoundRobin<Waiting>,
+    /// The waiting prepares that have not been released since. One that has would hold its key for
+    /// a whole turn, which no proposer would end.
+    prepares: BTreeSet<PrepareId>,
     bytes: usize,
     budget: Budget,
     max_loading: usize,
@@ -75,6 +89,7 @@ impl Cold {
         Self {
             loading: Vec::new(),
             queued: RoundRobin::default(),
+            prepares: BTreeSet::new(),
             bytes: 0,
             budget: Budget::default(),
             max_loading: limits.cold_reads,
@@ -103,6 +118,7 @@ impl Cold {
         let bytes = REQUEST_BYTES + borsh::object_length(&request).unwrap_or(0);
         self.bytes += bytes;
         self.budget.charge(account, bytes);
+        self.prepares.extend(as_prepare(account.session, &request));
         let mut waiting = Waiting { account, request, bytes, stall: Stall::default() };
         if self.may_load() {
             waiting.stall.go_on(now);
@@ -125,6 +141,10 @@ impl<S: Storage> Replica<S> {
     /// Handles a request now, or once the records that it needs are in memory.
     pub(super) fn receive(&mut self, session: SessionId, request: Request) -> Outcome {
         use Request::{Prepare, Probe, Write, WriteBack};
+        if let Request::Release { id, ballot } = request {
+            let released = (session, id, ballot, 0)..=(session, id, ballot, RequestId::MAX);
+            self.cold.prepares.extract_if(released, |_| true).for_each(drop);
+        }
         // A read is set aside when it is answered, so that it reads its record once.
         let may_be_cold =
             matches!(request, Prepare { .. } | Probe { .. } | Write { .. } | WriteBack { .. });
@@ -153,7 +173,11 @@ impl<S: Storage> Replica<S> {
             let (session, id) = (account.session, request.id().unwrap_or(0));
             // Finding a read's record is not charged, since showing it is.
             let is_read = matches!(request, Request::Read { .. });
+            let prepare = as_prepare(session, &request);
             let resume = |replica: &mut Self| {
+                if prepare.is_some_and(|prepare| !replica.cold.prepares.contains(&prepare)) {
+                    return Ok(None);
+                }
                 if !replica.is_warm(session, &request, true)? && stall.go_on(now) {
                     return Ok(Some(Waiting { account, request, bytes, stall }));
                 }
@@ -163,6 +187,7 @@ impl<S: Storage> Replica<S> {
             match outcome {
                 Ok(Some(waiting)) => self.cold.loading.push(waiting),
                 outcome => {
+                    prepare.inspect(|prepare| _ = self.cold.prepares.remove(prepare));
                     self.cold.bytes -= bytes;
                     self.cold.budget.release(account, bytes);
                     self.conclude(session, id, outcome.map(drop));

@@ -7,7 +7,7 @@ use quorate_protocol::proposal::{Ballot, Bid};
 use quorate_protocol::record::{Key, Stamp, Version};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Answer, Refusal, Reply, Request, Want};
+use quorate_protocol::wire::{Answer, Prepare, Refusal, Reply, Request, Want};
 
 use crate::group::{Caller, Group, Writer, id};
 
@@ -122,4 +122,19 @@ fn a_cold_feed_holds_up_nothing_and_is_waited_for_in_the_end() {
         assert_eq!(group.replies(caller), [listed]);
         assert_eq!(group.disks[0].waits() == 0, comes);
     }
+}
+
+/// Each would otherwise hold the key for a whole turn, with no proposer left to end that.
+#[test]
+fn a_prepare_that_is_released_while_it_waits_for_the_disk_takes_no_turn() {
+    let (mut group, _, caller) = stalled();
+    let prepare = |request| {
+        let (ballot, turn) = (Ballot { time: request, proposer: 0 }, 2 * SECOND as u32);
+        let prepare = Prepare { id: id(0), ballot, want: Want::Record, turn, pursuit: None };
+        (Request::Prepare { request, prepare }, Request::Release { id: id(0), ballot })
+    };
+    let (abandoned, release) = prepare(10);
+    [abandoned, release, prepare(11).0].into_iter().for_each(|sent| group.send(caller, sent));
+    group.disks[0].stall(false);
+    assert_eq!(answered(&mut group, caller), [11]);
 }
