@@ -33,7 +33,10 @@ pub fn saved_then_revoked(world: &mut World) {
     }
     let held = world.servers[&c].store.image.borrow().keys();
     world.expect(held.is_empty(), "the third server has the record already");
-    world.perform(reader, Kind::Get, 0, &[a, b, c, liar]);
+    world.begin(reader, Kind::Get, 0);
+    world.exchange(reader, &[a, b, c, liar]);
+    // The liar would confirm the write-back, and so spare the third server.
+    world.talk(reader, &[a, b, c]);
     world.pause();
     world.expect(world.users[reader].is_idle(), "the get did not end");
 }
