@@ -43,6 +43,10 @@ probe, and lets through a sixteenth of its free space at a time.
 Repair skips what does not fit and goes on, or one namespace would stop the repair of all. A merge
 ignores quotas. If it has to skip a record, its pass does not count.
 
+The first version left facts out, as already bounded. But a namespace's limits come to 25 MB, and the
+smallest reserve is 4 MiB, so an owner could have taken all of it and blocked its own eviction. Facts now
+have an overdraft too, apart from that of records so that a thief can't block its revocation.
+
 ## Quotas are for each server
 
 A cluster-wide figure would need groups to agree on their usage, and what a quota protects is one disk.

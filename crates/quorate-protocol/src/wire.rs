@@ -429,6 +429,10 @@ pub enum Denial {
     TooManyRevocations,
     #[error("the operator has evicted the namespace")]
     Evicted,
+    #[error(
+        "its disk is too full for more of the namespace's credentials, revocations or rotations"
+    )]
+    DiskFull,
 }
 
 /// Why a request was not served. A refused write may still have been stored.

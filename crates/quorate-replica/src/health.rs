@@ -146,7 +146,11 @@ impl Collector for Scrape {
             ("behind", "Whether it has much to fetch.", standing.behind.into()),
             ("catch_up_seconds", "Estimated time to catch up.", status.seconds_left.unwrap_or(0)),
             ("peers_needed", "More voting peers that it must merge from.", needed.into()),
-            ("disk_full", "Whether its last commit found no room.", status.disk_full.into()),
+            (
+                "disk_full",
+                "Whether its disk is too full for records to grow.",
+                status.disk_full.into(),
+            ),
             ("disk_free_bytes", "Free space, apart from the reserve.", status.free_bytes),
             ("commit_age_seconds", "The age of the commit in flight.", status.commit_age / SECOND),
             ("reached_by", "Members of its group with a session to it.", status.reached_by.into()),

@@ -91,7 +91,7 @@ impl ChangeLog {
         }
 
         match (std::mem::replace(&mut self.disk_full, status.disk_full), status.disk_full) {
-            (false, true) => error!("the disk is full; refusing writes and serving reads"),
+            (false, true) => error!("the disk is full; refusing writes that grow a record"),
             (true, false) => info!("the disk has room again"),
             _ => {}
         }

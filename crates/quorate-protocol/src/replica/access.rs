@@ -153,8 +153,12 @@ impl<S: Storage> Replica<S> {
             if !has_room && !self.has_member_room(&credential) {
                 return Err(Refusal::TooManyWriters.into());
             }
+            let fact = Fact::Writer(Box::new(credential.0.clone()));
+            if !self.has_room_for_fact(&fact) {
+                return Err(Refusal::DiskFull.into());
+            }
             self.verifier.trust((*credential).clone());
-            self.keep(Fact::Writer(Box::new(credential.0.clone())));
+            self.keep(fact);
         }
         if let Some(open) = self.sessions.get(session) {
             open.is_admitted = true;

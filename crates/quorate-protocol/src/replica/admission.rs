@@ -4,6 +4,7 @@
 use super::space::{Change, Expected, Occupancy, Room, Source};
 use super::{Outcome, Replica, SessionId};
 use crate::batch::Item;
+use crate::fact::{Fact, Topic};
 use crate::map::slot;
 use crate::record::{Hashed, Key, Namespace, Stamp};
 use crate::storage::{Damaged, Storage, size};
@@ -17,7 +18,7 @@ const MERGE_RETRY_GAP: Micros = SECOND;
 /// How many writers of its own speed may share the disk's last free space.
 const RIVALS: u64 = 32;
 /// With this much free, whatever puts are on their way will fit.
-const PLENTY: u64 = 16 << 30;
+const PLENTY: u64 = 4 << 30;
 
 impl<S: Storage> Replica<S> {
     /// The store's room once all that is staged is on the disk.
@@ -133,6 +134,19 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
+    /// Finds room for a verified fact that is news. Those that are not a namespace's own, or that only
+    /// replace another, always have room.
+    pub(super) fn has_room_for_fact(&mut self, fact: &Fact) -> bool {
+        let namespace = match fact.topic() {
+            Topic::Incarnation(_) | Topic::Ceiling(_) | Topic::Order(_) => None,
+            topic => topic.namespace(),
+        };
+        namespace.is_none_or(|namespace| {
+            let bytes = borsh::object_length(fact).unwrap_or(0) as u64;
+            self.overdrafts.draw_for_fact((namespace, self.room()), self.is_merging(), bytes)
+        })
+    }
+
     /// Renews overdrafts, and has repair go back for what there is room for now.
     pub(super) fn review_space(&mut self) {
         self.expected = Expected::default();
@@ -144,8 +158,13 @@ impl<S: Storage> Replica<S> {
         let Room { reserve_left, reserve_size, .. } = self.room();
         let may_merge = self.is_merging() && reserve_left > reserve_size / 4;
         let has_room = |namespace: &Namespace| may_merge || self.shortage(*namespace).is_none();
-        if self.followers.skipped.for_space.iter().any(has_room) {
+        let (skipped, is_full) = (&self.followers.skipped, self.is_out_of_space());
+        let may_take_facts = skipped.lacks_facts && (may_merge || !is_full);
+        if may_take_facts || skipped.for_space.iter().any(has_room) {
             self.followers.skipped.retry();
+        }
+        if !is_full {
+            self.overdrafts.renew_for_facts();
         }
         let gap = if self.is_merging() { MERGE_RETRY_GAP } else { RETRY_GAP };
         self.followers.skipped.poll(self.now.steady, gap);

@@ -50,6 +50,13 @@ impl<S: Storage> Replica<S> {
         if !self.verifier.fact(&self.next.map, &fact) {
             return Ok(false);
         }
+        if !self.has_room_for_fact(&fact) {
+            if let Topic::Writer(writer) = fact.topic() {
+                self.verifier.forget_writer(&writer);
+            }
+            self.followers.skipped.has_just_skipped_fact = true;
+            return Ok(true);
+        }
         match fact {
             Fact::Proposal(proposal) => self.keep_proposal(*proposal)?,
             Fact::Incarnation(rival) if Some(rival.body.node) == self.next.me => {

@@ -41,9 +41,19 @@ impl<S: Storage> Replica<S> {
             return;
         };
         let result = act(self, &mut follower);
+        self.note_skipped_fact(&mut follower);
         self.followers.each.insert(peer, Some(follower));
         if let Err(damage) = result {
             self.stop(Output::Damaged(damage));
+        }
+    }
+
+    /// If there was no room for a fact that the peer has just sent, the follower must go back for it,
+    /// and for the records that depend on it.
+    fn note_skipped_fact(&mut self, follower: &mut Follower) {
+        if std::mem::take(&mut self.followers.skipped.has_just_skipped_fact) {
+            self.followers.skipped.lacks_facts = true;
+            follower.skip();
         }
     }
 
@@ -112,7 +122,13 @@ impl<S: Storage> Replica<S> {
             if may_be_forged {
                 follower.allowance.forged(now);
             }
-            follower.lied(now);
+            self.note_skipped_fact(follower);
+            // What it could not check may rest on a fact that it had no room for.
+            if follower.has_skipped && self.followers.skipped.lacks_facts {
+                follower.abandon(now + PENALTY);
+            } else {
+                follower.lied(now);
+            }
         }
         Ok(())
     }

@@ -252,12 +252,17 @@ impl<S: Storage> Replica<S> {
                 self.check_revocation_room(holder)?;
                 let valid = self.verifier.fact(&self.next.map, &fact);
                 if valid {
+                    self.has_room_for_fact(&fact).then_some(()).ok_or(Denial::DiskFull)?;
                     self.keep(fact);
                 }
                 valid
             }
             _ => self.learn(fact)?,
         };
+        // An offer has no reply, and its sender relies on it from now on.
+        if std::mem::take(&mut self.followers.skipped.has_just_skipped_fact) {
+            return Err(Denial::DiskFull.into());
+        }
         if let Some(open) = self.sessions.get(session).filter(|_| needs_receipt) {
             open.saved_at = self.counters.commits + self.staging.commits_owed();
         }

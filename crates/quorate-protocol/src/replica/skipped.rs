@@ -12,6 +12,10 @@ use crate::time::Micros;
 pub(super) struct Skipped {
     /// The namespaces whose records were skipped for lack of disk space.
     pub(super) for_space: BTreeSet<Namespace>,
+    /// Whether a peer's facts were skipped because the disk is full.
+    pub(super) lacks_facts: bool,
+    /// Set when a fact is skipped, and cleared by the code that was offered the fact.
+    pub(super) has_just_skipped_fact: bool,
     is_due: bool,
     last_retry: Option<Micros>,
     /// How often it has gone back. A follower that has seen a lower count starts over.
@@ -27,6 +31,7 @@ impl Skipped {
     /// Has every follower start over with its next pass.
     pub(super) fn retry_now(&mut self) {
         self.for_space.clear();
+        self.lacks_facts = false;
         (self.is_due, self.retries) = (false, self.retries + 1);
     }
 

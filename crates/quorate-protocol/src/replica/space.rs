@@ -11,7 +11,8 @@
 //! | Does not | While half the reserve is left. After that, as much again as the overdraft |
 //! | Halves its key, as deletes of large values do, or comes in a merge | While an eighth of the reserve is left |
 //!
-//! The last sixteenth of the reserve is for notes, so that fences, revocations and evictions go on.
+//! Credentials, revocations and decrees have an overdraft of their own, half as large, so that a thief
+//! can't use up the room to revoke it. The last sixteenth of the reserve is the replica's own, so that fences, revocations and evictions go on.
 
 use std::collections::BTreeMap;
 
@@ -64,6 +65,11 @@ impl Room {
         Self { free: if is_full { 0 } else { free_bytes }, reserve_left, reserve_size }
     }
 
+    /// Whether `bytes` more leave at least one in `part` of the reserve.
+    fn keeps(self, part: u64, bytes: u64) -> bool {
+        bytes <= self.free || self.reserve_left >= self.reserve_size / part + bytes
+    }
+
     /// What is left once `bytes` more are written.
     pub(super) fn after(self, bytes: u64) -> Self {
         let reserve_left = self.reserve_left.saturating_sub(bytes.saturating_sub(self.free));
@@ -98,6 +104,8 @@ pub(super) struct Overdrafts {
     grown: BTreeMap<Namespace, u64>,
     /// Since half the reserve was last left.
     replaced: BTreeMap<Namespace, u64>,
+    /// For facts, since the disk became full.
+    facts: BTreeMap<Namespace, u64>,
     /// How many namespaces share the disk.
     namespaces: u64,
 }
@@ -112,9 +120,8 @@ impl Overdrafts {
         least_overdraft: u64,
     ) -> Result<(), Refusal> {
         let Some(shortage) = occupancy.shortage(bytes) else { return Ok(()) };
-        let Room { free, reserve_left, reserve_size } = occupancy.room;
-        let is_on_reserve = bytes > free;
-        let keeps = |part: u64| !is_on_reserve || reserve_left >= reserve_size / part + bytes;
+        let Room { free, reserve_size, .. } = occupancy.room;
+        let (is_on_reserve, keeps) = (bytes > free, |part| occupancy.room.keeps(part, bytes));
         if keeps(2) {
             self.replaced.clear();
         }
@@ -147,10 +154,32 @@ impl Overdrafts {
         Ok(())
     }
 
+    /// Charges a fact of `bytes` if it does not fit on the disk. Returns whether it can be stored.
+    pub(super) fn draw_for_fact(
+        &mut self,
+        (namespace, room): (Namespace, Room),
+        is_merge: bool,
+        bytes: u64,
+    ) -> bool {
+        if bytes <= room.free || (is_merge && room.keeps(8, bytes)) {
+            return true;
+        }
+        let drawn = self.facts.entry(namespace).or_default();
+        let has_room =
+            room.keeps(16, bytes) && *drawn < room.reserve_size / 8 / self.namespaces.max(1);
+        *drawn += if has_room { bytes } else { 0 };
+        has_room
+    }
+
     /// Gives back the overdraft of each namespace that is no longer full.
     pub(super) fn renew(&mut self, namespaces: usize, is_full: impl Fn(Namespace) -> bool) {
         self.namespaces = namespaces as u64;
         self.grown.retain(|namespace, _| is_full(*namespace));
+    }
+
+    /// Call it when the disk is not full.
+    pub(super) fn renew_for_facts(&mut self) {
+        self.facts.clear();
     }
 }
 

@@ -177,6 +177,24 @@ fn a_liar_that_claims_to_have_sent_everything_hides_no_other_peers_revocation() 
     }
 }
 
+/// Member 3 has listed more facts of member 0's first run than the second run ever numbers.
+#[test]
+fn a_restarted_peer_lists_all_of_its_facts() {
+    let mut group = Group::new();
+    (2..20).for_each(|generation| rotate(&mut group, generation, &[]));
+    group.script = Box::new(|from, _, reply| {
+        if let (1 | 2, Reply::Facts { facts, .. }) = (from, reply) {
+            facts.retain(|fact| !matches!(fact, Fact::Revoked(_)));
+        }
+        MILLISECOND
+    });
+    group.reboot(0);
+    group.run(10 * MILLISECOND);
+    assert_eq!(revoke(&mut group, 0, 0..1), None);
+    group.run(3 * SECOND);
+    assert_eq!(denial(&mut group, 0, 3), Some(Denial::Revoked));
+}
+
 #[test]
 fn revocations_are_bounded_and_a_rotation_makes_room() {
     let mut group = with_small_limits();

@@ -44,11 +44,12 @@ pub struct Memory(Rc<RefCell<Contents>>);
 impl Memory {
     fn commit(&self, commit: Commit) {
         let mut contents = self.0.borrow_mut();
-        let Contents { log, places, slots, rules, space, .. } = &mut *contents;
+        let Contents { log, places, slots, rules, space, notes, .. } = &mut *contents;
         if let Some(Space { reserve_left, .. }) = space {
             let records = commit.records.iter().map(|held| held.record.ciphertext.len() + 200);
-            let notes = commit.notes.iter().flat_map(|(_, value)| value).map(Vec::len);
-            let lasting = notes.filter(|&length| length > 1000);
+            let is_new = |(name, _): &&(Vec<u8>, _)| !notes.contains_key(name);
+            let added = commit.notes.iter().filter(is_new).flat_map(|(_, value)| value);
+            let lasting = added.map(Vec::len);
             let left = reserve_left.checked_sub(records.chain(lasting).sum::<usize>() as u64);
             *reserve_left = left.expect("the reserve is used up");
         }
@@ -78,7 +79,7 @@ impl Memory {
         }
     }
 
-    /// From now on, records and large notes come out of this reserve, and nothing refills it.
+    /// From now on, records and new notes come out of this reserve, and nothing refills it.
     pub fn set_space(&self, space: Space) {
         self.0.borrow_mut().space = Some(space);
     }

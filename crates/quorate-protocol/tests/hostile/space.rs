@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use quorate_protocol::batch::Item;
-use quorate_protocol::crypto::Signed;
+use quorate_protocol::credential::{Holder, Revocation};
+use quorate_protocol::crypto::{PublicKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::limits::Limits;
 use quorate_protocol::proposal::{Ballot, Bid};
@@ -187,6 +188,42 @@ fn a_hostile_namespace_leaves_the_reserve_to_the_others() {
     assert_eq!(write(&mut group, &victim, 0, Item { bid, ..delete.clone() }), Ok(()));
     assert_eq!(write(&mut group, &victim, 0, delete), Ok(()));
     assert_eq!(write(&mut group, &hostile, 0, item(0, 1000, TOMBSTONE)), Ok(()));
+}
+
+#[test]
+fn an_owners_revocations_leave_the_reserve_to_the_others() {
+    let mut group = group();
+    let (hostile, victim) = (group.writer(1), group.writer(2));
+    [&hostile, &victim].into_iter().for_each(|writer| store(&mut group, writer, 0..1, 0..1));
+    group.run(2 * SECOND);
+    group.disks[0].set_space(FULL);
+    let revoke =
+        |group: &mut Group, (writer, owner): (&Writer, u8), member, serials: Range<u16>| {
+            let caller = writer.call(group, member);
+            for serial in serials {
+                let key = PublicKey([serial.to_le_bytes(); 16].as_flattened().try_into().unwrap());
+                let revocation = Revocation(Holder { namespace: writer.namespace, key });
+                let revocation = Signed::new(&group.map.cluster, &self::key(owner), revocation);
+                let fact = Fact::Revoked((writer.credential.admission.clone(), revocation).into());
+                group.send(caller, Request::Learn(fact));
+            }
+            group.run(2 * SECOND);
+            group.send(caller, Request::Status { request: 1 });
+            group.replies(caller).pop()
+        };
+    let denied = Some(Reply::Denied(Denial::DiskFull));
+    assert_eq!(revoke(&mut group, (&hostile, 101), 0, 0..2000), denied);
+    revoke(&mut group, (&hostile, 101), 3, 0..2000);
+    assert!(group.disks[0].space().reserve_left > RESERVE * 3 / 4);
+    assert!(matches!(revoke(&mut group, (&victim, 102), 0, 0..1), Some(Reply::Status { .. })));
+
+    // A merge needs them all, so it waits for room.
+    group.reboot(0);
+    group.run(3 * SECOND);
+    assert!(!group.is_voting(0));
+    group.disks[0].set_space(Space::UNLIMITED);
+    group.run(3 * SECOND);
+    assert!(group.is_voting(0) && group.disks[0].note_bytes() > 2000 * 200);
 }
 
 #[test]
