@@ -17,6 +17,7 @@
 
 mod checkup;
 mod forks;
+mod lock;
 mod quorums;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -141,10 +142,20 @@ impl Admin {
         timeout: Duration,
     ) -> Answers<Status> {
         let request = self.next_request();
-        let mut answers =
-            self.ask(nodes.clone(), &[Request::Status { request }], timeout, |reply| {
-                status_in(reply, request).map_or(Step::Ignore, Step::Finish)
-            });
+        self.reports(nodes, Request::Status { request }, timeout)
+    }
+
+    /// Asks `question`, which has the latest request's id and is answered by a report.
+    fn reports(
+        &mut self,
+        nodes: BTreeMap<NodeId, Node>,
+        question: Request,
+        timeout: Duration,
+    ) -> Answers<Status> {
+        let request = self.last_request;
+        let mut answers = self.ask(nodes.clone(), &[question], timeout, |reply| {
+            status_in(reply, request).map_or(Step::Ignore, Step::Finish)
+        });
         self.mark_forks(nodes, &mut answers, timeout);
         answers
     }
@@ -373,7 +384,10 @@ impl Admin {
 
     /// Sends `requests` if there is a session, and otherwise dials at once.
     fn begin(&mut self, id: NodeId, node: Node, requests: &[Request]) {
-        if self.sessions.get(&id).is_some_and(|session| session.open && session.node == node) {
+        // A new name or provider must not cost a session, which may hold a lock.
+        let leads_there = |old: &Node| old.address == node.address && old.key == node.key;
+        if self.sessions.get(&id).is_some_and(|session| session.open && leads_there(&session.node))
+        {
             requests.iter().for_each(|request| self.endpoint.send(id, request));
         } else {
             self.endpoint.disconnect(id);

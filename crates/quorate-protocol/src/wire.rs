@@ -109,6 +109,9 @@ pub enum Request {
     Sync,
     /// From the operator: reports on every namespace, or `only` on one.
     Usage { request: RequestId, only: Option<Namespace> },
+    /// From the operator: takes the replica's lock on signing maps, for as long as the session lasts.
+    /// Answered by [`Reply::Status`], or refused as inapplicable while another session has it.
+    Lock { request: RequestId },
 }
 
 impl Request {
@@ -137,6 +140,7 @@ impl Request {
             | Self::Revoked { request, .. }
             | Self::Status { request }
             | Self::Usage { request, .. }
+            | Self::Lock { request }
             | Self::List { request, .. }
             | Self::Override { request, .. } => Some(request),
         }

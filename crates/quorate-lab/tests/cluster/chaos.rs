@@ -75,5 +75,5 @@ fn a_careless_operator_starts_servers_twice_and_on_the_wrong_directories() {
 
 #[test]
 fn a_careless_operator_repeats_and_races_commands() {
-    run_careless("old-directory,race-rotate,misfit-commands,repeat-jobs");
+    run_careless("race-apply,old-directory,race-rotate,misfit-commands,repeat-jobs");
 }

@@ -216,6 +216,10 @@ impl<S: Storage> Replica<S> {
                 self.list_facts(session, request, after, lasting, since)
             }
             (Request::Usage { request, only }, None) => self.report_usage(session, request, only),
+            (Request::Lock { request }, None) => {
+                self.sessions.lock(session)?;
+                self.report(session, request)
+            }
             (Request::Override { request, order }, _) => {
                 self.apply_override(order)?;
                 self.sessions.reply(session, Reply::Done { request });

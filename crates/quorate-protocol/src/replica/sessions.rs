@@ -72,6 +72,8 @@ pub(super) struct Sessions {
     of_peers: BTreeMap<NodeId, VecDeque<SessionId>>,
     /// Lets a revocation or a rotation find its sessions without a pass over all.
     of_clients: BTreeMap<Namespace, BTreeSet<(PublicKey, SessionId)>>,
+    /// The operator's session that may sign maps.
+    lock_holder: Option<SessionId>,
     map: Map,
     standing: Arc<Standing>,
     serial: u64,
@@ -87,6 +89,7 @@ impl Sessions {
             costly: BTreeMap::new(),
             of_peers: BTreeMap::new(),
             of_clients: BTreeMap::new(),
+            lock_holder: None,
             map,
             standing,
             serial: 1,
@@ -184,7 +187,13 @@ impl Sessions {
         self.costly.clear();
     }
 
+    /// Gives the lock on signing maps to this session, unless another has it.
+    pub(super) fn lock(&mut self, id: SessionId) -> Result<(), Refusal> {
+        if *self.lock_holder.get_or_insert(id) == id { Ok(()) } else { Err(Refusal::Inapplicable) }
+    }
+
     pub(super) fn closed(&mut self, id: SessionId) {
+        self.lock_holder.take_if(|holder| *holder == id);
         let Some(session) = self.open.remove(&id) else { return };
         if let Some(Caller::Peer(peer)) = session.caller
             && let Entry::Occupied(mut latest) = self.of_peers.entry(peer)

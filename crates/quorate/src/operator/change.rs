@@ -12,6 +12,7 @@ use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::{Map, MapBody, NodeId, Phase};
 use quorate_protocol::placement::{self, Holdup, Progress, Reports, Why};
 use quorate_protocol::status::Status;
+use quorate_protocol::wire::Refusal::Inapplicable;
 
 use super::{Ledger, PATIENCE, ServerList, ledger, overrides};
 use crate::output::note;
@@ -176,38 +177,49 @@ impl Change {
         }
     }
 
-    /// Waits until 2f+1 voting members of a group have answered, at their addresses in the newest
-    /// map or in `draft`. Any map that settled reached 2f+1 too, so an honest one of them shows
-    /// it, and a restored directory signs no rival. Returns false at the deadline.
+    /// Waits until 2f+1 voting members of a group have given it their locks, at their addresses in
+    /// the newest map or in `draft`. Any map that settled reached 2f+1 too, so an honest one of them
+    /// shows it, and a restored directory signs no rival. Nor does one that runs at the same time,
+    /// since it can't have those locks. Returns false at the deadline.
     fn confirm_newest(
         &mut self,
         draft: &MapBody,
         deadline: Option<Instant>,
     ) -> anyhow::Result<bool> {
-        let (map, mut heard) = (self.map().clone(), BTreeSet::new());
+        let (map, mut noted) = (self.map().clone(), None);
         loop {
+            let (mut heard, mut taken) = (BTreeSet::new(), BTreeSet::new());
+            let has_group = |among: &BTreeSet<NodeId>, least: usize| {
+                let count = |ids: &Vec<NodeId>| ids.iter().filter(|id| among.contains(*id)).count();
+                map.layout.groups.values().any(|ids| count(ids) >= least)
+            };
             for nodes in [&map.nodes, &draft.nodes] {
-                let answers = self.admin.statuses_of(nodes.clone(), PATIENCE);
+                let answers = match self.signer {
+                    Signer::Here(_) => self.admin.lock(nodes.clone(), PATIENCE),
+                    // The machine with the key signs one map for each epoch, whoever drafts them.
+                    Signer::Elsewhere(_) => self.admin.statuses_of(nodes.clone(), PATIENCE),
+                };
+                let is_taken = |id: &NodeId| answers[id] == Err(Problem::Refused(Inapplicable));
+                taken.extend(answers.keys().copied().filter(is_taken));
                 let reports = self.usable(answers)?.into_iter();
                 heard.extend(reports.filter(|(_, s)| s.standing.is_voting()).map(|(id, _)| id));
                 self.expect_no_newer_map()?;
-                let mut groups = map.layout.groups.values();
-                if groups
-                    .any(|ids| ids.iter().filter(|id| heard.contains(*id)).count() >= map.quorum())
-                {
+                // Another command may have the locks of another group.
+                if has_group(&heard, map.quorum()) && !has_group(&taken, map.faults() + 1) {
                     return Ok(true);
                 }
             }
-            note(format_args!(
-                "waiting for 2f+1 voters of a group to confirm that epoch {} is the newest; \
-                 `quorate cluster status` says why they don't. If they can't be had, and no map \
-                 was signed elsewhere or before a restore of this directory, add --assume-newest",
-                map.epoch()
-            ));
+            self.admin.unlock();
+            if noted.is_none_or(|at: Instant| at.elapsed() >= REPORT_EVERY) {
+                note(why_unconfirmed(&map, taken.iter().copied()));
+                noted = Some(Instant::now());
+            }
             if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
                 return Ok(false);
             }
-            thread::sleep(REPORT_EVERY);
+            // Two commands that each got half of the locks must not meet again.
+            let back_off = rand::random_range(POLL..4 * POLL);
+            thread::sleep(if taken.is_empty() { REPORT_EVERY } else { back_off });
         }
     }
 
@@ -273,6 +285,23 @@ impl Change {
         }
         Ok(())
     }
+}
+
+fn why_unconfirmed(map: &Map, taken: impl Iterator<Item = NodeId>) -> String {
+    let taken = names(map, taken.filter(|id| map.nodes.contains_key(id)));
+    let why = match &taken[..] {
+        [] => "`quorate cluster status` says why they don't".into(),
+        _ => format!(
+            "{} say that a command in another directory is signing maps; let it end, or stop it",
+            taken.join(", ")
+        ),
+    };
+    format!(
+        "waiting for 2f+1 voters of a group to confirm that epoch {} is the newest; {why}. If they \
+         can't be had, and no map was signed elsewhere or before a restore of this directory, add \
+         --assume-newest",
+        map.epoch()
+    )
 }
 
 fn summary(map: &Map, progress: &Progress, reports: &Reports) -> String {

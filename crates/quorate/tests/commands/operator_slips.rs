@@ -3,9 +3,10 @@
 use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use quorate::dev::NodeEntry;
-use quorate_protocol::map::Node;
+use quorate_protocol::map::{Node, NodeId};
 
 use crate::changes::{copy_directory, edit, list_a_dead_newcomer};
 use crate::harness::{Background, Dev, command, empty, eventually, kill, run};
@@ -270,6 +271,32 @@ fn an_apply_that_stopped_between_its_two_map_files_takes_the_next_edit() {
     fs::rename(&kept, operator.join("cluster.map")).unwrap();
 
     edit(&dev, |servers| servers[0].provider = "moved".into());
+    dev.run("cluster apply").ok();
+    assert!(dev.run("cluster show").ok().contains("moved"));
+}
+
+#[test]
+fn a_second_directory_signs_nothing_while_the_first_may_be_about_to() {
+    let dev = Dev::start("--gateways 0 --groups 2");
+    let home = quorate::operator::Home::new(dev.path("cluster/operator"));
+    let map = home.newest_map().unwrap();
+    edit(&dev, |servers| servers[0].provider = "moved".into());
+    let lock = |members: &[NodeId]| {
+        let (mut other, mut nodes) = (home.admin().unwrap(), map.nodes.clone());
+        nodes.retain(|id, _| members.contains(id));
+        let mut has_locks = || other.lock(nodes.clone(), Duration::from_secs(60));
+        eventually("it has the locks", || has_locks().values().all(Result::is_ok));
+        other
+    };
+
+    // The other group is free, and has a quorum of its own.
+    let other = lock(&map.layout.members(1)[..3]);
+    dev.run("cluster apply --timeout 1ms").fails(3, "a command in another directory");
+    assert_eq!(home.newest_map().unwrap().epoch(), map.epoch());
+    drop(other);
+
+    // One server's refusal, which may be a lie, blocks nothing.
+    let _other = lock(&map.layout.members(0)[..1]);
     dev.run("cluster apply").ok();
     assert!(dev.run("cluster show").ok().contains("moved"));
 }
