@@ -2,7 +2,7 @@
 
 ## Problem
 
-Release 2c4042e passed millions of simulated runs and hours of chaos, and could still lose a saved write to one mistake of its
+Release 2c4042e passed the simulator and the chaos runs, and could still lose a saved write to one mistake of its
 operator's. The simulator has since gained some such mistakes, but its disk is a map in memory and its operator is a model. It can't
 see a wrong file, a wrong error message or a race between two commands. So `quorate-lab chaos --careless` makes the mistakes with the
 real binaries.
@@ -57,7 +57,8 @@ The test for racing directories had signed the loser's map offline, so one side 
 
 The lock is in memory and ends with its session, so a killed command leaves nothing to clean up. Any two sets of 2f+1 share an honest member.
 With several groups, each command could have a group of its own, so one also stands back if f+1 of any group refuse it. Commands that
-split the locks give them back, and try again after a random pause.
+split the locks give them back, and try again after a random pause. With the lock, 140 races in four runs left no server on a
+rival map. They covered f = 1, f = 3 and three groups.
 
 It does not cover a command that loses its sessions between confirming and handing out its map, as when it is killed or the replicas restart.
 Nor does it cover `--assume-newest`, or two offline machines with the key. The manual still says to sign from one directory.
