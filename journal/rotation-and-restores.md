@@ -54,4 +54,7 @@ Four random seeds then failed with this error in clusters that were never restor
 simulator's owner had taken that namespace's checkpoints for its own. That was the simulator's fault. But the trace also showed that one liar with a thief's record could fail an absent key wherever 2f+1 lacked
 the checkpoint. Clients other than the owner now need f+1 members to show an old record. The owner does not, or one silent liar could block its repair.
 
+After that, 25,000 rotating seeds gave no wrong answer, and none met this error. Nine failed on liveness. Two were the simulator's owner holding a map whose servers had all left,
+which is mended. The other seven were not traced to checkpoints: six concerned pursuits of forgotten proposals, and one a client that repeated a prepare without pause.
+
 The cost of a report each second was not measured.

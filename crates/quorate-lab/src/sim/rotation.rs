@@ -217,6 +217,12 @@ impl World {
             self.decree(false);
         }
         let Some(decree) = self.rotator().decree.clone() else { return };
+        let known = self.users[OWNER].client.as_ref().map(|client| client.map());
+        if known.is_some_and(|map| !self.leads_to_the_cluster(map)) {
+            // Every server that it knew has left, so the owner fetches a newer map.
+            self.stop_user(OWNER);
+            self.start_user(OWNER);
+        }
         let Some(client) = &mut self.users[OWNER].client else { return };
         assert!(client.learn_rotation(&decree));
         self.poll_soon(Host::User(OWNER));

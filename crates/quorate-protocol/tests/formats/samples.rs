@@ -13,6 +13,7 @@ use quorate_protocol::map::{Epoch, Layout, Map, MapBody, Node, NodeId, Phase, SL
 use quorate_protocol::merkle::Tree;
 use quorate_protocol::proposal::{Ballot, Bid, Ceiling, OldCeiling, Proposal, Reserve};
 use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
+use quorate_protocol::rotation::{Carried, Checkpoint};
 use quorate_protocol::status::{Counters, FeedStatus, Status, Wait};
 use quorate_protocol::wire::{
     Answer, Cursor, Denial, Notice, Page, Prepare, Pursuit, Refusal, Reply, Request, Scope, Want,
@@ -215,6 +216,18 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("fetch", Request::Fetch { request, keys: vec![(KEY, None)] }),
         ("status", Request::Status { request }),
         ("sync", Request::Sync),
+        (
+            "checkpoint",
+            Request::Checkpoint {
+                namespace: KEY.namespace,
+                carried: Some(Carried {
+                    generation: 2,
+                    slots: SlotSet::from_fn(|slot| slot < 3),
+                    tickets: vec![4],
+                }),
+            },
+        ),
+        ("revoked", Request::Revoked { request, keys: vec![proof(0).signer] }),
         ("override", Request::Override { request, order }),
         (
             "list",
@@ -284,6 +297,14 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
                 proposals,
                 forgotten: true,
                 accepted: Some(proposal().bid),
+            },
+        ),
+        (
+            "checkpoint",
+            Reply::Checkpoint {
+                namespace: KEY.namespace,
+                ticket: 4,
+                checkpoint: Checkpoint::from_fn(|slot| 3 - slot.min(2) as u32),
             },
         ),
         ("notice", Reply::Notice { request, notice: Notice::Decided(record().stamp()) }),
