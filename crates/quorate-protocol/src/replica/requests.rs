@@ -115,10 +115,15 @@ impl<S: Storage> Replica<S> {
             self.check_closed(&namespace)?;
         }
         if writes && begins_write(&request) {
-            match self.admit_writer(session) {
-                // A ceiling has no reply. The prepare behind it is refused.
-                Err(_) if request.id().is_none() => return Ok(()),
-                admitted => admitted?,
+            let admitted = self.admit_writer(session);
+            let Some(open) = self.sessions.get(session) else { return Ok(()) };
+            if let (Err(_), Request::Learn(ceiling)) = (&admitted, &request) {
+                open.early_ceiling = Some(Box::new(ceiling.clone()));
+                return Ok(());
+            }
+            admitted?;
+            if let Some(ceiling) = open.early_ceiling.take() {
+                self.client_request(session, holder, role, Request::Learn(*ceiling))?;
             }
         }
         match request {

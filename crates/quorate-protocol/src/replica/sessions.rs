@@ -9,6 +9,7 @@ use super::{Output, SessionId};
 use crate::allowance::Allowance;
 use crate::credential::{Caller, Credential, Grant, Holder};
 use crate::crypto::{PublicKey, Verified};
+use crate::fact::Fact;
 use crate::incarnation::Standing;
 use crate::map::{Epoch, Map, NodeId};
 use crate::record::Namespace;
@@ -38,6 +39,8 @@ pub(super) struct Session {
     pub(super) credential: Option<Arc<Verified<Credential>>>,
     /// Whether the replica keeps that credential, as it must before the session writes.
     pub(super) is_admitted: bool,
+    /// A ceiling that came before there was room for that. Its client does not send it again.
+    pub(super) early_ceiling: Option<Box<Fact>>,
     /// What it was last told of its namespace's room.
     pub(super) shortage_told: Option<Refusal>,
     /// How many of the evictions it has been sent.
@@ -121,6 +124,7 @@ impl Sessions {
             grant: None,
             credential: None,
             is_admitted: false,
+            early_ceiling: None,
             shortage_told: None,
             evictions_told: 0,
             epoch: None,

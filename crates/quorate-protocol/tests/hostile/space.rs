@@ -14,7 +14,7 @@ use quorate_protocol::record::{Height, Key, Record, Version};
 use quorate_protocol::replica::{Machine, Tuning};
 use quorate_protocol::storage::{Space, Storage, size};
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
+use quorate_protocol::wire::{Denial, Prepare, Refusal, Reply, Request, Want};
 
 use crate::group::{Caller, Group, OPERATOR, Writer, id, key};
 
@@ -224,6 +224,20 @@ fn an_owners_revocations_leave_the_reserve_to_the_others() {
     group.disks[0].set_space(Space::UNLIMITED);
     group.run(3 * SECOND);
     assert!(group.is_voting(0) && group.disks[0].note_bytes() > 2000 * 200);
+}
+
+#[test]
+fn a_ceiling_that_came_while_its_writer_had_no_room_counts_later() {
+    let mut group = group();
+    group.run(2 * SECOND);
+    group.disks[0].set_space(Space { reserve_left: RESERVE / 20, ..FULL });
+    let caller = group.writer(1).call(&mut group, 0);
+    let (ballot, want) = (Ballot { time: 1, proposer: 0 }, Want::Fingerprint);
+    let prepare = Prepare { id: id(0), ballot, want, turn: 0, pursuit: None };
+    let prepare = Request::Prepare { request: 1, prepare };
+    assert_eq!(ask(&mut group, caller, prepare.clone()), Err(Refusal::DiskFull));
+    group.disks[0].set_space(Space::UNLIMITED);
+    assert_eq!(ask(&mut group, caller, prepare), Ok(()));
 }
 
 #[test]
