@@ -78,8 +78,11 @@ fn on_a_small_disk() {
     let space = rustix::fs::statvfs(&disk).unwrap();
     resize((space.f_blocks - space.f_bfree) * space.f_frsize + (2 << 20));
     let hasty = client.with_timeout(Duration::from_secs(2));
+    let mut serial = 0;
     cluster.eventually("a write is refused", |_| {
-        let result = hasty.put("large", vec![1; 1 << 20]).wait();
+        // Overwriting one key would never fill the disk, since compaction keeps up.
+        serial += 1;
+        let result = hasty.put(format!("large:{serial}"), vec![1; 1 << 20]).wait();
         result.is_err_and(|error| error.to_string().contains("disk is full"))
     });
     expect_all(&client, 0..100, Some(0));
