@@ -181,13 +181,13 @@ fn busy_key_under_the_floor(world: &mut World) {
     world.talk(1, ALL);
 }
 
-/// No update can get a quorum for a minute, and a liar outbids each of their ballots.
+/// A hundred updates get no quorum, and a liar outbids each of their ballots.
 fn outbid_while_one_is_down(world: &mut World) {
     world.turn_liar(L, "false-outbid");
-    world.talk(0, &[A, B, L]);
-    for _ in 0..6 {
-        world.begin(0, Update, 0);
-        world.run_for(10 * SECOND);
+    world.stop_server(C);
+    for _ in 0..100 {
+        world.submit(0, 0, Update, 20 * MILLISECOND);
+        world.run_for(30 * MILLISECOND);
     }
 }
 
@@ -203,13 +203,16 @@ fn lone_promise_far_ahead(world: &mut World) {
     world.expect(world.users[1].is_idle(), "the update did not pass A's promise");
 }
 
-/// The ceiling over a high ballot finds every disk full, and then every server is killed.
+/// Every server is killed while the ceiling over a high ballot is on its way to the disk.
 fn ceiling_never_written(world: &mut World) {
+    // A writer's first promise also waits for its credential to reach the disk.
+    world.perform(0, Update, 1, ALL);
     world.process(Host::User(0)).skew = 100 * SECOND as i64;
-    ALL.iter().for_each(|&server| world.server(server).full_until = 100 * SECOND);
+    let fsync = std::mem::replace(&mut world.plan.fsync, SECOND);
     world.begin(0, Update, 0);
     world.exchange(0, ALL);
-    ALL.iter().for_each(|&server| world.server(server).full_until = 0);
+    world.plan.fsync = fsync;
+    ALL.iter().for_each(|&server| world.server(server).in_flight = None);
     world.kill(ALL);
     world.perform(1, Update, 0, ALL);
 }

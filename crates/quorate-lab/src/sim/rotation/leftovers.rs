@@ -6,7 +6,8 @@ use quorate_protocol::time::SECOND;
 use super::{OWNER, Stage};
 use crate::sim::directed::put_in_doubt;
 use crate::sim::env::{Host, Task};
-use crate::sim::user::Kind::{Carry, Get, Update};
+use crate::sim::user::Kind::{Carry, Get, Put, Update};
+use crate::sim::user::PATIENCE;
 use crate::sim::world::World;
 
 const ALL: &[usize] = &[0, 1, 2, 3];
@@ -29,10 +30,11 @@ fn close_generation(world: &mut World) {
     world.perform(OWNER, Get, 1, ALL);
 }
 
-/// A writer takes the ballots a hundred thousand years ahead, and an honest client follows it.
+/// A writer takes the ballots and a counter a hundred thousand years ahead, and an honest client follows it.
 pub fn ballots_run_ahead(world: &mut World) {
     start_in_first_generation(world);
     world.process(Host::User(3)).skew = 1 << 62;
+    world.perform(3, Put, 0, ALL);
     world.perform(3, Update, 0, ALL);
     world.perform(1, Update, 0, ALL);
     world.process(Host::User(3)).skew = 0;
@@ -40,9 +42,17 @@ pub fn ballots_run_ahead(world: &mut World) {
 
     close_generation(world);
     world.perform(1, Update, 0, ALL);
-    // The old proposals are forgotten, which raises a floor if they count.
+    world.perform(1, Put, 0, ALL);
+    let counter = world.oracle.certificates.last().map(|last| last.stamp.version.counter);
+    world.expect(counter < Some(1 << 62), "the counter outlived its generation");
+
+    // Once the old proposals are forgotten, a proposer that lost must still learn so.
     world.run_for(12 * SECOND);
-    world.perform(1, Update, 1, ALL);
+    world.submit(1, 1, Update, PATIENCE);
+    world.exchange(1, ALL);
+    world.perform(2, Put, 1, ALL);
+    world.perform(2, Update, 1, ALL);
+    world.talk(1, ALL);
     world.kill(ALL);
     world.perform(2, Update, 0, ALL);
     world.env.after(SECOND, Task::Rotate);
