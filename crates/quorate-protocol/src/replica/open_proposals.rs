@@ -146,6 +146,14 @@ impl OpenProposals {
         }
     }
 
+    /// Whether a register may take `proposal`. Its one record needs little room, and with a
+    /// namespace's, one owner could leave more on the members than a merge can take.
+    pub(super) fn fits_in_register(&self, proposal: &Proposal) -> bool {
+        let held = self.get(proposal.key, proposal.bid.base);
+        self.bytes_of(&proposal.key.namespace) <= self.limits.open_proposal_bytes / 32
+            || held.is_some_and(|held| proposal.weight() <= held.weight())
+    }
+
     /// A member's oldest proposal has a place of its own, whatever its size. That alone makes sure
     /// that a backlog drains. The room for the rest of its offer makes it drain quickly.
     fn reserve_fits(&self, namespace: &Namespace, reserve: Reserve, weight: usize) -> bool {

@@ -8,6 +8,7 @@ use super::peers::Follower;
 use super::staging::Waiter;
 use super::state::Name;
 use super::{Outcome, Replica};
+use crate::credential::Credential;
 use crate::fact::{Fact, Topic};
 use crate::proposal::{Ballot, Instance, Proposal, Reserve};
 use crate::record::{Key, Stamp};
@@ -165,7 +166,10 @@ impl<S: Storage> Replica<S> {
         let members = layout.members(layout.group_of(&proposal.key.id));
         let reserve = reserve.filter(|reserve| members.contains(&reserve.member));
         let is_superseded = self.records.version(&proposal.key)? > proposal.bid.base;
-        let room = self.acceptor.open.room_for(&proposal, reserve);
+        let is_register =
+            self.verifier.writer(&proposal.writer()).is_some_and(Credential::is_for_register);
+        let may_fit = !is_register || self.acceptor.open.fits_in_register(&proposal);
+        let room = self.acceptor.open.room_for(&proposal, reserve).filter(|_| may_fit);
         if room.is_none() && !is_superseded {
             return Ok(Some(proposal.bid.ballot));
         }

@@ -19,6 +19,8 @@ use crate::wire::{Denial, Refusal, Reply, RequestId};
 pub(super) struct Closure {
     /// The rotation that is still on its way to the disk.
     pending: Option<Rank>,
+    /// Whether that one overtook another on its way, so that clients hear of it only once it lands.
+    is_untold: bool,
     /// Whether it is sure to have taken no old record since the generation was closed.
     frozen: bool,
 }
@@ -30,7 +32,10 @@ impl<S: Storage> Replica<S> {
         let known = self.verifier.rotation(&namespace).map(|known| known.generation);
         let is_merging = self.is_merging();
         let closure = self.closures.entry(namespace).or_default();
-        closure.pending = Some(decree.rank());
+        // Clients were told of the first, and each request since has been refused. Telling them of
+        // every one would let a burst of decrees take memory for each times all the sessions.
+        let is_untold = closure.pending.replace(decree.rank()).is_some();
+        closure.is_untold = is_untold;
         if known != Some(decree.generation) {
             closure.frozen = !is_merging;
         }
@@ -43,12 +48,17 @@ impl<S: Storage> Replica<S> {
             self.staging.wait(Waiter::Generation(namespace, generation));
         }
         self.staging.wait(Waiter::Rotation(namespace, rank));
-        self.tell_rotation_to_clients(namespace);
+        if !is_untold {
+            self.tell_rotation_to_clients(namespace);
+        }
     }
 
     pub(super) fn rotation_landed(&mut self, namespace: Namespace, rank: Rank) {
-        if let Some(closure) = self.closures.get_mut(&namespace) {
-            closure.pending.take_if(|pending| *pending == rank);
+        if let Some(closure) = self.closures.get_mut(&namespace)
+            && closure.pending.take_if(|pending| *pending == rank).is_some()
+            && std::mem::take(&mut closure.is_untold)
+        {
+            self.tell_rotation_to_clients(namespace);
         }
     }
 

@@ -2,15 +2,18 @@
 
 use bytes::Bytes;
 use quorate_protocol::batch::Item;
+use quorate_protocol::credential::Grant;
+use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::limits::Limits;
-use quorate_protocol::proposal::{Ballot, Proposal, Reserve};
-use quorate_protocol::record::MAX_VALUE;
+use quorate_protocol::proposal::{Ballot, Bid, Proposal, Reserve};
+use quorate_protocol::record::{MAX_VALUE, Version};
 use quorate_protocol::replica::{Machine, Tuning};
+use quorate_protocol::rotation::REGISTER_ID;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Prepare, Refusal, Reply, Request, Want};
 
-use crate::group::{Caller, Group, Writer, id};
+use crate::group::{Caller, Group, Writer, id, key};
 
 const MIB: usize = 1 << 20;
 
@@ -196,4 +199,33 @@ fn small_updates_go_on_while_the_backlog_from_before_a_restart_drains() {
         group.replies(caller).iter().any(is_taken)
     };
     assert_eq!((1000..1100).filter(accepts_above_the_floor).count(), 10);
+}
+
+/// These limits have about the proportions of the real ones at f = 3: a merge can take what one
+/// namespace left on each peer, and not what two did.
+#[test]
+fn an_owner_cannot_stop_a_merge_by_filling_its_register_too() {
+    let limits =
+        Limits { open_proposal_bytes: MIB, max_proposal_bytes: 5 * MIB, ..Limits::default() };
+    let mut group = limited(limits);
+    let (writer, mut owner) = (group.writer(1), group.writer(1));
+    (owner.key, owner.namespace) = (key(101), writer.namespace.register());
+    let (namespace, holder) = (owner.namespace, owner.key.public());
+    let grant = Grant { namespace, holder, ..owner.credential.grant.body };
+    owner.credential.grant = Signed::new(&group.map.cluster, &owner.key, grant);
+    for member in 1..4 {
+        fill(&mut group, &writer, member, 1000 * member, MIB / 32);
+        let caller = owner.call(&mut group, member);
+        for tag in 0..40 {
+            let base = Version { generation: 1, counter: member as u64, tag, step: 0 };
+            let bid = Some(Bid { base, ballot: Ballot { time: 1, proposer: 0 } });
+            let (version, ciphertext) = (base.successor(1).unwrap(), vec![0; MIB / 32].into());
+            group.send(caller, owner.write(Item { id: REGISTER_ID, version, bid, ciphertext }));
+            group.replies(caller);
+        }
+        assert!(open_bytes(&group, member, &owner) > 0);
+    }
+    group.wipe(0);
+    group.run(10 * SECOND);
+    assert!(group.is_voting(0));
 }

@@ -6,9 +6,10 @@ use quorate_protocol::batch::Item;
 use quorate_protocol::credential::Grant;
 use quorate_protocol::crypto::{PublicKey, Signed};
 use quorate_protocol::fact::Fact;
+use quorate_protocol::map::SlotSet;
 use quorate_protocol::proposal::{Ballot, Ceiling, OldCeiling};
 use quorate_protocol::record::{Key, Version};
-use quorate_protocol::rotation::{Decree, Member, Rotation};
+use quorate_protocol::rotation::{Carried, Decree, Member, Rotation};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Prepare, Reply, Request, Want};
@@ -128,4 +129,49 @@ fn a_ceiling_that_names_no_generation_is_a_floor_until_the_next_rotation() {
     group.run(5 * MILLISECOND);
     let after = prepare(&mut group, &writer, ceiling(2), 10);
     assert!(matches!(after, Reply::Promised { .. }), "{after:?}");
+}
+
+/// Sends `burst` as the owner, and returns what another client of the namespace is sent.
+fn overheard(group: &mut Group, burst: Vec<Request>) -> Vec<Reply> {
+    let mut owner = group.writer(1);
+    let listener = owner.call(group, 0);
+    owner.key = key(101);
+    let grant = Grant { holder: owner.key.public(), ..owner.credential.grant.body };
+    owner.credential.grant = Signed::new(&group.map.cluster, &owner.key, grant);
+    let caller = owner.call(group, 0);
+    group.replies(listener);
+    burst.into_iter().for_each(|request| group.send(caller, request));
+    group.replies(listener)
+}
+
+/// Replies are built before the network can push back, and a namespace may have thousands of sessions.
+#[test]
+fn a_burst_of_decrees_sends_each_session_few_replies() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let burst = (0..500).map(|serial| decree(&group, &writer, serial, &[])).collect();
+    let heard = overheard(&mut group, burst);
+    assert!(heard.len() <= 6, "{} replies", heard.len());
+    let is_last = |r: &Reply| matches!(r, Reply::Rotation { decree, .. } if decree.serial == 499);
+    assert!(heard.iter().any(is_last));
+}
+
+#[test]
+fn a_burst_of_reports_sends_each_session_few_replies() {
+    let mut group = Group::new();
+    let (writer, namespace) = (group.writer(1), group.writer(1).namespace);
+    let begin = vec![decree(&group, &writer, 0, &[])];
+    let Some(Reply::Checkpoint { ticket, .. }) = overheard(&mut group, begin).pop() else {
+        panic!("it was told no checkpoint");
+    };
+    let report = |slot| {
+        let slots = SlotSet::from_fn(|other| other == slot);
+        let carried = Some(Carried { generation: 2, slots, tickets: vec![ticket] });
+        Request::Checkpoint { namespace, carried }
+    };
+    let heard = overheard(&mut group, (0..500).map(report).collect());
+    let [Reply::Checkpoint { checkpoint, .. }] = &heard[..] else {
+        panic!("{} replies", heard.len());
+    };
+    assert!(checkpoint.covers(&SlotSet::from_fn(|slot| slot < 500), 2));
 }

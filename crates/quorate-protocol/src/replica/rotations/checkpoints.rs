@@ -106,6 +106,10 @@ impl<S: Storage> Replica<S> {
         // An eviction may have come meanwhile.
         let Some(own) = self.checkpoints.own.get_mut(&namespace) else { return };
         own.durable = at;
+        // A later one is on its way, so a burst of reports costs each session one reply.
+        if own.durable != own.staged {
+            return;
+        }
         self.apply_rotation_to_credentials(namespace);
         for session in self.sessions.clients_of(namespace) {
             self.tell_checkpoint(session, namespace);
@@ -135,6 +139,7 @@ impl<S: Storage> Replica<S> {
         if decree.is_some_and(|decree| decree.owner() == sender && decree.generation >= generation)
             && tickets.contains(&self.ticket())
             && self.checkpoints.surveys.contains_key(&namespace)
+            && self.check_room().is_ok()
         {
             self.advance_checkpoint(namespace, |slot| match slots.contains(slot) {
                 true => generation,
