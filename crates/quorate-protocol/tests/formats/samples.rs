@@ -216,6 +216,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("fetch", Request::Fetch { request, keys: vec![(KEY, None)] }),
         ("status", Request::Status { request }),
         ("sync", Request::Sync),
+        ("lock", Request::Lock { request }),
         (
             "checkpoint",
             Request::Checkpoint {
