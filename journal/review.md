@@ -165,14 +165,62 @@ tests caught that.
 
 Left alone: a backup that is killed and resumed with `--skip-unreadable` reports only the last run's count of records left out.
 
+## Reading the second round of changes
+
+A fifth model read the product's changes since 2c4042e: the format `log-2`, checkpoints, the bounds on facts and proposals, quotas, recovery,
+adoption, settling, and the gateway's timeouts. It did not read the network crate's changes, the bulk commands or the operator's commands. It found no lost
+write. Each fix has a test that failed first. No fix was timed, and the sizes are reasoned from the code.
+
+| Fault | Why the tests missed it | Fix |
+|---|---|---|
+| `SETTLE` returned a value, and an earlier `SET` through the same gateway then replaced it. The gateway answers "unknown" for a client thread that is late. That thread began the settle before it noticed the put's deadline | In the simulator and the library's tests, only the client itself ever says "unknown" | An update looks for a put in doubt again when its prepare ends |
+| The same, if the key's slot had moved to another client, which overload also causes | The gateway's tests have one store | Until an answered put ends, no update or settle of its key starts, on any connection |
+| An update past its deadline still rode in another's proposal, after the gateway had answered it | The same as the first | It is left out, and ends as not applied |
+| A plain `SET` behind an update in a pipeline joined that update, so it did not override an unknown put as the manual says | Either way is linearizable | It is always a put, which costs a burst one more operation |
+| A stolen writer could stop `rotate` for good with one record that does not decrypt. The command reads one fixed id in each group. The first release had this too | The simulator's owner does not run that code | Such a read counts as answered |
+| A kept writer could do the same in the new generation, and no later rotation could begin | No test stole a credential during a rotation | The carry passes over that key |
+| One owner could stop every merge at f = 3. Its register had a namespace's room for proposals, and nine peers with twice 64 MiB pass the 900 MiB at which merges stop | The register and that limit were added separately | A register has 2 MiB |
+| Each decree or report was sent to every session of its namespace at once. A turn of 1,024 with 2,000 sessions would take over 2 GB | Tests counted what a burst left on the disk | Sessions get the first and last decree of a burst, and its last checkpoint |
+| A release overtook a prepare that waited for the disk, which later held the key for a whole turn. On a key that stayed cold, adoptions queued 3,704 of them | The simulator's check of draining found it, at one seed in 600 | A released prepare is dropped |
+
+Ending overdue operations first in each poll would have fixed the first and third at once. But an update whose votes had just come would then end as unknown.
+
+For the undecryptable record in the new generation, saving it before going on was considered. A thief with liars could show it to each prepare and hide it
+from each read, and so stall the rotation again. Passing over it gives the thief no more than a delete does.
+
+The first test of the late put passed against the old code. The put was sent again in the same poll as the prepare, and won the race. The test now delays it.
+
+### Suspicions that proved wrong
+
+These were settled by reading, with no test.
+
+| Suspicion | Why it does not hold |
+|---|---|
+| A slot that comes back loses records to its old rule, or a follower's cursor skips them | The rule ends at the position of the frame that lifts it, and no record of the slot is fetched before that commit. Bookmarks narrow in the commit that drops the slot |
+| A crash while an old summary is overwritten loses records | The frames rebuild it. In a store that was once salvaged, the old bad block then counts as damage, which costs a merge |
+| A listing that skips pages misses a record that compaction moves meanwhile | It skips no further than the end that it read first, and the record lands after that |
+| A merge counts a pass in which it skipped a record for lack of room | Such a pass is not a merge, until it has gone back to the bookmark |
+| A merge passes over a saved record whose credential it once turned down | Each merge lists all credentials again, and takes them whatever their number |
+| A merge from a peer that has evicted a namespace ends with those keys absent | The order comes before any page that lacks them |
+| An adopter gets a long-lost proposal chosen beside the winner | The winner's ballot is later, so each replica that dropped it says "forgotten" |
+| Starting ballots afresh drops a promise of the new generation | Clients' requests are refused until the decree is on disk, and the ballots are reset before that is known |
+| A writer that lacks an old key carries a saved record over as rubbish | A share has the previous key, and only the owner, who has all, carries anything older |
+| A `SET` whose reply does not fit is stored as a delete | A reply of no bytes always fits |
+
+The store's calls were read against fsync(2), fallocate(2), rename(2) and truncate(2). Files are synced before their rename and the directory after it, a
+failed sync is never simply repeated, and no allocation has a length of zero, which is an error.
+
+### Tests that were changed
+
+No assertion was found weaker without a change of behaviour behind it. Six pinned seeds for duelling proposers gave way to a directed schedule. Four gateway tests
+got a timeout of 10 s because their operations take longer than the new default, and they assert the same. The bound on the log's size now leaves the reserve out.
+`differential.py` no longer sends the five commands whose replies now differ from those of Redis on purpose. A bad `HELLO` option was then left with no test, and has one now.
+
 ## Left as limits
 
 These are in [the threat model](../docs/threat-model.md).
 
-- There are no quotas on disk, index memory, sessions or an owner's credentials.
-- A liar that works with a writer can give a merging replica unbounded proposals. Dropping them could lose a chosen one.
 - Sizes are not padded, so deletes can usually be told from puts.
 - The map is public, since a retired server learns of its retirement with no credential.
 - A testimony names a stamp with no writer's signature. Adding one would not stop a liar from claiming a new incarnation.
 - Repair recognises the fingerprints of recent batches across namespaces, which allows a short multi-target search.
-- `rand::rng()` is not reseeded after a fork.
