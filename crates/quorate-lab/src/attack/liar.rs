@@ -268,6 +268,8 @@ impl<M: Machine> Liar<M> {
                 return self.props.memory.keep_record(*record, as_previous);
             }
             _ if request == Some(OWN_REQUEST) => return,
+            // Its true offers would help the honest replicas to drain.
+            Reply::Abandoned(_) if !self.running_set.is_empty() => return,
             Reply::Standing(ref mut standing) => {
                 // The replica takes its made-up incarnations for signs of a lost disk.
                 if self.churns && standing.condition == Condition::Lost {
