@@ -61,6 +61,7 @@ async fn each_reply_uses_the_protocol_of_its_own_turn() {
 #[tokio::test(start_paused = true)]
 async fn handshakes_are_answered() {
     let exchanges = [
+        ("HELLO 3 z|GET k", "-ERR Syntax error in HELLO option|$-1|"),
         (
             "PING|PING a|ECHO b|SELECT 0|SELECT 1",
             "+PONG|$1|a|$1|b|+OK|-ERR DB index is out of range|",
