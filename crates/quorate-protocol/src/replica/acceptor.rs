@@ -22,6 +22,9 @@ use crate::wire::Pursuit;
 
 /// For a proposer whose accept overtook its prepare.
 const DEFAULT_TURN: Micros = 100 * MILLISECOND;
+/// Past a namespace's limit on waiting prepares, there is room for this many lines of this length.
+const SHORT_LINES: usize = 64;
+const SHORT_LINE: usize = 64;
 
 /// A proposal on a superseded base.
 struct Kept {
@@ -85,13 +88,15 @@ impl Acceptor {
         self.shares.entry(namespace).or_default()
     }
 
-    /// Counts a suitor in, unless it would wait and its namespace has too many that do. So a crowd on
-    /// one key keeps nobody from the others.
+    /// Counts a suitor in, unless it would wait and its namespace has too many that do. Short lines
+    /// have some more room: a crowd on one key must not leave the rivals on another with no order.
     pub(super) fn book(&mut self, now: Micros, key: &Key) -> bool {
         let is_free = |line: &Line| line.turn_ends <= now && line.waiting.is_empty();
         let suitors = &mut self.shares.entry(key.namespace).or_default().suitors;
-        let has_room =
-            *suitors < self.limits.namespace_prepares || self.lines.get(key).is_none_or(is_free);
+        let (line, limit) = (self.lines.get(key), self.limits.namespace_prepares);
+        let is_short = line.is_none_or(|line| line.waiting.len() < SHORT_LINE);
+        let has_room = *suitors < limit + if is_short { SHORT_LINES * SHORT_LINE } else { 0 }
+            || line.is_none_or(is_free);
         *suitors += usize::from(has_room);
         has_room
     }

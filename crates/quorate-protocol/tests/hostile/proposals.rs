@@ -109,13 +109,15 @@ fn a_crowd_on_one_key_keeps_nobody_from_another() {
     let mut group = limited(Limits { namespace_prepares: 3, ..Limits::default() });
     let writer = group.writer(1);
     let caller = writer.call(&mut group, 0);
-    (1..=10).for_each(|time| group.send(caller, prepare(0, time)));
-    group.replies(caller);
-    (11..=12).for_each(|time| group.send(caller, prepare(0, time)));
-    group.send(caller, prepare(1, 13));
+    (1..=100).for_each(|time| group.send(caller, prepare(0, time)));
+    assert!(
+        group.replies(caller).contains(&Reply::Refused { request: 100, why: Refusal::Unfinished })
+    );
+    // The first gets its turn, and the others wait in order.
+    (101..=110).for_each(|time| group.send(caller, prepare(1, time)));
     let replies = group.replies(caller);
-    assert!(replies.contains(&Reply::Refused { request: 12, why: Refusal::Unfinished }));
-    assert!(replies.iter().any(|reply| matches!(reply, Reply::Promised { request: 13, .. })));
+    assert!(replies.iter().any(|reply| matches!(reply, Reply::Promised { request: 101, .. })));
+    assert!(!replies.iter().any(|reply| matches!(reply, Reply::Refused { .. })));
 }
 
 /// The writer gives each member a different set, and all are rebuilt in turn.
