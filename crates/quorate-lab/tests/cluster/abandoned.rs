@@ -25,16 +25,18 @@ fn doomed_writers() {
     let Some(config) = env::var_os("DOOMED_CONFIG") else { return };
     let barrier = Arc::new(Barrier::new(capacity() + 1));
     // A client would wait for the answers to its first few proposals before it sent more.
-    let begin = |key| {
+    let open = |_| Client::open(&config).unwrap().with_timeout(10 * PATIENCE);
+    let clients: Vec<Client> = (0..capacity()).map(open).collect();
+    let puts: Vec<_> = clients.iter().map(|client| client.put("sessions are open", "")).collect();
+    puts.into_iter().for_each(|put| drop(put.wait().unwrap()));
+    let begin = |(key, client): (u32, &Client)| {
         let (barrier, once) = (barrier.clone(), Once::new());
-        let client = Client::open(&config).unwrap().with_timeout(PATIENCE);
-        client.put("sessions are open", "").wait().unwrap();
         client.update(name(key), move |_| {
             once.call_once(|| (0..2).for_each(|_| _ = barrier.wait()));
             Change::Set(vec![7; MAX_VALUE])
         })
     };
-    let updates: Vec<_> = (0..capacity() as u32).map(begin).collect();
+    let updates: Vec<_> = (0..).zip(&clients).map(begin).collect();
     barrier.wait();
     println!("\nprepared");
     io::stdin().read_line(&mut String::new()).unwrap();
@@ -54,6 +56,8 @@ fn logged_bytes(node: &NodeEntry) -> usize {
 fn jammed(gateways: u16) -> Fixture {
     let mut cluster = Fixture::start(1, |args| {
         (args.rtt, args.dev.gateways) = (Some(0), Some(gateways));
+        // However long the last writer takes to prepare, the first one's promise must still hold.
+        args.dev.replica_tuning.push("proposal_memory_us=3600000000".into());
     });
     cluster.wait_until_voting(PATIENCE).unwrap();
     let mut writers = Command::new(env::current_exe().unwrap())
