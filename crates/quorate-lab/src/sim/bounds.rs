@@ -44,6 +44,11 @@ pub fn shrink(env: &mut Env, latency: Micros) -> Limits {
         in_doubt_bytes: draw(usual.in_doubt_bytes, [1, PROPOSAL]),
         retained_reply_bytes: draw(usual.retained_reply_bytes, [1, PROPOSAL]),
         total_proposal_bytes: draw(usual.total_proposal_bytes, [256 * PROPOSAL, 1024 * PROPOSAL]),
+        quota_overdraft_bytes: draw(usual.quota_overdraft_bytes as usize, [0, 2 * PROPOSAL]) as u64,
+        turn_record_bytes: draw(usual.turn_record_bytes, [8 * PROPOSAL, 16 * PROPOSAL]),
+        session_reply_bytes: draw(usual.session_reply_bytes, [1, PROPOSAL]),
+        cold_reads: draw(usual.cold_reads, [1, 2]),
+        cold_bytes: draw(usual.cold_bytes, [8 << 10, 32 << 10]),
         open_proposal_bytes: env.one_of([1, 1, 3 * PROPOSAL, usual.open_proposal_bytes]),
         abandoned_after: env.one_of([10 * latency, 50 * latency, usual.abandoned_after]),
         ..usual

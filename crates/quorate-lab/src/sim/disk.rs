@@ -14,6 +14,8 @@ use quorate_protocol::storage::{
 };
 use rand::{Rng, RngExt};
 
+use super::space::Shortage;
+
 /// All that a disk holds. A clone is a snapshot.
 #[derive(Clone, Default)]
 pub struct Image {
@@ -32,6 +34,15 @@ pub struct Image {
 impl Image {
     pub fn stamp(&self, key: &Key) -> Stamp {
         self.records.get(key).map_or(Stamp::ABSENT, |(_, record)| record.stamp)
+    }
+
+    pub fn has_note(&self, value: &[u8]) -> bool {
+        self.notes.values().any(|note| **note == *value)
+    }
+
+    /// How many notes have `bytes` in their name.
+    pub fn notes_naming(&self, bytes: &[u8]) -> usize {
+        self.notes.keys().filter(|name| name.windows(bytes.len()).any(|part| part == bytes)).count()
     }
 
     pub fn keys(&self) -> Vec<Key> {
@@ -124,6 +135,7 @@ pub struct Store {
     pub shortcuts: bool,
     /// Present if the cache can be cold. Each try stirs it, to pick those that find it so.
     pub cache: Option<Cell<u64>>,
+    pub shortage: Rc<Cell<Option<Shortage>>>,
 }
 
 impl Store {
@@ -209,7 +221,7 @@ impl Storage for Store {
     }
 
     fn space(&self) -> Space {
-        Space::UNLIMITED
+        self.shortage.get().map_or(Space::UNLIMITED, |shortage| shortage.space(self))
     }
 
     fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {

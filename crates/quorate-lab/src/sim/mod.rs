@@ -21,6 +21,7 @@ mod promises;
 mod rotation;
 mod run;
 mod server;
+mod space;
 mod stage;
 mod tenant;
 #[cfg(test)]

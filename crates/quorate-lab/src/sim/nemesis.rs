@@ -4,8 +4,12 @@
 //! stall, and whoever answers first is struck. That leaves votes in flight across a recovery far
 //! more often than chance would.
 
+use std::collections::BTreeMap;
+
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{GroupId, Phase};
+use quorate_protocol::quota::Terms;
+use quorate_protocol::record::Namespace;
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -33,7 +37,11 @@ pub enum Fault {
     /// To an earlier snapshot, with the marker kept or lost.
     Rollback,
     Damage,
+    /// Commits fail, as when even the reserve is gone.
     DiskFull,
+    /// Some of a group's disks are down to their reserve.
+    LowSpace,
+    Order,
     Compaction,
     /// For good.
     Death,
@@ -46,7 +54,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 18] = {
+    pub const ALL: [Self; 20] = {
         use Fault::*;
         [
             Stall,
@@ -62,6 +70,8 @@ impl Fault {
             Rollback,
             Damage,
             DiskFull,
+            LowSpace,
+            Order,
             Compaction,
             Death,
             Restore,
@@ -85,6 +95,8 @@ impl Fault {
             Self::Rollback => "fault: rollback",
             Self::Damage => "fault: damage",
             Self::DiskFull => "fault: disk full",
+            Self::LowSpace => "fault: disks down to their reserve",
+            Self::Order => "fault: quota or eviction",
             Self::Compaction => "fault: records moved",
             Self::Death => "fault: death",
             Self::Restore => "fault: liar restored with its marker",
@@ -107,6 +119,9 @@ pub struct Nemesis {
     pub script: Option<Script>,
     /// So many disks of a group have been lost at once that it may never answer again.
     pub overwhelmed: bool,
+    pub has_filled_disks: bool,
+    /// The orders that the operator owes once the faults are over.
+    pub last_terms: BTreeMap<Namespace, Terms>,
     /// The host whose next answer springs the trap.
     trap: Option<Host>,
     traps_set: usize,
@@ -369,6 +384,8 @@ impl World {
             }
             Fault::Unmount => return self.unmount_group(group, duration),
             Fault::DiskFull => self.server(index).full_until = self.env.now + duration,
+            Fault::LowSpace => self.fill_disks(group, duration),
+            Fault::Order => self.give_order(index),
             Fault::Compaction => {
                 self.servers[&index].store.image.borrow_mut().shuffle(&mut self.env.rng)
             }

@@ -12,7 +12,7 @@ use quorate_protocol::fact::Fact;
 use quorate_protocol::map::{Epoch, NodeId};
 use quorate_protocol::record::{Key, Stamp, Version};
 use quorate_protocol::storage::Commit;
-use quorate_protocol::wire::{Refusal, Reply, Request};
+use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 
 use super::env::Host;
 use super::network::Wire;
@@ -232,6 +232,7 @@ impl World {
             Reply::Abandoned(_) => "reply: abandoned proposals offered",
             Reply::Refused { why: Refusal::Moved, .. } => "reply: moved",
             Reply::Refused { why: Refusal::DiskFull, .. } => "reply: disk full",
+            Reply::Denied(Denial::DiskFull) if self.nemesis.has_filled_disks => "reply: disk full",
             Reply::Denied(denial) => {
                 // A server that is not in the replica's map is a stranger to it, and rightly so.
                 if let Some(user @ (Host::User(_) | Host::Lister)) = self.network.dialer(wire) {

@@ -114,7 +114,7 @@ impl World {
         }
     }
 
-    fn honest_members(&self) -> impl Iterator<Item = &Server> {
+    pub fn honest_members(&self) -> impl Iterator<Item = &Server> {
         let listed = |server: &&Server| self.operator.map().nodes.contains_key(&server.node);
         self.servers.values().filter(|s| !s.liar && s.fate != Fate::Dead).filter(listed)
     }
@@ -151,6 +151,7 @@ impl World {
         }
         self.nemesis.settled = true;
         self.restart_liars();
+        self.give_last_orders();
         self.demand("rotations end", |w| w.rotator.as_ref().is_none_or(Rotator::is_done));
         self.demand("operations end", Self::is_idle);
         self.demand("unknown puts are finished", |world| {

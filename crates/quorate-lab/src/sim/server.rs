@@ -262,6 +262,7 @@ impl World {
     }
 
     pub fn poll_server(&mut self, index: usize) {
+        self.review_shortage(index);
         let host = Host::Server(index);
         let now = self.clock(host);
         let Some(machine) = &mut self.server(index).machine else { return };

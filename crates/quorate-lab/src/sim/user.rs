@@ -8,10 +8,11 @@ use quorate_protocol::client::{
 };
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::{SecretKey, encode};
+use quorate_protocol::limits::Limits;
 use quorate_protocol::record::Id;
 use quorate_protocol::rotation::FIRST_GENERATION;
 use quorate_protocol::time::{Micros, SECOND};
-use quorate_protocol::wire::{Reply, Request};
+use quorate_protocol::wire::{Denial, Reply, Request};
 use rand::RngExt;
 
 use super::env::{Host, Task};
@@ -336,7 +337,10 @@ impl World {
         self.env.trace(host, format_args!("fails {token}: {failure:?}"));
         // Replicas with a short memory may forget at any time. And one that restarted may say so
         // of a ballot that it refused, which leaves no quorum if the liars don't help.
-        let may_forget = self.plan.replica.proposal_memory < 10 * SECOND || self.plan.liars > 0;
+        let has_short_memory = self.plan.replica.proposal_memory < 10 * SECOND
+            || self.plan.replica.limits.superseded_proposal_bytes
+                < Limits::default().superseded_proposal_bytes;
+        let may_forget = has_short_memory || self.plan.liars > 0;
         let excused = may_forget && self.users[running.entry.client as usize].was_told_forgotten;
         if running.must_succeed && !excused {
             self.oracle.fail(Check::Liveness, format!("operation {token}: {}", failure.cause));
@@ -346,6 +350,7 @@ impl World {
             Cause::Unavailable { .. } => "failure: unavailable",
             Cause::TooManyInDoubt { .. } => "failure: too many puts in doubt",
             Cause::NoRoom { .. } => "failure: no room",
+            Cause::Denied(Denial::DiskFull) if self.nemesis.has_filled_disks => "failure: no room",
             Cause::Forgotten => "failure: forgotten",
             Cause::Restored(_) if self.rotator.as_ref().is_some_and(|r| r.is_undone) => {
                 "failure: restored"

@@ -1,6 +1,7 @@
 //! Sessions that bypass the network, for parties that have no state machine of their own.
 
 use quorate_protocol::credential::Credential;
+use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::replica::Event;
 use quorate_protocol::wire::Request;
 
@@ -19,14 +20,30 @@ impl World {
         (visitor, credential): (Wire, &Credential),
         requests: impl IntoIterator<Item = Request>,
     ) {
+        let shown = Some(Box::new(credential.clone()));
+        self.visit_with(index, (visitor, credential.holder().key, shown), requests);
+    }
+
+    /// The same, with the operator's key.
+    pub fn visit_as_operator(&mut self, index: usize, request: Request) {
+        let visitor = (self.oracle.tick(), self.operator.key.public(), None);
+        self.visit_with(index, visitor, [request]);
+    }
+
+    fn visit_with(
+        &mut self,
+        index: usize,
+        (visitor, key, credential): (Wire, PublicKey, Option<Box<Credential>>),
+        requests: impl IntoIterator<Item = Request>,
+    ) {
         let (host, session) = (Host::Server(index), FIRST_VISIT + visitor);
         let (now, epoch) = (self.clock(host), self.operator.map().epoch());
         let is_awake = self.process(host).paused_until <= self.env.now;
         let Some(machine) = self.server(index).machine.as_mut().filter(|_| is_awake) else {
             return;
         };
-        let hello = Request::Hello { credential: Some(Box::new(credential.clone())), epoch };
-        machine.handle(now, Event::Opened(session, credential.holder().key));
+        let hello = Request::Hello { credential, epoch };
+        machine.handle(now, Event::Opened(session, key));
         for request in [hello].into_iter().chain(requests) {
             machine.handle(now, Event::Request(session, request));
         }
