@@ -113,4 +113,12 @@ The first 1,500 seeds had four failures, with two causes.
 - **A full queue of prepares failed updates after one second**, though they had time left. They now try until their deadline. Reading that code also showed that a crowd on one key
   kept its namespace from updating any other.
 
-Two mutants first escaped their schedules, because the silent liar in them still made honest offers. Those drained the other replicas through its share of the reserve.
+A sweep of 30,000 seeds then had seven failures, with three causes.
+
+- **A release overtook its prepare**, which was waiting for a cold record, and the prepare then held its key for a whole turn. A liar's offers made a client send such
+  prepares faster than they drained: `Drained` found 941 in line. A release now also cancels a prepare that has been set aside.
+- **With a namespace's queue full, rivals on a key had no order.** A dozen adopters each held the turn at some replicas and were refused at the others, for 45 s. Short queues
+  now have room beyond the limit. The seed could not be replayed with the fix, since the schedule had changed by then.
+- Five were the simulator's own. With no room for superseded proposals a replica forgets at once, and the check did not allow for that.
+
+Seeds caught `adopter-carries` on one build and not within 2,679 on the next, so it has a schedule. Two mutants first escaped their schedules, because the silent liar in them still made honest offers. Those drained the other replicas through its share of the reserve.

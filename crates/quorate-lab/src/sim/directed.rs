@@ -81,6 +81,10 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("update-after-unknown-put", |world| unknown::write_after_unknown_put(world, Update)),
     on_four("unknown-put-is-finished", unknown::put_is_finished),
     on_four("unknown-put-is-carried", leftovers::unknown_put_is_carried),
+    on_four(
+        "adopted-loser-meets-a-rotation",
+        super::rotation::adopters::adopted_loser_meets_a_rotation,
+    ),
     on_four("ceiling-never-written", ceiling_never_written),
     on_four("chosen-then-killed", |world| chosen_then(world, |world| world.kill(ALL))),
     on_four("chosen-then-wiped", |world| chosen_then(world, wipe_in_turn)),

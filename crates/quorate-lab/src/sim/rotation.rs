@@ -4,6 +4,7 @@
 //! operations that were running then have ended. Later ones must never be seen, nor may any that it
 //! signs in a later generation.
 
+pub mod adopters;
 mod checkpoints;
 pub mod leftovers;
 pub mod restores;

@@ -58,7 +58,7 @@ impl World {
     }
 
     /// The proposal on a key that a server has on its disk.
-    fn proposal_at(&self, server: usize, key: usize) -> Proposal {
+    pub fn proposal_at(&self, server: usize, key: usize) -> Proposal {
         let notes = self.servers[&server].store.notes().expect("the disk is sound");
         let found = notes.iter().find_map(|(_, note)| match borsh::from_slice(note) {
             Ok(Fact::Proposal(proposal)) if proposal.key == self.keys[key] => Some(*proposal),
@@ -68,7 +68,7 @@ impl World {
     }
 
     /// Has `member` offer a proposal to a new writer, and returns that user.
-    fn offer(&mut self, member: usize, proposal: Proposal) -> usize {
+    pub fn offer(&mut self, member: usize, proposal: Proposal) -> usize {
         let user = self.newcomer();
         let signer = self.users.iter().find(|user| user.key.public() == proposal.proof.signer);
         let credential = Box::new(signer.expect("a user signed it").credential.clone());
