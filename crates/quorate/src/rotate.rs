@@ -1,6 +1,6 @@
 //! `namespace rotate` and `namespace share`.
 
-use std::io;
+use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -124,9 +124,16 @@ impl Session {
         const STOPPED: &str = "the rotation has stopped; run this again to resume";
         let Some(begun) = self.decree.clone() else { return Ok(()) };
         let (progress, mut keys) = (Progress::new(), 0);
-        let count = |done| {
+        // A log gets no progress bar, and a rotation can take hours.
+        let (is_logged, mut logged) = (!io::stderr().is_terminal(), 0);
+        let count = |done: f64| {
             keys += 1;
             progress.update(keys, || done);
+            let percent = (100.0 * done) as u8;
+            if is_logged && percent != logged {
+                note(format_args!("{percent}% carried"));
+                logged = percent;
+            }
         };
         self.rotator.carry_all(&begun, count).context(STOPPED)?;
         drop(progress);

@@ -1,10 +1,10 @@
 //! Runs `quorate namespace rotate` as an owner would: again, until it succeeds.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::ensure;
-
 use quorate_client::rotation::Decree;
 
 use super::task::Task;
@@ -30,7 +30,9 @@ impl Rotation {
     fn read_ledger(&self) -> anyhow::Result<String> {
         let path = self.dir.join("cluster/client/dev.owner.rotation");
         let decree: Decree = quorate_files::read_public(&path, "rotation")?;
-        let stage = if decree.complete { "complete" } else { "being carried" };
+        let log = fs::read_to_string(self.dir.join("rotations.log"))?;
+        let progress = log.lines().next_back().filter(|line| line.ends_with("% carried"));
+        let stage = if decree.complete { "complete" } else { progress.unwrap_or("begun") };
         Ok(format!("generation {}, {stage}", decree.generation))
     }
 
