@@ -177,20 +177,16 @@ fn a_liar_that_claims_to_have_sent_everything_hides_no_other_peers_revocation() 
     }
 }
 
-/// Member 3 has listed more facts of member 0's first run than the second run ever numbers.
+/// Member 0 restarts before any peer has its revocation, which then gets a lower number than member 3
+/// has listed up to.
 #[test]
 fn a_restarted_peer_lists_all_of_its_facts() {
     let mut group = Group::new();
     (2..20).for_each(|generation| rotate(&mut group, generation, &[]));
-    group.script = Box::new(|from, _, reply| {
-        if let (1 | 2, Reply::Facts { facts, .. }) = (from, reply) {
-            facts.retain(|fact| !matches!(fact, Fact::Revoked(_)));
-        }
-        MILLISECOND
-    });
-    group.reboot(0);
-    group.run(10 * MILLISECOND);
+    group.script = Box::new(|from, _, _| if from == 0 { 1000 * SECOND } else { MILLISECOND });
     assert_eq!(revoke(&mut group, 0, 0..1), None);
+    group.script = Box::new(|_, _, _| MILLISECOND);
+    group.reboot(0);
     group.run(3 * SECOND);
     assert_eq!(denial(&mut group, 0, 3), Some(Denial::Revoked));
 }

@@ -172,10 +172,10 @@ fn a_crowd_of_writers_does_not_stop_repair() {
     let elsewhere = neighbour.call(&mut group, 1);
     group.send(elsewhere, put(&neighbour, 1, 10));
     group.commit_time = 100 * MILLISECOND;
-    let writes: Vec<_> = (0..10).map(|key| put(&flooder, key + 1, VALUE)).collect();
-    for _ in 0..40 {
-        crowd.iter().zip(&writes).for_each(|(&caller, write)| group.send(caller, write.clone()));
-        group.run(50 * MILLISECOND);
+    // Each commit is large, and the next is sent as it begins.
+    for key in 0..200 {
+        group.send(crowd[key % SESSIONS], put(&flooder, key + 1, VALUE));
+        group.run(10 * MILLISECOND);
     }
     let key = Key { namespace: neighbour.namespace, id: id(1) };
     assert!(group.disks[0].record(&key).unwrap().is_some());
