@@ -62,6 +62,13 @@ replica says "absent". So a replica sends its evictions in line, before any page
 the records. The same message keeps a follower from blaming a peer for a record that it listed and no
 longer has.
 
+## What the simulator found
+
+It now takes some of a group's disks down to a small reserve, and gives and lifts quotas. That showed a
+writer's ceiling being dropped when there was no room for its credential. A client sends each ceiling
+once, so its next prepare was denied as a violation. The session now keeps the ceiling until there is
+room. The simulator does not shrink the limits on writers and revocations, which only tests reach.
+
 ## What is left
 
 - A delete leaves a record, so a namespace of tiny values can't free much.

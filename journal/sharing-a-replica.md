@@ -10,7 +10,8 @@ write budget and repair at a quarter of it, so one namespace's puts also stopped
 reads of split keys, and all repair. The earlier tests had one flooding session and one bystander.
 
 Audits were suspected from reading. A session got four requests of 64 challenges in a turn, and each
-challenge read and hashed a record of up to 1 MiB. Looking for the same kind found three more small
+challenge read and hashed a record of up to 1 MiB. With the slices described below taken out, the test
+of that fails. Looking for the same kind found three more small
 requests that hash a whole record, with no limit at all: a probe with a low height, a write-back with
 the stored version (a reader needs no valid signature for it), and a write with the stored version.
 
