@@ -107,12 +107,15 @@ fn a_lone_command_updates_after_the_replicas_have_restarted() {
     cluster.wait_until_voting(PATIENCE).unwrap();
     let mut swap = Command::new(&PROGRAMS.quorate);
     swap.arg("--config").arg(cluster.manifest().client_config);
-    swap.args(["cas", "fresh", "value", "--expect-absent"]);
+    // A small value would fit beside what the replicas found on their disks.
+    let (file, value) = (cluster.dir.path().join("value"), vec![8; MAX_VALUE]);
+    fs::write(&file, &value).unwrap();
+    swap.args(["cas", "fresh", "--expect-absent", "--file"]).arg(file);
     // On a slow machine one command may time out, and a later one finds the value or writes it.
     cluster.eventually("the swap is decided", |_| {
         matches!(swap.output().unwrap().status.code(), Some(0 | 1))
     });
-    assert_eq!(cluster.client().get("fresh").wait().unwrap(), Some("value".into()));
+    assert!(cluster.client().get("fresh").wait().unwrap() == Some(value));
 }
 
 #[test]
