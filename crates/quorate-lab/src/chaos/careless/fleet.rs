@@ -105,7 +105,8 @@ impl Fleet {
             let mut words =
                 wrapper.iter().copied().chain(server.command.iter().map(|word| &**word));
             let mut command = Command::new(words.next().context("the command is empty")?);
-            command.args(words);
+            // A liar would follow its error with a backtrace, and the last line must be the error.
+            command.args(words).env("RUST_LIB_BACKTRACE", "0");
             let logged = fs::metadata(server.log()).map_or(0, |log| log.len() as usize);
             server.process = Some((Task::spawn(command, &server.log())?, logged));
         }
