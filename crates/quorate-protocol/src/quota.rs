@@ -58,3 +58,27 @@ pub struct NamespaceUsage {
     /// The latest order for it.
     pub order: Option<Signed<Order>>,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::crypto::{Signature, encode};
+    use crate::fact::Fact;
+
+    /// Replicas keep orders on their disks.
+    #[test]
+    fn the_stored_form_of_an_order_is_pinned() {
+        for (terms, end) in [
+            (Terms::Unlimited, "00"),
+            (Terms::Quota(3), "010300000000000000"),
+            (Terms::Evicted, "02"),
+        ] {
+            let body = Order { namespace: Namespace([1; 8]), serial: 2, terms };
+            let fact = Fact::Order(Signed { body, signature: Signature([0; 64]) });
+            assert_eq!(hex::encode(encode(&fact.topic())), "060101010101010101");
+            let signature = "00".repeat(64);
+            let expected = format!("0601010101010101010200000000000000{end}{signature}");
+            assert_eq!(hex::encode(encode(&fact)), expected);
+        }
+    }
+}
