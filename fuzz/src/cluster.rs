@@ -171,7 +171,7 @@ impl Cluster<'_> {
 /// be right.
 pub fn play(edited: Edited, edits: &[Edit]) {
     let (map, credential, key) = (MAP.clone(), CREDENTIAL.clone(), KEYS[WRITER].clone());
-    let tuning = client::Tuning { extra_asks: 1, ..Default::default() };
+    let tuning = client::Tuning::default();
     let client = Client::new(client::Config { map, credential, key, seed: [9; 32], tuning }, Plain);
     let (now, replicas, queue) = Default::default();
     let mut cluster =

@@ -4,7 +4,6 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use quorate_net::Pacer;
 use quorate_protocol::batch::MAX_ITEMS;
 use quorate_protocol::client as machine;
 use quorate_protocol::map::Map;
@@ -132,16 +131,8 @@ impl Default for Options {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tuning {
-    /// How many replicas beyond 2f+1 a read asks at first.
-    pub extra_asks: Option<u8>,
-    /// The least wait before it asks the rest.
+    /// The least wait for the last replicas of a group, before it does without them.
     pub min_hedge_us: Option<u32>,
-    /// From this round trip on, a read asks every replica at first.
-    pub far_us: Option<u32>,
-    /// While a group has a batch in flight, how long the next may be held to grow.
-    pub linger_us: Option<u32>,
-    /// The least time between turns of a busy client's thread. Zero turns pacing off.
-    pub pace_us: Option<u32>,
     /// The most writes under one signature. It is capped at what replicas accept.
     pub batch_items: Option<NonZeroUsize>,
     /// Operations beyond this many in flight are refused.
@@ -159,16 +150,9 @@ impl Tuning {
         self.max_bytes_in_flight.map_or(DEFAULT_BYTES_IN_FLIGHT, Into::into)
     }
 
-    pub(crate) fn pace(&self) -> Duration {
-        self.pace_us.map_or(Pacer::DEFAULT_INTERVAL, |micros| Duration::from_micros(micros.into()))
-    }
-
     pub(crate) fn machine(&self) -> machine::Tuning {
         let mut tuning = machine::Tuning::default();
-        tuning.extra_asks = self.extra_asks.map_or(tuning.extra_asks, Into::into);
-        tuning.far = self.far_us.map_or(tuning.far, Into::into);
         tuning.min_hedge = self.min_hedge_us.map_or(tuning.min_hedge, Into::into);
-        tuning.linger = self.linger_us.map_or(tuning.linger, Into::into);
         tuning.batch_items = self.batch_items.map_or(tuning.batch_items, Into::into).min(MAX_ITEMS);
         tuning.max_in_flight = self.max_in_flight.map_or(tuning.max_in_flight, Into::into);
         tuning

@@ -1,18 +1,16 @@
 //! The thread that runs a client's state machine on real sessions and clocks.
 
-mod beat;
-mod slowdown;
-
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use quorate_net::{Endpoint, Pacer};
+use quorate_net::Endpoint;
 use quorate_protocol::client::{Client as Machine, Config, Event, Failure, Output, Success, Token};
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
+use quorate_protocol::wire::MAX_LOOKUP;
 use rand::RngExt;
 use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
@@ -23,12 +21,11 @@ use crate::keys::{Access, system_rng};
 use crate::link::{self, Inbox, Link, Submission};
 use crate::pending::Completion;
 use crate::seal::Sealer;
-use beat::Beat;
 
 /// How stale the published reputations may get.
 const REVIEW_INTERVAL: Micros = 100 * MILLISECOND;
-/// Requests are encoded after so many operations, while they are still in the processor's cache.
-const ENCODED_TOGETHER: usize = 16;
+/// While no batch could leave, submissions wait for the thread no longer than this.
+const LONGEST_NAP: Micros = 5 * MILLISECOND;
 
 pub(crate) fn spawn(
     map: Map,
@@ -55,8 +52,6 @@ pub(crate) fn spawn(
         machine,
         endpoint,
         inbox,
-        pacer: Pacer::new(options.tuning.pace()),
-        beat: Beat::new(options.tuning.pace().as_micros() as Micros),
         map_cache_file: options.map_cache_file,
         certificate_log: options.certificate_log.map(CertificateLog::new),
         in_flight: Slab::new(),
@@ -91,8 +86,6 @@ struct Driver {
     machine: Machine<Sealer>,
     endpoint: Endpoint,
     inbox: Inbox,
-    pacer: Pacer,
-    beat: Beat,
     map_cache_file: Option<PathBuf>,
     certificate_log: Option<CertificateLog>,
     /// Indexed by a token's low half, with each operation's share of the budget.
@@ -112,22 +105,8 @@ impl Driver {
         let (mut submissions, mut outputs) = (Vec::new(), Vec::new());
         loop {
             let now = self.receive()?;
-            if self.beat.next().is_some() {
-                // Finished reads need not wait for a beat's worth of new ones to be sent.
-                self.machine.take_outputs(&mut outputs);
-                self.carry_out(&mut outputs);
-                self.deliver(now);
-            }
-            let is_due = self.beat.is_due(now.steady);
-            let abandoned = is_due && self.inbox.take(&mut submissions);
-            let operations = submissions.len();
-            for (count, submission) in (1..).zip(submissions.drain(..)) {
-                self.begin(now, submission);
-                if count % ENCODED_TOGETHER == 0 {
-                    self.machine.take_outputs(&mut outputs);
-                    self.carry_out(&mut outputs);
-                }
-            }
+            let abandoned = self.inbox.take(&mut submissions);
+            submissions.drain(..).for_each(|submission| self.begin(now, submission));
             self.machine.poll(now, &mut outputs);
             self.carry_out(&mut outputs);
             self.endpoint.flush();
@@ -135,12 +114,6 @@ impl Driver {
             if abandoned && self.in_flight.is_empty() {
                 return Ok(());
             }
-            if is_due {
-                self.beat.observe(self.machine.queueing());
-                self.beat.sent(now, operations, self.machine.groups_dialled());
-                self.machine.hold_batches(self.beat.next_batch());
-            }
-            self.pause(now, operations);
         }
     }
 
@@ -153,22 +126,15 @@ impl Driver {
         }
     }
 
-    /// Keeps a busy thread's turns apart. This one began at `began`, and took in `operations`.
-    fn pause(&mut self, began: Now, operations: usize) {
-        if let Some(turn) = self.beat.next_turn(began.steady) {
-            return std::thread::sleep(time_until(turn));
-        }
-        self.pacer.stretch(self.machine.groups_dialled());
-        self.pacer.pause(operations);
-    }
-
     /// Waits for the network, a submission or a timer. Returns when the wait ended.
     fn receive(&mut self) -> io::Result<Now> {
-        // With a beat, `pause` does all the waiting, so that nobody has to wake this thread.
-        let timeout = if self.beat.next().is_none() && self.inbox.may_sleep() {
+        // Submissions that could only wait need not wake this thread, until they would fill a batch.
+        let shut_until = self.machine.shut_until();
+        let timeout = if self.inbox.may_sleep(shut_until.map_or(1, |_| MAX_LOOKUP)) {
             self.machine
                 .next_wake()
                 .into_iter()
+                .chain(shut_until.map(|opening| opening.min(Now::read().steady + LONGEST_NAP)))
                 .chain(self.review_at.filter(|_| self.in_flight.is_empty()))
                 .min()
                 .map(time_until)

@@ -61,8 +61,8 @@ impl Report {
 #[derive(Default)]
 struct Queue {
     submissions: Vec<Submission>,
-    /// The thread may be blocked, so the next to submit must wake it.
-    asleep: bool,
+    /// Present if the thread may be blocked: how many submissions it is to be woken for.
+    wake_at: Option<usize>,
     /// One side has gone.
     closed: bool,
 }
@@ -124,7 +124,8 @@ impl Link {
         }
         self.shared.bytes_in_flight.fetch_add(bytes, Ordering::Relaxed);
         queue.submissions.push(Submission { id, operation, deadlines, bytes, completion });
-        let asleep = std::mem::take(&mut queue.asleep);
+        let waiting = queue.submissions.len();
+        let asleep = queue.wake_at.take_if(|count| waiting >= *count).is_some();
         drop(queue);
         if asleep {
             self.waker.wake();
@@ -153,17 +154,17 @@ impl Drop for Link {
 pub(crate) struct Inbox(Arc<Shared>);
 
 impl Inbox {
-    /// Whether nothing is queued. If so, the next submission wakes the thread.
-    pub(crate) fn may_sleep(&self) -> bool {
+    /// Whether fewer than `count` submissions are queued. If so, reaching that many wakes the thread.
+    pub(crate) fn may_sleep(&self, count: usize) -> bool {
         let mut queue = lock(&self.0.queue);
-        queue.asleep = queue.submissions.is_empty();
-        queue.asleep
+        queue.wake_at = (queue.submissions.len() < count).then_some(count);
+        queue.wake_at.is_some()
     }
 
     /// Swaps the queue for `empty`. Returns whether every handle has been dropped.
     pub(crate) fn take(&self, empty: &mut Vec<Submission>) -> bool {
         let mut queue = lock(&self.0.queue);
-        queue.asleep = false;
+        queue.wake_at = None;
         std::mem::swap(&mut queue.submissions, empty);
         queue.closed
     }

@@ -1,6 +1,6 @@
 //! Measures the transport alone: an echo server, and callers that keep a fixed rate.
 //!
-//! `cargo run --release -p quorate-net --example echo -- CALLERS PER_SECOND PACING_US IDLE_SESSIONS`
+//! `cargo run --release -p quorate-net --example echo -- CALLERS PER_SECOND IDLE_SESSIONS`
 //!
 //! With a rate of 0, each caller has one request in flight at a time.
 
@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use quorate_net::{Endpoint, Event, Pacer};
+use quorate_net::{Endpoint, Event};
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::{Node, NodeId};
 use quorate_protocol::wire::{Reply, Request};
@@ -70,8 +70,8 @@ fn resident_kib() -> Result<u64, Box<dyn Error>> {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args: Vec<u32> = std::env::args().skip(1).map(|a| a.parse()).collect::<Result<_, _>>()?;
-    let [callers, per_second, pacing, idle] = args[..] else {
-        return Err("expected CALLERS PER_SECOND PACING_US IDLE_SESSIONS".into());
+    let [callers, per_second, idle] = args[..] else {
+        return Err("expected CALLERS PER_SECOND IDLE_SESSIONS".into());
     };
     let mut server = Endpoint::new(&key())?;
     let address = server.listen("127.0.0.1:0".parse()?)?;
@@ -86,7 +86,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     });
 
     let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
-    let (mut pacer, mut asked) = (Pacer::new(Duration::from_micros(pacing.into())), Vec::new());
+    let mut asked = Vec::new();
     let (mut first, mut last, mut served) = (None, cpu(), 0u64);
     while !load.is_finished() {
         server.poll(Some(Duration::from_millis(100)), |event| {
@@ -94,7 +94,6 @@ fn main() -> Result<(), Box<dyn Error>> {
                 asked.push((session, request));
             }
         })?;
-        let operations = asked.len();
         for (session, request) in asked.drain(..) {
             server.reply(session, &Reply::Done { request });
             if served % 256 == 0 {
@@ -104,7 +103,6 @@ fn main() -> Result<(), Box<dyn Error>> {
             served += 1;
         }
         server.flush();
-        pacer.pause(operations);
     }
 
     let (mut latencies, grown) = load.join().unwrap();

@@ -6,13 +6,11 @@
 //! 2. The driver drains its own queues, runs its state machine, and queues frames with
 //!    [`Endpoint::send`] and [`Endpoint::reply`].
 //! 3. [`Endpoint::flush`] sends each session's frames in one system call.
-//! 4. [`Pacer::pause`] lets work gather, if there is enough of it.
 
 mod endpoint;
 #[cfg(feature = "http")]
 pub mod http;
 mod limits;
-mod pacer;
 mod poller;
 mod socket;
 mod stream;
@@ -20,6 +18,5 @@ mod tls;
 
 pub use endpoint::{Endpoint, Event, Traffic};
 pub use limits::Limits;
-pub use pacer::Pacer;
 pub use poller::Waker;
 pub use socket::{listen_address, raise_file_limit};

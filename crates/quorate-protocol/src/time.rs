@@ -27,10 +27,4 @@ impl Now {
         let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         Self { steady: START.elapsed().as_micros() as Micros, wall: wall.as_micros() as Micros }
     }
-
-    /// When, on the steady clock, the wall clock is next `phase` past a multiple of `period`.
-    /// Machines whose clocks agree pick the same moments.
-    pub fn next_on_grid(self, period: Micros, phase: Micros) -> Micros {
-        self.steady + period - self.wall.wrapping_sub(phase).checked_rem(period).unwrap_or(0)
-    }
 }

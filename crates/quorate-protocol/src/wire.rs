@@ -3,6 +3,7 @@
 //! A frame is a 32-bit little-endian length and a message in Borsh encoding. A session delivers
 //! frames in order or ends; replies need not come in the order of their requests.
 
+mod lookup;
 mod packed;
 
 use std::io;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+pub use lookup::{Cell, Found, Lookup, MAX_LOOKUP, Probe, follow_up, split_follow_up};
 
 use crate::audit::{Challenge, MAX_CHALLENGES, Testimony};
 use crate::batch::Batch;
@@ -93,9 +95,9 @@ pub enum Request {
     /// From a peer that adopts slots: lists the proposals on their superseded bases with ballots
     /// later than `since`, after a key and base.
     Superseded { request: RequestId, since: Micros, after: Option<(Key, Version)> },
-    /// Says whether the session's reads should wait a moment for a write of their key that is on
-    /// its way to the disk. At first they don't. It has no reply.
-    HoldReads(bool),
+    /// The first round of many gets and puts. It also asks for the values of the reads numbered from
+    /// `values.0` up to `values.1`. Answered by [`Reply::Found`].
+    Lookup { request: RequestId, lookup: Arc<Lookup>, values: (u16, u16) },
     /// Names the record that the next accept on this key builds on, so that a replica which holds
     /// it need not read it for its version. It has no reply.
     Base { id: Id, stamp: Stamp },
@@ -124,9 +126,9 @@ impl Request {
             | Self::Release { .. }
             | Self::Checkpoint { .. }
             | Self::Base { .. }
-            | Self::Sync
-            | Self::HoldReads(_) => None,
+            | Self::Sync => None,
             Self::Read { request, .. }
+            | Self::Lookup { request, .. }
             | Self::Probe { request, .. }
             | Self::Write { request, .. }
             | Self::WriteBack { request, .. }
@@ -336,6 +338,11 @@ pub enum Reply {
         request: RequestId,
         namespaces: Vec<NamespaceUsage>,
     },
+    /// Answers a lookup. Deferred values follow it, each as a [`Reply::Holds`] or a refusal.
+    Found {
+        request: RequestId,
+        found: Box<Found>,
+    },
 }
 
 /// What a replica tells a proposer that waits in line.
@@ -370,6 +377,7 @@ impl Reply {
             | Self::Abandoned(_)
             | Self::Rotation { .. } => None,
             Self::Holds { request, .. }
+            | Self::Found { request, .. }
             | Self::Probed { request, .. }
             | Self::Written { request, .. }
             | Self::Promised { request, .. }

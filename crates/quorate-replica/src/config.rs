@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use quorate_net::Pacer;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::replica;
 use quorate_protocol::wire::MAX_FRAME;
@@ -44,11 +43,8 @@ pub struct Config {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// Under load, the least time between turns of the event loop. Many client sessions stretch it
-    /// up to four times. Zero turns pacing off.
-    pub pacing_interval_us: u64,
     /// Under load, the least time from the start of one commit to the start of the next. It is
-    /// tripled while many batches share each commit. Holds end on a grid of the wall clock.
+    /// tripled while many batches share each commit.
     pub commit_interval_us: u64,
     /// How often it pulls a feed whose end it has reached.
     pub pull_interval_us: u64,
@@ -106,7 +102,6 @@ impl Config {
         );
         let tuning = &self.tuning;
         for (name, value, range) in [
-            ("pacing_interval_us", tuning.pacing_interval_us, 0..=100_000),
             ("commit_interval_us", tuning.commit_interval_us, 0..=1_000_000),
             ("pull_interval_us", tuning.pull_interval_us, 1_000..=3_600_000_000),
             ("page_records", tuning.page_records as u64, 1..=65_536),
@@ -145,7 +140,6 @@ impl Default for Tuning {
     fn default() -> Self {
         let machine = replica::Tuning::default();
         Self {
-            pacing_interval_us: Pacer::DEFAULT_INTERVAL.as_micros() as u64,
             commit_interval_us: machine.commit_interval,
             pull_interval_us: machine.pull_interval,
             page_records: machine.page_records,

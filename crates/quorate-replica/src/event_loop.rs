@@ -4,11 +4,10 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use quorate_net::{Endpoint, Pacer};
+use quorate_net::Endpoint;
 use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::storage::Damaged;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
-use quorate_protocol::wire::Request;
 use quorate_store::Reader;
 
 use crate::disk::{DiskThread, Failed};
@@ -18,9 +17,6 @@ use crate::log::ChangeLog;
 
 /// How often the loop reports its state, and looks for damage that the scrub has found.
 const TICK: Micros = 100 * MILLISECOND;
-
-/// A busy loop's turns get one pacing interval longer for each so many clients.
-const CLIENTS_PER_INTERVAL: usize = 4;
 
 /// Why the loop ended.
 pub(crate) enum Exit {
@@ -49,13 +45,13 @@ pub(crate) struct EventLoop<'a, 'scope, M> {
 }
 
 impl<M: Machine> EventLoop<'_, '_, M> {
-    pub(crate) fn run(mut self, mut pacer: Pacer, stop: &AtomicBool) -> Exit {
-        self.turn_until(&mut pacer, stop).err().unwrap_or(Exit::Stopped)
+    pub(crate) fn run(mut self, stop: &AtomicBool) -> Exit {
+        self.turn_until(stop).err().unwrap_or(Exit::Stopped)
     }
 
-    fn turn_until(&mut self, pacer: &mut Pacer, stop: &AtomicBool) -> Result<(), Exit> {
+    fn turn_until(&mut self, stop: &AtomicBool) -> Result<(), Exit> {
         let mut outputs = Vec::new();
-        let (mut next_tick, mut callers) = (0, 0);
+        let mut next_tick = 0;
         while !stop.load(Ordering::Relaxed) {
             let now = Now::read();
             self.machine.poll(now, &mut outputs);
@@ -67,19 +63,17 @@ impl<M: Machine> EventLoop<'_, '_, M> {
             self.endpoint.flush();
             if now.steady >= next_tick {
                 next_tick = now.steady + TICK;
-                self.tick(now, pacer)?;
+                self.tick(now)?;
             }
-            pacer.pause(if self.endpoint.is_crowded() { 0 } else { callers });
-            callers = self.take_in(self.machine.next_wake().min(next_tick))?;
+            self.take_in(self.machine.next_wake().min(next_tick))?;
         }
         Ok(())
     }
 
-    /// Waits until `wake` at most, feeds the machine, and says how many sessions brought
-    /// operations. A pause can gather their packets, but gains nothing on one session's.
-    fn take_in(&mut self, wake: Micros) -> Result<usize, Exit> {
+    /// Waits until `wake` at most, and feeds the machine.
+    fn take_in(&mut self, wake: Micros) -> Result<(), Exit> {
         let timeout = Duration::from_micros(wake.saturating_sub(Now::read().steady));
-        let (mut now, mut callers, mut last) = (None, 0, None);
+        let mut now = None;
         let mut handle = |machine: &mut M, event| {
             machine.handle(*now.get_or_insert_with(Now::read), event);
         };
@@ -88,12 +82,7 @@ impl<M: Machine> EventLoop<'_, '_, M> {
                 event if self.duplicate_check.intercept(&event) => return,
                 quorate_net::Event::Opened(session, key) => Event::Opened(session, key),
                 quorate_net::Event::Closed(session) => Event::Closed(session),
-                quorate_net::Event::Request(session, request) => {
-                    if is_operation(&request) && last.replace(session) != Some(session) {
-                        callers += 1;
-                    }
-                    Event::Request(session, request)
-                }
+                quorate_net::Event::Request(session, request) => Event::Request(session, request),
                 quorate_net::Event::Connected(peer) => {
                     self.log.connected(self.machine.map(), peer);
                     Event::PeerConnected(peer)
@@ -110,7 +99,7 @@ impl<M: Machine> EventLoop<'_, '_, M> {
         if let Some(outcome) = self.disk.outcome()? {
             handle(&mut self.machine, Event::Committed(outcome));
         }
-        Ok(callers)
+        Ok(())
     }
 
     fn act(&mut self, output: Output) -> Result<(), Exit> {
@@ -134,28 +123,15 @@ impl<M: Machine> EventLoop<'_, '_, M> {
         Ok(())
     }
 
-    fn tick(&mut self, now: Now, pacer: &mut Pacer) -> Result<(), Exit> {
+    fn tick(&mut self, now: Now) -> Result<(), Exit> {
         if let Some(damage) = self.store.damage() {
             return Err(Exit::Damaged(damage));
         }
         let (status, map) = (self.machine.status(), self.machine.map());
-        let clients = (status.sessions as usize).saturating_sub(status.feeds.len());
-        pacer.stretch(clients / CLIENTS_PER_INTERVAL);
         self.duplicate_check.dial(self.endpoint, map, &status.standing);
         self.log.status(now, &status, map);
         self.log.traffic(self.endpoint.traffic());
         self.health.publish(status, map, self.endpoint);
         Ok(())
     }
-}
-
-/// Whether `request` is a step of a client's operation. Only those count towards pacing.
-fn is_operation(request: &Request) -> bool {
-    matches!(
-        request,
-        Request::Read { .. }
-            | Request::Probe { .. }
-            | Request::Prepare { .. }
-            | Request::Write { .. }
-    )
 }

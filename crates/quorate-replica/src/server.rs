@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use quorate_net::{Endpoint, Pacer, http};
+use quorate_net::{Endpoint, http};
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::Map;
 use quorate_protocol::replica::{self, Disk, Machine, StartError};
@@ -129,7 +129,6 @@ impl Server<'_> {
             );
         }
 
-        let pacer = Pacer::new(Duration::from_micros(config.tuning.pacing_interval_us));
         std::thread::scope(|scope| {
             let durations = health.commit_durations();
             let disk = DiskThread::spawn(scope, store.writer, marker, endpoint.waker(), durations)
@@ -140,7 +139,7 @@ impl Server<'_> {
             let duplicate_check = DuplicateCheck::new(key.public(), Now::read().steady);
             let exit =
                 EventLoop { machine, endpoint, disk: &disk, store, health, log, duplicate_check };
-            let exit = exit.run(pacer, stop);
+            let exit = exit.run(stop);
             endpoint.reset();
             health.detach();
             let finished = disk.finish();

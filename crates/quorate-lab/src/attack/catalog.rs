@@ -8,7 +8,7 @@ use quorate_protocol::wire::{Reply, Request};
 
 use super::scene::Scene;
 use super::script::ScriptError;
-use super::{feeds, paxos, reads, sessions, votes};
+use super::{columns, feeds, paxos, reads, sessions, votes};
 
 /// One way to misbehave. Each hook returns `None` to leave things to the honest replica.
 pub(super) trait Attack: Sync {
@@ -73,6 +73,8 @@ const CATALOG: &[(&str, &dyn Attack)] = &[
     ("self-signed", &reads::SelfSigned),
     ("swapped-records", &reads::SwappedRecords),
     ("withheld-values", &reads::WithheldValues),
+    ("bad-columns", &columns::BadColumns),
+    ("stalled-values", &columns::StalledValues),
     ("bad-signatures", &votes::BadSignatures),
     ("hollow-votes", &votes::HollowVotes),
     ("endless-feed", &feeds::Endless),

@@ -14,11 +14,14 @@ use quorate_protocol::record::{Key, Namespace};
 use quorate_protocol::replica::{Event, Machine, Output, SessionId};
 use quorate_protocol::status::Status;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
-use quorate_protocol::wire::{Answer, Reply, Request, RequestId, Want};
+use quorate_protocol::wire::{
+    Answer, Cell, Found, Lookup, Reply, Request, RequestId, Want, follow_up,
+};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::catalog::{AttackId, AttackSet, Diversion, Lie, Lies, Need};
+use super::columns::edit_cells;
 use super::memory::Memory;
 use super::outbox::Outbox;
 use super::scene::{COSTLY_LIE_GAP, Props, Question, Scene, request_of};
@@ -41,9 +44,11 @@ pub struct Plot {
 }
 
 /// A request that is under attack.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Pending {
     question: Question,
+    /// If it is a lookup: what it asks, and whose values it wants.
+    lookup: Option<(Arc<Lookup>, (u16, u16))>,
     attacks: AttackSet,
     delay: Micros,
 }
@@ -252,7 +257,11 @@ impl<M: Machine> Liar<M> {
         if session.pending.len() == MAX_PENDING {
             session.pending.clear();
         }
-        session.pending.insert(asked.0, Pending { question: asked.1, attacks, delay });
+        let lookup = match &request {
+            Request::Lookup { lookup, values, .. } => Some((lookup.clone(), *values)),
+            _ => None,
+        };
+        session.pending.insert(asked.0, Pending { question: asked.1, lookup, attacks, delay });
         Some(request)
     }
 
@@ -284,19 +293,31 @@ impl<M: Machine> Liar<M> {
             _ => {}
         }
         let pending = |request| match honest {
-            Reply::Notice { .. } => Some((request, *session.pending.get(&request)?)),
+            Reply::Notice { .. } => Some((request, session.pending.get(&request)?.clone())),
             _ => session.pending.remove_entry(&request),
         };
-        let Some((request, Pending { question, attacks, delay })) = request.and_then(pending)
+        let Some((request, Pending { question, lookup, attacks, delay })) =
+            request.and_then(pending)
         else {
             return self.outbox.send_in(id, None, Output::Reply(id, honest));
         };
         let mut scene = session.scene(now, self.inner.map(), &mut self.props, (request, question));
-        let told = attacks.iter().find_map(|attack| {
-            let lie = attack.attack().tamper(&mut scene, &honest)?;
-            let is_true = matches!(&lie, Lie::Instead(reply) if *reply == honest);
-            (!is_true).then_some((attack, lie))
-        });
+        let mut told = first_lie(attacks, &mut scene, &honest);
+        let mut deferred = Vec::new();
+        if let (Some((lookup, values)), Reply::Found { found, .. }) = (lookup, &honest) {
+            let is_deferred = |cell: &&(u16, Cell)| cell.1 == Cell::Deferred;
+            deferred.extend(found.cells.iter().filter(is_deferred).filter_map(|&(number, _)| {
+                let key =
+                    Key { namespace: scene.namespace, id: *lookup.reads.get(number as usize)? };
+                let question = Question::Read(key, Want::Value);
+                Some((
+                    follow_up(request, number),
+                    Pending { question, lookup: None, attacks, delay },
+                ))
+            }));
+            told = told.or_else(|| lie_in_cells(attacks, &mut scene, (&lookup, values), found));
+        }
+        session.pending.extend(deferred);
         let lie = told.map(|(attack, lie)| {
             self.lies.count(attack);
             lie
@@ -361,6 +382,31 @@ impl<M: Machine> Liar<M> {
     }
 }
 
+fn first_lie(attacks: AttackSet, scene: &mut Scene, honest: &Reply) -> Option<(AttackId, Lie)> {
+    attacks.iter().find_map(|attack| {
+        let lie = attack.attack().tamper(scene, honest)?;
+        let is_true = matches!(&lie, Lie::Instead(reply) if reply == honest);
+        (!is_true).then_some((attack, lie))
+    })
+}
+
+/// Tells, of each key of a lookup, the lie that it would have told of that key alone.
+fn lie_in_cells(
+    attacks: AttackSet,
+    scene: &mut Scene,
+    asked: (&Lookup, (u16, u16)),
+    honest: &Found,
+) -> Option<(AttackId, Lie)> {
+    let (request, mut found, mut teller) = (scene.request, Box::new(honest.clone()), None);
+    edit_cells((scene.namespace, request), asked, &mut found, |question, alone| {
+        scene.question = question;
+        let (attack, Lie::Instead(reply)) = first_lie(attacks, scene, alone)? else { return None };
+        teller = Some(attack);
+        Some(reply)
+    });
+    Some((teller?, Lie::Instead(Reply::Found { request, found })))
+}
+
 /// The writers whose signatures `reply` shows, in a session of this namespace.
 fn signers(namespace: Option<Namespace>, reply: &Reply) -> Vec<Holder> {
     let holder = |key: &Key, signer| Holder { namespace: key.namespace, key: signer };
@@ -372,6 +418,16 @@ fn signers(namespace: Option<Namespace>, reply: &Reply) -> Vec<Holder> {
             return Vec::from_iter(
                 namespace.map(|namespace| Holder { namespace, key: header.1.signer }),
             );
+        }
+        Reply::Found { found, .. } => {
+            let signer = |(_, cell): &(u16, Cell)| match cell {
+                Cell::Record(record) => Some(record.writer()),
+                Cell::Header(header) => {
+                    Some(Holder { namespace: namespace?, key: header.1.signer })
+                }
+                _ => None,
+            };
+            return found.cells.iter().filter_map(signer).collect();
         }
         Reply::Fetched { records, .. } => {
             return records.iter().map(|record| holder(&record.key, record.proof.signer)).collect();

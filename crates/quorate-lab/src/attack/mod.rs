@@ -5,6 +5,7 @@
 //! which attack runs when, and against whom.
 
 mod catalog;
+mod columns;
 mod feeds;
 mod liar;
 mod memory;
@@ -17,5 +18,7 @@ mod sessions;
 mod votes;
 
 pub use catalog::{AttackId, Lies};
+pub(crate) use columns::edit_cells;
 pub use liar::{Liar, Plot};
+pub(crate) use scene::Question;
 pub use script::{Clients, Script, ScriptError, Step};

@@ -16,7 +16,7 @@ pub(super) const COSTLY_LIE_GAP: Micros = 20 * MILLISECOND;
 
 /// What attacks need to know of a request.
 #[derive(Clone, Copy)]
-pub(super) enum Question {
+pub(crate) enum Question {
     Read(Key, Want),
     Probe(Key, Height),
     WriteBack(Key, Fingerprint),
@@ -46,6 +46,7 @@ impl Question {
             | Request::Facts { request, lasting: false, .. }
             | Request::Superseded { request, .. } => (*request, Self::Merge),
             Request::Write { request, .. }
+            | Request::Lookup { request, .. }
             | Request::Facts { request, .. }
             | Request::Fetch { request, .. }
             | Request::List { request, .. }
@@ -70,6 +71,7 @@ impl Question {
 pub(super) fn request_of(reply: &Reply) -> Option<RequestId> {
     match reply {
         Reply::Holds { request, .. }
+        | Reply::Found { request, .. }
         | Reply::Probed { request, .. }
         | Reply::Written { request, .. }
         | Reply::Promised { request, .. }

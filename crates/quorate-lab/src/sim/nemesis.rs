@@ -137,6 +137,7 @@ impl Nemesis {
             reply,
             Reply::Written { .. }
                 | Reply::Holds { .. }
+                | Reply::Found { .. }
                 | Reply::Promised { .. }
                 | Reply::Done { .. }
                 | Reply::Page { .. }
@@ -271,7 +272,7 @@ impl World {
         let weight = match request {
             Request::Fence { .. } | Request::WriteBack { .. } => 1.0,
             Request::Write { .. } => 0.3,
-            Request::Prepare { .. } | Request::Read { .. } => 0.1,
+            Request::Prepare { .. } | Request::Read { .. } | Request::Lookup { .. } => 0.1,
             _ => return,
         };
         let ready = self.nemesis.storming && self.nemesis.traps_set < MAX_TRAPS;

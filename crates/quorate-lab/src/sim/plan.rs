@@ -185,9 +185,7 @@ impl Plan {
             amnesiac_liars: env.chance(0.3),
             directed: false,
             client: client::Tuning {
-                extra_asks: env.one_of([0, 0, 1, f]),
                 min_hedge: env.one_of([latency, 2 * MILLISECOND, 8 * latency]),
-                linger: env.one_of([0, latency, MILLISECOND]),
                 batch_items: env.one_of([1, 2, 64, 64]),
                 ..Default::default()
             },

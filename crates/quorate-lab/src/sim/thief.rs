@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use quorate_protocol::credential::Credential;
 use quorate_protocol::crypto::Signed;
@@ -14,9 +15,11 @@ use quorate_protocol::replica::{Event, Machine, Output, SessionId};
 use quorate_protocol::rotation::Checkpoint;
 use quorate_protocol::status::Status;
 use quorate_protocol::time::{Micros, Now};
-use quorate_protocol::wire::{Answer, Reply, Request, RequestId, Scope};
+use quorate_protocol::wire::{Answer, Lookup, Reply, Request, RequestId, Scope};
 use rand::RngExt;
 use rand::rngs::ChaCha8Rng;
+
+use crate::attack::{Question, edit_cells};
 
 /// What the thief has signed.
 #[derive(Default)]
@@ -40,6 +43,7 @@ pub type Forgeries = Rc<RefCell<Signatures>>;
 
 enum Asked {
     About(Id),
+    Lookup(Arc<Lookup>, (u16, u16)),
     Pull { brief: bool },
 }
 
@@ -78,6 +82,24 @@ impl Accomplice {
     fn tamper(&mut self, session: SessionId, reply: &mut Reply) -> bool {
         let asked = reply.request().and_then(|request| self.asked.remove(&(session, request)));
         let forgeries = &self.forgeries.borrow().records;
+        if let (Some(Asked::Lookup(lookup, values)), Reply::Found { request, found }) =
+            (&asked, &mut *reply)
+            && found.fits(lookup)
+        {
+            let whose = (self.credential.holder().namespace, *request);
+            edit_cells(whose, (lookup, *values), found, |question, _| {
+                let forged = forgeries.get(&question.key()?.id);
+                let (record, request) = (forged.filter(|_| self.rng.random_bool(self.zeal.0))?, 0);
+                Some(match question {
+                    Question::Probe(..) => {
+                        let header = Some(Box::new((record.stamp(), record.proof.clone())));
+                        Reply::Probed { request, header }
+                    }
+                    _ => Reply::Holds { request, answer: Answer::Record(Box::new(record.clone())) },
+                })
+            });
+            return true;
+        }
         let forged = match asked {
             Some(Asked::About(id)) if self.rng.random_bool(self.zeal.0) => forgeries.get(&id),
             _ => None,
@@ -128,6 +150,9 @@ impl Machine for Accomplice {
             Event::Request(session, request) => {
                 let asked = match request {
                     Request::Read { id, .. } | Request::Probe { id, .. } => Some(Asked::About(*id)),
+                    Request::Lookup { lookup, values, .. } => {
+                        Some(Asked::Lookup(lookup.clone(), *values))
+                    }
                     Request::Prepare { prepare, .. } => Some(Asked::About(prepare.id)),
                     Request::WriteBack { record, .. } => Some(Asked::About(record.key.id)),
                     Request::Pull { scope, .. } => {

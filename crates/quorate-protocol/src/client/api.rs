@@ -147,15 +147,8 @@ pub struct Config {
 /// Choices that affect speed only.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// How many replicas beyond 2f+1 a read or probe asks at first.
-    pub extra_asks: usize,
-    /// The least wait before it asks the rest.
+    /// The least wait for the last members, before it does without them.
     pub min_hedge: Micros,
-    /// From this round trip on, it asks every replica at first.
-    pub far: Micros,
-    /// While a group has a batch in flight, how long after it the next may be held to grow. It is
-    /// multiplied by the number of groups written to, up to three.
-    pub linger: Micros,
     /// The most items under one signature. Each doubling adds 24 bytes to a record's proof.
     pub batch_items: usize,
     /// Operations beyond this many in flight are refused.
@@ -167,10 +160,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            extra_asks: 0,
             min_hedge: 3 * MILLISECOND,
-            far: 1500,
-            linger: MILLISECOND,
             batch_items: 64,
             max_in_flight: 1 << 17,
             limits: Limits::default(),
@@ -215,7 +205,7 @@ pub struct Reputation {
     pub lies: u64,
     /// Reads on which it was outvoted. An honest replica that lags has some.
     pub dissents: u64,
-    /// Times that it was late, and others had to be asked.
+    /// Times that it did not give values in time, and others had to be asked.
     pub delays: u64,
     /// Its smoothed time to answer a read.
     pub latency: Micros,

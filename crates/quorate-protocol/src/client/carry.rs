@@ -7,8 +7,9 @@
 use std::cmp::Ordering;
 
 use super::context::Context;
+use super::dispatch::Work;
 use super::jobs::{JobId, News};
-use super::update::Updates;
+use super::update::{Admission, Updates};
 use super::{Cause, Cipher, Client, Output};
 use crate::batch::Item;
 use crate::fact::Fact;
@@ -173,10 +174,11 @@ impl<C: Cipher> Client<C> {
         }
     }
 
+    /// The updates of a key, for an operation that has begun already.
     pub(super) fn updates_of(&mut self, id: Id) -> &mut Updates {
         self.updates.entry(id).or_insert_with(|| {
             self.stirred.push(id);
-            Updates::new(id)
+            Updates::new(id, Admission::Begun(None))
         })
     }
 
@@ -187,7 +189,7 @@ impl<C: Cipher> Client<C> {
         } else if self.cx.jobs.is_operation(job) {
             match self.cx.strand(item.id, (item.version, &item.ciphertext), true) {
                 Ok(Stranded { plaintext, .. }) if self.cx.jobs.unsigned_put(job).is_some() => {
-                    self.start_probe(job, item.id, plaintext);
+                    self.repeat(job, item.id, Work::Put(plaintext));
                 }
                 Ok(stranded) => self.updates_of(item.id).push_put(job, stranded),
                 Err(cause) => self.cx.jobs.report(job, News::Failed(cause)),

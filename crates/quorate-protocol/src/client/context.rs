@@ -1,23 +1,27 @@
 //! What every round needs: the client's identity, sessions, ballots and jobs.
 
+use std::collections::BTreeMap;
+
 use rand::rngs::ChaCha12Rng;
 
 use super::ballots::Ballots;
+use super::dispatch::Queue;
 use super::in_doubt::InDoubt;
 use super::jobs::{JobId, Jobs};
 use super::links::{Group, Link, Links};
+use super::lookup::Leaver;
 use super::outbox::Outbox;
 use super::{Cause, Cipher, Counters, Obstacle, Output, Tuning};
 use crate::credential::{Credential, Holder};
 use crate::crypto::SecretKey;
 use crate::fact::Fact;
-use crate::map::GroupId;
+use crate::map::{GroupId, NodeId};
 use crate::proposal::Ballot;
-use crate::record::{Id, Key};
+use crate::record::{Id, Key, Version};
 use crate::rotation::Generations;
 use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
-use crate::wire::{Refusal, Request, RequestId, Want};
+use crate::wire::{Refusal, Request};
 
 pub(super) struct Context<C> {
     pub(super) now: Now,
@@ -37,6 +41,10 @@ pub(super) struct Context<C> {
     pub(super) links: Links,
     pub(super) jobs: Jobs,
     pub(super) outbox: Outbox,
+    /// They outlive maps, since places that were taken under one are given back under the next.
+    pub(super) queues: BTreeMap<GroupId, Queue>,
+    /// The keys that have just left a lookup, to go on alone.
+    pub(super) leavers: Vec<Leaver>,
     pub(super) ballots: Ballots,
     pub(super) counters: Counters,
 }
@@ -68,43 +76,56 @@ impl<C: Cipher> Context<C> {
 
     /// How long to wait for a group before asking more of its members.
     pub(super) fn hedge(&mut self, group: GroupId) -> Micros {
-        self.group(group).ranking.hedge
+        self.group(group).ranking.hedge()
     }
 
-    /// Times the members that are passed over, with a read whose answer is not used. Or one hiccup
-    /// would leave a slow liar in an honest one's place.
-    pub(super) fn time_reserves(&mut self, request: RequestId, id: Id) {
-        // So that a client with few reads does not send each of them to every member.
-        if !request.is_multiple_of(5) {
-            return;
-        }
-        let (now, group) = (self.now.steady, self.group_of(&id));
-        let Group { links, ranking, .. } = &*self.group(group);
-        let is_due = |place: &usize| {
-            links[*place].counts() && links[*place].repute.is_stale(now, ranking.retime_gap)
-        };
-        let due: Vec<usize> = ranking.doubtful.iter().copied().filter(is_due).collect();
-        for place in due {
-            self.send(group, place, Request::Read { request, id, want: Want::Fingerprint });
+    /// What waits for a group, which is dialled when it first has work.
+    pub(super) fn queue(&mut self, group: GroupId) -> &mut Queue {
+        self.queues.entry(group).or_insert_with(|| {
+            self.links.group(self.now.steady, group, &self.tuning);
+            Queue::default()
+        })
+    }
+
+    /// Gives back the places of the writes that have ended.
+    pub(super) fn release_places(&mut self) {
+        while let Some(group) = self.jobs.released.pop() {
+            self.queue(group).flow.end_write();
         }
     }
 
-    /// Sends `request`, after the credential or ceiling that the replica needs to take it.
+    /// Sends `request` with the group's next batch. A lookup is that batch's last part, so it waits
+    /// for nothing.
     pub(super) fn send(&mut self, group: GroupId, place: usize, request: Request) {
-        let now = self.now.steady;
-        let Group { links, ranking, .. } = self.links.group(now, group, &self.tuning);
-        let (link, is_far) = (&mut links[place], ranking.is_far);
-        let (node, Some(session)) = (link.node, &mut link.session) else { return };
-        let is_news = std::mem::replace(&mut session.holds_reads, is_far) != is_far;
+        let &mut Link { node, era, .. } = self.link(group, place);
+        match request {
+            Request::Lookup { .. } => self.transmit(node, era, request),
+            _ => self.queue(group).requests.push((node, era, request)),
+        }
+    }
+
+    /// Sends the requests that have waited for a group's batch.
+    pub(super) fn send_queued(&mut self, group: GroupId) {
+        let mut requests = std::mem::take(&mut self.queue(group).requests);
+        requests.drain(..).for_each(|(node, era, request)| self.transmit(node, era, request));
+        self.queue(group).requests = requests;
+    }
+
+    /// Sends `request` now, after the credential or ceiling that the replica needs to take it. If the
+    /// link's era has changed, the round will ask again anyway.
+    fn transmit(&mut self, node: NodeId, era: u64, request: Request) {
+        let Some((_, _, link)) = self.links.find(node).filter(|found| found.2.era == era) else {
+            return;
+        };
+        let Some(session) = &mut link.session else { return };
         let mut needs_ceiling = false;
         let mut writer: Option<Holder> = None;
         match &request {
-            Request::Read { request, .. } | Request::Probe { request, .. } => {
-                link.repute.asked(now, *request);
-            }
+            Request::Lookup { request, .. } => link.answers.asked(self.now.steady, *request),
             Request::WriteBack { record, .. } => writer = Some(record.writer()),
             Request::Prepare { .. } => needs_ceiling = true,
-            Request::Write { batch, .. } => {
+            Request::Write { request, batch } => {
+                link.votes.asked(self.now.steady, *request);
                 needs_ceiling = batch.items.iter().any(|item| item.bid.is_some());
             }
             _ => {}
@@ -118,13 +139,33 @@ impl<C: Cipher> Context<C> {
             let credential = writer.and_then(|writer| self.verifier.writer(&writer));
             credential.map(|credential| Fact::Writer(Box::new(credential.clone())))
         };
-        if is_news {
-            self.links.outputs.push(Output::Send(node, Request::HoldReads(is_far)));
-        }
         if let Some(fact) = fact {
             self.links.outputs.push(Output::Send(node, Request::Learn(fact)));
         }
         self.links.outputs.push(Output::Send(node, request));
+    }
+
+    /// Whether a member has taken no old record since it learned of the rotation under way, if any.
+    pub(super) fn is_frozen(&mut self, group: GroupId, place: usize) -> bool {
+        let generations = self.generations;
+        !generations.is_under_way()
+            || self.link(group, place).session.as_ref().and_then(|session| session.frozen_for)
+                == Some(generations.origin().generation)
+    }
+
+    /// The plaintext of an authentic record, which is a version and a ciphertext, or of none.
+    pub(super) fn open(
+        &mut self,
+        key: &Key,
+        record: Option<(Version, &[u8])>,
+    ) -> Result<Option<Vec<u8>>, Cause> {
+        let Some((version, ciphertext)) = record else {
+            // A client that was left behind must not take its credential for a working one.
+            return self.check_has_key().map(|()| None);
+        };
+        self.cipher.open(key, &version, ciphertext).map(Some).ok_or_else(|| {
+            self.check_has_key().err().unwrap_or(Cause::Undecryptable(version.generation))
+        })
     }
 
     /// Gives up a ballot's turn, or its place in line, at every member.
@@ -134,7 +175,10 @@ impl<C: Cipher> Context<C> {
 
     /// Sends a request that has no reply to every member that votes on `id`.
     pub(super) fn tell_all(&mut self, id: Id, request: &Request) {
-        let group = self.group_of(&id);
+        self.send_to_all(self.group_of(&id), request);
+    }
+
+    pub(super) fn send_to_all(&mut self, group: GroupId, request: &Request) {
         for place in self.group(group).ranking.places.clone() {
             self.send(group, place, request.clone());
         }

@@ -36,6 +36,8 @@ pub(super) enum Job {
         is_delete: bool,
         /// A put's batch and its index there, once that is signed.
         signed: Option<(Arc<Batch>, usize)>,
+        /// The group in whose limits a put has a place.
+        place: Option<GroupId>,
     },
     /// One step of a key's updates, or of an adoption.
     Step {
@@ -78,6 +80,8 @@ pub(super) struct Jobs {
     pub(super) failed_puts: Vec<Put>,
     /// Ended resends, and whether each was saved.
     pub(super) resent: Vec<(GroupId, bool)>,
+    /// The places of puts that have ended.
+    pub(super) released: Vec<GroupId>,
     pub(super) done: Vec<Output>,
 }
 
@@ -94,6 +98,7 @@ impl Jobs {
             advancing,
             failed_puts,
             resent,
+            released: Vec::new(),
             done,
         }
     }
@@ -147,8 +152,19 @@ impl Jobs {
 
     fn close(&mut self, job: JobId) -> Option<Job> {
         let closed = self.open.remove(&job);
-        self.operations -= usize::from(matches!(closed, Some(Job::Operation { .. })));
+        if let Some(Job::Operation { place, .. }) = closed {
+            self.operations -= 1;
+            self.released.extend(place);
+        }
         closed
+    }
+
+    /// Has a put keep its place in a group's limits until it ends.
+    pub(super) fn hold_place(&mut self, job: JobId, group: GroupId) {
+        match self.open.get_mut(&job) {
+            Some(Job::Operation { place, .. }) => *place = Some(group),
+            _ => self.released.push(group),
+        }
     }
 
     pub(super) fn cancel(&mut self, job: JobId) {

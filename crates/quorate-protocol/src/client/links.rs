@@ -7,8 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use smallvec::SmallVec;
-
+use super::flow::Delay;
 use super::ranking::Ranking;
 use super::repute::Repute;
 use super::{Obstacle, Output, Reputation, Tuning};
@@ -22,12 +21,14 @@ use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Refusal, Request};
 
 const RANK_EVERY: Micros = 2 * MILLISECOND;
-/// A group counts as in use for this long after it was last ranked.
-const IN_USE: Micros = 50 * MILLISECOND;
 
 pub(super) struct Link {
     pub(super) node: NodeId,
     pub(super) repute: Repute,
+    /// How long its answers to lookups, its votes and its deferred values take, in this session.
+    pub(super) answers: Delay,
+    pub(super) votes: Delay,
+    pub(super) deferrals: Delay,
     pub(super) session: Option<Session>,
     /// Why the last session ended or was denied, until another works.
     pub(super) trouble: Option<Obstacle>,
@@ -46,8 +47,6 @@ pub(super) struct Session {
     pub(super) numbers: Arc<[u32]>,
     pub(super) introduced: BTreeSet<Holder>,
     pub(super) ceiling: Micros,
-    /// Whether the replica has been asked to hold reads that race a write.
-    pub(super) holds_reads: bool,
     /// Why the replica last said that the namespace's records can't grow.
     pub(super) shortage: Option<Refusal>,
     /// The generation since whose start the replica has taken no older record.
@@ -66,6 +65,9 @@ impl Link {
         Self {
             node,
             repute: Repute::default(),
+            answers: Delay::default(),
+            votes: Delay::default(),
+            deferrals: Delay::default(),
             session: None,
             trouble: None,
             voice: None,
@@ -214,7 +216,7 @@ impl Links {
         if trouble.is_some() && !was_denied {
             link.trouble = trouble;
         }
-        link.repute.session_ended();
+        (link.answers, link.votes, link.deferrals) = Default::default();
         if std::mem::replace(&mut link.session, session).is_some() {
             self.review(group);
         }
@@ -314,21 +316,10 @@ impl Links {
         self.outputs.push(Output::NewMap(map));
     }
 
-    pub(super) fn groups_dialled(&self) -> usize {
-        self.groups.len()
-    }
-
-    pub(super) fn queueing(&self, now: Micros) -> Micros {
-        let is_in_use = |group: &&Group| group.ranked.is_some_and(|ranked| now < ranked + IN_USE);
-        let in_use = self.groups.values().filter(is_in_use);
-        let mut holdups: SmallVec<[Micros; 16]> =
-            in_use.map(|group| group.ranking.holdup).collect();
-        holdups.sort_unstable();
-        holdups.get(holdups.len() * 3 / 4).copied().unwrap_or(0)
-    }
-
     pub(super) fn reputations(&self) -> Vec<(NodeId, Reputation)> {
         let links = self.groups.values().flat_map(|group| &group.links);
-        links.map(|link| (link.node, link.repute.totals)).collect()
+        let of =
+            |link: &Link| Reputation { latency: link.answers.smoothed(), ..link.repute.totals };
+        links.map(|link| (link.node, of(link))).collect()
     }
 }

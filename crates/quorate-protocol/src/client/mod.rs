@@ -2,26 +2,32 @@
 //!
 //! | File | Its job |
 //! |---|---|
-//! | `read`, `sightings`, `contended` | get |
-//! | `probe` | The first round of a put |
+//! | `flow`, `dispatch` | When a batch leaves, and what it takes |
+//! | `lookup`, `columns` | The first round of a batch of gets and puts |
+//! | `read`, `sightings`, `contended` | A get that its lookup did not settle |
+//! | `probe` | The same for the first round of a put |
 //! | `in_doubt` | Finishing puts whose outcome was unknown |
 //! | `update`, `prepare`, `proposer`, `ballots` | compare-and-swap and update |
 //! | `adoption` | Finishing proposals that other clients abandoned |
 //! | `carry`, `checkpoints` | Following a rotation of the data key |
 //! | `outbox`, `write` | Signed batches, accepts and certificates |
 //! | `round`, `task`, `jobs`, `retention` | Asking a group, and who waits for the answer |
-//! | `links`, `repute`, `ranking` | Whose answers count, and whom to ask first |
+//! | `links`, `repute`, `ranking` | Whose answers count, and whom to ask for values |
 
 mod adoption;
 mod api;
 mod ballots;
 mod carry;
 mod checkpoints;
+mod columns;
 mod contended;
 mod context;
+mod dispatch;
+mod flow;
 mod in_doubt;
 mod jobs;
 mod links;
+mod lookup;
 mod outbox;
 mod prepare;
 mod probe;
@@ -36,6 +42,7 @@ mod task;
 mod update;
 mod write;
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use rand::rngs::ChaCha12Rng;
@@ -50,21 +57,22 @@ use crate::record::Id;
 use crate::table::{SerialTable, Table, table};
 use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
-use crate::wire::{Reply, Request, RequestId};
+use crate::wire::{Reply, Request, RequestId, split_follow_up};
 use adoption::Adoptions;
 use ballots::Ballots;
 use contended::Contended;
 use context::Context;
+use dispatch::{Waiting, Work};
 use in_doubt::InDoubt;
 use jobs::{Job, JobId, Jobs, News, Patience};
 use links::{Links, Session};
+use lookup::{Leaver, LeavingKey, Readers};
 use prepare::Prepare;
-use probe::Probe;
 use proposer::Attempt;
 use read::Read;
 use round::Round;
-use task::{Question, Task, Warm};
-use update::{Next, Updates};
+use task::{Question, Task};
+use update::{Admission, Next, Updates};
 use write::Write;
 
 /// Timers are found by walking all rounds or operations, at most this often.
@@ -83,12 +91,13 @@ enum Progress {
 pub struct Client<C> {
     cx: Context<C>,
     tasks: SerialTable<Task>,
-    warm: Warm,
     last_request: RequestId,
     /// No task's time to wake is earlier.
     next_timeout: Micros,
-    /// Reads that have not left yet, which later gets may join.
-    unsent_reads: Table<Id, RequestId>,
+    /// No batch that waits may leave earlier, unless an answer lets it.
+    next_departure: Micros,
+    /// Where each key is among the reads of the batch that is being put together.
+    read_numbers: Table<Id, usize>,
     contended: Contended,
     updates: Table<Id, Updates>,
     adoptions: Adoptions,
@@ -117,6 +126,8 @@ impl<C: Cipher> Client<C> {
             links: Links::new(map),
             jobs: Jobs::new(),
             outbox: outbox::Outbox::default(),
+            queues: BTreeMap::new(),
+            leavers: Vec::new(),
             ballots: Ballots::new(rng.next_u64() >> 1),
             counters: Counters::default(),
             rng,
@@ -124,10 +135,10 @@ impl<C: Cipher> Client<C> {
         Self {
             cx,
             tasks: SerialTable::default(),
-            warm: Warm::default(),
             last_request: 0,
             next_timeout: Micros::MAX,
-            unsent_reads: table(seed),
+            next_departure: Micros::MAX,
+            read_numbers: table(seed),
             contended: Contended::new(seed),
             updates: table(seed),
             adoptions: Adoptions::default(),
@@ -172,21 +183,24 @@ impl<C: Cipher> Client<C> {
             may_apply,
             is_delete,
             signed,
+            place: None,
         });
         let may_write = self.cx.credential.grant.body.role == Role::Writer;
+        let waiting = |work| Waiting { job, id, since: now.steady, deadline, work };
         match operation {
             _ if self.cx.jobs.operations() > self.cx.tuning.max_in_flight => {
+                self.cx.queue(self.cx.group_of(&id)).is_overloaded = true;
                 self.cx.jobs.report(job, News::Failed(Cause::Overloaded));
             }
-            Operation::Get => self.read(job, id),
+            Operation::Get => self.enqueue(waiting(Work::Get)),
             _ if !may_write => self.cx.jobs.report(job, News::Failed(Cause::ReadOnly)),
             Operation::Put(plaintext) | Operation::Delete(plaintext) => {
-                self.start_probe(job, id, plaintext)
+                self.enqueue(waiting(Work::Put(plaintext)));
             }
-            Operation::Update(function) => self.updates_of(id).push(job, function),
+            Operation::Update(function) => self.enqueue_update(waiting(Work::Update), function),
             Operation::Settle(absent) => {
                 let rewrite = move |found: Option<&[u8]>| Some(found.unwrap_or(&absent).to_vec());
-                self.updates_of(id).push(job, Box::new(rewrite));
+                self.enqueue_update(waiting(Work::Update), Box::new(rewrite));
             }
         }
     }
@@ -259,28 +273,24 @@ impl<C: Cipher> Client<C> {
         }
         self.run_adoptions();
         self.cx.keep_failed_puts();
-        while let Some((group, mut items)) = self.cx.outbox.take(now.steady, &self.cx.tuning) {
-            self.cx.refuse_excess_puts(group, &mut items);
-            if !items.is_empty() {
-                self.start_write(group, items);
-            }
-        }
         self.resend_puts();
-        self.unsent_reads.clear();
-        self.take_outputs(outputs);
-    }
-
-    /// Appends the outputs so far, ahead of [`Client::poll`]. A get that is submitted before the
-    /// next poll may share a request among them, so none may leave until then.
-    pub fn take_outputs(&mut self, outputs: &mut Vec<Output>) {
+        self.dispatch();
         self.cx.keep_failed_puts();
         outputs.append(&mut self.cx.links.outputs);
         outputs.append(&mut self.cx.jobs.done);
     }
 
+    /// If every group's window is shut: the time before which a new operation could only wait, unless
+    /// a reply comes or it fills a batch. A driver need not be woken for one until then.
+    pub fn shut_until(&self) -> Option<Micros> {
+        let opening = |group| self.cx.queues.get(group).map_or(0, |queue| queue.flow.opening());
+        let earliest = self.map().layout.groups.keys().map(opening).min();
+        earliest.filter(|&opening| opening > self.cx.now.steady)
+    }
+
     /// When to poll if nothing else happens, on the steady clock.
     pub fn next_wake(&self) -> Option<Micros> {
-        let outbox = self.cx.outbox.next_wake(&self.cx.tuning).min(self.cx.in_doubt.next_wake());
+        let outbox = self.next_departure.min(self.cx.in_doubt.next_wake());
         let outbox = outbox.min(self.adoptions.next_wake());
         let timers = self.next_timeout.min(self.cx.jobs.next_deadline);
         let is_busy = self.cx.jobs.count() > 0 || !self.tasks.is_empty();
@@ -290,16 +300,6 @@ impl<C: Cipher> Client<C> {
     /// The newest map that it knows.
     pub fn map(&self) -> &Map {
         &self.cx.links.map
-    }
-
-    /// How many groups it has sessions with.
-    pub fn groups_dialled(&self) -> usize {
-        self.cx.links.groups_dialled()
-    }
-
-    /// How long a quorum's answers wait in queues, in the busiest quarter of the groups in use.
-    pub fn queueing(&self) -> Micros {
-        self.cx.links.queueing(self.cx.now.steady)
     }
 
     /// What it thinks of each replica that it has dialled.
@@ -334,30 +334,58 @@ impl<C: Cipher> Client<C> {
         self.last_request
     }
 
-    fn read(&mut self, job: JobId, id: Id) {
-        let unsent = self.unsent_reads.get(&id).and_then(|request| self.tasks.get_mut(request));
-        if let Some(Task { question: Question::Read(read), .. }) = unsent {
-            return read.jobs.push(job);
-        }
-        let request = self.start_read(vec![job], id);
-        self.unsent_reads.insert(id, request);
+    fn enqueue(&mut self, waiting: Waiting) {
+        let queue = self.cx.queue(self.cx.links.map.layout.group_of(&waiting.id));
+        queue.flow.allow_for(waiting.deadline.saturating_sub(waiting.since));
+        queue.push(waiting);
     }
 
-    fn start_read(&mut self, jobs: Vec<JobId>, id: Id) -> RequestId {
-        let is_contended = self.contended.contains(self.cx.now.steady, &id);
-        self.last_request += 1;
-        self.cx.time_reserves(self.last_request, id);
+    /// A key's updates keep their order, and take one place between them.
+    fn enqueue_update(&mut self, waiting: Waiting, function: UpdateFn) {
+        let Waiting { job, id, .. } = waiting;
+        if !self.updates.contains_key(&id) {
+            self.enqueue(waiting);
+        }
+        let updates = self.updates.entry(id);
+        updates.or_insert_with(|| Updates::new(id, Admission::Waiting)).push(job, function);
+    }
+
+    /// Puts an operation that has begun in the next lookup.
+    fn repeat(&mut self, job: JobId, id: Id, work: Work) {
+        let waiting = Waiting { job, id, since: self.cx.now.steady, deadline: Micros::MAX, work };
+        self.cx.queue(self.cx.group_of(&id)).repeats.push_back(waiting);
+    }
+
+    fn start_contended_read(&mut self, id: Id, readers: Readers) {
         self.start(self.cx.group_of(&id), |cx, round| {
-            Question::Read(Read::new(cx, jobs, id, is_contended, round))
-        })
+            Question::Read(Box::new(Read::new(cx, readers.into_vec(), id, true, round)))
+        });
     }
 
-    fn start_probe(&mut self, job: JobId, id: Id, plaintext: Vec<u8>) {
-        if let Err(cause) = self.cx.check_has_key() {
-            return self.cx.jobs.report(job, News::Failed(cause));
+    /// Gives a key that has left its lookup a round of its own, which begins with the answers so far.
+    fn go_on_alone(&mut self, Leaver { key, replies }: Leaver) {
+        let id = match &key {
+            LeavingKey::Read(id, ..) => *id,
+            LeavingKey::Probe(probe) => probe.key.id,
+        };
+        self.last_request += 1;
+        let group = self.cx.group_of(&id);
+        let round = Round::new(&mut self.cx, self.last_request, group);
+        let question = match key {
+            LeavingKey::Read(_, readers, source) => {
+                let mut read = Read::new(&self.cx, readers.into_vec(), id, false, &round);
+                source.into_iter().for_each(|place| read.was_source(place));
+                Question::Read(Box::new(read))
+            }
+            LeavingKey::Probe(probe) => Question::Probe(Box::new(probe)),
+        };
+        let mut task = Task { round, question };
+        for (place, reply) in replies {
+            task.round.seats[place].asked = true;
+            task.hear(&mut self.cx, place, reply);
         }
-        let probe = Probe::new(&self.cx, job, self.cx.key_of(id), plaintext);
-        self.start(self.cx.group_of(&id), |_, _| Question::Probe(probe));
+        self.tasks.insert(self.last_request, task);
+        self.advance(self.last_request, false);
     }
 
     fn start_prepare(&mut self, Attempt { job, request, retreat }: Attempt) {
@@ -372,23 +400,33 @@ impl<C: Cipher> Client<C> {
     }
 
     fn hear(&mut self, node: NodeId, reply: Reply) {
-        let Some((request, (group, place, link))) = reply.request().zip(self.cx.links.find(node))
-        else {
+        let Some((id, (group, place, link))) = reply.request().zip(self.cx.links.find(node)) else {
             return;
         };
-        link.repute.answered(self.cx.now.steady, request);
-        self.warm.fetch(&self.tasks, request);
-        if link.counts()
-            && let Some(task) =
-                self.tasks.get_mut(&request).filter(|task| task.round.group == group)
-        {
-            let is_refusal = matches!(reply, Reply::Refused { .. });
-            link.retained += retention::weight(&reply);
-            let may_be_over = link.retained > self.cx.tuning.limits.retained_reply_bytes;
-            task.hear(&mut self.cx, place, reply);
-            if is_refusal || !task.round.is_early(self.cx.faults()) {
-                self.advance(request, false);
+        let (now, (request, number)) = (self.cx.now.steady, split_follow_up(id));
+        let is_first_answer = matches!(reply, Reply::Found { .. }) && link.answers.replied(now, id);
+        match reply {
+            Reply::Written { .. } => _ = link.votes.replied(now, id),
+            Reply::Refused { .. } => {
+                link.answers.refused(id);
+                link.votes.refused(id);
             }
+            _ => {}
+        }
+        let counts = link.counts();
+        link.retained += retention::weight(&reply);
+        let may_be_over = link.retained > self.cx.tuning.limits.retained_reply_bytes;
+        if is_first_answer {
+            let signal = self.cx.group(group).ranking.signal;
+            self.cx.queue(group).flow.replied(now, request, signal);
+        }
+        let task = self.tasks.get_mut(&request).filter(|task| counts && task.round.group == group);
+        if let Some(task) = task {
+            match number {
+                Some(number) => task.hear_follow_up(&mut self.cx, (place, number), reply),
+                None => task.hear(&mut self.cx, place, reply),
+            }
+            self.advance(request, false);
             if may_be_over {
                 self.shed_replies(group, place);
             }
@@ -398,6 +436,7 @@ impl<C: Cipher> Client<C> {
     fn advance(&mut self, request: RequestId, late: bool) {
         let Some(task) = self.tasks.get_mut(&request) else { return };
         let progress = task.advance(&mut self.cx, late);
+        let leavers = std::mem::take(&mut self.cx.leavers);
         if progress == Progress::Finished {
             if let Question::Write(write) = &task.question {
                 self.cx.outbox.finished(task.round.group, write.items());
@@ -408,12 +447,13 @@ impl<C: Cipher> Client<C> {
                 self.contended.insert(self.cx.now.steady, id);
             }
             self.tasks.remove(&request);
-            return;
+        } else {
+            self.next_timeout = self.next_timeout.min(task.round.wake);
         }
-        self.next_timeout = self.next_timeout.min(task.round.wake);
         if progress == Progress::HasVotes {
             self.with_votes.push(request);
         }
+        leavers.into_iter().for_each(|leaver| self.go_on_alone(leaver));
     }
 
     /// Moves the rounds that have waited long enough, and all of them if a link has changed.
@@ -478,7 +518,7 @@ impl<C: Cipher> Client<C> {
                 self.updates_of(id).push(job, Box::new(|_| None));
             }
             while let Some((job, id, plaintext)) = self.cx.lost_puts.pop() {
-                self.start_probe(job, id, plaintext);
+                self.repeat(job, id, Work::Put(plaintext));
             }
             // News comes first: a step that has ended must not be taken for one that is under way.
             let (id, news) = match self.cx.jobs.news.pop() {
@@ -491,6 +531,7 @@ impl<C: Cipher> Client<C> {
             let Some(updates) = self.updates.get_mut(&id) else { continue };
             let next = match news {
                 Some(news) => updates.hear(&mut self.cx, news),
+                None if updates.admission == Admission::Waiting => continue,
                 None => updates.resume(&mut self.cx),
             };
             self.take_step(id, next);
@@ -501,8 +542,13 @@ impl<C: Cipher> Client<C> {
         match next {
             Next::Wait => {}
             Next::Prepare(attempt) => self.start_prepare(attempt),
-            Next::Read(job) => self.read(job, id),
-            Next::Idle => drop(self.updates.remove(&id)),
+            Next::Read(job) => self.repeat(job, id, Work::Get),
+            Next::Idle => {
+                if let Some(Admission::Begun(place)) = self.updates.remove(&id).map(|u| u.admission)
+                {
+                    self.cx.jobs.released.extend(place);
+                }
+            }
         }
     }
 
@@ -533,13 +579,33 @@ impl<C: Cipher> Client<C> {
     fn restart_rounds(&mut self) {
         self.cx.regroup_doubts();
         let mut items = self.cx.outbox.drain();
+        let mut waiting = Vec::new();
+        for queue in self.cx.queues.values_mut() {
+            queue.flow.expire(Micros::MAX);
+            queue.requests.retain(|(.., request)| request.id().is_none());
+            waiting.extend(queue.drain());
+        }
+        for (waiting, has_begun) in waiting {
+            let queue = self.cx.queue(self.cx.group_of(&waiting.id));
+            if has_begun { queue.repeats.push_back(waiting) } else { queue.push(waiting) }
+        }
         for (_, task) in self.tasks.drain().collect::<Vec<_>>() {
             match task.question {
+                Question::Lookup(lookup) => {
+                    let (reads, probes) = lookup.into_keys();
+                    for (id, readers) in reads {
+                        readers.into_iter().for_each(|job| self.repeat(job, id, Work::Get));
+                    }
+                    for probe in probes {
+                        self.repeat(probe.job, probe.key.id, Work::Put(probe.plaintext));
+                    }
+                }
                 Question::Read(read) => {
-                    self.start_read(read.jobs, read.sightings.key.id);
+                    let id = read.sightings.key.id;
+                    read.jobs.into_iter().for_each(|job| self.repeat(job, id, Work::Get));
                 }
                 Question::Probe(probe) => {
-                    self.start_probe(probe.job, probe.key.id, probe.plaintext)
+                    self.repeat(probe.job, probe.key.id, Work::Put(probe.plaintext));
                 }
                 Question::Prepare(prepare) if !self.cx.jobs.is_open(prepare.job) => {}
                 Question::Prepare(prepare) => {

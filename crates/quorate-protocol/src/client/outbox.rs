@@ -4,73 +4,46 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::context::Context;
 use super::jobs::JobId;
-use super::{Cipher, Client, Tuning};
+use super::{Cipher, Tuning};
 use crate::batch::{Item, MAX_ITEMS};
 use crate::map::GroupId;
-use crate::time::Micros;
 use crate::wire::FRAME_BUDGET;
 
 #[derive(Default)]
 struct Tray {
     items: VecDeque<(JobId, Item)>,
-    /// The bytes of the batches sent and not yet finished, and when the last was sent.
+    /// The bytes of the batches sent and not yet finished.
     in_flight: usize,
-    sent: Micros,
 }
 
 fn weight<'a>(items: impl Iterator<Item = &'a Item>) -> usize {
     items.map(|item| item.ciphertext.len() + size_of::<Item>()).sum()
 }
 
-impl Tray {
-    /// With nothing in flight nobody waits. Otherwise items linger, so that batches grow with load.
-    fn due(&self, tuning: &Tuning, groups: usize) -> Micros {
-        match self.items.len() {
-            0 => Micros::MAX,
-            _ if self.in_flight >= tuning.limits.batch_bytes_in_flight => Micros::MAX,
-            waiting if self.in_flight == 0 || waiting >= tuning.batch_items => 0,
-            _ => self.sent + tuning.linger * groups.min(3) as Micros,
-        }
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Outbox {
     trays: BTreeMap<GroupId, Tray>,
-    /// If set, it takes the place of lingering.
-    beat: Option<Micros>,
 }
 
 impl Outbox {
-    /// When a tray's next batch leaves.
-    fn due(&self, tray: &Tray, tuning: &Tuning) -> Micros {
-        let due = tray.due(tuning, self.trays.len());
-        self.beat.filter(|_| due < Micros::MAX).unwrap_or(due)
+    /// How many of a group's items could be sent now.
+    pub(super) fn ready(&self, group: GroupId, tuning: &Tuning) -> usize {
+        let has_room = |tray: &&Tray| tray.in_flight < tuning.limits.batch_bytes_in_flight;
+        self.trays.get(&group).filter(has_room).map_or(0, |tray| tray.items.len())
     }
 
-    pub(super) fn next_wake(&self, tuning: &Tuning) -> Micros {
-        self.trays.values().map(|tray| self.due(tray, tuning)).min().unwrap_or(Micros::MAX)
-    }
-
-    /// The next batch that is due.
-    pub(super) fn take(
-        &mut self,
-        now: Micros,
-        tuning: &Tuning,
-    ) -> Option<(GroupId, Vec<(JobId, Item)>)> {
-        let (&group, _) = self.trays.iter().find(|(_, tray)| self.due(tray, tuning) <= now)?;
-        let tray = self.trays.get_mut(&group)?;
+    /// A group's next items to sign together.
+    pub(super) fn take(&mut self, group: GroupId, tuning: &Tuning) -> Option<Vec<(JobId, Item)>> {
+        let most = self.ready(group, tuning).min(tuning.batch_items.clamp(1, MAX_ITEMS));
+        let tray = self.trays.get_mut(&group).filter(|_| most > 0)?;
         let mut bytes = 0;
         let fits = |(_, item): &&(JobId, Item)| {
             let before = bytes;
             bytes += item.ciphertext.len();
             before < FRAME_BUDGET
         };
-        let count =
-            tray.items.iter().take(tuning.batch_items.clamp(1, MAX_ITEMS)).take_while(fits).count();
-        let items: Vec<_> = tray.items.drain(..count).collect();
-        tray.sent = now;
-        Some((group, items))
+        let count = tray.items.iter().take(most).take_while(fits).count();
+        Some(tray.items.drain(..count).collect())
     }
 
     /// Counts a batch as in flight, until it has [finished](Self::finished).
@@ -96,17 +69,11 @@ impl Outbox {
     }
 }
 
-impl<C: Cipher> Client<C> {
-    /// Holds batches until `beat`, when the driver will send other requests anyway.
-    pub fn hold_batches(&mut self, beat: Option<Micros>) {
-        self.cx.outbox.beat = beat;
-    }
-}
-
 impl<C: Cipher> Context<C> {
     /// Queues a record or a proposal for its group's next batch.
     pub(super) fn post(&mut self, job: JobId, item: Item) {
         let group = self.group_of(&item.id);
+        self.queue(group);
         self.outbox.trays.entry(group).or_default().items.push_back((job, item));
     }
 }

@@ -136,9 +136,8 @@ impl Prepare {
         job: JobId,
         request: wire::Prepare,
         retreat: Retreat,
-        round: &mut Round,
+        round: &Round,
     ) -> Self {
-        round.wide = true;
         let stances = round.seats.iter().map(|_| Stance::Unknown).collect();
         let sightings = Sightings::new(cx, request.id, round.group);
         Self {
@@ -421,10 +420,10 @@ impl Prepare {
         }
         let now = cx.now.steady;
         let since = *self.quorate_at.get_or_insert(now);
-        let (hedge, grace) = (cx.hedge(round.group), Rebuff::grace(cx, round.group));
+        let grace = Rebuff::grace(cx, round.group);
         let grace = cx.jobs.stretch(self.job, grace);
         // Those that are still to come have had a round trip already.
-        let hedge = hedge.saturating_sub(cx.group(round.group).ranking.distance);
+        let hedge = cx.group(round.group).ranking.slack;
         if promises >= cx.quorum() && (since + hedge <= now || !round.is_hopeful(cx)) {
             self.ask_for_records(cx, round);
         }

@@ -9,7 +9,7 @@ use super::round::Round;
 use super::{Cause, Cipher, Progress};
 use crate::batch::Item;
 use crate::record::{Height, Key, Proof, Stamp, Version};
-use crate::wire::Request;
+use crate::wire::{self, Request};
 
 pub(super) type Header = Box<(Stamp, Proof)>;
 
@@ -27,6 +27,19 @@ impl Probe {
         let clock = Height { generation: cx.cipher.generation(), counter: cx.now.wall.max(1) };
         let proposed = clock.max(cx.in_doubt.above(&key.id).unwrap_or_default());
         Self { job, key, plaintext, proposed, answers: SmallVec::new() }
+    }
+
+    pub(super) fn question(&self, cx: &Context<impl Cipher>) -> wire::Probe {
+        let length = (self.plaintext.len() + cx.cipher.overhead()) as u32;
+        wire::Probe { id: self.key.id, height: self.proposed, length }
+    }
+
+    /// Goes on, now that 2f+1 members have said that their records are strictly lower.
+    pub(super) fn store_as_proposed(&self, cx: &mut Context<impl Cipher>) {
+        match self.proposed.counter {
+            u64::MAX => cx.jobs.report(self.job, News::Failed(Cause::VersionExhausted)),
+            _ => self.store(cx, self.proposed),
+        }
     }
 
     pub(super) fn forget(&mut self, place: usize) {
@@ -91,12 +104,9 @@ impl Probe {
             Some(Ok(height)) => self.store(cx, height),
             Some(Err(cause)) => cx.jobs.report(self.job, News::Failed(cause)),
             None => {
-                let late = round.is_waiting() && round.gives_up(cx, late);
-                let asked = round.seats.iter().filter(|seat| seat.asked).count();
-                round.wide |= late || (asked >= cx.quorum() && !round.is_waiting());
                 for place in round.recruits(cx) {
-                    let (request, id, height) = (round.request, self.key.id, self.proposed);
-                    let length = (self.plaintext.len() + cx.cipher.overhead()) as u32;
+                    let (request, wire::Probe { id, height, length }) =
+                        (round.request, self.question(cx));
                     round.ask(cx, place, Request::Probe { request, id, height, length });
                 }
                 return Progress::Waiting;

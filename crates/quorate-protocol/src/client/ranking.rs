@@ -1,110 +1,126 @@
-//! Whom to ask first in a group, how many, and how long to wait for them. It decides no answer.
+//! Which members of a group to ask for values, and how long to wait for them. It decides no answer.
+
+use smallvec::SmallVec;
 
 use super::Tuning;
+use super::flow::{LONGEST_DELAY, Signal};
 use super::links::Link;
-use super::repute::RETIME_GAP;
 use crate::map::Map;
+use crate::record::Id;
 use crate::time::{MILLISECOND, Micros};
 
 /// Puts a replica that is catching up behind those that are not, and ahead of silent ones.
 const CATCHING_UP: Micros = 250 * MILLISECOND;
-/// Liars that each spoil this share of reads are close to deciding p99.
-const TAIL: f64 = 0.002;
-/// A spoiled read counts as this many round trips.
-const SPOILED: f64 = 8.0;
-/// Faults are taken as a share of at least this many reads.
-const CREDIT: f64 = 200.0;
-
-/// A member that may be asked.
-struct Entry {
-    /// Lower is better.
-    score: Micros,
-    place: usize,
-    /// The part of its score that a prompt answer would not take away.
-    handicap: Micros,
-}
+/// The members' queues differ by several times the usual one, so the last get this many more.
+const QUEUES_OF_SLACK: Micros = 8;
 
 #[derive(Default)]
 pub(super) struct Ranking {
     /// The places of those whose answers count, best first.
     pub(super) places: Vec<usize>,
-    /// How many of those are likely to be of help before a hedge.
+    /// How many of those are likely to be of help in time.
     trusted: usize,
-    /// Those passed over for their latency alone, and how often to time them again.
-    pub(super) doubtful: Vec<usize>,
-    pub(super) retime_gap: Micros,
-    /// The round trip to the nearest 2f+1, without any queueing. It is 0 unless they are far.
-    pub(super) distance: Micros,
-    /// How much longer than at best an answer now takes. Liars can't move it outside the honest
-    /// members' range.
-    pub(super) queueing: Micros,
-    /// The same for the last answer that a quorum needs.
-    pub(super) holdup: Micros,
-    /// How long to wait before asking more members.
-    pub(super) hedge: Micros,
-    /// Whether a second round would cost far more than asking every member in the first.
-    pub(super) is_far: bool,
+    pub(super) signal: Signal,
+    /// The usual time in which the best 2f+1 answer.
+    pub(super) latency: Micros,
+    /// How much longer to wait for the last members before doing without them.
+    pub(super) slack: Micros,
+    /// The usual time in which a value comes from a member's disk.
+    pub(super) deferral: Micros,
 }
 
 /// The value that f others exceed. Liars can't move it outside the honest members' range.
-fn past_liars<T: PartialOrd + Copy + Default>(values: impl Iterator<Item = T>, map: &Map) -> T {
-    let mut values: Vec<T> = values.collect();
-    values.sort_unstable_by(|a, b| b.partial_cmp(a).expect("none is NaN"));
+fn past_liars(values: impl Iterator<Item = Micros>, map: &Map) -> Micros {
+    let mut values: SmallVec<[Micros; 16]> = values.collect();
+    values.sort_unstable_by(|a, b| b.cmp(a));
     values.get(map.faults()).copied().unwrap_or_default()
 }
 
 impl Ranking {
     pub(super) fn new(now: Micros, links: &[Link], map: &Map, tuning: &Tuning) -> Self {
-        let distance = past_liars(links.iter().map(|link| link.repute.floor()), map);
-        let typical = past_liars(links.iter().map(|link| link.repute.totals.latency), map);
-        // Faults are a share of the whole group's reads, so they fade while a member is passed over.
-        let reads = links.iter().map(|link| link.repute.asked).fold(CREDIT, f64::max);
-        // Overload and contended keys spoil reads at all members alike, for each that is asked.
-        let rates = links.iter().map(|link| link.repute.spoiled / link.repute.asked.max(CREDIT));
-        let usual = past_liars(rates, map);
-        let entry = |(place, link): (usize, &Link)| {
+        let score = |(place, link): (usize, &Link)| {
             // One that is still storing a new map will count in a moment. Without it, a silent
             // liar's latency would pass for the group's, and rounds would wait seconds for it.
             let standing = (link.standing())
                 .filter(|own| link.counts() || own.is_voting() && own.epoch < map.epoch())?;
-            let excess =
-                ((link.repute.spoiled - usual * link.repute.asked) / reads).clamp(0.0, 1.0);
-            let unreliable = (excess / TAIL).min(1.0) * (tuning.min_hedge / 2 + distance) as f64
-                + excess * SPOILED * (tuning.min_hedge + typical) as f64;
             let lagging = if standing.behind || standing.adopting { CATCHING_UP } else { 0 };
-            let handicap = unreliable as Micros + lagging + link.repute.penalty();
-            Some(Entry { score: link.repute.delay(now) + handicap, place, handicap })
+            Some((link.answers.current(now) + lagging + link.repute.handicap(), place))
         };
-        let mut entries: Vec<Entry> = links.iter().enumerate().filter_map(entry).collect();
-        entries.sort_unstable_by_key(|entry| (entry.score, entry.place));
+        let mut scores: Vec<_> = links.iter().enumerate().filter_map(score).collect();
+        scores.sort_unstable();
 
-        let (best, reserves) = entries.split_at(map.quorum().min(entries.len()));
-        let latencies = best.iter().map(|entry| links[entry.place].repute.totals.latency);
-        let (fastest, latency) = (latencies.clone().min(), latencies.max().unwrap_or(0));
-        let mut queues: Vec<Micros> =
-            best.iter().map(|entry| links[entry.place].repute.queueing()).collect();
-        queues.sort_unstable();
-        let queueing = queues.get(map.faults()).copied().unwrap_or(0);
-        // Overload also makes answers slow, and must not bring more requests.
-        let is_far = distance >= tuning.far && queueing <= 2 * tuning.min_hedge + distance / 8;
-        let distance = if is_far { distance } else { 0 };
-        let spread = if is_far { queueing / 2 + distance / 16 } else { latency / 2 };
-        let hedge = tuning.min_hedge + latency + spread;
+        let best = &scores[..map.quorum().min(scores.len())];
+        let answers = || best.iter().map(|&(_, place)| &links[place].answers);
+        let latency = answers().map(|delay| delay.smoothed()).max().unwrap_or(0);
+        let queueing = past_liars(answers().map(|d| d.smoothed().saturating_sub(d.least())), map);
+        let distance = past_liars(answers().map(|delay| delay.least()), map);
+        let slack = tuning.min_hedge + QUEUES_OF_SLACK * queueing + distance / 8;
 
-        let bar = best.last().map_or(0, |entry| entry.score);
-        let is_uneven = fastest.is_some_and(|time| bar > time * 3 / 2 + tuning.min_hedge / 30);
-        let retime_gap = if is_uneven { RETIME_GAP } else { 50 * RETIME_GAP };
-        let is_doubtful = |entry: &&Entry| !is_far && entry.handicap < bar;
-        let doubtful = reserves.iter().filter(is_doubtful).map(|entry| entry.place).collect();
-        entries.retain(|entry| links[entry.place].counts());
-        let trusted = entries.partition_point(|entry| entry.score <= bar.max(hedge));
-        let places = entries.iter().map(|entry| entry.place).collect();
-        let holdup = past_liars(links.iter().map(|link| link.repute.queueing()), map);
-        Self { places, trusted, doubtful, distance, queueing, holdup, hedge, is_far, retime_gap }
+        let bar = best.last().map_or(0, |&(score, _)| score);
+        scores.retain(|&(_, place)| links[place].counts());
+        let of_group = |delay: &dyn Fn(&Link) -> Micros| {
+            let each = |link: &Link| if link.counts() { delay(link) } else { LONGEST_DELAY };
+            past_liars(links.iter().map(each), map)
+        };
+        Self {
+            trusted: scores.partition_point(|&(score, _)| score <= bar.max(latency + slack)),
+            places: scores.iter().map(|&(_, place)| place).collect(),
+            signal: Signal {
+                round_trip: of_group(&|link| link.answers.current(now)),
+                queueing: of_group(&|link| link.answers.queueing(now)),
+                vote_trip: of_group(&|link| link.votes.current(now)),
+                vote_queueing: of_group(&|link| link.votes.queueing(now)),
+            },
+            latency,
+            slack,
+            deferral: past_liars(links.iter().map(|link| link.deferrals.smoothed()), map),
+        }
+    }
+
+    /// How long a round may take before the members that are left count as late.
+    pub(super) fn hedge(&self) -> Micros {
+        self.latency + self.slack
     }
 
     /// The members worth waiting for.
     pub(super) fn trusted(&self) -> &[usize] {
         &self.places[..self.trusted]
+    }
+}
+
+/// Which of `places` to ask for the value of `id`. It is a rendezvous hash, so clients agree in
+/// whatever order they rank the members, and each member's cache needs only a share of the values.
+pub(super) fn source_of(id: &Id, places: &[usize]) -> Option<usize> {
+    // The first bytes are the slot, of which a scan reads one at a time.
+    let bits = u64::from_le_bytes(*id.0.last_chunk().expect("an id has 16 bytes"));
+    let weight = |place: &usize| {
+        let mixed = (bits ^ (*place as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)).wrapping_mul(MIX);
+        (mixed ^ mixed >> 32).wrapping_mul(MIX)
+    };
+    places.iter().copied().max_by_key(weight)
+}
+
+const MIX: u64 = 0xd6e8_feb8_6659_fd93;
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::ChaCha12Rng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn any_seven_members_share_the_values_evenly() {
+        let mut rng = ChaCha12Rng::seed_from_u64(0);
+        for places in [[0, 1, 2, 3, 4, 5, 6], [9, 0, 7, 1, 8, 5, 3]] {
+            let mut counts = [0; 10];
+            for _ in 0..70_000 {
+                // A scan reads one slot at a time, and a group may have few.
+                let mut id = Id(rng.random());
+                id.0[..2].fill(0xff);
+                counts[source_of(&id, &places).unwrap()] += 1;
+            }
+            assert!(places.iter().all(|&p| (9_500..10_500).contains(&counts[p])), "{counts:?}");
+        }
     }
 }

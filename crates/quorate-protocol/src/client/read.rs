@@ -1,4 +1,5 @@
-//! get: one round when replicas agree, and a write-back when they don't.
+//! The get of one key that a [lookup](super::lookup) did not settle. It fetches the value from another
+//! member, or writes the record back.
 
 use smallvec::{SmallVec, smallvec};
 
@@ -9,7 +10,6 @@ use super::sightings::Sightings;
 use super::{Cipher, Progress, contended};
 use crate::credential::Role;
 use crate::record::{Id, Record, Stamp};
-use crate::table::hasher;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Answer, Request, Want};
 
@@ -30,6 +30,7 @@ pub(super) struct Read {
     /// How many members showed a whole record unasked, as they do just after a write.
     volunteered: usize,
     rounds: usize,
+    has_widened: bool,
     /// Whether it waits for a writer to carry the key into the current generation.
     is_parked: bool,
     /// Whether it asks everyone for the whole record: see [`super::contended`].
@@ -37,25 +38,14 @@ pub(super) struct Read {
     began: Micros,
 }
 
-/// Orders a group's places differently for each id, even in one slot. Clients of one build agree.
-fn liking(id: &Id, place: usize) -> u64 {
-    hasher(0x2545_f491_4f6c_dd1d).hash_one((id, place))
-}
-
 impl Read {
-    /// See [`super::task::Warm::fetch`].
-    pub(super) fn touch(&self) -> usize {
-        self.asked.len() ^ self.rounds ^ self.sightings.touch()
-    }
-
     pub(super) fn new(
         cx: &Context<impl Cipher>,
         jobs: Vec<JobId>,
         id: Id,
         is_contended: bool,
-        round: &mut Round,
+        round: &Round,
     ) -> Self {
-        round.wide |= is_contended;
         Self {
             jobs,
             sightings: Sightings::new(cx, id, round.group),
@@ -63,6 +53,7 @@ impl Read {
             written: Vec::new(),
             volunteered: 0,
             rounds: 1,
+            has_widened: is_contended,
             is_parked: false,
             is_contended,
             began: cx.now.steady,
@@ -89,7 +80,7 @@ impl Read {
     }
 
     fn ask(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round, place: usize, want: Want) {
-        self.asked[place] = want;
+        self.asked[place] = self.asked[place].max(want);
         round.ask(
             cx,
             place,
@@ -97,26 +88,17 @@ impl Read {
         );
     }
 
-    /// Brings the round up to its width. One member is asked for the value, and the rest for its
-    /// fingerprint. That is the one that the id likes best, in whatever order they are ranked, so
-    /// each member's cache needs only a share of the values.
+    /// Notes that a member was asked for the value in a lookup.
+    pub(super) fn was_source(&mut self, place: usize) {
+        self.asked[place] = self.asked[place].max(Want::Value);
+    }
+
+    /// Asks the members that have yet to be asked.
     fn recruit(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> bool {
         let recruits = round.recruits(cx);
-        if recruits.is_empty() {
-            return false;
-        }
-        let needs_value = self.asked.iter().all(|want| *want == Want::Fingerprint);
-        // From afar it is one of the nearest, since the round ends without the slowest.
-        let is_far = cx.group(round.group).ranking.is_far;
-        let sources = if is_far { cx.faults() + 1 } else { cx.quorum() };
-        let id = self.sightings.key.id;
-        let source = recruits.iter().take(sources).max_by_key(|&&place| liking(&id, place));
-        let source = source.filter(|_| needs_value);
-        for &place in &recruits {
-            let want = if source == Some(&place) { Want::Value } else { Want::Fingerprint };
-            self.ask(cx, round, place, if self.is_contended { Want::Record } else { want });
-        }
-        true
+        let want = if self.is_contended { Want::Record } else { Want::Fingerprint };
+        recruits.iter().for_each(|&place| self.ask(cx, round, place, want));
+        !recruits.is_empty()
     }
 
     fn decide(&mut self, cx: &mut Context<impl Cipher>) -> Option<usize> {
@@ -176,7 +158,7 @@ impl Read {
 
     /// Asks those not yet asked, and gets the value that most have named.
     fn widen(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> bool {
-        if std::mem::replace(&mut round.wide, true) {
+        if std::mem::replace(&mut self.has_widened, true) {
             return false;
         }
         let mut holders = self.sightings.holders_of_unshown();
@@ -215,11 +197,13 @@ impl Read {
             }
             return self.unpark(cx, round);
         }
-        self.recruit(cx, round);
-        if round.is_waiting() && !round.gives_up(cx, late) {
+        let has_quorum = self.sightings.answered() >= cx.quorum();
+        if !has_quorum || self.has_widened {
+            self.recruit(cx, round);
+        }
+        if !late && round.is_hopeful(cx) {
             return Progress::Waiting;
         }
-        let has_quorum = self.sightings.answered() >= cx.quorum();
         let written = self.written.iter().map(|(_, stamp)| *stamp).max();
         if written.is_some_and(|stamp| self.sightings.at_most(&stamp).count() >= cx.quorum()) {
             // The honest members' answers to that write-back will end the read, however slow. They
@@ -311,29 +295,6 @@ impl Read {
             } else {
                 cx.jobs.report(job, result.map_or_else(News::Failed, News::Read));
             }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::rngs::ChaCha12Rng;
-    use rand::{RngExt, SeedableRng};
-
-    use super::*;
-
-    #[test]
-    fn any_seven_members_share_the_values_evenly() {
-        let mut rng = ChaCha12Rng::seed_from_u64(0);
-        for places in [[0, 1, 2, 3, 4, 5, 6], [9, 0, 7, 1, 8, 5, 3]] {
-            let mut counts = [0; 10];
-            for _ in 0..70_000 {
-                // A scan reads one slot at a time, and a group may have few.
-                let mut id = Id(rng.random());
-                id.0[..2].fill(0xff);
-                counts[places.into_iter().max_by_key(|&place| liking(&id, place)).unwrap()] += 1;
-            }
-            assert!(places.iter().all(|&p| (9_500..10_500).contains(&counts[p])), "{counts:?}");
         }
     }
 }

@@ -8,11 +8,23 @@ use crate::crypto::Digest;
 use crate::map::GroupId;
 use crate::proposal::Proposal;
 use crate::record::Proof;
-use crate::wire::{Answer, Reply};
+use crate::wire::{Answer, Cell, Reply};
+
+fn of_proof(proof: &Proof) -> usize {
+    proof.path.siblings.len() * size_of::<Digest>()
+}
+
+pub(super) fn weight_of_cell(cell: &Cell) -> usize {
+    match cell {
+        Cell::Value { ciphertext, .. } => ciphertext.len(),
+        Cell::Record(record) => record.ciphertext.len() + of_proof(&record.proof),
+        Cell::Header(header) => of_proof(&header.1),
+        Cell::Deferred => 0,
+    }
+}
 
 /// The bytes of a reply whose number its sender chooses.
 pub(super) fn weight(reply: &Reply) -> usize {
-    let of_proof = |proof: &Proof| proof.path.siblings.len() * size_of::<Digest>();
     let of_answer = |answer: &Answer| match answer {
         Answer::Absent | Answer::Fingerprint(_) => 0,
         Answer::Value { ciphertext, .. } => ciphertext.len(),
@@ -22,6 +34,7 @@ pub(super) fn weight(reply: &Reply) -> usize {
         |p: &Proposal| size_of::<Proposal>() + p.ciphertext.len() + of_proof(&p.proof);
     match reply {
         Reply::Holds { answer, .. } => of_answer(answer),
+        Reply::Found { found, .. } => found.cells.iter().map(|cell| weight_of_cell(&cell.1)).sum(),
         Reply::Probed { header: Some(header), .. } => of_proof(&header.1),
         Reply::Promised { answer, proposals, .. } => {
             of_answer(answer) + proposals.iter().map(of_proposal).sum::<usize>()

@@ -3,7 +3,6 @@
 use smallvec::{SmallVec, smallvec};
 
 use super::context::Context;
-use super::ranking::Ranking;
 use super::{Cause, Cipher, Obstacle};
 use crate::map::GroupId;
 use crate::time::{MILLISECOND, Micros, SECOND};
@@ -12,8 +11,6 @@ use crate::wire::{Refusal, Request, RequestId};
 const LONGEST_WAIT: Micros = 200 * MILLISECOND;
 /// How long a round bears with a group that is known to have no quorum.
 const PATIENCE: Micros = SECOND;
-/// The members' queues differ by several times the usual one, so a hedge waits this many more.
-const QUEUES_A_HEDGE: Micros = 8;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Seat {
@@ -41,18 +38,6 @@ pub(super) struct Round {
     /// One for each member, in the map's order.
     pub(super) seats: SmallVec<[Seat; 10]>,
     pub(super) wake: Micros,
-    /// Whether it has stopped relying on a first choice, and asks every member.
-    pub(super) wide: bool,
-    /// How many members are its first choice.
-    width: usize,
-    /// Whether it has asked for more than its first question.
-    has_followed_up: bool,
-    began: Micros,
-    /// How many of its first choice have replied, and how long past its own distance each may take.
-    heard: usize,
-    leeway: Micros,
-    /// When to stop waiting for the last f of its first choice. Set once the others have answered.
-    hedge_at: Option<Micros>,
     /// When it first found the group without a quorum.
     blocked_since: Option<Micros>,
     timeouts: u32,
@@ -62,21 +47,13 @@ pub(super) struct Round {
 
 impl Round {
     pub(super) fn new(cx: &mut Context<impl Cipher>, request: RequestId, group: GroupId) -> Self {
-        let (began, wake) = (cx.now.steady, cx.now.steady + cx.hedge(group));
-        let narrow = cx.quorum() + cx.tuning.extra_asks;
+        let wake = cx.now.steady + cx.hedge(group);
         let members = cx.group(group);
         Self {
             request,
             group,
             seats: smallvec![Seat::default(); members.links.len()],
             wake,
-            wide: false,
-            width: if members.ranking.is_far { members.links.len() } else { narrow },
-            has_followed_up: false,
-            began,
-            heard: 0,
-            leeway: Micros::MAX,
-            hedge_at: None,
             blocked_since: None,
             timeouts: 0,
             serial: members.serial,
@@ -111,36 +88,13 @@ impl Round {
         cx.send(self.group, place, request);
     }
 
-    /// The best members that are free to be asked, as many as bring the round up to its width.
+    /// The members that are free to be asked, best first.
     pub(super) fn recruits(&self, cx: &mut Context<impl Cipher>) -> SmallVec<[usize; 10]> {
-        let width = if self.wide { self.seats.len() } else { self.width };
-        let vacancies = width.saturating_sub(self.seats.iter().filter(|seat| seat.asked).count());
-        if vacancies == 0 {
+        if self.seats.iter().all(|seat| seat.asked) {
             return SmallVec::new();
         }
         let ranking = cx.group(self.group).ranking.places.iter().copied();
-        ranking.filter(|&place| self.seats[place].is_free()).take(vacancies).collect()
-    }
-
-    /// Call it before [`Round::replied`], in a round that members answer at once. The first f+1 set
-    /// the pace. Timing one request at a time would miss a member that is slow on a few.
-    pub(super) fn time_reply(&mut self, cx: &mut Context<impl Cipher>, place: usize) {
-        let Seat { outstanding, replies, .. } = self.seats[place];
-        if self.wide || self.has_followed_up || (outstanding, replies) != (1, 0) {
-            return;
-        }
-        self.heard += 1;
-        let (waited, slack) = (cx.now.steady - self.began, cx.tuning.min_hedge / 4);
-        let sets_pace = self.heard == cx.faults() + 1;
-        if sets_pace || waited > self.leeway {
-            let repute = &mut cx.link(self.group, place).repute;
-            let queued = waited.saturating_sub(repute.floor());
-            if sets_pace {
-                self.leeway = 2 * queued + slack;
-            } else if queued > self.leeway {
-                repute.straggled(self.began + waited);
-            }
-        }
+        ranking.filter(|&place| self.seats[place].is_free()).collect()
     }
 
     /// Notes a reply. Returns false if the member has sent far more than it was asked for.
@@ -179,50 +133,10 @@ impl Round {
         trusted.iter().any(|&place| self.seats[place].outstanding > 0)
     }
 
-    /// Whether so many of its first choice have yet to reply that there is nothing to decide.
-    pub(super) fn is_early(&self, faults: usize) -> bool {
-        let silent = self.seats.iter().filter(|seat| seat.outstanding > 0).count();
-        !self.wide && !self.has_followed_up && self.hedge_at.is_none() && silent > faults
-    }
-
-    /// Whether to stop waiting for those asked, given whether the round's timer has fired.
-    ///
-    /// While more than f are silent, asking the other f can't make a quorum. And if the first
-    /// answers had to queue, the last get as long again, and more while the whole group has a queue.
-    /// So an overloaded group gets few extra requests.
-    pub(super) fn gives_up(&mut self, cx: &mut Context<impl Cipher>, late: bool) -> bool {
-        if self.wide || self.has_followed_up {
-            return late || !self.is_hopeful(cx);
-        }
-        let silent = || (0..self.seats.len()).filter(|&place| self.seats[place].outstanding > 0);
-        if silent().count() > cx.faults() {
-            return false;
-        }
-        let (now, waited) = (cx.now.steady, cx.now.steady - self.began);
-        let Ranking { hedge, distance, is_far, queueing, .. } = cx.group(self.group).ranking;
-        let usual = (self.began + hedge).max(now + waited.saturating_sub(distance));
-        let spread = QUEUES_A_HEDGE * queueing.saturating_sub(cx.tuning.min_hedge);
-        let hedge_at = *self.hedge_at.get_or_insert(usual + spread.min(LONGEST_WAIT));
-        // From afar it has asked some that it expects nothing of.
-        if now < hedge_at && (!is_far || self.is_hopeful(cx)) {
-            self.wake = hedge_at;
-            return false;
-        }
-        let most_replied = self.seats.iter().filter(|seat| seat.replies > 0).count() > cx.faults();
-        for place in silent().filter(|&place| most_replied && self.seats[place].replies == 0) {
-            let repute = &mut cx.link(self.group, place).repute;
-            // A distant member is not late.
-            if waited > repute.floor() {
-                repute.was_late(now);
-            }
-        }
-        true
-    }
-
     /// Gives the requests just sent the time of a round and a commit.
     pub(super) fn followed_up(&mut self, cx: &mut Context<impl Cipher>) {
-        let Ranking { hedge, distance, .. } = cx.group(self.group).ranking;
-        (self.has_followed_up, self.wake) = (true, cx.now.steady + 2 * hedge - distance.min(hedge));
+        let (now, ranking) = (cx.now.steady, &cx.group(self.group).ranking);
+        self.wake = now + ranking.hedge() + ranking.slack;
     }
 
     /// Backs off, and lets those that refused be asked again. Returns a cause if the round should

@@ -31,7 +31,7 @@ struct Candidate {
     checked: Option<Box<Proof>>,
 }
 
-/// One answer. It is small because every reply visits its round, which has left the cache by then.
+/// One member's answer.
 #[derive(Clone, Copy)]
 struct Sighting {
     place: u16,
@@ -58,19 +58,10 @@ impl Sightings {
         Self { key, group, candidates, answers, generations, thawed }
     }
 
-    /// See [`super::task::Warm::fetch`].
-    pub(super) fn touch(&self) -> usize {
-        let first = self.candidates.first().map(|c| c.fingerprint.is_some() ^ c.contents.is_some());
-        self.answers.len() ^ usize::from(first == Some(self.generations.is_under_way()))
-    }
-
     /// Call it before taking in a member's answer.
     pub(super) fn note_thaw(&mut self, cx: &mut Context<impl Cipher>, place: usize) {
-        if self.generations.is_under_way() && !self.thawed.contains(&place) {
-            let session = cx.link(self.group, place).session.as_ref();
-            if session.and_then(|s| s.frozen_for) != Some(self.generations.origin().generation) {
-                self.thawed.push(place);
-            }
+        if !self.thawed.contains(&place) && !cx.is_frozen(self.group, place) {
+            self.thawed.push(place);
         }
     }
 
@@ -289,15 +280,8 @@ impl Sightings {
         index: usize,
     ) -> Result<Option<Vec<u8>>, Cause> {
         let contents = self.candidates[index].contents.as_ref();
-        let Some((stamp, ciphertext)) = contents.filter(|(stamp, _)| *stamp != Stamp::ABSENT)
-        else {
-            // A client that was left behind must not take its credential for a working one.
-            return cx.check_has_key().map(|()| None);
-        };
-        let plaintext = cx.cipher.open(&self.key, &stamp.version, ciphertext);
-        plaintext.map(Some).ok_or_else(|| {
-            cx.check_has_key().err().unwrap_or(Cause::Undecryptable(stamp.version.generation))
-        })
+        let record = contents.filter(|(stamp, _)| *stamp != Stamp::ABSENT);
+        cx.open(&self.key, record.map(|(stamp, ciphertext)| (stamp.version, &ciphertext[..])))
     }
 
     pub(super) fn ciphertext(&self, index: usize) -> Bytes {

@@ -1,23 +1,20 @@
 //! A round together with the kind of question that it asks.
 
-use std::hint::black_box;
-use std::ops::Range;
-
 use super::context::Context;
 use super::jobs::{JobId, News};
+use super::lookup::Lookup;
 use super::prepare::Prepare;
 use super::probe::Probe;
 use super::read::Read;
 use super::round::Round;
 use super::write::Write;
 use super::{Cipher, Progress};
-use crate::table::SerialTable;
-use crate::wire::{Reply, RequestId};
+use crate::wire::Reply;
 
-/// Reads and probes are most of the rounds, and a box would cost each of their replies a cache miss.
 pub(super) enum Question {
-    Read(Read),
-    Probe(Probe),
+    Lookup(Box<Lookup>),
+    Read(Box<Read>),
+    Probe(Box<Probe>),
     Prepare(Box<Prepare>),
     Write(Box<Write>),
 }
@@ -27,33 +24,10 @@ pub(super) struct Task {
     pub(super) question: Question,
 }
 
-/// How many rounds are fetched into the processor's cache together.
-const WARMED: RequestId = 24;
-
-/// The rounds that were last fetched into the processor's cache.
-#[derive(Default)]
-pub(super) struct Warm(Range<RequestId>);
-
-impl Warm {
-    /// Under load, a round has left the cache by the time each reply comes. A member answers in
-    /// order, so this reads a little of each part of the next rounds, in a loop whose waits overlap.
-    pub(super) fn fetch(&mut self, tasks: &SerialTable<Task>, request: RequestId) {
-        if !self.0.contains(&request) {
-            self.0 = request..request.saturating_add(WARMED);
-            let next = self.0.clone().filter_map(|request| tasks.get(&request));
-            black_box(next.fold(0, |touched, task| touched ^ task.touch()));
-        }
-    }
-}
-
 impl Task {
-    fn touch(&self) -> usize {
-        let question = if let Question::Read(read) = &self.question { read.touch() } else { 0 };
-        self.round.seats.len() ^ self.round.wake as usize ^ question
-    }
-
     fn jobs(&self) -> Vec<JobId> {
         match &self.question {
+            Question::Lookup(lookup) => lookup.jobs().collect(),
             Question::Read(read) => read.jobs.clone(),
             Question::Probe(probe) => vec![probe.job],
             Question::Prepare(prepare) => vec![prepare.job],
@@ -64,6 +38,7 @@ impl Task {
     fn forget(&mut self, place: usize) {
         self.round.seats[place].bytes = 0;
         match &mut self.question {
+            Question::Lookup(lookup) => lookup.forget(place),
             Question::Read(read) => read.forget(place),
             Question::Probe(probe) => probe.forget(place),
             Question::Prepare(prepare) => {
@@ -85,6 +60,19 @@ impl Task {
         self.round.sync(cx).into_iter().for_each(|place| self.forget(place));
     }
 
+    /// Takes a deferred value from a member whose answers count. `cell` is its place and the key's number.
+    pub(super) fn hear_follow_up(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        cell: (usize, usize),
+        reply: Reply,
+    ) {
+        self.sync(cx);
+        if let Question::Lookup(lookup) = &mut self.question {
+            lookup.follow_up(cx, &mut self.round, cell, reply);
+        }
+    }
+
     /// Takes a reply from a member whose answers count.
     pub(super) fn hear(&mut self, cx: &mut Context<impl Cipher>, place: usize, reply: Reply) {
         self.sync(cx);
@@ -92,9 +80,6 @@ impl Task {
             (&mut self.question, &reply)
         {
             return prepare.notice(cx, place, *notice);
-        }
-        if matches!(self.question, Question::Read(_) | Question::Probe(_)) {
-            self.round.time_reply(cx, place);
         }
         if !self.round.replied(place) {
             return;
@@ -111,6 +96,9 @@ impl Task {
                 self.round.refused(place, why);
                 self.forget(place);
                 true
+            }
+            (Question::Lookup(lookup), Reply::Found { found, .. }) => {
+                lookup.answer(place, *found, cx.is_frozen(self.round.group, place))
             }
             (Question::Read(read), Reply::Holds { answer, .. }) => read.answer(place, answer),
             (Question::Probe(probe), Reply::Probed { header, .. }) => {
@@ -157,6 +145,7 @@ impl Task {
         }
         let round = &mut self.round;
         match &mut self.question {
+            Question::Lookup(lookup) => lookup.advance(cx, round, late),
             Question::Read(read) => read.advance(cx, round, late),
             Question::Probe(probe) => probe.advance(cx, round, late),
             Question::Prepare(prepare) => prepare.advance(cx, round),

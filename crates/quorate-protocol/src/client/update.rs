@@ -17,6 +17,7 @@ use super::proposer::{Attempt, Proposer};
 use super::{Cause, Cipher, Success, UpdateFn};
 use crate::batch::Item;
 use crate::certificate::Certificate;
+use crate::map::GroupId;
 use crate::proposal::Bid;
 use crate::record::{Id, Stamp, Version};
 use crate::storage::size;
@@ -59,8 +60,17 @@ pub(super) enum Next {
     Idle,
 }
 
+/// Where a key's updates stand with the flow controller.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Admission {
+    Waiting,
+    /// With the group in whose limits they have a place, if they took one.
+    Begun(Option<GroupId>),
+}
+
 pub(super) struct Updates {
     id: Id,
+    pub(super) admission: Admission,
     queue: Vec<Rider>,
     riders: Vec<Rider>,
     own: Option<Own>,
@@ -70,13 +80,20 @@ pub(super) struct Updates {
 }
 
 impl Updates {
-    pub(super) fn new(id: Id) -> Self {
+    pub(super) fn new(id: Id, admission: Admission) -> Self {
         let (queue, riders) = (Vec::new(), Vec::new());
-        Self { id, queue, riders, own: None, carried: None, proposer: Proposer::new(id) }
+        Self { id, admission, queue, riders, own: None, carried: None, proposer: Proposer::new(id) }
     }
 
     pub(super) fn push(&mut self, job: JobId, function: UpdateFn) {
         self.queue.push(Rider::new(job, function));
+    }
+
+    /// Fails the updates that have not joined an instance.
+    pub(super) fn refuse_queued(&mut self, cx: &mut Context<impl Cipher>, cause: &Cause) {
+        for rider in self.queue.drain(..) {
+            cx.jobs.report(rider.job, News::Failed(cause.clone()));
+        }
     }
 
     /// Starts an instance if none is under way, or if nobody waits for that one any longer.

@@ -73,7 +73,6 @@ impl Write {
         for (index, &job) in jobs.iter().flatten().enumerate() {
             cx.jobs.sign(job, &batch, index);
         }
-        round.wide = true;
         round.wake += Rebuff::grace(cx, round.group);
         let replies = round.seats.iter().map(|_| None).collect();
         Self { batch, stamps, tree, jobs, replies, quorate_at: None, impatient: false }

@@ -99,7 +99,12 @@ impl Cold {
 
     /// Whether a request that has just come may have the disk start on a record.
     pub(super) fn may_load(&self) -> bool {
-        self.queued.is_empty() && self.loading.len() < self.max_loading
+        self.may_load_after(0)
+    }
+
+    /// The same, after so many others that have yet to be set aside.
+    pub(super) fn may_load_after(&self, others: usize) -> bool {
+        self.queued.is_empty() && self.loading.len() + others < self.max_loading
     }
 
     pub(super) fn next_wake(&self) -> Micros {

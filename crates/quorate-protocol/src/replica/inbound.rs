@@ -1,105 +1,47 @@
-//! Reads that arrive just behind a write of their key wait a moment for its commit, in sessions
-//! that have asked for that.
+//! Requests that wait a moment for a commit. Holding one changes no answer's meaning: to its client,
+//! it was only slow to arrive.
 //!
-//! Replicas get a write at nearly one time, but commit it at different ones. Answered at once, such
-//! a read would find them split, and need a second round that waits for the same commits. Holding it
-//! changes no answer's meaning: to its client, the request was only slow to arrive.
+//! A lookup may ask to wait for the writes that came before it. Its reply then shares a packet with
+//! their votes. And since replicas get a write at nearly one time, but commit it at different ones, a
+//! read that does not wait may find them split, and need a second round.
 //!
-//! A new writer's probes wait in the same way, until its credential is on disk. So 2f+1 replicas have
+//! A new writer's probes wait too, until its credential is on disk. So 2f+1 replicas have
 //! a credential before its holder signs a record, and no one damaged disk can take the only copy.
 
 use std::collections::BTreeMap;
 
-use super::lookups::Lookup;
+use super::columns::Asked;
+use super::lookups::Query;
 use super::{Outcome, Replica};
 use crate::credential::Holder;
-use crate::record::Key;
 use crate::storage::Storage;
-use crate::table::{Table, table};
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::Refusal;
 
-/// A slow disk holds up reads for no longer than this.
-const LONGEST_HOLD: Micros = 5 * MILLISECOND;
-/// Reads beyond this many for one commit are answered at once.
-const MAX_HELD: usize = 1 << 14;
+/// A slow disk holds up a lookup for no longer than this, whatever it asks for.
+const LONGEST_HOLD: Micros = 25 * MILLISECOND;
+/// Lookups beyond this many are answered at once.
+const MAX_HELD_LOOKUPS: usize = 1 << 10;
+const MAX_HELD_PROBES: usize = 1 << 14;
 
-/// The keys that clients have written in one commit, and the reads that wait for it.
-struct Load {
-    keys: Table<Key, ()>,
-    reads: Vec<Lookup>,
-    /// When its first read has waited long enough.
-    until: Option<Micros>,
+struct Held {
+    asked: Asked,
+    /// The count of commits that it waits for, and the time at which it stops waiting.
+    commits: u64,
+    until: Micros,
 }
 
-impl Load {
-    /// No more reads wait for what it has now.
-    fn release(&mut self, ready: &mut Vec<Lookup>) {
-        self.keys.clear();
-        self.until = None;
-        ready.append(&mut self.reads);
-    }
-}
-
+#[derive(Default)]
 pub(super) struct Inbound {
-    open: Load,
-    flying: Load,
-    ready: Vec<Lookup>,
-    /// The credentials that are on their way to the disk, each with the count of commits at which it
-    /// is there.
+    lookups: Vec<Held>,
+    /// For each new writer, the count of commits at which its credential is on disk.
     unsaved: BTreeMap<Holder, u64>,
-    probes: Vec<(Holder, Lookup)>,
+    probes: Vec<(Holder, Query)>,
 }
 
 impl Inbound {
-    pub(super) fn new(seed: u64) -> Self {
-        let load = || Load { keys: table(seed), reads: Vec::new(), until: None };
-        Self {
-            open: load(),
-            flying: load(),
-            ready: Vec::new(),
-            unsaved: BTreeMap::new(),
-            probes: Vec::new(),
-        }
-    }
-
-    /// Notes a record that will be in the next commit.
-    pub(super) fn expect(&mut self, key: Key) {
-        self.open.keys.insert(key, ());
-    }
-
-    /// Keeps a read, or gives it back if it need not wait.
-    pub(super) fn hold(&mut self, now: Micros, read: Lookup) -> Option<Lookup> {
-        let loads = [&mut self.open, &mut self.flying];
-        match loads.into_iter().find(|load| load.keys.contains_key(&read.key)) {
-            Some(load) if load.reads.len() < MAX_HELD => {
-                load.until.get_or_insert(now + LONGEST_HOLD);
-                load.reads.push(read);
-                None
-            }
-            _ => Some(read),
-        }
-    }
-
-    /// The open commit has gone to the disk.
-    pub(super) fn launched(&mut self) {
-        std::mem::swap(&mut self.open, &mut self.flying);
-    }
-
-    pub(super) fn landed(&mut self) {
-        self.flying.release(&mut self.ready);
-    }
-
-    fn expire(&mut self, now: Micros) {
-        for load in [&mut self.open, &mut self.flying] {
-            if load.until.is_some_and(|until| until <= now) {
-                load.release(&mut self.ready);
-            }
-        }
-    }
-
     pub(super) fn next_wake(&self) -> Micros {
-        self.open.until.into_iter().chain(self.flying.until).min().unwrap_or(Micros::MAX)
+        self.lookups.iter().map(|held| held.until).min().unwrap_or(Micros::MAX)
     }
 }
 
@@ -121,10 +63,10 @@ impl<S: Storage> Replica<S> {
         waits
     }
 
-    pub(super) fn queue_probe(&mut self, writer: Holder, probe: Lookup) -> Outcome {
+    pub(super) fn queue_probe(&mut self, writer: Holder, probe: Query) -> Outcome {
         if !self.waits_for_credential(&writer) {
-            self.lookups.push(probe);
-        } else if self.inbound.probes.len() < MAX_HELD {
+            self.queries.push(probe);
+        } else if self.inbound.probes.len() < MAX_HELD_PROBES {
             self.inbound.probes.push((writer, probe));
         } else {
             return Err(Refusal::Overloaded.into());
@@ -132,19 +74,41 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
-    /// Makes lookups of the reads that have waited enough. They are checked as if they had just come.
+    /// Answers a lookup, or holds it. A session's lookups are answered in order.
+    pub(super) fn take_lookup(&mut self, asked: Asked) -> Outcome {
+        let (owed, held) = (self.staging.urgent_commits(), &mut self.inbound.lookups);
+        let patience = LONGEST_HOLD.min(asked.lookup.patience.into());
+        if owed > 0 && patience > 0 && held.len() < MAX_HELD_LOOKUPS {
+            let (commits, until) = (self.counters.commits + owed, self.now.steady + patience);
+            let earlier = held.iter_mut().filter(|other| other.asked.session == asked.session);
+            earlier.for_each(|other| other.until = other.until.min(until));
+            held.push(Held { asked, commits, until });
+            return Ok(());
+        }
+        self.release_lookups(|held| held.asked.session == asked.session);
+        self.answer_columns(&asked)
+    }
+
+    fn release_lookups(&mut self, is_due: impl FnMut(&mut Held) -> bool) {
+        for Held { asked, .. } in Vec::from_iter(self.inbound.lookups.extract_if(.., is_due)) {
+            let outcome = self.answer_columns(&asked);
+            self.conclude(asked.session, asked.request, outcome);
+        }
+    }
+
+    /// Takes up the requests that have waited enough. They are checked as if they had just come.
     pub(super) fn release_reads(&mut self) {
-        self.inbound.expire(self.now.steady);
-        let Inbound { unsaved, probes, ready, .. } = &mut self.inbound;
-        unsaved.retain(|_, at| self.counters.commits < *at);
+        let (commits, now) = (self.counters.commits, self.now.steady);
+        self.inbound.unsaved.retain(|_, at| commits < *at);
+        self.release_lookups(|held| held.commits <= commits || held.until <= now);
+        let Inbound { unsaved, probes, .. } = &mut self.inbound;
         let is_due = |(writer, _): &mut (Holder, _)| {
             self.staging.is_disk_full() || !unsaved.contains_key(writer)
         };
-        ready.extend(probes.extract_if(.., is_due).map(|(_, probe)| probe));
-        for read in std::mem::take(&mut self.inbound.ready) {
-            match self.check_closed(&read.key.namespace) {
-                Ok(()) => self.lookups.push(read),
-                Err(why) => self.sessions.refuse(read.session, read.request, why),
+        for (_, probe) in Vec::from_iter(probes.extract_if(.., is_due)) {
+            match self.check_closed(&probe.key.namespace) {
+                Ok(()) => self.queries.push(probe),
+                Err(why) => self.sessions.refuse(probe.session, probe.request, why),
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Reads and probes wait for the end of their burst, so that the store can overlap their trips to
+//! Reads and probes of single keys wait for the end of their burst, so that the store can overlap their trips to
 //! memory and disk.
 
 use super::budget::{Account, Level};
@@ -8,14 +8,14 @@ use crate::storage::Storage;
 use crate::wire::{Refusal, RequestId, Want};
 
 /// How many are prefetched together.
-const CHUNK: usize = 64;
+pub(super) const CHUNK: usize = 64;
 
 pub(super) enum Question {
     Read(Want),
     Probe(Height),
 }
 
-pub(super) struct Lookup {
+pub(super) struct Query {
     pub(super) session: SessionId,
     pub(super) request: RequestId,
     pub(super) key: Key,
@@ -34,7 +34,7 @@ impl<S: Storage> Replica<S> {
         self.metered_up_to(account, usize::MAX, work)
     }
 
-    fn metered_up_to<T>(
+    pub(super) fn metered_up_to<T>(
         &mut self,
         account: Account,
         session_limit: usize,
@@ -68,13 +68,13 @@ impl<S: Storage> Replica<S> {
         session_limit: usize,
         read: impl Fn(&mut Self, SessionId, RequestId, Key, Want) -> Outcome,
     ) {
-        let (mut lookups, mut keys) = (std::mem::take(&mut self.lookups), Vec::new());
+        let (mut lookups, mut keys) = (std::mem::take(&mut self.queries), Vec::new());
         for chunk in lookups.chunks(CHUNK) {
             keys.clear();
             let reads = chunk.iter().filter(|lookup| matches!(lookup.question, Question::Read(_)));
             keys.extend(reads.map(|lookup| lookup.key));
             self.records.storage.prefetch(&keys);
-            for lookup @ &Lookup { session, request, key, .. } in chunk {
+            for lookup @ &Query { session, request, key, .. } in chunk {
                 let account = Account { session, namespace: key.namespace };
                 let outcome = match lookup.question {
                     Question::Read(want @ Want::Fingerprint) => {
@@ -90,6 +90,6 @@ impl<S: Storage> Replica<S> {
             }
         }
         lookups.clear();
-        self.lookups = lookups;
+        self.queries = lookups;
     }
 }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `start` | Start-up |
 //! | `sessions`, `requests` | Who is connected, and what each may ask |
-//! | `inbound`, `lookups`, `reads`, `writes`, `list`, `testimony` | Answers, votes, listings and audits |
+//! | `inbound`, `columns`, `lookups`, `reads`, `writes`, `list`, `testimony` | Answers, votes, listings and audits |
 //! | `acceptor`, `line`, `paxos` | Compare-and-swap |
 //! | `open_proposals`, `offers` | Room for proposals, and handing abandoned ones to writers |
 //! | `staging`, `records`, `state` | The disk |
@@ -27,6 +27,7 @@ mod admission;
 mod api;
 mod budget;
 mod cold;
+mod columns;
 mod effort;
 mod fact_table;
 mod facts;
@@ -81,7 +82,7 @@ use acceptor::Acceptor;
 use budget::{Account, Budget};
 use cold::Cold;
 use inbound::Inbound;
-use lookups::Lookup;
+use lookups::Query;
 use peers::Followers;
 use receipts::Receipts;
 use records::Records;
@@ -127,7 +128,7 @@ pub struct Replica<S> {
     verifier: Verifier,
     records: Records<S>,
     receipts: Receipts,
-    lookups: Vec<Lookup>,
+    queries: Vec<Query>,
     inbound: Inbound,
     cold: Cold,
     lists: list::Lists,
@@ -194,7 +195,6 @@ impl<S: Storage> Replica<S> {
     fn landed(&mut self, stage: Stage) {
         self.counters.commits += 1;
         self.stage_late_facts();
-        self.inbound.landed();
         self.acceptor.expire(self.now.steady, self.tuning.proposal_memory);
         self.marked_feed_end = self.flying_feed_end;
         self.receipts.add(self.records.storage.feed_end(), stage.receipts, &stage.commit.records);
@@ -287,7 +287,7 @@ impl<S: Storage> Machine for Replica<S> {
                 self.with_follower(peer, |replica, follower| replica.peer_reply(follower, reply));
             }
             Event::Committed(Ok(())) => {
-                if let Some(stage) = self.staging.land(now, self.tuning.commit_interval) {
+                if let Some(stage) = self.staging.land(self.tuning.commit_interval) {
                     self.landed(stage);
                 }
             }
@@ -308,7 +308,6 @@ impl<S: Storage> Machine for Replica<S> {
             self.poll_audits();
             self.poll_followers();
             self.finish_merges();
-            self.staging.gather(now, self.tuning.commit_interval);
             if self.staging.next_wake() <= now.steady {
                 self.stage_unchecked();
                 if !self.staging.is_disk_full() {
@@ -317,7 +316,6 @@ impl<S: Storage> Machine for Replica<S> {
                 let commit =
                     self.staging.launch(now.steady, self.rng.next_u64(), &self.next.identity);
                 self.sessions.outputs.push(commit);
-                self.inbound.launched();
             }
             self.deliver_verdicts();
             self.make_offers();

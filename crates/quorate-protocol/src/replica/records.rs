@@ -111,7 +111,16 @@ impl<S: Storage> Records<S> {
         Ok(known.filter(|known| (known.0, known.1) == (current, *key)).map(|(.., version)| version))
     }
 
-    fn try_record(&self, key: &Key, may_load: bool) -> Result<Poll<Option<Record>>, Damaged> {
+    /// The record of `key`, if it is so new that other replicas may lack it.
+    pub(super) fn fresh(&self, key: &Key) -> Option<&Record> {
+        self.fresh.get(key).map(|held| &held.record)
+    }
+
+    pub(super) fn try_record(
+        &self,
+        key: &Key,
+        may_load: bool,
+    ) -> Result<Poll<Option<Record>>, Damaged> {
         if may_load || self.storage.fingerprint(key)?.is_none() {
             Ok(self.storage.try_record(key)?.map(|record| self.counted(record)))
         } else {

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use super::columns::Asked;
 use super::line::Suitor;
-use super::lookups::{Lookup, Question};
+use super::lookups::{Query, Question};
 use super::{Outcome, Replica, SessionId};
 use crate::audit::MAX_CHALLENGES;
 use crate::credential::{Credential, Holder, Role};
@@ -12,7 +13,7 @@ use crate::fact::{Fact, Topic};
 use crate::map::Epoch;
 use crate::record::Key;
 use crate::storage::Storage;
-use crate::wire::{Denial, Refusal, Reply, Request};
+use crate::wire::{Denial, MAX_LOOKUP, Refusal, Reply, Request};
 
 use super::Machine;
 
@@ -128,24 +129,23 @@ impl<S: Storage> Replica<S> {
         }
         match request {
             Request::Read { request, id, want } => {
-                let read =
-                    Lookup { session, request, key: key(id), question: Question::Read(want) };
-                if self.sessions.get(session).is_some_and(|open| open.holds_reads) {
-                    self.lookups.extend(self.inbound.hold(self.now.steady, read));
-                } else {
-                    self.lookups.push(read);
-                }
+                let question = Question::Read(want);
+                self.queries.push(Query { session, request, key: key(id), question });
                 Ok(())
+            }
+            Request::Lookup { request, lookup, values }
+                if lookup.len() <= MAX_LOOKUP && (writes || lookup.probes.is_empty()) =>
+            {
+                let asked = Asked { session, request, holder, lookup, values };
+                // A writer that can't be admitted may still read. Its probes learn why alone.
+                if !asked.lookup.probes.is_empty() {
+                    _ = self.admit_writer(session);
+                }
+                self.take_lookup(asked)
             }
             Request::Sync => {
                 if self.state.is_voting() {
                     self.staging.test_disk();
-                }
-                Ok(())
-            }
-            Request::HoldReads(holds) => {
-                if let Some(open) = self.sessions.get(session) {
-                    open.holds_reads = holds;
                 }
                 Ok(())
             }
@@ -155,16 +155,13 @@ impl<S: Storage> Replica<S> {
             Request::Probe { request, id, height, length } if writes => {
                 self.check_growth(&key(id), length as usize)?;
                 let question = Question::Probe(height);
-                self.queue_probe(holder, Lookup { session, request, key: key(id), question })
+                self.queue_probe(holder, Query { session, request, key: key(id), question })
             }
             Request::Write { request, batch }
                 if writes
                     && batch.items.iter().all(|item| self.verifier.reaches(&holder, &item.id)) =>
             {
-                self.write(session, request, holder, batch.clone())?;
-                let records = batch.items.iter().filter(|item| item.bid.is_none());
-                records.for_each(|item| self.inbound.expect(key(item.id)));
-                Ok(())
+                self.write(session, request, holder, batch)
             }
             // A writer that a rotation left behind could outbid the others for ever.
             Request::Prepare { .. } if writes && !self.verifier.is_member(&holder) => {

@@ -53,8 +53,6 @@ pub(super) struct Session {
     pub(super) listed: Position,
     /// The count of commits at which the revocations and orders that it has offered are on disk.
     pub(super) saved_at: u64,
-    /// Whether its reads wait for the writes just ahead of them.
-    pub(super) holds_reads: bool,
     pub(super) allowance: Allowance,
     /// Present once it has been admitted.
     caller: Option<Caller>,
@@ -131,7 +129,6 @@ impl Sessions {
             in_line: 0,
             listed: 0,
             saved_at: 0,
-            holds_reads: false,
             allowance: Allowance::default(),
             caller: None,
             opened: now,

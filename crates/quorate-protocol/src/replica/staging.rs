@@ -15,7 +15,7 @@ use crate::record::{Fingerprint, Hashed, Key, Namespace, Stamp};
 use crate::rotation::{Checkpoint, Rank};
 use crate::storage::{Commit, Retain, size};
 use crate::table::{Table, table};
-use crate::time::{MILLISECOND, Micros, Now, SECOND};
+use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::wire::RequestId;
 
 /// How long a note that nobody waits for may stay in memory.
@@ -26,12 +26,9 @@ const REPAIR_BYTES: usize = 512 << 10;
 /// The least time from the start of one commit to that of one which only tests the disk.
 const TEST_INTERVAL: Micros = 100 * MILLISECOND;
 const FULL_DISK_RETRY: Micros = 200 * MILLISECOND;
-/// The grid's period, in commit intervals.
-const GRID: Micros = 3;
-/// After a commit of this many batches, the next waits for the grid.
+/// After a commit of this many batches, the next waits for so many commit intervals.
+const BUSY_INTERVALS: Micros = 3;
 const BUSY_BATCHES: usize = 6;
-/// After a commit of this many records, the next may wait for other clients' batches.
-const BUSY_RECORDS: usize = 8;
 
 pub(super) type Note = (Vec<u8>, Option<Vec<u8>>);
 pub(super) type Held = Arc<Verified<Hashed>>;
@@ -141,7 +138,6 @@ pub(super) struct Staging {
     /// No commit starts before this.
     hold_until: Micros,
     started: Micros,
-    is_busy: bool,
     /// Set while the disk is full: when to try the commit in flight again.
     retry: Option<Micros>,
     seed: u64,
@@ -150,17 +146,7 @@ pub(super) struct Staging {
 impl Staging {
     pub(super) fn new(commits: Commits, marked: u64, seed: u64) -> Self {
         let open = Stage::new(seed);
-        Self {
-            open,
-            flying: None,
-            commits,
-            marked,
-            hold_until: 0,
-            started: 0,
-            is_busy: false,
-            retry: None,
-            seed,
-        }
+        Self { open, flying: None, commits, marked, hold_until: 0, started: 0, retry: None, seed }
     }
 
     fn stages(&self) -> impl Iterator<Item = &Stage> {
@@ -202,6 +188,16 @@ impl Staging {
     /// How many more commits must land before all that is staged now is durable.
     pub(super) fn commits_owed(&self) -> u64 {
         u64::from(self.flying.is_some()) + u64::from(self.open.due < Micros::MAX)
+    }
+
+    /// The same, but for a commit that nobody is waiting for.
+    pub(super) fn urgent_commits(&self) -> u64 {
+        let is_awaited = |(stage, _): &(Stage, _)| !stage.waiters.is_empty();
+        match self.open.due {
+            _ if self.is_disk_full() => 0,
+            0 => self.commits_owed(),
+            _ => self.flying.as_ref().is_some_and(is_awaited).into(),
+        }
     }
 
     /// Whether a change of state has yet to take effect.
@@ -326,33 +322,18 @@ impl Staging {
 
     /// Takes the commit that is now durable. If several requests shared it, the next one is held
     /// for up to three times `interval` from its start; a lone writer never waits.
-    ///
-    /// Holds end on a grid of the wall clock. A group's members then show a record at nearly the
-    /// same time, so fewer reads find them apart.
-    pub(super) fn land(&mut self, now: Now, interval: Micros) -> Option<Stage> {
+    pub(super) fn land(&mut self, interval: Micros) -> Option<Stage> {
         let (stage, _) = self.flying.take()?;
         self.retry = None;
-        self.is_busy = stage.places.len() >= BUSY_RECORDS;
         let batches =
             stage.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Vote(_))).count();
         let intervals = match stage.waiters.len() {
             0 | 1 => 0,
             _ if batches < BUSY_BATCHES => 1,
-            _ => GRID,
+            _ => BUSY_INTERVALS,
         };
-        let wall = now.wall.saturating_sub(now.steady - self.started);
-        let started = Now { steady: self.started, wall };
-        self.hold_until = started.next_on_grid(intervals * interval, interval);
+        self.hold_until = self.started + intervals * interval;
         Some(stage)
-    }
-
-    /// Busy clients all send their batches in the first interval of the grid. Under load, a commit
-    /// that is due in that interval waits for its end, and so takes them all.
-    pub(super) fn gather(&mut self, now: Now, interval: Micros) {
-        let end = now.next_on_grid(GRID * interval, interval);
-        if self.next_wake() <= now.steady && end <= now.steady + interval && self.is_busy {
-            (self.hold_until, self.is_busy) = (end, false);
-        }
     }
 
     /// Keeps everything staged for a later try, and returns the requests that waited for it.

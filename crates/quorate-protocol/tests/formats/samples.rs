@@ -16,7 +16,8 @@ use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
 use quorate_protocol::rotation::{Carried, Checkpoint};
 use quorate_protocol::status::{Counters, FeedStatus, Status, Wait};
 use quorate_protocol::wire::{
-    Answer, Cursor, Denial, Notice, Page, Prepare, Pursuit, Refusal, Reply, Request, Scope, Want,
+    Answer, Cell, Cursor, Denial, Found, Lookup, Notice, Page, Prepare, Probe, Pursuit, Refusal,
+    Reply, Request, Scope, Want,
 };
 
 pub const NAMESPACE: Namespace = Namespace([7; 8]);
@@ -181,6 +182,22 @@ pub fn statements() -> Vec<(&'static str, Vec<u8>)> {
     ]
 }
 
+fn lookup() -> Lookup {
+    let probe = Probe { id: KEY.id, height: BASE.height(), length: 6 };
+    Lookup { reads: vec![KEY.id; 3], probes: vec![probe], patience: 7 }
+}
+
+fn found() -> Found {
+    let Record { version, ciphertext, proof, .. } = record();
+    let cells = vec![
+        (0, Cell::Value { version, ciphertext }),
+        (1, Cell::Record(Box::new(record()))),
+        (2, Cell::Deferred),
+        (3, Cell::Header(Box::new((record().stamp(), proof)))),
+    ];
+    Found { fingerprints: vec![record().fingerprint(); 3], cells }
+}
+
 pub fn requests() -> Vec<(&'static str, Request)> {
     let (request, id) = (13, KEY.id);
     let credential = Some(Box::new(credential(Role::Reader)));
@@ -199,7 +216,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("write-adopted", Request::Write { request, batch: Arc::new(adoption()) }),
         ("write-back", Request::WriteBack { request, record: Box::new(record()) }),
         ("prepare", Request::Prepare { request, prepare }),
-        ("hold-reads", Request::HoldReads(true)),
+        ("lookup", Request::Lookup { request: 1, lookup: lookup().into(), values: (0, 1) }),
         ("base", Request::Base { id, stamp: record().stamp() }),
         ("release", Request::Release { id, ballot: BALLOT }),
         ("fence", Request::Fence { request, incarnation: incarnation() }),
@@ -284,6 +301,8 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("standing", Reply::Standing(Arc::new(standing))),
         ("map", Reply::Map(map(1).signed().clone())),
         ("writer", Reply::Writer(Box::new(credential(Role::Writer)))),
+        ("found", Reply::Found { request: 1, found: Box::new(found()) }),
+        ("shortage", Reply::Shortage(Some(Refusal::DiskFull))),
         ("denied", Reply::Denied(Denial::Revoked)),
         ("holds-fingerprint", holds(Answer::Fingerprint(record().fingerprint()))),
         ("holds-value", holds(Answer::Value { version: BASE, ciphertext: record().ciphertext })),

@@ -65,7 +65,9 @@ fn a_client_takes_in_the_last_of_a_burst_of_standings_later() {
     let mut asks = |group: &Group| {
         let mut outputs = Vec::new();
         client.poll(group.clock(), &mut outputs);
-        outputs.iter().any(|output| matches!(output, client::Output::Send(_, Request::Read { .. })))
+        outputs
+            .iter()
+            .any(|output| matches!(output, client::Output::Send(_, Request::Lookup { .. })))
     };
     assert!(!asks(&group));
     group.now += SECOND / 10;
@@ -181,7 +183,7 @@ fn one_refusal_does_not_end_a_round_whose_first_timeout_comes_late() {
         let mut outputs = Vec::new();
         client.poll(group.clock(), &mut outputs);
         for output in &outputs {
-            if let client::Output::Send(node, Request::Read { request, .. }) = *output {
+            if let client::Output::Send(node, Request::Lookup { request, .. }) = *output {
                 let refusal = Reply::Refused { request, why: wire::Refusal::Overloaded };
                 client.handle(group.clock(), client::Event::Reply(node, refusal));
             }

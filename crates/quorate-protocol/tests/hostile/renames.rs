@@ -33,6 +33,8 @@ fn a_client_keeps_its_sessions_to_renamed_servers() {
     });
     assert_eq!(dialled.collect::<Vec<_>>(), [group.node(1)]);
     assert!(
-        outputs.iter().any(|o| matches!(o, Output::Send(to, Request::Read { .. }) if *to == node))
+        outputs
+            .iter()
+            .any(|o| matches!(o, Output::Send(to, Request::Lookup { .. }) if *to == node))
     );
 }

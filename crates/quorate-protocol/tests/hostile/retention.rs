@@ -6,10 +6,10 @@ use bytes::Bytes;
 use quorate_protocol::client::{Client, Event, Operation, Output};
 use quorate_protocol::incarnation::{Condition, Standing};
 use quorate_protocol::limits::Limits;
-use quorate_protocol::record::{MAX_CIPHERTEXT, MAX_VALUE, Version};
+use quorate_protocol::record::{Fingerprint, MAX_CIPHERTEXT, MAX_VALUE, Version};
 use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Answer, Reply, Request, RequestId};
+use quorate_protocol::wire::{Answer, Cell, Found, Reply, Request, RequestId, follow_up};
 
 use crate::group::{Group, Plain, client, id};
 
@@ -48,13 +48,28 @@ impl Scene {
         self.stand(member, Condition::Voting);
     }
 
-    /// Lets time pass, and has the honest members answer. Returns what the liar is asked.
+    /// Lets time pass, and has the honest members answer. The liar answers no key of a lookup, so each
+    /// goes on alone. Returns what the liar is then asked.
     fn step(&mut self) -> Vec<RequestId> {
-        let (mut outputs, mut asked) = (Vec::new(), Vec::new());
         self.group.now += 100 * MILLISECOND;
+        let mut asked = self.poll();
+        asked.extend(self.poll());
+        asked
+    }
+
+    fn poll(&mut self) -> Vec<RequestId> {
+        let (mut outputs, mut asked) = (Vec::new(), Vec::new());
         self.client.poll(self.group.clock(), &mut outputs);
         for output in outputs {
             match output {
+                Output::Send(node, Request::Lookup { request, lookup, .. }) => {
+                    let member = (0..4).find(|&member| self.group.node(member) == node).unwrap();
+                    let said =
+                        if member == LIAR { Fingerprint::NO_ANSWER } else { Fingerprint::ABSENT };
+                    let found =
+                        Found { fingerprints: vec![said; lookup.reads.len()], cells: Vec::new() };
+                    self.hear(member, Reply::Found { request, found: Box::new(found) });
+                }
                 Output::Send(node, Request::Read { request, .. }) => {
                     match (0..4).find(|&member| self.group.node(member) == node).unwrap() {
                         LIAR => asked.push(request),
@@ -128,4 +143,28 @@ fn all_reads_together_keep_a_bounded_amount_from_one_member() {
     }
     assert!(scene.counter as usize >= gets);
     scene.finish(gets);
+}
+
+#[test]
+fn a_lookup_without_a_quorum_keeps_a_bounded_amount_of_deferred_values() {
+    let (mut scene, limit) = (Scene::new(MAX_VALUE), Limits::default().retained_reply_bytes);
+    let gets = 2 * limit / MAX_VALUE;
+    for key in 1..gets {
+        scene.client.submit(scene.group.clock(), key as u64, id(key), Operation::Get, 99 * SECOND);
+    }
+    let mut outputs = Vec::new();
+    scene.client.poll(scene.group.clock(), &mut outputs);
+    let asked = outputs.iter().find_map(|output| match output {
+        Output::Send(_, Request::Lookup { request, .. }) => Some(*request),
+        _ => None,
+    });
+    let (request, numbers) = (asked.unwrap(), 0..gets as u16);
+    let cells = numbers.clone().map(|number| (number, Cell::Deferred)).collect();
+    let found = Found { fingerprints: vec![Fingerprint([1; 24]); gets], cells };
+    scene.hear(LIAR, Reply::Found { request, found: Box::new(found) });
+    let most_kept = numbers.map(|number| {
+        scene.lie(follow_up(request, number));
+        scene.kept_bytes()
+    });
+    assert!((MAX_VALUE..=limit).contains(&most_kept.max().unwrap()));
 }

@@ -26,11 +26,11 @@ fn assert_refused(config: &Config, cause: &str) {
 fn a_configuration_is_relative_to_its_file_and_round_trips() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("replica.toml");
-    fs::write(&path, format!("{MINIMAL}[tuning]\npacing_interval_us = 0")).unwrap();
+    fs::write(&path, format!("{MINIMAL}[tuning]\ncommit_interval_us = 0")).unwrap();
     let config = Config::load(&path).unwrap();
     assert_eq!(config.key_file, dir.path().join("key"));
     assert_eq!(config.map_file.to_str(), Some("/etc/map"));
-    assert_eq!(config.tuning, Tuning { pacing_interval_us: 0, ..Tuning::default() });
+    assert_eq!(config.tuning, Tuning { commit_interval_us: 0, ..Tuning::default() });
     fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
     assert_eq!(Config::load(&path).unwrap(), config);
 }

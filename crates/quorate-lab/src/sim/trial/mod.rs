@@ -11,7 +11,6 @@ mod world;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use quorate_protocol::client::Tuning;
 use quorate_protocol::time::{MILLISECOND, Micros};
 use rayon::prelude::*;
 
@@ -54,9 +53,6 @@ pub struct Args {
     /// Overrides the workload's number of keys.
     #[arg(long)]
     keys: Option<u32>,
-    /// How many replicas beyond 2f+1 a read asks at least.
-    #[arg(long, default_value_t = Tuning::default().extra_asks)]
-    extra_asks: usize,
     /// Decides all that is random.
     #[arg(long, default_value_t = 0)]
     seed: u64,

@@ -122,7 +122,7 @@ impl<'a> World<'a> {
                 admission: Signed::new(&cluster, &operator, admission),
                 grant: Signed::new(&cluster, &operator, grant),
             };
-            let tuning = client::Tuning { extra_asks: args.extra_asks, ..Default::default() };
+            let tuning = client::Tuning::default();
             let (map, key, seed) = (map.clone(), key.clone(), rng.random());
             let config = client::Config { map, credential, key, seed, tuning };
             let cipher = Transparent { generation: FIRST_GENERATION, nonce: rng.random() };

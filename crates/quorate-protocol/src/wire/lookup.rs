@@ -1,0 +1,151 @@
+//! A lookup: the first round of many gets and puts, in one message.
+//!
+//! The request is a column of ids, and the reply a column of fingerprints in the same order. What
+//! only some keys have, such as a value, is in a sparse list of *cells*.
+
+use std::io::{Error, ErrorKind, Read, Result};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use super::{Answer, Reply, RequestId};
+use crate::record::{Fingerprint, Height, Id, MAX_CIPHERTEXT, Proof, Record, Stamp, Version};
+
+/// The most reads and probes in one lookup.
+pub const MAX_LOOKUP: usize = 1024;
+
+/// The part of a lookup that is the same for every member. Keys are numbered from 0, reads first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lookup {
+    /// The keys whose fingerprints are wanted.
+    #[borsh(deserialize_with = "read_column")]
+    pub reads: Vec<Id>,
+    /// The puts that need a version.
+    #[borsh(deserialize_with = "read_column")]
+    pub probes: Vec<Probe>,
+    /// How many microseconds it may wait for the writes ahead of it to commit. Its reply then shares
+    /// a packet with their votes, and finds the members less often split by a write.
+    pub patience: u32,
+}
+
+/// Asks whether the record of `id` is strictly lower than `height`, and whether there is room for a
+/// ciphertext of `length` bytes in its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct Probe {
+    pub id: Id,
+    pub height: Height,
+    pub length: u32,
+}
+
+/// A replica's answer to a lookup.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Found {
+    /// One for each read: its record's, [`Fingerprint::ABSENT`] or [`Fingerprint::NO_ANSWER`].
+    #[borsh(deserialize_with = "read_column")]
+    pub fingerprints: Vec<Fingerprint>,
+    /// By the key's number, in rising order. A probe with no cell is answered "strictly lower".
+    #[borsh(deserialize_with = "read_column")]
+    pub cells: Vec<(u16, Cell)>,
+}
+
+/// What a replica shows of one key, beyond its fingerprint.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Cell {
+    /// A read's value, which was asked for.
+    Value { version: Version, ciphertext: Bytes },
+    /// A read's whole record, which is so new that other members may lack it.
+    Record(Box<Record>),
+    /// The signed header of a record that is not lower than its probe.
+    Header(Box<(Stamp, Proof)>),
+    /// A read's value is on the disk or does not fit, and follows under its [`follow_up`] id. For a
+    /// probe this is no answer, and the client must ask again alone.
+    Deferred,
+}
+
+impl Fingerprint {
+    /// In a column, says that the key has no record.
+    pub const ABSENT: Self = Self([0; 24]);
+    /// In a column, says nothing: the replica does not vote on the key now.
+    pub const NO_ANSWER: Self = Self([0xff; 24]);
+}
+
+impl Lookup {
+    /// How many keys it has.
+    pub fn len(&self) -> usize {
+        self.reads.len() + self.probes.len()
+    }
+
+    /// Whether it has none, and so serves only to time the replica.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+impl Found {
+    /// Whether it has the shape of an answer to `lookup`.
+    pub fn fits(&self, lookup: &Lookup) -> bool {
+        let is_read =
+            |number, value: &Bytes| number < lookup.reads.len() && value.len() <= MAX_CIPHERTEXT;
+        let suits = |(number, cell): &(u16, Cell)| {
+            let number = usize::from(*number);
+            match cell {
+                Cell::Value { ciphertext, .. } => is_read(number, ciphertext),
+                Cell::Record(record) => is_read(number, &record.ciphertext),
+                Cell::Header(_) => (lookup.reads.len()..lookup.len()).contains(&number),
+                Cell::Deferred => number < lookup.len(),
+            }
+        };
+        self.fingerprints.len() == lookup.reads.len()
+            && self.cells.is_sorted_by(|a, b| a.0 < b.0)
+            && self.cells.iter().all(suits)
+    }
+
+    /// What it says of the key with this number and `cell`, as the reply to a request of its own.
+    pub fn alone(&self, request: RequestId, number: usize, cell: Option<Cell>) -> Option<Reply> {
+        let answer = match (self.fingerprints.get(number), cell) {
+            (None, None) => return Some(Reply::Probed { request, header: None }),
+            (_, Some(Cell::Header(header))) => {
+                return Some(Reply::Probed { request, header: Some(header) });
+            }
+            (_, Some(Cell::Value { version, ciphertext })) => Answer::Value { version, ciphertext },
+            (_, Some(Cell::Record(record))) => Answer::Record(record),
+            (None | Some(&Fingerprint::NO_ANSWER), _) => return None,
+            (Some(&Fingerprint::ABSENT), _) => Answer::Absent,
+            (Some(&fingerprint), _) => Answer::Fingerprint(fingerprint),
+        };
+        Some(Reply::Holds { request, answer })
+    }
+
+    /// Where in `cells` the key with this number is.
+    pub fn position(&self, number: usize) -> Option<usize> {
+        self.cells.binary_search_by_key(&number, |cell| cell.0.into()).ok()
+    }
+}
+
+/// A lookup's own id leaves the bits above these clear.
+const ID_BITS: u32 = 48;
+
+/// The request id under which a lookup's deferred value is sent.
+pub fn follow_up(lookup: RequestId, number: u16) -> RequestId {
+    lookup | (RequestId::from(number) + 1) << ID_BITS
+}
+
+/// The request that a reply with this id belongs to, and the key's number if it is a follow-up.
+pub fn split_follow_up(id: RequestId) -> (RequestId, Option<usize>) {
+    (id & ((1 << ID_BITS) - 1), ((id >> ID_BITS) as usize).checked_sub(1))
+}
+
+/// An item may be far larger in memory than in a frame, so the frame's limit is not enough.
+fn read_column<T: BorshDeserialize>(reader: &mut impl Read) -> Result<Vec<T>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > MAX_LOOKUP {
+        return Err(Error::new(ErrorKind::InvalidData, "a lookup has too many keys"));
+    }
+    let mut column = Vec::with_capacity(count);
+    for _ in 0..count {
+        column.push(T::deserialize_reader(reader)?);
+    }
+    Ok(column)
+}

@@ -1,0 +1,143 @@
+//! A client that is offered more than its group can take.
+
+use std::collections::BTreeMap;
+
+use quorate_protocol::client::{Cause, Client, Event, Failure, Operation, Output, Token};
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
+use quorate_protocol::wire::Request;
+
+use crate::group::{self, Caller, Group, Plain, id};
+
+/// The keys that each replica takes in a second. A put counts twice, and an update three times.
+const CAPACITY: u64 = 1500;
+const TIMEOUT: Micros = 5 * SECOND;
+
+/// A group whose replicas take in requests at [`CAPACITY`], in order.
+struct Scene {
+    group: Group,
+    client: Client<Plain>,
+    callers: Vec<Caller>,
+    /// When each replica has done all that it was sent.
+    busy_until: [Micros; 4],
+    arriving: BTreeMap<(Micros, usize), (usize, Request)>,
+    sent: usize,
+    began: BTreeMap<Token, Micros>,
+    /// When each operation ended, how long it took, and its failure.
+    ended: Vec<(Micros, Micros, Option<Failure>)>,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let mut group = Group::new();
+        let (writer, mut client, mut callers) = (group.writer(1), group::client(&group), vec![]);
+        for member in 0..4 {
+            client.handle(group.clock(), Event::Connected(group.node(member)));
+            callers.push(group.call(member, writer.key.public(), Some(writer.credential.clone())));
+        }
+        let (busy_until, arriving, sent, began, ended) = Default::default();
+        let mut scene = Self { group, client, callers, busy_until, arriving, sent, began, ended };
+        scene.run(SECOND / 10, 0, || Operation::Get);
+        scene
+    }
+
+    fn submit(&mut self, operation: Operation) {
+        let (token, now) = (self.began.len() + 1, self.group.now);
+        self.began.insert(token as Token, now);
+        self.client.submit(self.group.clock(), token as Token, id(token), operation, now + TIMEOUT);
+    }
+
+    fn send(&mut self, member: usize, request: Request) {
+        let keys = match &request {
+            Request::Lookup { lookup, .. } => lookup.len(),
+            Request::Write { batch, .. } => batch.items.len(),
+            other => usize::from(other.id().is_some()),
+        };
+        let busy_until = &mut self.busy_until[member];
+        *busy_until = self.group.now.max(*busy_until) + keys as u64 * SECOND / CAPACITY;
+        self.sent += 1;
+        self.arriving.insert((*busy_until, self.sent), (member, request));
+    }
+
+    /// Offers `rate` operations a second, for `time`.
+    fn run(&mut self, time: Micros, rate: u64, operation: impl Fn() -> Operation) {
+        let (start, mut offered, mut outputs) = (self.group.now, 0, Vec::new());
+        while self.group.now < start + time {
+            let due = (self.group.now - start) * rate / SECOND;
+            (std::mem::replace(&mut offered, due)..due).for_each(|_| self.submit(operation()));
+            self.client.poll(self.group.clock(), &mut outputs);
+            for output in outputs.drain(..) {
+                match output {
+                    Output::Send(_, Request::Hello { .. }) => {}
+                    Output::Send(node, request) => {
+                        self.send((0..4).find(|&m| self.group.node(m) == node).unwrap(), request);
+                    }
+                    Output::Done(token, result) if token > 0 => {
+                        let now = self.group.now;
+                        self.ended.push((now, now - self.began[&token], result.err()));
+                    }
+                    _ => {}
+                }
+            }
+            let later = self.arriving.split_off(&(self.group.now + 1, 0));
+            for (member, request) in std::mem::replace(&mut self.arriving, later).into_values() {
+                self.group.send(self.callers[member], request);
+            }
+            for caller in self.callers.clone() {
+                for reply in self.group.replies(caller) {
+                    let event = Event::Reply(self.group.node(caller.0), reply);
+                    self.client.handle(self.group.clock(), event);
+                }
+            }
+        }
+    }
+
+    fn successes(&self, from: Micros, to: Micros) -> u64 {
+        self.ended
+            .iter()
+            .filter(|(at, _, failure)| (from..to).contains(at) && failure.is_none())
+            .count() as u64
+    }
+}
+
+fn put() -> Operation {
+    Operation::Put(vec![1])
+}
+
+fn update() -> Operation {
+    Operation::Update(Box::new(|_| Some(vec![1])))
+}
+
+fn survives_overload(operation: fn() -> Operation, capacity: u64) {
+    let mut scene = Scene::new();
+    let start = scene.group.now;
+    scene.run(15 * SECOND, 5 * capacity, operation);
+    let end = scene.group.now;
+    let saved = scene.successes(start + 5 * SECOND, end);
+    assert!(saved > 10 * capacity * 85 / 100, "{saved} were saved in ten seconds");
+
+    scene.run(3 * SECOND, capacity / 4, operation);
+    for (at, took, failure) in &scene.ended {
+        let refused = Failure { outcome_unknown: false, cause: Cause::Overloaded };
+        assert!(failure.as_ref().is_none_or(|failure| *failure == refused), "{failure:?}");
+        let is_normal = failure.is_none() && *took < 200 * MILLISECOND;
+        assert!(is_normal || at - took < end + 2 * SECOND, "one took {took} µs: {failure:?}");
+    }
+}
+
+#[test]
+fn puts_at_five_times_capacity_keep_it_busy_and_the_rest_are_refused_unsigned() {
+    survives_overload(put, CAPACITY / 2);
+}
+
+#[test]
+fn updates_at_five_times_capacity_keep_it_busy_and_the_rest_are_refused_unsigned() {
+    survives_overload(update, CAPACITY / 3);
+}
+
+#[test]
+fn a_burst_that_fits_its_deadline_sees_no_error() {
+    let (mut scene, burst) = (Scene::new(), 3 * CAPACITY / 2);
+    (0..burst).for_each(|_| scene.submit(put()));
+    scene.run(TIMEOUT, 0, put);
+    assert_eq!(scene.successes(0, Micros::MAX), burst);
+}
