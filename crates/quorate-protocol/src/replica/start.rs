@@ -143,6 +143,7 @@ impl<S: Storage> Replica<S> {
                     .signer()
                     .is_some_and(|signer| self.verifier.writer(&signer).is_none()) =>
                 {
+                    self.staging.note(self.now.steady, Name::Fact(fact.topic()).delete());
                     continue;
                 }
                 Fact::Writer(credential) => self.verifier.trust(Verified((**credential).clone())),
