@@ -96,6 +96,16 @@ pub trait Storage {
     /// The fingerprint of the current record. Most reads need no more.
     fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged>;
 
+    /// Appends the fingerprint of each of `keys` to `out`. It costs less than a call for each, and
+    /// needs no [`Storage::prefetch`]. A commit may land between any two of the keys.
+    fn fingerprints(
+        &self,
+        keys: &[Key],
+        out: &mut Vec<Option<Fingerprint>>,
+    ) -> Result<(), Damaged> {
+        keys.iter().try_for_each(|key| self.fingerprint(key).map(|found| out.push(found)))
+    }
+
     /// The current record.
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged>;
 

@@ -164,6 +164,14 @@ impl Storage for Reader {
         self.watch(self.source.fingerprint(key))
     }
 
+    fn fingerprints(
+        &self,
+        keys: &[Key],
+        out: &mut Vec<Option<Fingerprint>>,
+    ) -> Result<(), Damaged> {
+        self.watch(self.source.fingerprints(keys, out))
+    }
+
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
         self.watch(self.source.record(key))
     }

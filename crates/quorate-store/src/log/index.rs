@@ -9,7 +9,7 @@ use std::hint::black_box;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use quorate_protocol::record::{Fingerprint, Key};
 use quorate_protocol::storage;
 use siphasher::sip128::SipHasher13;
@@ -95,7 +95,7 @@ impl Location {
 }
 
 /// A key, as the index knows it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Digest {
     shard: u32,
     high: u64,
@@ -158,10 +158,18 @@ impl Shard {
         self.search(digest.high, digest.low)
     }
 
+    #[inline]
+    fn get(&self, digest: Digest) -> Option<(Fingerprint, Location)> {
+        let cell = &self.cells[self.find(digest).ok()?];
+        Some((Fingerprint(cell.fingerprint), cell.location))
+    }
+
+    #[inline]
     fn search(&self, high: u64, low: u32) -> Result<usize, usize> {
         let wanted = (high, low);
         let mut at = self.home(high);
-        while let Some(cell) = self.cells.get(at) {
+        let cells = &*self.cells;
+        while let Some(cell) = cells.get(at) {
             if (cell.high, cell.low) >= wanted {
                 let found = (cell.high, cell.low) == wanted && !cell.is_empty();
                 return if found { Ok(at) } else { Err(at) };
@@ -272,33 +280,67 @@ impl Index {
         mut visit: impl FnMut(&'a T, Digest),
     ) {
         for items in items.chunks(OVERLAP) {
-            let digests: SmallVec<[_; OVERLAP]> =
-                items.iter().map(|item| self.digest(key(item))).collect();
-            self.fetch(&digests);
+            let digests = self.digests(items.iter().map(&key));
+            drop(self.fetch(&digests[..items.len()]));
             items.iter().zip(digests).for_each(|(item, digest)| visit(item, digest));
         }
     }
 
-    /// Brings the start of each search into the processor's cache. Each loop is tight, so that the
-    /// processor runs far ahead in it. Taking a lock waits for earlier loads, so it has its own.
-    fn fetch(&self, digests: &[Digest]) {
-        let shards = digests.iter().map(|digest| &self.shards[digest.shard as usize]);
-        black_box(shards.clone().fold(false, |touched, shard| touched ^ shard.is_locked()));
-        let locked = shards.zip(digests).filter_map(|(shard, one)| Some((shard.try_lock()?, one)));
-        let locked: SmallVec<[_; OVERLAP]> = locked.collect();
-        let runs = locked.iter().map(|(shard, one)| &shard.cells[shard.home(one.high)..]);
-        let runs: SmallVec<[_; OVERLAP]> = runs.collect();
-        for step in FETCHED {
-            let nearby = runs.iter().filter_map(|run| run.get(step));
-            black_box(nearby.fold(0, |touched, cell| touched ^ cell.high));
+    /// Appends the fingerprint of each key. A key is hashed once, and its shard locked once.
+    pub fn fingerprints(&self, keys: &[Key], out: &mut Vec<Option<Fingerprint>>) {
+        let fingerprint = |shard: &Shard, digest| Some(shard.get(digest)?.0);
+        for keys in keys.chunks(OVERLAP) {
+            let (digests, start) = (self.digests(keys.iter()), out.len());
+            let digests = &digests[..keys.len()];
+            let mut busy = SmallVec::<[usize; OVERLAP]>::new();
+            out.extend(self.fetch(digests).iter().zip(digests).enumerate().map(
+                |(n, (shard, &one))| {
+                    busy.extend(shard.is_none().then_some(n));
+                    fingerprint(shard.as_ref()?, one)
+                },
+            ));
+            // Waiting for a lock is safe only now that the others are released.
+            for n in busy {
+                out[start + n] = fingerprint(&self.shard(digests[n]).lock(), digests[n]);
+            }
         }
+    }
+
+    fn digests<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> [Digest; OVERLAP] {
+        let mut digests = [Digest::default(); OVERLAP];
+        digests.iter_mut().zip(keys).for_each(|(digest, key)| *digest = self.digest(key));
+        digests
+    }
+
+    fn shard(&self, digest: Digest) -> &Mutex<Shard> {
+        &self.shards[digest.shard as usize]
+    }
+
+    /// Locks each digest's shard unless it is locked already, and brings the cells of its search
+    /// into the processor's cache. Each loop is tight, so that the processor runs far ahead in it.
+    /// Taking a lock waits for earlier loads, so it has its own.
+    fn fetch(&self, digests: &[Digest]) -> [Option<MutexGuard<'_, Shard>>; OVERLAP] {
+        let shards = digests.iter().map(|&digest| self.shard(digest));
+        black_box(shards.clone().fold(false, |touched, shard| touched ^ shard.is_locked()));
+        let mut locked = [const { None }; OVERLAP];
+        locked.iter_mut().zip(shards).for_each(|(guard, shard)| *guard = shard.try_lock());
+        let mut runs: [&[Cell]; OVERLAP] = [&[]; OVERLAP];
+        let runs = &mut runs[..digests.len()];
+        for ((run, shard), one) in runs.iter_mut().zip(&locked).zip(digests) {
+            *run = shard.as_ref().map_or(&[], |shard| &shard.cells[shard.home(one.high)..]);
+        }
+        // Key by key, since the lines of one key share a page.
+        let nearby = |run: &&[Cell]| {
+            let cells = FETCHED.iter().filter_map(|&step| run.get(step));
+            cells.fold(0, |touched, cell| touched ^ cell.high)
+        };
+        black_box(runs.iter().map(nearby).fold(0, |touched, run| touched ^ run));
+        locked
     }
 
     pub fn get(&self, key: &Key) -> Option<(Fingerprint, Location)> {
         let digest = self.digest(key);
-        let shard = self.shards[digest.shard as usize].lock();
-        let cell = &shard.cells[shard.find(digest).ok()?];
-        Some((Fingerprint(cell.fingerprint), cell.location))
+        self.shard(digest).lock().get(digest)
     }
 
     /// Sets the key's record, and returns the location that it had.
@@ -310,13 +352,13 @@ impl Index {
         location: Location,
     ) -> Option<Location> {
         let cell = Cell::new(digest, fingerprint, location);
-        self.shards[digest.shard as usize].lock().offer(cell, |_| false)
+        self.shard(digest).lock().offer(cell, |_| false)
     }
 
     /// Removes the key if its record is at `location`, and says whether it was.
     pub fn remove(&self, key: &Key, location: Location) -> bool {
         let digest = self.digest(key);
-        let mut shard = self.shards[digest.shard as usize].lock();
+        let mut shard = self.shard(digest).lock();
         let at = shard.find(digest).ok().filter(|&at| shard.cells[at].location.0 == location.0);
         at.inspect(|&at| {
             shard.remove_at(at);

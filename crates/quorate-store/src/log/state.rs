@@ -232,6 +232,24 @@ impl Storage for State {
         Ok(self.find(key).map(|(fingerprint, _)| fingerprint))
     }
 
+    fn fingerprints(
+        &self,
+        keys: &[Key],
+        out: &mut Vec<Option<Fingerprint>>,
+    ) -> Result<(), Damaged> {
+        let start = out.len();
+        let was_sweeping = self.rules.is_sweeping();
+        if !was_sweeping {
+            self.index.fingerprints(keys, out);
+        }
+        // The commit that brings a rule may bring records that the rule drops.
+        if was_sweeping || self.rules.is_sweeping() {
+            out.truncate(start);
+            out.extend(keys.iter().map(|key| self.find(key).map(|(fingerprint, _)| fingerprint)));
+        }
+        Ok(())
+    }
+
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
         self.locate(key).map(|(segment, location)| segment.record(key, location)).transpose()
     }

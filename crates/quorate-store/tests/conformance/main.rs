@@ -3,6 +3,7 @@
 mod author;
 mod basics;
 mod cache;
+mod columns;
 mod crashes;
 mod damage;
 mod faults;

@@ -1,0 +1,48 @@
+//! The calls that answer a column of reads must agree with the general ones.
+
+use quorate_protocol::record::Key;
+use quorate_protocol::storage::{Commit, Retain, Storage};
+use quorate_store::Reader;
+
+use crate::author::{Author, NAMESPACE, key};
+use crate::harness::{Model, open, puts};
+
+fn fingerprints_match(reader: &Reader, model: &Model, keys: &[Key]) -> bool {
+    let mut found = vec![None];
+    reader.fingerprints(keys, &mut found).unwrap();
+    let expected = keys.iter().map(|key| Some(model.records.get(key)?.fingerprint()));
+    found[0].is_none() && found[1..].iter().copied().eq(expected)
+}
+
+#[test]
+fn a_column_has_each_keys_fingerprint_even_if_keys_repeat_or_were_just_dropped() {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
+    let keys = Vec::from_iter((0..1500).map(|n| key(n / 3)));
+    assert!(fingerprints_match(&store.reader, &model, &keys));
+    model.commit(&mut store, &puts(&mut author, (0..500).step_by(2), 10));
+    for length in [0, 1, 31, 32, 33, keys.len()] {
+        assert!(fingerprints_match(&store.reader, &model, &keys[..length]));
+    }
+    let retain = vec![(NAMESPACE, Retain::Nothing)];
+    model.commit(&mut store, &Commit { retain, ..Commit::default() });
+    assert!(fingerprints_match(&store.reader, &model, &keys));
+}
+
+#[test]
+fn a_column_misses_no_key_while_others_are_written() {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
+    model.commit(&mut store, &puts(&mut author, 0..200, 10));
+    let keys = Vec::from_iter((0..200).map(key));
+    std::thread::scope(|scope| {
+        let writing = scope.spawn(|| {
+            for first in (200..10_000).step_by(200) {
+                store.writer.commit(&puts(&mut author, first..first + 200, 10), || Ok(())).unwrap();
+            }
+        });
+        while !writing.is_finished() {
+            assert!(fingerprints_match(&store.reader, &model, &keys));
+        }
+    });
+}
