@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
 use crate::crypto::Verified;
 use crate::map::SlotSet;
-use crate::record::{Fingerprint, Hashed, Height, Key, Namespace, Record};
+use crate::record::{Fingerprint, Hashed, Height, Key, Namespace, Record, Version};
 
 /// A place in a store's change feed. The feed starts at 0.
 pub type Position = u64;
@@ -113,6 +114,12 @@ pub trait Storage {
     /// and a later call may find it. Nothing says when, and only [`Storage::record`] is sure to.
     fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
         self.record(key).map(Poll::Ready)
+    }
+
+    /// Like [`Storage::try_record`], for a reader that wants only the version and the ciphertext.
+    fn try_value(&self, key: &Key) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {
+        let value = |record: Record| (record.version, record.ciphertext);
+        Ok(self.try_record(key)?.map(|record| record.map(value)))
     }
 
     /// A shortcut past [`Storage::record`]: true only if the key is absent or its record is

@@ -148,6 +148,40 @@ fn time(keys: &[Key], read: impl Fn(&Key) -> bool) -> Result<u128> {
     Ok((cpu(ClockId::ThreadCPUTime) - before).as_nanos() / keys.len() as u128)
 }
 
+/// The same, for a `read` that takes as many keys at a time as a replica does.
+fn time_chunks(keys: &[Key], read: impl FnMut(&[Key]) -> bool) -> Result<u128> {
+    let before = cpu(ClockId::ThreadCPUTime);
+    ensure!(keys.chunks(64).all(read), "a wrong answer");
+    Ok((cpu(ClockId::ThreadCPUTime) - before).as_nanos() / keys.len() as u128)
+}
+
+/// Compares the calls that answer a column of reads with the general ones, in alternating runs.
+fn read_columns(reader: &Reader, random: impl Fn(usize) -> Vec<Key>) -> Result<()> {
+    let mut found = Vec::new();
+    for _ in 0..5 {
+        let each = time_chunks(&random(200_000), |keys| {
+            reader.prefetch(keys);
+            keys.iter().all(|key| matches!(reader.fingerprint(key), Ok(Some(_))))
+        })?;
+        let column = time_chunks(&random(200_000), |keys| {
+            found.clear();
+            reader.fingerprints(keys, &mut found).is_ok() && found.iter().all(Option::is_some)
+        })?;
+        let record = time_chunks(&random(50_000), |keys| {
+            reader.prefetch(keys);
+            keys.iter().all(|key| black_box(reader.try_record(key)).is_ok())
+        })?;
+        let value = time_chunks(&random(50_000), |keys| {
+            reader.prefetch(keys);
+            keys.iter().all(|key| black_box(reader.try_value(key)).is_ok())
+        })?;
+        println!(
+            "cpu ns: prefetch and fingerprint {each}, fingerprints {column}, try_record {record}, try_value {value}"
+        );
+    }
+    Ok(())
+}
+
 /// Nanoseconds of CPU for each entry listed, over about `wanted` of them.
 fn time_feed(reader: &Reader, mut from: u64, wanted: usize) -> Result<u128> {
     let (before, mut listed) = (cpu(ClockId::ThreadCPUTime), 0);
@@ -169,6 +203,7 @@ fn read(arguments: &Arguments, reader: &Reader) -> Result<()> {
     let sample = random(50_000);
     let warm = time(&sample, present).and_then(|_| time(&sample, present))?;
     let old = time_feed(reader, 0, 200_000)?;
+    read_columns(reader, random)?;
     empty_the_page_cache(&arguments.dir);
     let cold = time(&random(5000), present)?;
     println!(

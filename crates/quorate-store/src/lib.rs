@@ -13,7 +13,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::Poll;
 
-use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record};
+use bytes::Bytes;
+use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record, Version};
 use quorate_protocol::storage::{Commit, Damaged, FeedPage, Position, Space, Storage, Usage};
 
 use crate::directory::Directory;
@@ -178,6 +179,10 @@ impl Storage for Reader {
 
     fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
         self.watch(self.source.try_record(key))
+    }
+
+    fn try_value(&self, key: &Key) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {
+        self.watch(self.source.try_value(key))
     }
 
     fn is_surely_below(&self, key: &Key, height: Height) -> bool {

@@ -13,7 +13,7 @@ use super::checksum;
 use super::index::Size;
 
 /// Only a block of one record is longer. Reading a record copies this much.
-const MAX_SHARED: usize = 2048;
+pub const MAX_SHARED: usize = 2048;
 /// The checksum and the length.
 const PREFIX: usize = 8;
 /// The encoded size of a [`Header`].
@@ -79,6 +79,33 @@ pub fn encode(out: &mut Vec<u8>, seed: u64, records: &[&Record]) -> usize {
     taken
 }
 
+/// The length, shared fields and records of the block that `bytes` start with, unless it is damaged.
+fn unseal(bytes: &[u8], seed: u64) -> Option<(usize, Shared, &[u8])> {
+    let (sum, length) = <(u32, u32)>::deserialize(&mut &*bytes).ok()?;
+    let length = length as usize;
+    let mut rest = bytes.get(PREFIX..length)?;
+    (checksum(seed, &bytes[4..length]) == sum).then_some(())?;
+    Some((length, Shared::deserialize(&mut rest).ok()?, rest))
+}
+
+/// Takes a record off the front of `rest`: its header, its fresh siblings and its ciphertext.
+#[inline]
+fn split<'a>(rest: &mut &'a [u8]) -> Option<(Header, &'a [u8], &'a [u8])> {
+    let header = Header::deserialize(&mut rest.split_off(..HEADER)?).ok()?;
+    let fresh = rest.split_off(..usize::from(header.fresh) * size_of::<Digest>())?;
+    let ciphertext = rest.split_off(..header.ciphertext as usize)?;
+    Some((header, fresh, ciphertext))
+}
+
+/// The version and ciphertext of `key` in the block that `bytes` start with, unless it is damaged.
+pub fn value<'a>(bytes: &'a [u8], seed: u64, key: &Key) -> Option<(Version, &'a [u8])> {
+    let (_, _, mut rest) =
+        unseal(bytes, seed).filter(|(_, shared, _)| shared.0 == key.namespace)?;
+    let (header, _, ciphertext) =
+        std::iter::from_fn(|| split(&mut rest)).find(|(header, ..)| header.id == key.id)?;
+    Some((header.version, ciphertext))
+}
+
 /// Walks through a block whose checksum holds.
 pub struct Block<'a> {
     pub length: usize,
@@ -93,22 +120,15 @@ pub struct Block<'a> {
 impl<'a> Block<'a> {
     /// The block at `start`, unless it is damaged.
     pub fn open(source: &'a Bytes, start: usize, seed: u64) -> Option<Self> {
-        let bytes = source.get(start..)?;
-        let (sum, length) = <(u32, u32)>::deserialize(&mut &*bytes).ok()?;
-        let length = length as usize;
-        let mut rest = bytes.get(PREFIX..length)?;
-        (checksum(seed, &bytes[4..length]) == sum).then_some(())?;
-        let shared = Shared::deserialize(&mut rest).ok()?;
+        let (length, shared, rest) = unseal(source.get(start..)?, seed)?;
         Some(Self { length, source, shared, rest, siblings: [&[]; MAX_DEPTH] })
     }
 
     fn step(&mut self) -> Option<(Header, &'a [u8])> {
-        let header = Header::deserialize(&mut self.rest.split_off(..HEADER)?).ok()?;
-        let fresh = self.siblings.get_mut(header.inherited.into()..)?;
-        for sibling in fresh.get_mut(..header.fresh.into())?.iter_mut().rev() {
-            *sibling = self.rest.split_off(..size_of::<Digest>())?;
-        }
-        let ciphertext = self.rest.split_off(..header.ciphertext as usize)?;
+        let (header, fresh, ciphertext) = split(&mut self.rest)?;
+        let below = self.siblings.get_mut(header.inherited.into()..)?;
+        let places = below.get_mut(..header.fresh.into())?.iter_mut().rev();
+        places.zip(fresh.chunks_exact(size_of::<Digest>())).for_each(|(place, new)| *place = new);
         Some((header, ciphertext))
     }
 

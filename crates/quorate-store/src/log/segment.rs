@@ -11,7 +11,7 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quorate_protocol::record::{Key, Record};
+use quorate_protocol::record::{Key, Record, Version};
 use quorate_protocol::storage::{Damaged, Position};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::io::{Errno, ReadWriteFlags, preadv2, retry_on_intr};
@@ -258,17 +258,40 @@ impl Segment {
         }
     }
 
+    /// Like [`Segment::try_record`], but gives only the version and the ciphertext.
+    pub fn try_value(
+        &self,
+        key: &Key,
+        location: Location,
+    ) -> Result<Poll<(Version, Bytes)>, Damaged> {
+        let Range { start, end } = self.extent(location);
+        let value = |bytes| {
+            block::value(bytes, self.name.seed(start), key).ok_or_else(|| self.bad_checksum(start))
+        };
+        // A short value is copied out, which costs less than a buffer on the heap for its block.
+        if let Some(bytes) = [0; block::MAX_SHARED].get_mut(..(end - start) as usize) {
+            let Poll::Ready(()) = self.try_fill(start, bytes)? else { return Ok(Poll::Pending) };
+            let (version, ciphertext) = value(bytes)?;
+            return Ok(Poll::Ready((version, Bytes::copy_from_slice(ciphertext))));
+        }
+        Ok(self.try_record(key, location)?.map(|record| (record.version, record.ciphertext)))
+    }
+
     fn try_read(&self, Range { start, end }: Range<u64>) -> Result<Poll<Vec<u8>>, Damaged> {
         let mut bytes = vec![0; (end - start) as usize];
-        let parts = &mut [IoSliceMut::new(&mut bytes)];
+        Ok(self.try_fill(start, &mut bytes)?.map(|()| bytes))
+    }
+
+    fn try_fill(&self, start: u64, bytes: &mut [u8]) -> Result<Poll<()>, Damaged> {
+        let parts = &mut [IoSliceMut::new(bytes)];
         let cached = match preadv2(&self.file, parts, start, ReadWriteFlags::NOWAIT) {
             Ok(cached @ 1..) => cached as u64,
             Err(Errno::AGAIN) => 0,
             // Some file systems can't tell. A plain read reports any other error, or an early end.
-            _ => return self.read(start..end, bytes).map(Poll::Ready),
+            _ => return self.fill(start, bytes).map(Poll::Ready),
         };
-        let Some(missing) = NonZeroU64::new(end - start - cached) else {
-            return Ok(Poll::Ready(bytes));
+        let Some(missing) = NonZeroU64::new(bytes.len() as u64 - cached) else {
+            return Ok(Poll::Ready(()));
         };
         _ = fadvise(&self.file, start + cached, Some(missing), Advice::WillNeed);
         Ok(Poll::Pending)
@@ -295,9 +318,12 @@ impl Segment {
 
     pub fn read(&self, range: Range<u64>, mut bytes: Vec<u8>) -> Result<Vec<u8>, Damaged> {
         bytes.resize((range.end - range.start) as usize, 0);
-        let read = self.file.read_exact_at(&mut bytes, range.start);
-        read.map_err(|error| Damaged(format!("{} at {}: {error}", self.name, range.start)))?;
-        Ok(bytes)
+        self.fill(range.start, &mut bytes).map(|()| bytes)
+    }
+
+    fn fill(&self, start: u64, bytes: &mut [u8]) -> Result<(), Damaged> {
+        let read = self.file.read_exact_at(bytes, start);
+        read.map_err(|error| Damaged(format!("{} at {start}: {error}", self.name)))
     }
 
     fn bad_checksum(&self, offset: u64) -> Damaged {

@@ -9,8 +9,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::task::Poll;
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record};
+use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record, Version};
 use quorate_protocol::storage::{Damaged, FeedPage, Position, Space, Storage, Usage};
 
 use super::index::{Index, Location};
@@ -257,6 +258,11 @@ impl Storage for State {
     fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
         let Some((segment, location)) = self.locate(key) else { return Ok(Poll::Ready(None)) };
         Ok(segment.try_record(key, location)?.map(Some))
+    }
+
+    fn try_value(&self, key: &Key) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {
+        let Some((segment, location)) = self.locate(key) else { return Ok(Poll::Ready(None)) };
+        Ok(segment.try_value(key, location)?.map(Some))
     }
 
     fn prefetch(&self, keys: &[Key]) {

@@ -1,11 +1,13 @@
 //! The calls that answer a column of reads must agree with the general ones.
 
-use quorate_protocol::record::Key;
+use std::task::Poll;
+
+use quorate_protocol::record::{Key, MAX_CIPHERTEXT};
 use quorate_protocol::storage::{Commit, Retain, Storage};
 use quorate_store::Reader;
 
-use crate::author::{Author, NAMESPACE, key};
-use crate::harness::{Model, open, puts};
+use crate::author::{Author, NAMESPACE, OTHER, key};
+use crate::harness::{Image, Model, eventually, open, puts};
 
 fn fingerprints_match(reader: &Reader, model: &Model, keys: &[Key]) -> bool {
     let mut found = vec![None];
@@ -45,4 +47,35 @@ fn a_column_misses_no_key_while_others_are_written() {
             assert!(fingerprints_match(&store.reader, &model, &keys));
         }
     });
+}
+
+#[test]
+fn a_value_is_its_records_version_and_ciphertext() {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
+    let lengths = (0..2500).step_by(7).chain([MAX_CIPHERTEXT]);
+    let mut records = author.batch((0..).zip(lengths));
+    records.extend(Author::new(OTHER).batch([(0, 5), (1, 6)]));
+    model.commit(&mut store, &Commit { records, ..Commit::default() });
+    assert_eq!(store.reader.try_value(&key(u64::MAX)), Ok(Poll::Ready(None)));
+    for (key, record) in model.records {
+        let expected = Poll::Ready(Some((record.version, record.ciphertext)));
+        eventually(|| store.reader.try_value(&key).unwrap() == expected);
+    }
+}
+
+#[test]
+fn a_value_with_a_flipped_bit_reports_damage() {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let mut store = open(dir.path());
+    let commit = puts(&mut author, [0], 300);
+    Model::default().commit(&mut store, &commit);
+    for (name, bytes) in Image::of(dir.path()).data_files() {
+        let mut bytes = bytes.clone();
+        let at = memchr::memmem::find(&bytes, &commit.records[0].record.ciphertext).unwrap();
+        bytes[at + 100] ^= 1;
+        std::fs::write(dir.path().join(name), bytes).unwrap();
+    }
+    assert!(store.reader.try_value(&key(0)).is_err());
+    assert!(store.reader.damage().is_some());
 }
