@@ -81,14 +81,16 @@ impl<S: Storage> Replica<S> {
         let (Lookup { reads, probes, .. }, namespace) = (&*asked.lookup, asked.holder.namespace);
         draft.found.fingerprints.reserve_exact(reads.len());
         let mut keys = Vec::with_capacity(CHUNK.min(reads.len()));
+        let mut stored = Vec::with_capacity(keys.capacity());
         for chunk in reads.chunks(CHUNK) {
             keys.clear();
             keys.extend(chunk.iter().map(|&id| Key { namespace, id }));
-            self.records.storage.prefetch(&keys);
-            for key in &keys {
+            stored.clear();
+            self.records.storage.fingerprints(&keys, &mut stored)?;
+            for (key, &stored) in keys.iter().zip(&stored) {
                 let number = draft.found.fingerprints.len() as u16;
                 let fingerprint = match self.check_serves(&key.id) {
-                    Ok(()) => self.records.storage.fingerprint(key)?,
+                    Ok(()) => stored,
                     Err(_) => Some(Fingerprint::NO_ANSWER),
                 };
                 draft.found.fingerprints.push(fingerprint.unwrap_or(Fingerprint::ABSENT));
@@ -125,11 +127,11 @@ impl<S: Storage> Replica<S> {
                 draft.late.push(number);
                 (Cell::Deferred, 0)
             }
-            _ => match self.records.try_record(key, self.cold.may_load_after(draft.cold.len()))? {
+            _ => match self.records.try_value(key, self.cold.may_load_after(draft.cold.len()))? {
                 Poll::Ready(None) => return Ok(()),
-                Poll::Ready(Some(record)) => {
-                    let bytes = record.ciphertext.len();
-                    (Cell::Value { version: record.version, ciphertext: record.ciphertext }, bytes)
+                Poll::Ready(Some((version, ciphertext))) => {
+                    let bytes = ciphertext.len();
+                    (Cell::Value { version, ciphertext }, bytes)
                 }
                 Poll::Pending => {
                     draft.cold.push(number);

@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::task::Poll;
 
+use bytes::Bytes;
+
 use super::staging::Held;
 use crate::record::{Fingerprint, Height, Key, Proof, Record, Stamp, Version};
 use crate::storage::{Damaged, Storage};
@@ -126,6 +128,19 @@ impl<S: Storage> Records<S> {
         } else {
             Ok(Poll::Pending)
         }
+    }
+
+    /// The version and ciphertext of a key that the caller has found to have a record.
+    pub(super) fn try_value(
+        &self,
+        key: &Key,
+        may_load: bool,
+    ) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {
+        let value = if may_load { self.storage.try_value(key)? } else { Poll::Pending };
+        if let Poll::Ready(Some((_, ciphertext))) = &value {
+            self.bytes_read.update(|sum| sum + ciphertext.len());
+        }
+        Ok(value)
     }
 
     /// Whether `need` can be met without waiting for the disk. If not, and it `may_load`, the disk
