@@ -105,7 +105,7 @@ def fill(cluster: Cluster, tenant: Tenant) -> None:
     cluster.run("backup-key", "backup.key")
     cluster.run("backup", "backup", "--recipient", "backup.key.pub")
     tenant.backed_up = tenant.present()
-    # The two namespaces share segments, so a later compaction has live records to move.
+    # The two namespaces share some segments, so a later compaction has live records to move.
     with ThreadPoolExecutor(1) as thread:
         restored = thread.submit(restore, cluster, "other")
         tenant.write(cluster, "shared")
@@ -157,14 +157,19 @@ def main() -> None:
 
             cluster.run("namespace", "rotate", *cluster.owner, *(() if args.mid_rotation else KEEP))
             tenant.write(cluster, "upgraded")
-            most = len(old_segments) // 2
-            wait_until("compaction has run", lambda: len(old_segments & segments(cluster)) <= most)
+            wait_until("compaction has run", lambda: old_segments - segments(cluster))
             gone = len(old_segments - segments(cluster))
             tenant.check(cluster, f"after compacting {gone} of {len(old_segments)} old segments")
 
             cluster.reboot(cluster.replicas)
             cluster.wait_until_voting()
             tenant.check(cluster, "after a reboot of all")
+
+            # Only the other namespace's records can still keep an old segment.
+            owner = ("--owner", "other.owner", "--map", "operator/cluster.map")
+            cluster.run("namespace", "rotate", *owner, "--keep", "other.credential")
+            wait_until("no old segment is left", lambda: not old_segments & segments(cluster))
+            tenant.check(cluster, "with no old segment left")
 
 
 if __name__ == "__main__":
