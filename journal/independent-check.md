@@ -166,6 +166,75 @@ change of behaviour since `6fb7413` is in the operator's `confirm_newest`, which
 `a_change_begins_without_a_quorum_only_on_the_operators_word` does: it passes, and fails at its new step with the old condition put back.
 Since `6fb7413`, tests have only been added or given more assertions.
 
+## After settling, adoption, quotas and the new store format
+
+The whole check ran three times, with its limits, timing, workloads and seeds unchanged. Since `2c4042e`, the history checker and the demo are the same.
+The `damage` fault may now delete a store's format file too, and it leaves out the reserve, which is never read. Each time the demo gave
+no wrong answer in 44,001 operations, and the stages that must fail were caught. Other work shared the 32 cores, so the rates compare nothing.
+
+| Commit | Load average | Stage | Operations checked | Errors | Recovered in |
+|---|---|---|---|---|---|
+| `9a14922` | Up to 139 | `storm` | 4,199,624 | 71,254 | 18.7 s |
+| | | `power-cuts` | Not reported | | **Failed**: the rotation had not ended after 90 s |
+| | | `careless` | 70,166 | | 0.1 s |
+| `c1674eb`, with the progress lines below | 42 to 123 | `storm` | 3,663,813 | 104,362 | 43.5 s |
+| | | `power-cuts` | 3,789,448 | 47,714 | 48.3 s |
+| | | `careless` | 151,926 | | 0.0 s |
+| `c9e5a01` | 10 to 70 | `storm` | 15,706,553 | 85,977 | 29.4 s |
+| | | `power-cuts` | 6,345,927 | 15,984 | 2.5 s |
+| | | `careless` | 167,337 | | 0.0 s |
+
+No stage that must pass gave a wrong answer or lost a write. Most of `storm`'s errors were the gateways': 5.6%, 6.9% and 1.7% of their operations, against
+0.3%, 1.2% and 0.04% of the library's. The gateway now gives up after 1.5 s, which is the likely cause. That was not tested.
+
+### A rotation that ran out of time
+
+The failed run could not say whether its rotation was slow or stuck. `chaos` used to read the position from the owner's file, and
+the position had moved to the replicas, so its report showed one long step for every rotation.
+
+The cluster was started again on that run's disks, and `rotate` finished in 12.7 s with 34,525 of 203,513 keys left. So 83% had been carried.
+The machine had four times as much work as cores, some of it from the stages below. That points to a slow rotation, but does not prove that it was
+still moving at the end. The clients' record passed before the failure was reported; the wallet traffic's was not checked.
+
+`rotate` now logs its percentage where it has no terminal, and `chaos` reads that. In the next two runs, the longest step of this stage's rotation took 1.2 s and 1.0 s.
+The limit of 90 s stays. Whether rotation is slower than in 0.1.0 was not measured.
+
+### Stages on stock clients
+
+`chaos` never settles, sets no quota and starts on no old store, and it kills too few updates to fill a namespace. Four scripts cover those.
+They use redis-py, `redis-cli` and the command, so they share no code with the product and will outlive a new data path.
+
+A general linearizability checker lets an unknown write land at any later time, which is just what `SETTLE` rules out. So each client owns 15 bits of a
+counter and knows them exactly, even when four clients share the key. Keys rest between uses, since an immediate retry would
+close the open proposal and hide a settle that had not.
+
+| Script | Runs that passed | Planted fault | Result |
+|---|---|---|---|
+| `unknown_outcomes.py` | 3 with three `mixed` liars of ten, and one each with an `amnesiac`, `false-offers` and `hidden-proposals` liar of four: 3.7 million operations, and 24,702 settled increments | `GET` in place of `SETTLE` | Caught in 3 of 3 runs: 755, 344 and 255 wrong counts |
+| | | `GET` in place of `ERASE` | Caught in 2 of 2 |
+| | | `DEL` in place of `ERASE` | **Not caught**, in one run. So these faults seldom leave a `SET` on so few replicas that a read misses it, and the stage says little about that case |
+| `abandoned_updates.py` | 3. Updates worked within 0.8 s, and another namespace's slowest swap took 1.3 s | Release 0.1.0 | Caught: no update for 30 s |
+| `quotas.py` | 4 | No quota | Caught |
+| `upgrade.py` | 3, and 3 with an unfinished rotation. Release 0.1.0 jammed after 2 to 5 killed gateways | An "upgrade" to 0.1.0 | Caught: no update for 30 s. No fault was planted in its checks of keys |
+
+In the two runs on the busiest machine, up to 83% of a load's piped increments got an error, mostly `NOTAPPLIED` where that was counted. The counters agreed with the replies.
+
+The scripts had two faults of their own. The wait for voters took the word "voting" in a status note for the state, in the runs of `9a14922`. It now reads JSON.
+
+And `upgrade.py` waited for half of the old segments to be compacted. That failed on its first run. Writing both namespaces at once seemed to cure it, for four runs,
+but **both upgrade stages failed that way on `c9e5a01`**. On the disks of one, each replica had 41.1 MiB of old segments left, and the second namespace had 40.1 MiB of live records.
+So there was nothing to compact, and those segments went as soon as that namespace was rotated. The share that goes depends on timing, and no page promises one.
+The script now rotates the second namespace too, and demands that every old segment goes. Both stages passed that once, on the same binaries.
+
+Two cases ran once on `9a14922`, with one liar of four, from scripts that were not kept:
+
+| Case | Result |
+|---|---|
+| Disks that 0.1.0 wrote before a rotation are restored under the new build | All 20,001 reads failed, and none said absent. `SETNX` and `SETTLE` were refused, and `SET` and `ERASE` worked. After a wiped disk, `rotate` and a reboot, every key was right and a dropped credential was refused |
+| Three of four disks fill while replicas and gateways are killed | 738 writes were saved and 802 refused, and reads agreed with each, also after a reboot of all. Deleting the keys made room |
+
+Salvage was covered only by `careless`, and the gateway's deadline was not timed.
+
 ## Separate machines
 
 One group at f = 3 ran on eleven two-core virtual machines: ten members, three of them colluding liars, and a spare. An
