@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use bytes::BytesMut;
 use quorate_protocol::record::Record;
 use quorate_protocol::storage::{Damaged, Storage};
 
@@ -15,7 +16,7 @@ use super::budget::{self, Pressure};
 use super::frame::Meta;
 use super::retention::Scope;
 use super::room::{self, Claim};
-use super::segment::Segment;
+use super::segment::{self, Segment};
 use super::state::State;
 use super::summary::Entry;
 use crate::CommitError;
@@ -33,7 +34,7 @@ const MAX_LIVE_PERCENT_WHEN_FULL: u64 = 98;
 const DROPPED_SHARE: u64 = 32;
 /// Unless it is overdue, compaction rests this many times as long as it has worked.
 const REST: u32 = 4;
-/// One read covers at most this many times the bytes that are to be moved.
+/// One move reads at most this many times the bytes that are to be moved.
 const MAX_SPREAD: usize = 4;
 /// Commits wait while records are moved, so few are moved at a time: this many bytes, or more if
 /// the commits are so large that compaction would fall behind.
@@ -60,16 +61,45 @@ struct Reclaimer<'a> {
     log: &'a Log,
     state: &'a State,
     pacer: &'a Pacer,
-    /// For reading what is to be moved.
-    buffer: Vec<u8>,
+    buffers: Buffers,
     last_warning: String,
+}
+
+/// For reading what is to be moved. They are kept between moves, since new memory costs page faults.
+#[derive(Default)]
+struct Buffers {
+    blocks: Vec<u8>,
+    ciphertexts: BytesMut,
+}
+
+impl Buffers {
+    /// Reads the records of `entries`. Their blocks are mostly garbage, so they pass through a buffer
+    /// that is small enough to stay in the processor's cache, and only the records are kept.
+    fn read(&mut self, victim: &Segment, entries: &[Entry]) -> Result<Vec<Record>, Damaged> {
+        let mut records = Vec::with_capacity(entries.len());
+        self.ciphertexts.reserve(entries.iter().map(|entry| entry.size.bytes() as usize).sum());
+        for run in segment::runs(entries) {
+            let span = victim.span(run, victim.length(), std::mem::take(&mut self.blocks))?;
+            for record in span.records(run)? {
+                self.ciphertexts.extend_from_slice(&record.ciphertext);
+                records.push(Record { ciphertext: self.ciphertexts.split().freeze(), ..record });
+            }
+            self.blocks = span.bytes.into();
+        }
+        Ok(records)
+    }
 }
 
 pub(super) fn spawn(log: Arc<Log>) -> io::Result<Background> {
     Background::spawn("store-reclaim", move |pacer| {
         let (log, state) = (&*log, &*log.state);
-        let mut reclaimer =
-            Reclaimer { log, state, pacer, buffer: Vec::new(), last_warning: String::new() };
+        let mut reclaimer = Reclaimer {
+            log,
+            state,
+            pacer,
+            buffers: Buffers::default(),
+            last_warning: String::new(),
+        };
         loop {
             let stepped = reclaimer.step();
             log.take_turn(|appender| {
@@ -164,7 +194,7 @@ impl Reclaimer<'_> {
             Ok::<_, CommitError>(victim)
         })?;
         let Some(victim) = victim else {
-            self.buffer = Vec::new();
+            self.buffers = Buffers::default();
             return Ok(false);
         };
         self.compact(&victim)?;
@@ -253,9 +283,7 @@ impl Reclaimer<'_> {
         retired: Option<u64>,
     ) -> Result<usize, Interrupted> {
         let entries: Vec<Entry> = run.iter().map(|(_, entry)| *entry).collect();
-        let read = || victim.span(&entries, victim.length(), std::mem::take(&mut self.buffer));
-        let span = (!run.is_empty()).then(read).transpose()?;
-        let records = span.as_ref().map_or(Ok(Vec::new()), |span| span.records(&entries))?;
+        let records = self.buffers.read(victim, &entries)?;
         let quota = self.log.take_turn(|appender| {
             // Moving a dropped record would take it past the positions that its rule covers.
             self.state.sweep(victim, run.iter().map(|(ordinal, entry)| (*ordinal, entry)));
@@ -278,8 +306,6 @@ impl Reclaimer<'_> {
             }
             Ok::<_, CommitError>(next_move(appender))
         })?;
-        drop(records);
-        self.buffer = span.map_or_else(Vec::new, |span| span.bytes.into());
         Ok(quota)
     }
 
