@@ -1,5 +1,7 @@
 # How long to batch, and how many replicas to ask
 
+The timers and the choice of seven that this entry describes were later replaced by [one flow controller](flow-control.md).
+
 All figures are single runs of 3 to 8 s, with the wallet mix, three `mixed` liars and 500,000 keys, on 32 virtual cores
 that held the replicas and the clients. Latencies are p50/p99 in milliseconds. The machine is noisy: p99 varied by several
 times between like runs, and only gaps in p50 and CPU are worth much.

@@ -1,5 +1,7 @@
 # A beat for requests, and a grid for commits
 
+The timers and the choice of seven that this entry describes were later replaced by [one flow controller](flow-control.md).
+
 ## Problem
 
 Inside the latency budget an operation cost three times what it did at saturation. At 60,000 operations a second, from two

@@ -1,5 +1,7 @@
 # Distance, and liars that cost time
 
+The timers and the choice of seven that this entry describes were later replaced by [one flow controller](flow-control.md).
+
 The p99 budget was missed at 2, 20 and 65 ms with only 20,000 operations a second, and some attacks cost far more than 15%.
 Times below are in ms, for get, put and swap, with hot keys apart. **Real** figures are single runs of `bench/distance` or
 `bench/attacks`, 2 to 5 s long, on one 32-core virtual machine. **Trial** figures are from `quorate-lab trial`, one seed and

@@ -1,5 +1,7 @@
 # Slowing down while a queue stands
 
+The timers and the choice of seven that this entry describes were later replaced by [one flow controller](flow-control.md).
+
 ## Problem
 
 Every timer had been tuned on loopback. The first run on 40 separate servers, with no liars, no added delay and only a million

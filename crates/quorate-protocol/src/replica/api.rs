@@ -56,7 +56,7 @@ pub struct Config {
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// Under load, the least time from the start of one commit to the start of the next. It is
-    /// tripled while many batches share each commit. Holds end on a grid of the wall clock.
+    /// tripled while many batches share each commit.
     pub commit_interval: Micros,
     /// How often it pulls a feed whose end it has reached.
     pub pull_interval: Micros,

@@ -57,7 +57,7 @@ pub struct Args {
     /// A line for each replica's tuning table, for this run, such as commit_interval_us=500
     #[arg(long, value_name = "KEY=VALUE")]
     pub replica_tuning: Vec<String>,
-    /// A line for the client's tuning table, for this run, such as extra_asks=1
+    /// A line for the client's tuning table, for this run, such as batch_items=32
     #[arg(long, value_name = "KEY=VALUE")]
     pub client_tuning: Vec<String>,
 }
