@@ -235,6 +235,11 @@ Two cases ran once on `9a14922`, with one liar of four, from scripts that were n
 
 Salvage was covered only by `careless`, and the gateway's deadline was not timed.
 
+### After reads were batched into lookups
+
+Four stages ran once on `7cb0a6b`, with `storm` beside the other three, and passed. `storm` checked 12,862,040 operations, had 86,838 errors and recovered in 34.8 s.
+`unknown-outcomes` checked 339,437 and settled 3,787 increments. `quotas` and `upgrade` passed too. The other stages and the demo did not run on that commit.
+
 ## Separate machines
 
 One group at f = 3 ran on eleven two-core virtual machines: ten members, three of them colluding liars, and a spare. An
