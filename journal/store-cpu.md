@@ -70,6 +70,19 @@ None of these cut the store's cost by 2%, since commits are about half of it, so
 | Fetch each key's lines together, which came with `fingerprints` | 1,077 |
 | All of these | 1,091 |
 
+## In a cluster
+
+Two alternating pairs of `bench/cpu` runs, as above, with the profiler attached. The builds differ in other commits too.
+
+| | Before | After |
+|---|---|---|
+| Gets: the honest replicas' index, as a share of all CPU | 14.6%, 12.3% | 8.9%, 8.5% |
+| Gets a CPU-second | 46,000; 51,000 | 46,600; 54,800 |
+| Puts a CPU-second | 10,800; 14,500 | 11,400; 13,300 |
+
+The index's share fell by a third. The totals moved by less than the noise, and compaction's gain could not be seen: it comes in bursts, and took
+from 1% to 16% of a profile of 3 s before the change, and 13% after it.
+
 ## What is left
 
 `is_surely_below` takes 20 ns alone, but its check of the namespace's bounds took 1.8% of the cluster's CPU under puts. The likely cause is that the commit thread
