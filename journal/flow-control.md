@@ -34,6 +34,9 @@ Every get also had a round, a table of sightings and seven requests of its own, 
 - **A slack of four times the queueing.** In the trial where replicas wait for their cores, 8.5% of reads took a second round, because members' queues differ by several
   times the usual one. Eight times passes that trial's test.
 - **One estimate of how long any operation needs**, the update's. It refused part of a burst that would have fitted. Each kind now has its own.
+- **Raising a limit only when a batch is answered.** With disks stalled, 1,024 puts filled the limit on operations. No batch could leave, so the limit never rose, and
+  no get began until those puts ended. The controller's unit test missed it because it sent a batch in every round trip, whatever the room. Now one read may always
+  be under way, and its answer raises the limit. `tests/hostile/lookups.rs` had 0 of 200 gets end within 100 ms before, and has all of them now.
 
 ## Figures
 

@@ -179,14 +179,20 @@ impl Flow {
     }
 
     /// How many more operations may begin, and how many of them may be writes.
+    ///
+    /// One read may always be under way. Only the answer to a batch raises a limit, so writes that
+    /// wait for stalled disks could otherwise fill it, and keep it full.
     pub(super) fn room(&self) -> (usize, usize) {
-        (self.operations.room(), self.writes.room().min(self.operations.room()))
+        let (room, has_no_read) =
+            (self.operations.room(), self.operations.begun == self.writes.begun);
+        (room.max(has_no_read.into()), self.writes.room().min(room))
     }
 
     /// Notes how many reads and writes wait, since only a limit that holds some back is adjusted.
     pub(super) fn note_waiting(&mut self, reads: usize, writes: usize) {
         self.writes.was_reached |= writes > self.writes.room();
-        self.operations.was_reached |= reads + writes.min(self.writes.room()) > self.room().0;
+        self.operations.was_reached |=
+            reads + writes.min(self.writes.room()) > self.operations.room();
     }
 
     pub(super) fn begin_read(&mut self) {

@@ -9,6 +9,7 @@ mod floods;
 mod group;
 mod late;
 mod lines;
+mod lookups;
 mod memory;
 mod namespaces;
 mod operator;

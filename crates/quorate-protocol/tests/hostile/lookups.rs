@@ -1,0 +1,205 @@
+//! Which of a lookup's columns count, and what may hold a lookup back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quorate_protocol::client::{Client, Event, Operation, Output, Token};
+use quorate_protocol::fact::Fact;
+use quorate_protocol::incarnation::Standing;
+use quorate_protocol::record::{Fingerprint, Key, Stamp, Version};
+use quorate_protocol::replica::Machine;
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
+use quorate_protocol::wire::{Cell, Found, Lookup, MAX_LOOKUP, Reply, Request, RequestId};
+
+use crate::group::{Group, Plain, client, id};
+use crate::rotations::decree;
+
+/// A client with one get under way, whose members say only what the test has them say.
+struct Scene {
+    group: Group,
+    client: Client<Plain>,
+    /// The operations that have ended, and what each found. None may fail.
+    ended: BTreeMap<Token, Option<Vec<u8>>>,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let group = Group::new();
+        let mut scene = Self { client: client(&group), group, ended: BTreeMap::new() };
+        (0..4).for_each(|member| scene.connect(member));
+        scene
+    }
+
+    fn hear(&mut self, member: usize, reply: Reply) {
+        self.client.handle(self.group.clock(), Event::Reply(self.group.node(member), reply));
+    }
+
+    fn standing(&self, member: usize) -> Standing {
+        self.group.replicas[member].status().standing
+    }
+
+    fn connect(&mut self, member: usize) {
+        self.client.handle(self.group.clock(), Event::Connected(self.group.node(member)));
+        self.hear(member, Reply::Standing(self.standing(member).into()));
+    }
+
+    fn submit(&mut self, token: Token, operation: Operation) {
+        let (now, id) = (self.group.clock(), id(token as usize));
+        self.client.submit(now, token, id, operation, now.steady + 5 * SECOND);
+    }
+
+    /// Returns the lookups that are sent, each with its member.
+    fn poll(&mut self) -> Vec<(usize, RequestId, Arc<Lookup>)> {
+        let (mut outputs, mut lookups) = (Vec::new(), Vec::new());
+        self.client.poll(self.group.clock(), &mut outputs);
+        for output in outputs {
+            match output {
+                Output::Send(node, Request::Lookup { request, lookup, .. }) => {
+                    let member = (0..4).find(|&member| self.group.node(member) == node).unwrap();
+                    lookups.push((member, request, lookup));
+                }
+                Output::Done(token, result) => _ = self.ended.insert(token, result.unwrap().found),
+                _ => {}
+            }
+        }
+        lookups
+    }
+
+    /// For `time`, answers every lookup as a member that holds nothing, after that member's `delay`.
+    /// No other request is answered. Returns the last lookup.
+    fn serve(
+        &mut self,
+        time: Micros,
+        delay: impl Fn(usize) -> Micros,
+        mut each_millisecond: impl FnMut(&mut Self),
+    ) -> Option<Arc<Lookup>> {
+        let (mut replies, mut last) = (BTreeMap::<_, Vec<_>>::new(), None);
+        let end = self.group.now + time;
+        while self.group.now < end || !replies.is_empty() {
+            for (member, reply) in replies.remove(&self.group.now).into_iter().flatten() {
+                self.hear(member, reply);
+            }
+            if self.group.now < end {
+                each_millisecond(self);
+                for (member, request, lookup) in self.poll() {
+                    let due = replies.entry(self.group.now + delay(member)).or_default();
+                    due.push((member, absent(request, lookup.reads.len())));
+                    last = Some(lookup);
+                }
+            }
+            self.group.now += MILLISECOND;
+        }
+        last
+    }
+}
+
+fn absent(request: RequestId, reads: usize) -> Reply {
+    let found = Found { fingerprints: vec![Fingerprint::ABSENT; reads], cells: Vec::new() };
+    Reply::Found { request, found: Box::new(found) }
+}
+
+/// Member 0 answers, and then `change` happens. The get needs three other answers.
+fn assert_column_is_forgotten(change: impl FnOnce(&mut Scene)) {
+    let mut scene = Scene::new();
+    let request = scene.poll()[0].1;
+    (0..2).for_each(|member| scene.hear(member, absent(request, 1)));
+    change(&mut scene);
+    scene.hear(2, absent(request, 1));
+    scene.poll();
+    assert!(scene.ended.is_empty(), "member 0's column still counted");
+    scene.hear(3, absent(request, 1));
+    scene.poll();
+    assert_eq!(scene.ended[&0], None);
+}
+
+#[test]
+fn a_column_is_forgotten_with_its_session() {
+    assert_column_is_forgotten(|scene| scene.connect(0));
+}
+
+#[test]
+fn a_column_is_forgotten_when_another_member_shows_a_later_incarnation() {
+    assert_column_is_forgotten(|scene| {
+        let (mut standing, later) = (scene.standing(2), scene.group.incarnation(0, 9));
+        standing.incarnations.retain(|known| known.body.node != later.body.node);
+        standing.incarnations.push(later);
+        standing.incarnations.sort_by_key(|known| known.body.node);
+        scene.hear(2, Reply::Standing(standing.into()));
+    });
+}
+
+#[test]
+fn a_repeated_column_counts_once() {
+    let mut scene = Scene::new();
+    let request = scene.poll()[0].1;
+    [0, 0, 0, 1].into_iter().for_each(|member| scene.hear(member, absent(request, 1)));
+    scene.poll();
+    assert!(scene.ended.is_empty());
+}
+
+/// Three members show a record of the old generation during a rotation. Member 0 says that it has
+/// closed that generation either before its column or just after. Returns whether the get ends.
+fn returns_old_record(closes_first: bool) -> bool {
+    let mut scene = Scene::new();
+    let writer = scene.group.writer(1);
+    let Request::Learn(Fact::Rotation(decree)) =
+        decree(&scene.group, &writer, 0, &[writer.key.public()])
+    else {
+        unreachable!()
+    };
+    assert!(scene.client.learn_rotation(&decree));
+    let request = scene.poll()[0].1;
+    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+    let leaf = Stamp::of(version, b"old").leaf(&Key { namespace: writer.namespace, id: id(0) });
+    let cells = vec![(0, Cell::Value { version, ciphertext: "old".into() })];
+    let found = Box::new(Found { fingerprints: vec![Fingerprint::of(&leaf)], cells });
+    for member in 0..3 {
+        let frozen = closes_first || member > 0;
+        scene.hear(member, Reply::Rotation { decree: decree.clone(), frozen });
+        scene.hear(member, Reply::Found { request, found: found.clone() });
+        scene.hear(member, Reply::Rotation { decree: decree.clone(), frozen: true });
+    }
+    scene.poll();
+    scene.ended.get(&0).inspect(|found| assert_eq!(found.as_deref(), Some(&b"old"[..]))).is_some()
+}
+
+#[test]
+fn a_column_from_before_its_member_closed_the_generation_binds_no_old_record() {
+    assert!(returns_old_record(true));
+    assert!(!returns_old_record(false));
+}
+
+const DELAY: Micros = 40 * MILLISECOND;
+
+/// Reads for two seconds. In the second, the first `slow` of the four members answer late. Returns
+/// the queueing delay that the client then sees, half of which it lets a member hold a lookup for.
+fn queueing(slow: usize) -> Micros {
+    let (mut scene, mut token) = (Scene::new(), 0);
+    let mut get = |scene: &mut Scene| {
+        token += 1;
+        scene.submit(token, Operation::Get);
+    };
+    scene.serve(SECOND, |_| MILLISECOND, &mut get);
+    let last = scene.serve(SECOND, |member| if member < slow { DELAY } else { MILLISECOND }, get);
+    2 * Micros::from(last.unwrap().patience)
+}
+
+#[test]
+fn a_queue_counts_once_every_quorum_waits_for_it() {
+    assert!(queueing(1) < MILLISECOND, "a liar could be that one");
+    assert!(queueing(2) > DELAY / 2);
+}
+
+#[test]
+fn puts_that_wait_for_stalled_disks_hold_back_no_get() {
+    const GETS: Token = 200;
+    for puts in [MAX_LOOKUP as Token, 8 * MAX_LOOKUP as Token] {
+        let mut scene = Scene::new();
+        scene.serve(SECOND / 10, |_| MILLISECOND, |_| {});
+        (1..=puts).for_each(|token| scene.submit(token, Operation::Put(vec![1])));
+        scene.serve(SECOND / 2, |_| MILLISECOND, |_| {});
+        (1..=GETS).for_each(|serial| scene.submit(puts + serial, Operation::Get));
+        scene.serve(SECOND / 10, |_| MILLISECOND, |_| {});
+        assert_eq!(scene.ended.range(puts + 1..).count() as Token, GETS, "behind {puts} puts");
+    }
+}
