@@ -95,6 +95,26 @@ impl Scene {
         self.hear(LIAR, Reply::Holds { request, answer });
     }
 
+    /// Sends the next batch, which no honest member answers. Returns its lookup's id.
+    fn unanswered_lookup(&mut self) -> RequestId {
+        self.group.now += 100 * MILLISECOND;
+        let mut outputs = Vec::new();
+        self.client.poll(self.group.clock(), &mut outputs);
+        let asked = outputs.iter().filter_map(|output| match output {
+            Output::Send(_, Request::Lookup { request, .. }) => Some(*request),
+            _ => None,
+        });
+        asked.max().unwrap()
+    }
+
+    /// Has the liar answer a lookup of one key with a value.
+    fn lie_in_column(&mut self, request: RequestId) {
+        let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+        let cell = Cell::Value { version, ciphertext: Bytes::from_owner(self.value.clone()) };
+        let found = Found { fingerprints: vec![Fingerprint([1; 24])], cells: vec![(0, cell)] };
+        self.hear(LIAR, Reply::Found { request, found: Box::new(found) });
+    }
+
     fn kept_bytes(&self) -> usize {
         (Arc::strong_count(&self.value) - 1) * self.value.len()
     }
@@ -152,13 +172,7 @@ fn a_lookup_without_a_quorum_keeps_a_bounded_amount_of_deferred_values() {
     for key in 1..gets {
         scene.client.submit(scene.group.clock(), key as u64, id(key), Operation::Get, 99 * SECOND);
     }
-    let mut outputs = Vec::new();
-    scene.client.poll(scene.group.clock(), &mut outputs);
-    let asked = outputs.iter().find_map(|output| match output {
-        Output::Send(_, Request::Lookup { request, .. }) => Some(*request),
-        _ => None,
-    });
-    let (request, numbers) = (asked.unwrap(), 0..gets as u16);
+    let (request, numbers) = (scene.unanswered_lookup(), 0..gets as u16);
     let cells = numbers.clone().map(|number| (number, Cell::Deferred)).collect();
     let found = Found { fingerprints: vec![Fingerprint([1; 24]); gets], cells };
     scene.hear(LIAR, Reply::Found { request, found: Box::new(found) });
@@ -167,4 +181,28 @@ fn a_lookup_without_a_quorum_keeps_a_bounded_amount_of_deferred_values() {
         scene.kept_bytes()
     });
     assert!((MAX_VALUE..=limit).contains(&most_kept.max().unwrap()));
+}
+
+#[test]
+fn a_column_with_a_value_that_is_too_long_is_a_lie_and_is_not_kept() {
+    let mut scene = Scene::new(MAX_CIPHERTEXT + 1);
+    let request = scene.unanswered_lookup();
+    scene.lie_in_column(request);
+    assert_eq!(scene.kept_bytes(), 0);
+    assert_eq!(scene.client.reputations()[LIAR].1.lies, 1);
+}
+
+#[test]
+fn all_lookups_together_keep_a_bounded_amount_from_one_member() {
+    let (mut scene, limit) = (Scene::new(MAX_VALUE), Limits::default().retained_reply_bytes);
+    let most_kept = (1..=2 * limit / MAX_VALUE).map(|key| {
+        let request = scene.unanswered_lookup();
+        scene.lie_in_column(request);
+        scene.client.submit(scene.group.clock(), key as u64, id(key), Operation::Get, 99 * SECOND);
+        scene.kept_bytes()
+    });
+    assert!((limit / 2..=limit).contains(&most_kept.max().unwrap()));
+    scene.stand(LIAR, Condition::Unproven);
+    scene.unanswered_lookup();
+    assert_eq!(scene.kept_bytes(), 0, "its answers no longer count");
 }
