@@ -85,6 +85,7 @@ pub const SCHEDULES: &[Schedule] = &[
         "adopted-loser-meets-a-rotation",
         super::rotation::adopters::adopted_loser_meets_a_rotation,
     ),
+    on_four("put-with-a-slow-clock", put_with_a_slow_clock),
     on_four("ceiling-never-written", ceiling_never_written),
     on_four("chosen-then-killed", |world| chosen_then(world, |world| world.kill(ALL))),
     on_four("chosen-then-wiped", |world| chosen_then(world, wipe_in_turn)),
@@ -243,8 +244,7 @@ fn vote_outlives_its_disk(world: &mut World) {
     let before = world.snapshot(A);
     world.reboot(A, 0);
     world.pause();
-    world.begin(0, Put, 0);
-    world.exchange(0, ALL);
+    world.sign_put(0, 0);
     world.exchange(0, &[A]);
     world.deafen(&[B, C, D], A);
     world.replace_disk(A, Some(before));
@@ -257,6 +257,18 @@ fn vote_outlives_its_disk(world: &mut World) {
 /// Saves a write whose only honest copies are on A and B.
 fn save_on_a_and_b(world: &mut World) {
     world.perform(0, Put, 1, &[A, B, L]);
+}
+
+/// Of the three members that a put probes, only A shows the record of a writer with a faster clock.
+fn put_with_a_slow_clock(world: &mut World) {
+    world.turn_liar(L, "amnesiac");
+    // A writer's first probe is deferred, and so is not settled by its lookup.
+    world.perform(1, Put, 0, ALL);
+    world.process(Host::User(0)).skew = 100 * SECOND as i64;
+    save_on_a_and_b(world);
+    world.perform(1, Put, 1, &[A, C, L]);
+    world.expect(world.users[1].is_idle(), "the put did not end");
+    world.perform(2, Get, 1, ALL);
 }
 
 /// Both honest copies are lost, and then the markers that say so.
@@ -322,7 +334,8 @@ fn reuse_positions(world: &mut World) {
 fn feed_begins_again(world: &mut World) {
     world.turn_liar(L, "amnesiac");
     (0..3).for_each(|_| world.perform(0, Put, 0, ALL));
-    settle_cursors(world, ALL);
+    // A stays up, since its cursors would not advance between a restart and its next commit.
+    settle_cursors(world, &[B]);
     world.deafen(&[B], A);
     world.replace_disk(A, None);
     reuse_positions(world);
@@ -445,8 +458,7 @@ fn swapped_and_wiped(world: &mut World) {
 /// so that none of the write's other voters knows that the vote is void.
 fn fences_forgotten(world: &mut World, loss: Loss, in_sight: bool) {
     let (peers, disk) = ([1, 2, 3, 4, 5, 6], loss.prepare(world, A));
-    world.begin(0, Put, 0);
-    world.exchange(0, &[A, 1, 2, 3, 4, 5, 6]);
+    world.sign_put(0, 0);
     world.exchange(0, &[A]);
     world.part(A, &peers);
     world.replace_disk(A, disk);
@@ -474,8 +486,7 @@ fn vouched_in_secret(world: &mut World, loss: Loss) {
     world.reboot(A, 0);
     world.pause();
     world.vouch(A, world.ticket(A));
-    world.begin(0, Put, 0);
-    world.exchange(0, ALL);
+    world.sign_put(0, 0);
     world.exchange(0, &[A]);
     world.replace_disk(A, disk);
     world.pause();

@@ -74,6 +74,29 @@ impl World {
         self.route(user, &[], &[]);
     }
 
+    fn batches_signed(&self, user: usize) -> u64 {
+        self.users[user].client.as_ref().map_or(0, |client| client.counters().batches)
+    }
+
+    /// Lets a user's rounds reach these servers until it has signed so many batches. The last of
+    /// them is still on its way.
+    pub fn exchange_until_signed(&mut self, user: usize, batches: u64, servers: &[usize]) {
+        for _ in 0..50 {
+            if self.batches_signed(user) < batches {
+                self.exchange(user, servers);
+            }
+        }
+        self.expect(self.batches_signed(user) >= batches, "the write did not get that far");
+    }
+
+    /// Takes a put as far as its signed record, which no server has yet. The number of rounds varies,
+    /// since a writer's first probe is deferred until its credential is on disk.
+    pub fn sign_put(&mut self, user: usize, key: usize) {
+        let batches = self.batches_signed(user) + 1;
+        self.begin(user, Kind::Put, key);
+        self.exchange_until_signed(user, batches, &self.all_servers());
+    }
+
     /// Stalls everything between one server and others.
     pub fn part(&mut self, server: usize, others: &[usize]) {
         self.link(server, others, false);

@@ -87,14 +87,17 @@ impl Scene {
     }
 }
 
-#[test]
-fn a_settle_covers_a_put_whose_deadline_had_passed_unnoticed() {
+/// A put's deadline passes unnoticed, and a settle follows. `meanwhile` runs just before the client
+/// falls behind.
+fn settle_after_a_late_put(meanwhile: fn(&mut Scene)) {
     let mut scene = Scene::new();
     scene.held = Some(Vec::new());
     scene.submit(1, Operation::Put(vec![1]), TIMEOUT);
     scene.run(TIMEOUT / 2);
+    meanwhile(&mut scene);
     scene.group.run(TIMEOUT);
     scene.submit(2, Operation::Settle(Vec::new()), LONG);
+    scene.receive();
     scene.run(TIMEOUT / 2);
     for (caller, put) in scene.held.take().unwrap() {
         scene.group.send(caller, put);
@@ -103,6 +106,20 @@ fn a_settle_covers_a_put_whose_deadline_had_passed_unnoticed() {
     let settled = scene.ended.remove(&2).unwrap().unwrap().found;
     assert!(scene.ended[&1].as_ref().unwrap_err().outcome_unknown);
     assert_eq!(scene.call(Operation::Get), settled);
+}
+
+#[test]
+fn a_settle_covers_a_put_whose_deadline_had_passed_unnoticed() {
+    settle_after_a_late_put(|_| {});
+}
+
+/// The settle's prepare begins as the update ahead of it ends, before the client looks at deadlines.
+#[test]
+fn a_settle_covers_a_put_whose_deadline_is_noticed_during_the_prepare() {
+    settle_after_a_late_put(|scene| {
+        scene.submit(3, Operation::Update(Box::new(|_| None)), LONG);
+        scene.poll();
+    });
 }
 
 #[test]

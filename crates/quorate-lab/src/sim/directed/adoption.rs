@@ -14,7 +14,7 @@ use quorate_protocol::wire::Reply;
 
 use super::{A, ALL, B, C, D, L};
 use crate::sim::env::Host;
-use crate::sim::user::Kind::{Get, Put, Update};
+use crate::sim::user::Kind::{Get, Update};
 use crate::sim::user::PATIENCE;
 use crate::sim::world::World;
 
@@ -160,8 +160,7 @@ pub fn offers_from_before_a_restart(world: &mut World) {
 /// The proposal's base is a put that only a liar has, so an update of the key would build below it.
 pub fn base_that_nobody_holds(world: &mut World) {
     world.part(L, &[A, B, C]);
-    world.begin(0, Put, 0);
-    world.exchange(0, ALL);
+    world.sign_put(0, 0);
     world.exchange(0, &[L]);
     world.doom(1, &[A]);
     world.perform(1, Update, 0, &[A, B, L]);

@@ -5,24 +5,8 @@ use quorate_protocol::time::SECOND;
 
 use super::Stage;
 use crate::sim::env::Task;
-use crate::sim::user::Kind::{Get, Put, Update};
+use crate::sim::user::Kind::{Get, Update};
 use crate::sim::world::World;
-
-impl World {
-    /// Lets a user's rounds reach these servers until it has signed so many batches. The last of
-    /// them is still on its way.
-    fn exchange_until_signed(&mut self, user: usize, batches: u64, servers: &[usize]) {
-        let has_signed = |world: &Self| {
-            world.users[user].client.as_ref().is_some_and(|c| c.counters().batches >= batches)
-        };
-        for _ in 0..50 {
-            if !has_signed(self) {
-                self.exchange(user, servers);
-            }
-        }
-        self.expect(has_signed(self), "the update did not get that far");
-    }
-}
 
 /// A proposal loses on a base that only D holds, and its update runs again on a lower one. C offers
 /// the loser, which outranks the saved record, and then its generation closes.
@@ -38,8 +22,7 @@ pub fn adopted_loser_meets_a_rotation(world: &mut World) {
     world.set_stage();
     world.abandoners.offers_are_lost = true;
     world.part(d, &[a, b, c]);
-    world.begin(1, Put, 0);
-    world.exchange(1, &[a, b, c, d]);
+    world.sign_put(1, 0);
     world.exchange(1, &[d]);
     world.stop_user(1);
 

@@ -88,8 +88,7 @@ pub fn leftover_record(world: &mut World) {
     let [a, b, c] = [0, 1, 2];
     world.stage_rotation(Claim::Denied);
     world.part(c, &[a, b, LIAR]);
-    world.begin(1, Kind::Put, 0);
-    world.exchange(1, ALL);
+    world.sign_put(1, 0);
     world.exchange(1, &[c]);
     world.stop_user(1);
     world.start_user(1);
