@@ -9,7 +9,8 @@ mod turns;
 mod unknown;
 
 use quorate_protocol::map::NodeId;
-use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::record::Stamp;
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 use self::Loss::{RolledBack, Wiped};
 pub use self::unknown::put_in_doubt;
@@ -86,10 +87,12 @@ pub const SCHEDULES: &[Schedule] = &[
         super::rotation::adopters::adopted_loser_meets_a_rotation,
     ),
     on_four("put-with-a-slow-clock", put_with_a_slow_clock),
+    on_four("room-comes-back", room_comes_back),
     on_four("ceiling-never-written", ceiling_never_written),
     on_four("chosen-then-killed", |world| chosen_then(world, |world| world.kill(ALL))),
     on_four("chosen-then-wiped", |world| chosen_then(world, wipe_in_turn)),
-    on_four("vote-outlives-its-disk", vote_outlives_its_disk),
+    on_four("vote-outlives-its-disk", |world| vote_outlives_its_disk(world, true)),
+    on_four("vote-outlives-one-fence", |world| vote_outlives_its_disk(world, false)),
     on_four("two-disks-lost", two_disks_lost),
     on_four("last-copy-moves", last_copy_moves),
     on_four("old-disk-presses-to-vote", old_disk_presses_to_vote),
@@ -208,6 +211,24 @@ fn lone_promise_far_ahead(world: &mut World) {
     world.expect(world.users[1].is_idle(), "the update did not pass A's promise");
 }
 
+/// C and D tell a client that they are full. C then gets room, and is the last to answer a prepare.
+fn room_comes_back(world: &mut World) {
+    let has_key = |world: &World| {
+        world.servers[&A].store.image.borrow().stamp(&world.keys[0]) != Stamp::ABSENT
+    };
+    world.perform(0, Update, 1, ALL);
+    world.servers[&C].fill_disk(world.env.now + SECOND, 20_000);
+    world.servers[&D].fill_disk(Micros::MAX, 20_000);
+    world.perform(0, Update, 1, ALL);
+    world.perform(0, Update, 0, ALL);
+    world.expect(!has_key(world), "the group did not count as full");
+    world.run_for(SECOND);
+    world.begin(0, Update, 0);
+    world.exchange(0, &[A, B, D]);
+    world.talk(0, ALL);
+    world.expect(has_key(world), "an update was refused though a quorum had room");
+}
+
 /// Every server is killed while the ceiling over a high ballot is on its way to the disk.
 fn ceiling_never_written(world: &mut World) {
     // A writer's first promise also waits for its credential to reach the disk.
@@ -238,12 +259,15 @@ fn wipe_in_turn(world: &mut World) {
     }
 }
 
-/// A votes, goes back to a disk on which it would take the same incarnation number again, and
-/// merges before the others have the write. They hear of that only by its fences, and are killed.
-fn vote_outlives_its_disk(world: &mut World) {
+/// A votes, goes back to an earlier disk, and merges before the others have the write. They hear of
+/// that only by its fences, and are killed. If it `reuses_number`, its first new incarnation has the
+/// number that it voted under, and it fences more than once.
+fn vote_outlives_its_disk(world: &mut World, reuses_number: bool) {
     let before = world.snapshot(A);
-    world.reboot(A, 0);
-    world.pause();
+    if reuses_number {
+        world.reboot(A, 0);
+        world.pause();
+    }
     world.sign_put(0, 0);
     world.exchange(0, &[A]);
     world.deafen(&[B, C, D], A);

@@ -225,6 +225,7 @@ impl World {
     }
 
     fn tell_server(&mut self, index: usize, event: Event) {
+        self.review_shortage(index);
         let now = self.clock(Host::Server(index));
         if let Some(machine) = &mut self.server(index).machine {
             machine.handle(now, event);

@@ -35,6 +35,13 @@ impl Shortage {
     }
 }
 
+impl Server {
+    /// Leaves its disk only this reserve, until the time given.
+    pub fn fill_disk(&self, until: Micros, reserve: u64) {
+        self.store.shortage.set(Some(Shortage { until, used: used(&self.store), reserve }));
+    }
+}
+
 impl World {
     /// Takes all the free space of some of a group's servers.
     pub fn fill_disks(&mut self, group: GroupId, duration: Micros) {
@@ -43,8 +50,7 @@ impl World {
         let reserve = self.env.one_of([400, 2000, 20_000]);
         for server in self.servers.values().filter(|server| server.group == group) {
             if self.env.chance(share) {
-                let used = used(&server.store);
-                server.store.shortage.set(Some(Shortage { until, used, reserve }));
+                server.fill_disk(until, reserve);
             }
         }
     }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::context::Context;
 use super::jobs::{JobId, News};
+use super::links::Link;
 use super::round::Round;
 use super::sightings::Sightings;
 use super::{Cause, Cipher, Progress};
@@ -280,6 +281,17 @@ impl Prepare {
         places.collect::<BTreeSet<_>>().len()
     }
 
+    /// Whether the group counts as full only by the earlier word of members that have yet to answer.
+    /// A member says that it has room again just before it answers a prepare.
+    fn may_have_room_again(&self, cx: &mut Context<impl Cipher>, group: GroupId) -> bool {
+        let shortage = |link: &Link| link.session.as_ref()?.shortage;
+        let has_answered = |place: usize| !matches!(self.stances[place], Stance::Unknown);
+        cx.check_room(group, |_, link| shortage(link)).is_err()
+            && cx
+                .check_room(group, |place, link| shortage(link).filter(|_| has_answered(place)))
+                .is_ok()
+    }
+
     /// The base is the highest authentic record or chosen proposal, once 2f+1 that promised are
     /// known not to exceed it. Those have shown every proposal that they accepted on it.
     fn find_base(&mut self, cx: &mut Context<impl Cipher>, group: GroupId) -> Option<News> {
@@ -297,7 +309,10 @@ impl Prepare {
             return Some(News::Failed(cause));
         }
         // The last turn's proposal is probably chosen. Learning so is cheaper than finishing it.
-        if self.accepted_by(cx, cx.faults() + 1).is_some_and(|later| later.version > stamp.version)
+        let is_behind = self
+            .accepted_by(cx, cx.faults() + 1)
+            .is_some_and(|later| later.version > stamp.version);
+        if (is_behind || self.may_have_room_again(cx, group))
             && self.quorate_at.is_none_or(|since| cx.now.steady < since + Rebuff::grace(cx, group))
         {
             return None;
