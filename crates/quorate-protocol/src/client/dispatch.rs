@@ -21,6 +21,10 @@ use crate::wire::{self, Request};
 /// Once a group has had to refuse work, nothing waits longer than this until its queue has emptied.
 /// A backlog then ends soon after its cause.
 const LONGEST_WAIT_IN_OVERLOAD: Micros = SECOND;
+/// An operation that has waited for half of its time, while newer ones queued behind it, begins only
+/// with this many times its usual duration left. Under overload durations swing widely, and a write
+/// that runs out of time has an unknown outcome.
+const MARGIN: Micros = 3;
 /// A batch stops holding the window this long after it counts as late.
 const EXPIRY: Micros = 50 * MILLISECOND;
 
@@ -102,9 +106,13 @@ impl Queue {
         let (room, write_room) = self.flow.room();
         let take = |queue: &mut VecDeque<Waiting>, room: usize| {
             let is_held = queue.len() > room;
+            let newest = queue.back().map_or(0, |last| last.since);
             queue.pop_front_if(|first| {
                 let (waited, needed) = (now - first.since, first.work.duration(signal));
-                is_held && (waited > longest || waited > needed && first.deadline < now + needed)
+                let has_rival = newest > first.since + needed;
+                let wanted = if has_rival { (MARGIN * needed).min(waited) } else { needed };
+                let is_late = waited > needed && first.deadline < now + wanted;
+                is_held && (waited > longest || is_late)
             })
         };
         let shed = take(&mut self.reads, room);
@@ -249,5 +257,29 @@ impl<C: Cipher> Client<C> {
             }
         }
         (reads, probes, admitted_reads)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_put_with_little_time_to_spare_gives_way_to_newer_work_but_not_to_its_own_burst() {
+        let trip = 200 * MILLISECOND;
+        let signal = Signal { round_trip: trip, vote_trip: trip, ..Signal::default() };
+        let put = |since| {
+            let (deadline, work) = (since + 5 * SECOND, Work::Put(Vec::new()));
+            Waiting { job: since, id: Id([0; 16]), since, deadline, work }
+        };
+        let late = 5 * SECOND - 2 * put(0).work.duration(signal);
+        let mut queue = Queue::default();
+        (0..FULL_BATCH).for_each(|_| queue.flow.begin_write());
+        queue.push(put(0));
+        queue.push(put(1));
+        assert!(queue.shed(late, signal).is_none());
+        queue.push(put(2 * SECOND));
+        assert!(queue.shed(2 * SECOND, signal).is_none());
+        assert_eq!(queue.shed(late, signal).map(|shed| shed.since), Some(0));
     }
 }
