@@ -6,13 +6,14 @@
 
 use std::collections::VecDeque;
 
-use super::flow::{FULL_BATCH, Flow, Signal};
+use super::flow::{FULL_BATCH, FULL_BYTES, Flow, Signal};
 use super::jobs::{JobId, News};
 use super::lookup::{Lookup, Readers};
 use super::probe::Probe;
 use super::task::Question;
 use super::update::Admission;
 use super::{Cause, Cipher, Client};
+use crate::batch::Item;
 use crate::map::{GroupId, NodeId};
 use crate::record::Id;
 use crate::time::{MILLISECOND, Micros, SECOND};
@@ -27,6 +28,8 @@ const LONGEST_WAIT_IN_OVERLOAD: Micros = SECOND;
 const MARGIN: Micros = 3;
 /// A batch stops holding the window this long after it counts as late.
 const EXPIRY: Micros = 50 * MILLISECOND;
+/// So few writes send few packets, and need no window to space them.
+const FEW_WRITES: usize = 8;
 
 pub(super) enum Work {
     Get,
@@ -36,6 +39,15 @@ pub(super) enum Work {
 }
 
 impl Work {
+    /// How much it is known to add to a later batch of writes.
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Put(plaintext) => plaintext.len() + size_of::<Item>(),
+            Self::Get | Self::Update => 0,
+        }
+    }
+
+
     /// How long it may take once it has begun. Each later round also waits for its batch.
     fn duration(&self, Signal { round_trip, vote_trip, .. }: Signal) -> Micros {
         match self {
@@ -84,6 +96,15 @@ impl Queue {
         self.flow.note_waiting(self.reads.len(), self.writes.len());
         let (room, write_room) = self.flow.room();
         self.repeats.len() + room.min(self.reads.len() + self.writes.len().min(write_room))
+    }
+
+    /// Whether the puts that could begin, with so many `bytes` of signed writes, fill a batch.
+    fn fills_bytes(&self, mut bytes: usize) -> bool {
+        bytes >= FULL_BYTES
+            || self.writes.iter().take(self.flow.room().1).any(|waiting| {
+                bytes += waiting.work.bytes();
+                bytes >= FULL_BYTES
+            })
     }
 
     /// Begins the oldest operation that the limits allow.
@@ -142,9 +163,11 @@ impl<C: Cipher> Client<C> {
                 self.cx.release_places();
                 self.shed(group);
                 let stores = self.cx.outbox.ready(group, &self.cx.tuning);
+                let store_bytes = if stores > 0 { self.cx.outbox.bytes(group) } else { 0 };
                 let queue = self.cx.queue(group);
                 let (size, opening) = (queue.ready() + stores, queue.flow.opening());
-                if size >= FULL_BATCH || opening <= now && size + queue.requests.len() > 0 {
+                let is_full = size >= FULL_BATCH || queue.fills_bytes(store_bytes);
+ if is_full || opening <= now && size + queue.requests.len() > 0 {
                     self.depart(group);
                     continue;
                 }
@@ -198,7 +221,7 @@ impl<C: Cipher> Client<C> {
             self.start(group, |cx, round| {
                 Question::Lookup(Box::new(Lookup::new(cx, round, reads, probes)))
             })
-        } else if admitted_reads > 0 || self.cx.queue(group).flow.writes_begun() > 1 {
+        } else if admitted_reads > 0 || self.cx.queue(group).flow.writes_begun() > FEW_WRITES {
             // An empty lookup is answered at once, so the window never waits for a disk or a key's line.
             self.last_request += 1;
             let patience = self.cx.group(group).ranking.signal.patience() as u32;
@@ -221,13 +244,18 @@ impl<C: Cipher> Client<C> {
         let (mut reads, mut probes, mut admitted_reads) = (Vec::new(), Vec::new(), 0);
         let now = self.cx.now.steady;
         self.read_numbers.clear();
+        let mut bytes = 0;
         for _ in 0..FULL_BATCH {
+            if bytes >= FULL_BYTES {
+                break;
+            }
             let queue = self.cx.queue(group);
             let repeat = queue.repeats.pop_front().map(|waiting| (waiting, false));
             let Some((waiting, is_new)) = repeat.or_else(|| Some((queue.admit()?, true))) else {
                 break;
             };
             let Waiting { job, id, deadline, work, .. } = waiting;
+            bytes += work.bytes();
             match work {
                 Work::Get => {
                     admitted_reads += usize::from(is_new);

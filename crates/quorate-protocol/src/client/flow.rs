@@ -13,6 +13,8 @@ use crate::wire::{MAX_LOOKUP, RequestId};
 pub(super) const LONGEST_DELAY: Micros = SECOND;
 /// A batch of this many operations gains nothing by waiting for more.
 pub(super) const FULL_BATCH: usize = MAX_LOOKUP;
+/// Nor does one with this many bytes of writes. Larger ones leave the client and the replicas idle in turn.
+pub(super) const FULL_BYTES: usize = 64 << 10;
 const MAX_WINDOW: u64 = 32;
 /// Batches that are not full are never spaced more closely than this.
 const LEAST_GAP: Micros = 2 * MILLISECOND;
@@ -216,7 +218,8 @@ impl Flow {
     /// When a batch that is not full may leave, unless an answer lets it leave sooner.
     pub(super) fn opening(&self) -> Micros {
         let Some(expiry) = self.unanswered.iter().map(|batch| batch.expiry).min() else { return 0 };
-        if (self.unanswered.len() as u64) < self.window {
+        // The spacing sets the rate. A window that has just halved must not stop the batches meanwhile.
+        if (self.unanswered.len() as u64) < 2 * self.window - 1 {
             self.next_slot.min(expiry)
         } else {
             expiry

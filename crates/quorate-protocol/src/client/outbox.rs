@@ -32,6 +32,11 @@ impl Outbox {
         self.trays.get(&group).filter(has_room).map_or(0, |tray| tray.items.len())
     }
 
+    /// How much of a group's items waits.
+    pub(super) fn bytes(&self, group: GroupId) -> usize {
+        self.trays.get(&group).map_or(0, |tray| weight(tray.items.iter().map(|(_, item)| item)))
+    }
+
     /// A group's next items to sign together.
     pub(super) fn take(&mut self, group: GroupId, tuning: &Tuning) -> Option<Vec<(JobId, Item)>> {
         let most = self.ready(group, tuning).min(tuning.batch_items.clamp(1, MAX_ITEMS));
