@@ -28,8 +28,8 @@ const LONGEST_WAIT_IN_OVERLOAD: Micros = SECOND;
 const MARGIN: Micros = 3;
 /// A batch stops holding the window this long after it counts as late.
 const EXPIRY: Micros = 50 * MILLISECOND;
-/// So few writes send few packets, and need no window to space them.
-const FEW_WRITES: usize = 8;
+/// So few writes, or rounds of single keys, send few packets and need no window to space them.
+const FEW: usize = 8;
 
 pub(super) enum Work {
     Get,
@@ -46,7 +46,6 @@ impl Work {
             Self::Get | Self::Update => 0,
         }
     }
-
 
     /// How long it may take once it has begun. Each later round also waits for its batch.
     fn duration(&self, Signal { round_trip, vote_trip, .. }: Signal) -> Micros {
@@ -167,7 +166,7 @@ impl<C: Cipher> Client<C> {
                 let queue = self.cx.queue(group);
                 let (size, opening) = (queue.ready() + stores, queue.flow.opening());
                 let is_full = size >= FULL_BATCH || queue.fills_bytes(store_bytes);
- if is_full || opening <= now && size + queue.requests.len() > 0 {
+                if is_full || opening <= now && size + queue.requests.len() > 0 {
                     self.depart(group);
                     continue;
                 }
@@ -221,7 +220,9 @@ impl<C: Cipher> Client<C> {
             self.start(group, |cx, round| {
                 Question::Lookup(Box::new(Lookup::new(cx, round, reads, probes)))
             })
-        } else if admitted_reads > 0 || self.cx.queue(group).flow.writes_begun() > FEW_WRITES {
+        } else if admitted_reads > 0 && self.tasks.len() > FEW
+            || self.cx.queue(group).flow.writes_begun() > FEW
+        {
             // An empty lookup is answered at once, so the window never waits for a disk or a key's line.
             self.last_request += 1;
             let patience = self.cx.group(group).ranking.signal.patience() as u32;
@@ -231,7 +232,7 @@ impl<C: Cipher> Client<C> {
             self.cx.send_to_all(group, &empty);
             request
         } else {
-            return;
+            return self.cx.queue(group).flow.end_reads(admitted_reads);
         };
         let (quorum, ranking) = (self.cx.quorum(), &self.cx.group(group).ranking);
         let (signal, expiry) = (ranking.signal, now + ranking.hedge() + EXPIRY);

@@ -201,6 +201,10 @@ impl Flow {
         self.operations.begun += 1;
     }
 
+    pub(super) fn end_reads(&mut self, count: usize) {
+        self.operations.begun -= count;
+    }
+
     pub(super) fn begin_write(&mut self) {
         self.operations.begun += 1;
         self.writes.begun += 1;
@@ -260,7 +264,7 @@ impl Flow {
         batch.replies_needed -= 1;
         let Unanswered { sent, reads, replies_needed: 0, .. } = *batch else { return };
         self.unanswered.remove(at);
-        self.operations.begun -= reads;
+        self.end_reads(reads);
         if sent >= self.adjusted {
             self.adjusted = now;
             self.operations.adjust(signal.queueing, self.target);

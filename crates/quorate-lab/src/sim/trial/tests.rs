@@ -16,13 +16,12 @@ fn reread(tally: &Tally) -> f64 {
 
 #[test]
 fn from_afar_flapping_liars_cost_no_round_trip() {
-    let flags = "--keys 5000 --rate 2000 --rtt 65";
-    let (calm, attacked) = (trial(flags, "none"), trial(flags, "flapping"));
+    let tally = trial("--keys 5000 --rate 2000 --rtt 65", "flapping");
     for (kind, rounds) in [("get", 1), ("put", 2)] {
-        let [calm, p95] = [&calm, &attacked].map(|tally| tally.quantile(kind, false, 0.95));
-        // Each round may wait 2 ms for its batch, and the first a commit or two for earlier writes.
-        assert!((rounds * 65..rounds * 70 + 3).contains(&(p95 / MILLISECOND)), "{p95}");
-        assert!(p95 < calm + rounds * 5 * MILLISECOND, "{p95} against {calm}");
+        let p95 = tally.quantile(kind, false, 0.95);
+        assert!((rounds * 65 * MILLISECOND..rounds * 70 * MILLISECOND).contains(&p95), "{p95}");
+        let p99 = tally.quantile(kind, false, 0.99);
+        assert!(p99 < rounds * 75 * MILLISECOND, "{p99}");
     }
 }
 
@@ -37,13 +36,12 @@ fn nearby_slow_liars_are_passed_over_and_cost_few_requests() {
     let (calm, attacked) = (trial(NEAR, "none"), trial(NEAR, "slow"));
     assert!(attacked.quantile("get", false, 0.99) < 5 * MILLISECOND);
     let asks = |tally: &Tally| tally.each(tally.requests - tally.bases);
-    // Alone, a get asks ten members once, a put twice and an update three times.
-    assert!(asks(&calm) < (15.0 + 2.0 * 2.0 + 3.0) * 10.0 / 18.0, "{}", calm.row(2));
+    assert!(asks(&calm) < 10.0, "{}", calm.row(2));
     let busy = trial("--keys 5000 --rate 20000", "none");
     assert!(asks(&busy) < 7.0, "{}", busy.row(2));
     // One operation in 18 is an update, which names its base to ten members.
     assert!(calm.each(calm.bases) < 0.65, "{}", calm.row(2));
-    assert!(asks(&attacked) < 1.15 * asks(&calm), "{}\n{}", attacked.row(2), calm.row(2));
+    assert!(asks(&attacked) < 1.05 * asks(&calm), "{}\n{}", attacked.row(2), calm.row(2));
 }
 
 #[test]
