@@ -93,6 +93,37 @@ The same million found two `Unframed` failures, at seeds 1076260 and 1289497. A 
 before its next poll, so the new session got two, and an honest replica denied the reader. The client and the follower already dropped what was
 meant for an old session. The listing, written later, did not. With both fixes, the same seeds ran clean.
 
+## Thirteen mutants that escaped
+
+After gets and probes were batched into lookups, 13 of 170 mutants passed the directed schedules and 2,000 seeds, or their test.
+Every schedule still passed, so `cargo test` had shown nothing. More seeds were no cure: of the twelve that the simulator
+should see, 8,000 caught only `fence-not-durable` (seed 2463), `merge-outlives-incarnation` (3955) and `probe-settled-by-too-few` (4996).
+
+| Mutants | Why they escaped | What catches them |
+|---|---|---|
+| `adopter-carries`, `checkpoint-never-spreads`, `merge-outlives-incarnation`, `merge-without-incarnations`, `no-fence`, `no-nonce`, `superseded-peer-counts`, `votes-without-incarnations`, `vouch-without-fence` | Their schedules gave a put one round with everyone and one with a single server. A lookup defers a writer's first probe, so the second round carried a probe, and that server never got the record | The same schedules. The move `sign_put` runs rounds until the record is signed, and fails if it never is |
+| `fence-not-durable` | The same. With that mended, the replica still fenced twice, and its peers had committed the first fence before they were killed | `vote-outlives-one-fence` |
+| `cursor-without-issuer` | `feed-begins-again` restarted every server to have the cursors saved. A server's cursors don't advance between a restart and its next commit, so the saved one was at position 0, where its issuer makes no difference | The same schedule, which restarts only the follower |
+| `probe-settled-by-too-few` | It had no schedule | `put-with-a-slow-clock` |
+| `update-misses-late-put` | A key's first update now waits for the next batch, which leaves after the client has looked at its deadlines. So the test's settle always knew of the put | A second test, in which the settle queues behind another update |
+
+A schedule that counts rounds can stop reaching its situation and go on passing. The schedules for updates still count theirs, so a
+change to the client's rounds needs a run of the mutants.
+
+### A shortage that had ended
+
+Seed 6195 seemed to catch two unrelated mutants, and then failed with none: in the calm, an update was refused for a full disk.
+Two members counted as full. One was the simulator's fault, since it ended a shortage only at a server's next poll, after that had
+answered a prepare. The other was the client's. A member says that it has room again just before it answers a prepare, and the client
+acted on the first 2f+1 answers while it still held the last member's old notice. The update ended as not applied, so no answer was wrong.
+
+| Option | Verdict |
+|---|---|
+| Count only the members that have answered | With exactly f+1 full, the client would often sign a proposal that can't be chosen, and the outcome would be unknown. On paper |
+| **If the verdict rests on members that have yet to answer, wait one grace for them** | Chosen. A member that is slower than that can still cost one refusal |
+
+The schedule `room-comes-back` sets this up, and catches the mutant `old-shortage-counts`.
+
 ## Found and left
 
 - **Seeds 4740, 46980.** One honest "forgotten" and f silent liars leave a pursuit with no quorum and no f+1, so it
