@@ -121,3 +121,17 @@ The last was chosen. Refusing early pays only when a fresher operation can take 
 - **Puts end in waves**, so a single second can fall to 57% of capacity in the Third build, and to 8% in a trial with a margin of two. The closed loop swings too, once from 81 to 17. A target of 100 ms of queueing, not 250,
   gave 50 to 88 in one run and 8 to 89 in another.
 - Not measured: recovery after the load falls, overload of more than 8 s, gateways, and 64 separate client machines.
+
+## A sweep of new seeds
+
+Forty eight-core machines ran the simulator of `8f87537` for under six minutes. Seeds 10000000..11000000 took 69 ms of thread time each, and 22 failed. Seeds 20000000..20100000
+with `--rotate` took 110 ms each, and one failed. The sweep did not find their causes.
+
+| Check that failed | Seeds |
+|---|---|
+| `Linearizable`: an update read a value that nobody wrote | 20056422, with `--rotate` |
+| `Durable`: two replicas answer without a saved record | 10125864 |
+| `Unframed`: an honest replica is called a liar | 10411659, 10491251, 10740848, 10910543 |
+| `Drained`: staged bytes are left | 10285039, 10482910, 10965856 |
+| `Liveness`: a change of map does not end | 10668378, 10756032 |
+| `Liveness`: an operation fails | 10014070, 10121386, 10210498, 10244352, 10320394, 10640683, 10786163, 10824048, 10861736, 10869544, 10880772, 10952202 |
