@@ -240,6 +240,49 @@ Salvage was covered only by `careless`, and the gateway's deadline was not timed
 Four stages ran once on `7cb0a6b`, with `storm` beside the other three, and passed. `storm` checked 12,862,040 operations, had 86,838 errors and recovered in 34.8 s.
 `unknown-outcomes` checked 339,437 and settled 3,787 increments. `quotas` and `upgrade` passed too. The other stages and the demo did not run on that commit.
 
+### The whole check on lookups and the flow controller
+
+The demo and all eleven stages ran once on `8f87537`, in nine minutes, with their limits, timing, workloads and seeds unchanged. No stage was rerun.
+The demo had no error and no wrong answer in 44,001 operations. The three stages that must fail were caught, and the other eight passed.
+A full test run shared the 32 cores, and the load average was 8 to 73, so the rates compare nothing.
+
+| Stage | Operations checked | Errors | Recovered in |
+|---|---|---|---|
+| `storm` | 9,332,563 | 10,768 by library (0.17%), and 81,553 by gateway (2.9%) | 29.0 s, all of it a rotation |
+| `power-cuts` | 7,314,946 | 11,377 by library (0.22%), and 5,941 by gateway (0.29%) | 19.6 s, nearly all of it a rotation |
+| `careless` | 161,606 | | 0.0 s |
+| `unknown-outcomes` | 1,144,256 | 2,322 increments were unknown, and all were settled | |
+
+`bench` keeps only the first 16 distinct messages of each process, and a message about a missing quorum names its members, so those use up the places.
+That left 45% of the gateways' errors in `storm` without a recorded cause.
+
+| Cause in `storm` | Library | Gateways |
+|---|---|---|
+| The gateway could not be reached, or closed the connection | | 42,797 |
+| The group had no quorum | 8,550 | 384 |
+| A deadline or the gateway's timeout passed | 343 | 1,928 |
+| A rotation caught the write | 205 | 27 |
+| The replicas had forgotten which proposal was chosen | 121 | |
+| An earlier write in the pipeline was unknown | | 7 |
+| Not recorded | 1,549 | 36,410 |
+
+So killed gateways explain at least 52% of the gateways' errors, and timeouts 4% of those with a cause. That speaks against the guess above that the timeout of 1.5 s is
+the main cause. All the recorded connection errors name one gateway of three, in a run with five kills, so the unrecorded ones may be the others'. That was not tested.
+
+This run does not clear the [simulator's failing seeds](flow-on-separate-machines.md#a-sweep-of-new-seeds). Seed 10125864, and 20056422 with `--rotate`, fail on these binaries too.
+
+All 177 tests that [the promises](../docs/promises.md) name exist. The comparison of the gateway's replies with Valkey's runs only by hand.
+
+These changes to tests were judged by reading:
+
+| Change | Verdict |
+|---|---|
+| `upgrade.py` waits for every old segment to go, in place of half (`cce71a3`) | Stricter at its end, with the same time limit and one more check of every key. The reboot now needs only one old segment gone before it, and 32 of 63 and 8 of 36 were. No reboot follows the last one's removal |
+| The trials' bounds since `2c4042e` | Stricter. `3a966b0` loosened three and `33dc2d8` restored them. Two are new. A request is now a lookup of many keys, though, so the same bound on requests says less about a replica's work |
+| The simulator ends a shortage before a server's next event, and not only at its next poll (`19c7bde`) | Justified. The fault used to outlast its stated end, into the calm. No check or excuse changed, and the client's part has a fix, a schedule and a mutant. Seed 6195 passes |
+| Directed schedules take a put as far as its signature (`b9022b2`) | Stricter: they fail if it never comes. `vote-outlives-its-disk` keeps its steps, and three schedules are new |
+| `feed-begins-again` restarts only the follower | It has fewer restarts, but [now reaches its situation](simulator.md#thirteen-mutants-that-escaped). `feed-moves-undone` still restarts all. The mutants were not run again for this check |
+
 ## Separate machines
 
 One group at f = 3 ran on eleven two-core virtual machines: ten members, three of them colluding liars, and a spare. An
