@@ -14,7 +14,7 @@ use quorate_protocol::storage::{
 };
 use rand::{Rng, RngExt};
 
-use super::space::Shortage;
+use quorate_protocol::time::Micros;
 
 /// All that a disk holds. A clone is a snapshot.
 #[derive(Clone, Default)]
@@ -227,5 +227,29 @@ impl Storage for Store {
     fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {
         let notes = &self.image.borrow().notes;
         Ok(notes.iter().map(|(name, value)| (name.clone(), value.to_vec())).collect())
+    }
+}
+
+/// A time in which a disk has no free space. Compaction keeps up, so only growth uses the reserve.
+#[derive(Clone, Copy)]
+pub struct Shortage {
+    pub until: Micros,
+    /// What the records took when it began.
+    used: u64,
+    reserve: u64,
+}
+
+fn used(store: &Store) -> u64 {
+    store.usages().iter().map(|(_, usage)| usage.bytes).sum()
+}
+
+impl Shortage {
+    pub fn new(store: &Store, until: Micros, reserve: u64) -> Self {
+        Self { until, used: used(store), reserve }
+    }
+
+    pub fn space(self, store: &Store) -> Space {
+        let reserve_left = self.reserve.saturating_sub(used(store).saturating_sub(self.used));
+        Space { is_full: true, free_bytes: 0, reserve_size: self.reserve, reserve_left }
     }
 }

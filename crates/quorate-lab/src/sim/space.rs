@@ -5,40 +5,20 @@ use quorate_protocol::fact::Fact;
 use quorate_protocol::map::GroupId;
 use quorate_protocol::quota::{Order, Terms};
 use quorate_protocol::record::Namespace;
-use quorate_protocol::storage::{Space, Storage};
+use quorate_protocol::storage::Storage;
 use quorate_protocol::time::Micros;
 use quorate_protocol::wire::Request;
 
-use super::disk::Store;
+use super::disk::Shortage;
 use super::oracle::Check;
 use super::server::Server;
 use super::tenant::Tenant;
 use super::world::World;
 
-/// A time in which a disk has no free space. Compaction keeps up, so only growth uses the reserve.
-#[derive(Clone, Copy)]
-pub struct Shortage {
-    until: Micros,
-    /// What the records took when it began.
-    used: u64,
-    reserve: u64,
-}
-
-fn used(store: &Store) -> u64 {
-    store.usages().iter().map(|(_, usage)| usage.bytes).sum()
-}
-
-impl Shortage {
-    pub fn space(self, store: &Store) -> Space {
-        let reserve_left = self.reserve.saturating_sub(used(store).saturating_sub(self.used));
-        Space { is_full: true, free_bytes: 0, reserve_size: self.reserve, reserve_left }
-    }
-}
-
 impl Server {
     /// Leaves its disk only this reserve, until the time given.
     pub fn fill_disk(&self, until: Micros, reserve: u64) {
-        self.store.shortage.set(Some(Shortage { until, used: used(&self.store), reserve }));
+        self.store.shortage.set(Some(Shortage::new(&self.store, until, reserve)));
     }
 }
 
