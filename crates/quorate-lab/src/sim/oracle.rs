@@ -131,6 +131,10 @@ impl Oracle {
             && first.version.step != stamp.version.step
             && Version { step: stamp.version.step, ..first.version } == stamp.version;
         let is_again = is_settled || first.version.generation != stamp.version.generation;
+        if is_settled && stamp < first {
+            // A settle's record was sent before the one that it follows. A read shows only the lower.
+            self.stamps.insert(value, stamp);
+        }
         let first = if is_again { stamp } else { first };
         if let Some(other) = [first, rival].into_iter().find(|other| *other != stamp) {
             let detail = format!("value {value} is stored as {stamp:?}, beside {other:?}");
