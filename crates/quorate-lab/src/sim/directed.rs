@@ -118,6 +118,7 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("old-record-merged", |world| old_record_resurfaces(world, true)),
     on_four("restored-after-a-rotation", restores::restored_after_the_end),
     on_four("restored-during-a-rotation", restores::restored_before_the_report),
+    on_four("forged-after-a-rotation", restores::forged_after_the_end),
     on_four("old-record-left-over", restores::leftover_record),
     on_four("saved-then-revoked", revoked::saved_then_revoked),
     on_seven("fences-forgotten", |world| fences_forgotten(world, Wiped, false)),

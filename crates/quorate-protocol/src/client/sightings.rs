@@ -90,13 +90,13 @@ impl Sightings {
 
     /// Whether this record is void, and it is not yet known whether it must be carried again.
     ///
-    /// Only the owner acts on one that f members or fewer show, since they may all be a thief's liars.
+    /// Nobody acts on one that f members or fewer show, since they may all be a thief's liars.
     /// A saved one is on f+1 honest members.
     pub(super) fn is_in_doubt(&self, cx: &mut Context<impl Cipher>, stamp: &Stamp) -> bool {
         let holders = || self.members(|index| self.stamp(index).is_some_and(|s| self.is_void(s)));
         self.is_void(stamp)
             && (cx.verdict(self.group, &self.key.id, &stamp.version) != Verdict::Undone
-                || (cx.check_may_repair().is_err() && holders().count() <= cx.faults()))
+                || holders().count() <= cx.faults())
     }
 
     fn candidate(&mut self, fingerprint: Option<Fingerprint>) -> usize {

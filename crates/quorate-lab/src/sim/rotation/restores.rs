@@ -107,3 +107,31 @@ pub fn leftover_record(world: &mut World) {
     world.demand("the get ends", |world| world.users[2].is_idle());
     world.turn_liar(LIAR, "stale");
 }
+
+/// No checkpoint is left, and only the liar shows a record that the thief signed after the rotation.
+/// The owner must not carry it.
+pub fn forged_after_the_end(world: &mut World) {
+    world.stage_rotation(Claim::Denied);
+    let snapshots = [0, 1, 2, 3].map(|server| world.snapshot(server));
+    world.rotator().left = 1;
+    world.rotate_until(Rotator::is_done);
+    world.restore_all(snapshots);
+    for key in 0..world.keys.len() {
+        let id = world.keys[key].id;
+        let is_forged = |rotator: &Rotator| {
+            let forgeries = rotator.forgeries.borrow();
+            forgeries.records.get(&id).is_some_and(|r| r.version.generation == FIRST_GENERATION)
+        };
+        while !is_forged(world.rotator()) {
+            world.forge();
+        }
+        world.talk(super::OWNER, &[0, 1, LIAR]);
+        world.submit(super::OWNER, key, Kind::Update, PATIENCE);
+        world.run_for(SECOND / 2);
+        world.talk(super::OWNER, ALL);
+        world.demand("the update ends", |world| world.users[super::OWNER].is_idle());
+    }
+    world.rotator().begin(Stage::Surveying);
+    world.rotate_until(Rotator::is_done);
+    world.rotator().is_undone = false;
+}
