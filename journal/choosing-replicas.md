@@ -114,7 +114,7 @@ rounds: with no spare answers, one replica that has yet to commit a write forces
 
 ## On the final build
 
-[The figures](../docs/performance.md#attacks) miss only for `lagging`. One other run of the same data path, on a second machine, had five attacks
+[The figures](figures-of-0.1.0.md#attacks) miss only for `lagging`. One other run of the same data path, on a second machine, had five attacks
 under 0.85 besides: `false-refusals` 0.76, `slow` 0.78, `bad-signatures` 0.79, `forged-values` 0.81 and `false-outbid` 0.83, with `lagging` at 0.78.
 Its worst p99 ratio was 1.53, for `sometimes-slow`, where a second run with no liars gave 1.34. Only `lagging` has missed in every run. With it, seven replicas
 probably do the work of ten and repair the other three as well, which was not profiled.

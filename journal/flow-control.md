@@ -78,6 +78,22 @@ landed together, and **their gains were not measured apart**.
 A get then cost 13.8 µs: 5.5 in the client and 8.2 in the replicas. Of all that, the index took 18% and `pread` 15%, which [the store's own work](store-cpu.md) took up.
 `tests/hostile/overload.rs` offers five times capacity in virtual time, and [separate machines](flow-on-separate-machines.md) has real runs.
 
+### Against the release
+
+Three alternating runs of `bench/cpu` on a machine that did nothing else, `2c4042e` against `8f87537`. The second also has the new store format, quotas and shares of memory, and the store's column calls.
+
+| Operations per CPU-second | Release | Now | Ratio of medians | Goal |
+|---|---|---|---|---|
+| Gets | 38,868; 35,470; 30,991 | 48,835; 53,764; 53,768 | 1.52 | 2.5 |
+| Puts | 12,654; 12,157; 10,907 | 12,676; 12,152; 12,981 | 1.04 | 2.3 |
+| Swaps | 5,778; 5,658; 4,594 | 5,303; 5,085; 5,045 | **0.90** | 4 |
+| Five gets to one put, Zipf | 31,016; 22,948; 22,009 | 24,933; 27,788; 24,513 | 1.09 | 2.4 |
+| The same through gateways, uniform | 26,752; 27,036; 23,741 | 24,455; 28,947; 27,766 | 1.04 | 2.4 |
+| One get at a time | 1,176; 1,089; 943 | 776; 648; 900 | **0.71** | |
+
+Every goal is missed. A lone get's p50 is about the same (0.32 to 0.38 ms, and now 0.33 to 0.39), but it costs more CPU, since it asks ten members in place of seven. In the same runs, one client's 300 B puts
+were back at the release's rate (71,000 to 83,000 a second, and now 74,000 to 84,000). 1 MiB puts had a worse p99: 169 to 216 ms, and now 213 to 259. 100 unpipelined connections did 14% more a second, on 8% fewer per CPU-second.
+
 ## Not built
 
 - **Asking only 2f+1 in a full batch.** The profile puts its gain at about 8% of a get. It would bring back a hedging timer.

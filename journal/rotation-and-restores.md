@@ -58,3 +58,19 @@ After that, 25,000 rotating seeds gave no wrong answer, and none met this error.
 which is mended. The other seven were not traced to checkpoints: six concerned pursuits of forgotten proposals, and one a client that repeated a prepare without pause.
 
 The cost of a report each second was not measured.
+
+## The owner believed one liar
+
+That exception for the owner was wrong. Seed 20056422 of 100,000 (on `8f87537`) wiped two disks just after a rotation, so 2f+1 members had no checkpoint. The liar showed a
+record that the thief had signed after the rotation was complete. No honest member held it, and the owner's client carried it, so an update read the thief's value.
+
+| Option | Why, or why not |
+|---|---|
+| The owner waits a while for the other members | It makes the case rarer. A slow honest member brings it back |
+| Only `rotate` may act on f members' word | The thief's value still returns, when the operator follows the error's advice |
+| **Nobody acts on fewer than f+1** | Chosen: a fault may cost time, and never a right answer |
+
+The cost is the one that the exception was meant to avoid. After a restore, a key whose unsaved old record is on f members or fewer can't be repaired while too many others are silent, until
+those answer or are replaced. The schedule `forged-after-a-rotation` fails under the old rule and passes under the new, as do that seed and 3,000 rotating ones.
+
+One case is left. If an honest member that had not yet heard of the rotation stored the thief's record, it and f liars make f+1.

@@ -140,3 +140,8 @@ The schedule `room-comes-back` sets this up, and catches the mutant `old-shortag
   lost. With another wiped, the group rightly stopped.
 - A liar that says its disk is lost blocks a merge from every member. The operator now declares it.
 - Its store forgot about dropped damage at the next start. The real one remembers until a commit.
+
+## A read credited to the wrong record
+
+Seed 10125864 (on `8f87537`) failed `Durable`, and the check was at fault. A settle stores the value that it read again, a step later, and here its record was sent before the record that it
+followed. The oracle knew each value by the first record that it had seen, so it took a read of the lower for proof that the higher was saved. It now keeps the lower.

@@ -93,7 +93,7 @@ Starting at a queue of 4 ms, or slowing up to 12 times, made no clear difference
 Other guesses that were tried and were not the cause: asking everyone for contended keys, huge pages in the clients, and the beat itself.
 Turning off the first or the last did shorten the tail in one run each, on 20 cores.
 
-[The result](../docs/performance.md#the-whole-peak), alternating with `2b38dd2` on 5 million keys, on a slower machine whose host was busy. A get's p99 in ms:
+[The result](figures-of-0.1.0.md#the-whole-peak), alternating with `2b38dd2` on 5 million keys, on a slower machine whose host was busy. A get's p99 in ms:
 
 | Turn | Build | At 120,000 | At 240,000, twice | Errors | Per CPU-second | Seconds waited for the host |
 |---|---|---|---|---|---|---|

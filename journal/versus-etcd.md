@@ -97,7 +97,7 @@ answers to reads of hot keys (6%), and boxing large replies (1%). Together they 
 after the library's puts. There the servers sent 1,562 bytes an operation, against about 900 in a steady state, and made 27,606 operations a CPU-second, against
 31,500 to 35,700 in five runs by themselves. The script now starts compaction first, and runs the puts last. That lowered the library's figure and raised the gateways'.
 
-Two runs on another machine are not in [the table](../docs/performance.md#beside-etcd). Ratios with 8,192 in flight, for the library and the gateways:
+Two runs on another machine are not in [the table](figures-of-0.1.0.md#beside-etcd). Ratios with 8,192 in flight, for the library and the gateways:
 
 | Run | 5:1, Zipf | 5:1, uniform | Puts, Zipf | Puts, uniform |
 |---|---|---|---|---|
