@@ -123,8 +123,11 @@ impl<S: Storage> Replica<S> {
                 follower.allowance.forged(now);
             }
             self.note_skipped_fact(follower);
-            // What it could not check may rest on a fact that it had no room for.
-            if follower.has_skipped && self.followers.skipped.lacks_facts {
+            // What it could not check may rest on a fact that it had no room for. Once there is room
+            // again, the follower still lacks that fact until it starts over.
+            let skipped = &self.followers.skipped;
+            if follower.has_skipped && (skipped.lacks_facts || skipped.is_owed_to(follower.retries))
+            {
                 follower.abandon(now + PENALTY);
             } else {
                 follower.lied(now);
