@@ -1,0 +1,83 @@
+# The failures of a sweep of a million seeds
+
+Each seed replays on commit `8f87537` with `quorate-lab sim --seeds N --trace`. The causes come from the traces, and from
+a build with prints at the places that refuse, accuse and drop replies. A run reports only its first failure. None of the causes
+found in these 21 seeds can give a wrong answer or lose a write. Only the first is fixed.
+
+| Check | Seeds | Fault of | State |
+|---|---|---|---|
+| `Unframed` | 10411659, 10491251, 10740848, 10910543 | The replica | Fixed |
+| `Drained` | 10285039, 10482910, 10965856 | The check | Open |
+| `Liveness`, merges | 10668378, 10756032 | The simulator | Open. One step is inferred |
+| `Liveness`, a get | 10880772 | The client | Open |
+| `Liveness`, a get | 10014070 | The client | Open |
+| `Liveness`, a get | 10244352 | The client, under a shrunk bound | Open |
+| `Liveness`, "overloaded" | 10121386, 10210498, 10320394, 10640683, 10786163, 10869544, 10952202 | Shrunk bounds | Open. Found in part |
+| `Liveness`, a deadline | 10824048, 10861736 | Not found | Open |
+
+## A skipped credential framed an honest peer
+
+A merging replica on a nearly full disk has no room for a writer's credential, and skips it. The peer next lists a ceiling
+that this writer signed, which the replica then can't verify. `peer_reply` excused that while `Skipped::lacks_facts` was set.
+But announcing a retry clears that flag, and the follower goes back for the credential only with its next pass. A ceiling that
+came in between counted as a lie. In all four seeds the prints showed a skipped credential of the ceiling's signer, the flag
+clear, and a retry owed.
+
+The cost was a false count of lies in the replica's status. The pass is dropped for a second either way. The excuse now
+lasts until the follower starts over, as it already did for records. `a_skipped_credential_frames_no_peer` runs the four
+seeds. It is no directed schedule, so a change to the simulator's draws will blunt it.
+
+The first guess was that the pass had stopped being a merge, so that a ceiling was not asked for. The trace showed that it had not.
+
+## Staged bytes that never reach zero
+
+All three seeds have f = 3, and two liars with `incarnation-churn`, which reach about 2,800 incarnations. Honest replicas stage
+each as a note, and go on committing to the end. The check wants a moment when the sum over all honest replicas is zero, and with
+that many replicas under churn none comes. The sum at the end is 1,134 or 4,872 bytes. The check should ask that each replica
+commits what it had staged when the wait began.
+
+## A group that needs a salvage, which the operator never orders
+
+In both seeds a new group has a member swapped during the switch, and another member's disk wiped. The replicas rightly report
+`needs_salvage`. The simulated operator salvages only if at most 2f disks are harmed, and it counts three. The run should
+then check safety alone, but `count_losses` decides that only when a standing changes.
+
+The third "harmed" disk, s6 in 10668378 and s5 in 10756032, was only rebooted. By elimination, the mark comes from the operator's
+swap of a living member: it calls `may_forget` before placement has agreed, and a refused swap leaves the mark and changes
+no standing. No print confirmed that step. The mark should be set only once the swap is signed.
+
+## A liar keeps a read from timing out
+
+In 10880772, s0 refuses one read as overloaded. A round asks such a member again only after its next timeout. The liar s3 answers
+"absent", drops the session at the write-back, and reconnects, about 390 times. Each new write-back calls
+`Round::followed_up`, which puts the timeout off. So s0 is never asked again, and the get fails after 45 s with three honest
+replicas up.
+
+Shrunk bounds caused the refusal, but any one refusal would do. A follow-up should not put off the timeout while a refusal is
+waiting for it.
+
+## Two refusals count as a lasting overload
+
+In 10014070, s0 is down. One member refuses a get's read at 15.1 s, and another refuses once at 16.2 s. The round's timeouts are a
+second apart, and `blocked_since` is never cleared, so the second timeout ends the get as "no quorum". Each member had refused
+only once. The failure says that nothing was applied, which is true.
+
+## An old round keeps all the room for replies
+
+In 10244352, `retained_reply_bytes` is 1. `shed_replies` keeps the oldest round's answers, so that some round can always
+end. Here the oldest is a prepare in pursuit, which has three promises, one of them "forgotten", and whose fourth member is down.
+It never ends. A later lookup's answers are dropped each time that they come, until its gets reach their deadline. With the
+default of 128 MiB, stuck rounds would have to hold 64 MiB from one member.
+
+## Requests that wait for the disk are refused
+
+In the seven "overloaded" seeds `cold_reads` is 1 or 2, where the default is 128, and `cold_bytes` is small enough for a session to
+have one or two requests waiting. Most of the refusals come from `Cold::add` in five seeds, and nearly half in 10869544 and
+10952202. The refused requests are mostly prepares, and in 10320394 a probe. Refusals that last a second end the operation.
+Why the queue stays full in the calm was not found. Prepares of adoptions that outbid each other are a guess.
+
+## Not found
+
+In 10824048 and 10861736 an update's prepares are refused as "unfinished" for 45 s, with `namespace_prepares` at 3 and 1.
+Meanwhile clients keep sending several prepares each for one or two keys. Why those rounds never end was not found. In
+10861736 `retained_reply_bytes` is 1 and an old prepare keeps the room, as in 10244352.
