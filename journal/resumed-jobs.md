@@ -63,3 +63,9 @@ first had renamed it, and truncate the finished file. It now checks the file's n
 
 Import counts starts and ends, so exports can be joined and sorted. An export that is killed before it writes anything leaves empty
 input. That is also the export of an empty namespace, which must still import, so it is accepted and reported as 0 keys.
+
+## A killed restore's late puts
+
+The careless operator's test once had a resumed restore refused, for keys that were not the backup's. The restore counted the namespace's keys, and then how many of the backup's it held. The
+likely cause is that puts of the killed run, which had reached only a few replicas, took effect between the two counts. The run's logs do not show the counts. Accepting a larger second count would be wrong, and
+so was accepting an equal one: a late put can stand in for a foreign key. The keys are now counted again after the comparison, and both repeat until they agree. That costs a resumed restore one more scan.

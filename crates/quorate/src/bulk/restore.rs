@@ -64,19 +64,30 @@ impl Opened {
     fn ensure_nothing_else(&self, client: &Client) -> Result<Vec<(u64, u64)>> {
         let refusal = "the namespace holds keys or values that are not this backup's; use a new \
             one, or pass --overwrite";
-        let (mut scan, mut held) = (client.scan(), 0);
-        while scan.wait_next().transpose()?.is_some() {
-            held += 1;
-            ensure!(held <= self.manifest.keys, refusal);
+        let count_keys = || {
+            let (mut scan, mut held) = (client.scan(), 0);
+            while scan.wait_next().transpose()?.is_some() {
+                held += 1;
+                ensure!(held <= self.manifest.keys, refusal);
+            }
+            Ok(held)
+        };
+        let mut held = count_keys()?;
+        loop {
+            let (mut compared, mut explained) = (Vec::new(), 0);
+            while explained < held && compared.len() < self.manifest.parts.len() {
+                let (keys, same) = self.compare(client, compared.len())?;
+                compared.push((keys, same));
+                explained += same;
+            }
+            ensure!(explained >= held, refusal);
+            // A killed run's puts may still be taking effect. Only a count made after the comparison
+            // shows that none of them stood in for a foreign key.
+            held = count_keys()?;
+            if held == explained {
+                return Ok(compared);
+            }
         }
-        let (mut compared, mut explained) = (Vec::new(), 0);
-        while explained < held && compared.len() < self.manifest.parts.len() {
-            let (keys, same) = self.compare(client, compared.len())?;
-            compared.push((keys, same));
-            explained += same;
-        }
-        ensure!(explained == held, refusal);
-        Ok(compared)
     }
 
     /// Compares parts up to the first that the namespace does not hold whole.
