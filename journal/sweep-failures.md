@@ -2,14 +2,14 @@
 
 Each seed replays on commit `8f87537` with `quorate-lab sim --seeds N --trace`. The causes come from the traces, and from
 a build with prints at the places that refuse, accuse and drop replies. A run reports only its first failure. None of the causes
-found in these 21 seeds can give a wrong answer or lose a write. Only the first is fixed.
+found in these 21 seeds can give a wrong answer or lose a write. Two are fixed.
 
 | Check | Seeds | Fault of | State |
 |---|---|---|---|
 | `Unframed` | 10411659, 10491251, 10740848, 10910543 | The replica | Fixed |
 | `Drained` | 10285039, 10482910, 10965856 | The check | Open |
 | `Liveness`, merges | 10668378, 10756032 | The simulator | Open. One step is inferred |
-| `Liveness`, a get | 10880772 | The client | Open |
+| `Liveness`, a get | 10880772 | The client | Fixed |
 | `Liveness`, a get | 10014070 | The client | Open |
 | `Liveness`, a get | 10244352 | The client, under a shrunk bound | Open |
 | `Liveness`, "overloaded" | 10121386, 10210498, 10320394, 10640683, 10786163, 10869544, 10952202 | Shrunk bounds | Open. Found in part |
@@ -51,7 +51,7 @@ no standing. No print confirmed that step. The mark should be set only once the 
 In 10880772, s0 refuses one read as overloaded. A round asks such a member again only after its next timeout. The liar s3 answers
 "absent", drops the session at the write-back, and reconnects, about 390 times. Each new write-back calls
 `Round::followed_up`, which puts the timeout off. So s0 is never asked again, and the get fails after 45 s with three honest
-replicas up.
+replicas up. A follow-up no longer puts the timeout off while a refusal stands.
 
 Shrunk bounds caused the refusal, but any one refusal would do. A follow-up should not put off the timeout while a refusal is
 waiting for it.

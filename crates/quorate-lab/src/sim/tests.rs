@@ -59,6 +59,12 @@ fn a_skipped_credential_frames_no_peer() {
     }
 }
 
+/// In this seed one member refuses a read once, and a liar drops its session at each write-back.
+#[test]
+fn a_liar_that_reconnects_does_not_put_off_a_timeout() {
+    assert_eq!(run_all(10880772..10880773, Options::default(), 1, 1).failures, []);
+}
+
 #[test]
 fn a_seed_replays_identically() {
     let runs = || (0..40).map(|seed| run(seed, Options::default())).collect::<Vec<Run>>();

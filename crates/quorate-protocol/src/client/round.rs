@@ -136,7 +136,10 @@ impl Round {
     /// Gives the requests just sent the time of a round and a commit.
     pub(super) fn followed_up(&mut self, cx: &mut Context<impl Cipher>) {
         let (now, ranking) = (cx.now.steady, &cx.group(self.group).ranking);
-        self.wake = now + ranking.hedge() + ranking.slack;
+        let wake = now + ranking.hedge() + ranking.slack;
+        // Only a timeout lets a member that refused be asked again, so a liar must not put it off.
+        let has_refusal = self.seats.iter().any(|seat| seat.refusal.is_some());
+        self.wake = if has_refusal { wake.min(self.wake) } else { wake };
     }
 
     /// Backs off, and lets those that refused be asked again. Returns a cause if the round should
