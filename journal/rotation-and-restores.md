@@ -73,4 +73,8 @@ record that the thief had signed after the rotation was complete. No honest memb
 The cost is the one that the exception was meant to avoid. After a restore, a key whose unsaved old record is on f members or fewer can't be repaired while too many others are silent, until
 those answer or are replaced. The schedule `forged-after-a-rotation` fails under the old rule and passes under the new, as do that seed and 3,000 rotating ones.
 
-One case is left. If an honest member that had not yet heard of the rotation stored the thief's record, it and f liars make f+1.
+The first form of the fix counted members that showed *any* void record. The independent check put a saved record under the forgery, and the owner carried the forgery over it
+(`forged-over-a-saved-record`). Only members that show this record or a higher void one count now. Demanding f+1 of exactly one record would stall the repair of a key with concurrent puts, even with no fault.
+
+Two cases are left, both only while 2f+1 members have no checkpoint. An honest member may have stored the thief's record before it heard of the rotation, or may hold an unsaved record above it.
+Either way, it and f liars make f+1.

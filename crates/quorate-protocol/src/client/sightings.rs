@@ -90,10 +90,11 @@ impl Sightings {
 
     /// Whether this record is void, and it is not yet known whether it must be carried again.
     ///
-    /// Nobody acts on one that f members or fewer show, since they may all be a thief's liars.
-    /// A saved one is on f+1 honest members.
+    /// Nobody acts on one unless f+1 members show it or a higher void one, since fewer may all be a
+    /// thief's liars. That many honest members hold a saved one, or a higher.
     pub(super) fn is_in_doubt(&self, cx: &mut Context<impl Cipher>, stamp: &Stamp) -> bool {
-        let holders = || self.members(|index| self.stamp(index).is_some_and(|s| self.is_void(s)));
+        let reaches = |other: &Stamp| self.is_void(other) && other >= stamp;
+        let holders = || self.members(|index| self.stamp(index).is_some_and(reaches));
         self.is_void(stamp)
             && (cx.verdict(self.group, &self.key.id, &stamp.version) != Verdict::Undone
                 || holders().count() <= cx.faults())

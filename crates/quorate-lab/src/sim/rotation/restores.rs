@@ -110,8 +110,11 @@ pub fn leftover_record(world: &mut World) {
 
 /// No checkpoint is left, and only the liar shows a record that the thief signed after the rotation.
 /// The owner must not carry it.
-pub fn forged_after_the_end(world: &mut World) {
+pub fn forged_after_the_end(world: &mut World, over_saved_records: bool) {
     world.stage_rotation(Claim::Denied);
+    for key in (0..world.keys.len()).filter(|_| over_saved_records) {
+        world.perform(1, Kind::Put, key, ALL);
+    }
     let snapshots = [0, 1, 2, 3].map(|server| world.snapshot(server));
     world.rotator().left = 1;
     world.rotate_until(Rotator::is_done);
