@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use rand::rngs::ChaCha12Rng;
 
-use super::ballots::Ballots;
-use super::dispatch::Queue;
-use super::in_doubt::InDoubt;
 use super::jobs::{JobId, Jobs};
 use super::links::{Group, Link, Links};
-use super::lookup::Leaver;
-use super::outbox::Outbox;
+use super::ops::ballots::Ballots;
+use super::ops::in_doubt::InDoubt;
+use super::ops::lookup::Leaver;
+use super::ops::outbox::Outbox;
+use super::policy::dispatch::Queue;
 use super::{Cause, Cipher, Counters, Obstacle, Output, Tuning};
 use crate::credential::{Credential, Holder};
 use crate::crypto::SecretKey;
@@ -23,64 +23,64 @@ use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
 use crate::wire::{Refusal, Request};
 
-pub(super) struct Context<C> {
-    pub(super) now: Now,
-    pub(super) key: SecretKey,
-    pub(super) credential: Credential,
-    pub(super) tuning: Tuning,
-    pub(super) cipher: C,
-    pub(super) rng: ChaCha12Rng,
-    pub(super) verifier: Verifier,
+pub(crate) struct Context<C> {
+    pub(crate) now: Now,
+    pub(crate) key: SecretKey,
+    pub(crate) credential: Credential,
+    pub(crate) tuning: Tuning,
+    pub(crate) cipher: C,
+    pub(crate) rng: ChaCha12Rng,
+    pub(crate) verifier: Verifier,
     /// From the rotation that the verifier knows.
-    pub(super) generations: Generations,
+    pub(crate) generations: Generations,
     /// Gets that can't end until their keys are carried over.
-    pub(super) uncarried: Vec<(JobId, Id)>,
+    pub(crate) uncarried: Vec<(JobId, Id)>,
     /// Puts that a rotation left behind for good, with their plaintexts. They begin again.
-    pub(super) lost_puts: Vec<(JobId, Id, Vec<u8>)>,
-    pub(super) in_doubt: InDoubt,
-    pub(super) links: Links,
-    pub(super) jobs: Jobs,
-    pub(super) outbox: Outbox,
+    pub(crate) lost_puts: Vec<(JobId, Id, Vec<u8>)>,
+    pub(crate) in_doubt: InDoubt,
+    pub(crate) links: Links,
+    pub(crate) jobs: Jobs,
+    pub(crate) outbox: Outbox,
     /// They outlive maps, since places that were taken under one are given back under the next.
-    pub(super) queues: BTreeMap<GroupId, Queue>,
+    pub(crate) queues: BTreeMap<GroupId, Queue>,
     /// The keys that have just left a lookup, to go on alone.
-    pub(super) leavers: Vec<Leaver>,
-    pub(super) ballots: Ballots,
-    pub(super) counters: Counters,
+    pub(crate) leavers: Vec<Leaver>,
+    pub(crate) ballots: Ballots,
+    pub(crate) counters: Counters,
 }
 
 impl<C: Cipher> Context<C> {
-    pub(super) fn key_of(&self, id: Id) -> Key {
+    pub(crate) fn key_of(&self, id: Id) -> Key {
         Key { namespace: self.credential.holder().namespace, id }
     }
 
-    pub(super) fn group_of(&self, id: &Id) -> GroupId {
+    pub(crate) fn group_of(&self, id: &Id) -> GroupId {
         self.links.map.layout.group_of(id)
     }
 
-    pub(super) fn faults(&self) -> usize {
+    pub(crate) fn faults(&self) -> usize {
         self.links.map.faults()
     }
 
-    pub(super) fn quorum(&self) -> usize {
+    pub(crate) fn quorum(&self) -> usize {
         self.links.map.quorum()
     }
 
-    pub(super) fn group(&mut self, group: GroupId) -> &mut Group {
+    pub(crate) fn group(&mut self, group: GroupId) -> &mut Group {
         self.links.group(self.now.steady, group, &self.tuning)
     }
 
-    pub(super) fn link(&mut self, group: GroupId, place: usize) -> &mut Link {
+    pub(crate) fn link(&mut self, group: GroupId, place: usize) -> &mut Link {
         &mut self.group(group).links[place]
     }
 
     /// How long to wait for a group before asking more of its members.
-    pub(super) fn hedge(&mut self, group: GroupId) -> Micros {
+    pub(crate) fn hedge(&mut self, group: GroupId) -> Micros {
         self.group(group).ranking.hedge()
     }
 
     /// What waits for a group, which is dialled when it first has work.
-    pub(super) fn queue(&mut self, group: GroupId) -> &mut Queue {
+    pub(crate) fn queue(&mut self, group: GroupId) -> &mut Queue {
         self.queues.entry(group).or_insert_with(|| {
             self.links.group(self.now.steady, group, &self.tuning);
             Queue::default()
@@ -88,7 +88,7 @@ impl<C: Cipher> Context<C> {
     }
 
     /// Gives back the places of the writes that have ended.
-    pub(super) fn release_places(&mut self) {
+    pub(crate) fn release_places(&mut self) {
         while let Some(group) = self.jobs.released.pop() {
             self.queue(group).flow.end_write();
         }
@@ -96,7 +96,7 @@ impl<C: Cipher> Context<C> {
 
     /// Sends `request` with the group's next batch. A lookup is that batch's last part, so it waits
     /// for nothing.
-    pub(super) fn send(&mut self, group: GroupId, place: usize, request: Request) {
+    pub(crate) fn send(&mut self, group: GroupId, place: usize, request: Request) {
         let &mut Link { node, era, .. } = self.link(group, place);
         match request {
             Request::Lookup { .. } => self.transmit(node, era, request),
@@ -105,7 +105,7 @@ impl<C: Cipher> Context<C> {
     }
 
     /// Sends the requests that have waited for a group's batch.
-    pub(super) fn send_queued(&mut self, group: GroupId) {
+    pub(crate) fn send_queued(&mut self, group: GroupId) {
         let mut requests = std::mem::take(&mut self.queue(group).requests);
         requests.drain(..).for_each(|(node, era, request)| self.transmit(node, era, request));
         self.queue(group).requests = requests;
@@ -146,7 +146,7 @@ impl<C: Cipher> Context<C> {
     }
 
     /// Whether a member has taken no old record since it learned of the rotation under way, if any.
-    pub(super) fn is_frozen(&mut self, group: GroupId, place: usize) -> bool {
+    pub(crate) fn is_frozen(&mut self, group: GroupId, place: usize) -> bool {
         let generations = self.generations;
         !generations.is_under_way()
             || self.link(group, place).session.as_ref().and_then(|session| session.frozen_for)
@@ -154,7 +154,7 @@ impl<C: Cipher> Context<C> {
     }
 
     /// The plaintext of an authentic record, which is a version and a ciphertext, or of none.
-    pub(super) fn open(
+    pub(crate) fn open(
         &mut self,
         key: &Key,
         record: Option<(Version, &[u8])>,
@@ -169,16 +169,16 @@ impl<C: Cipher> Context<C> {
     }
 
     /// Gives up a ballot's turn, or its place in line, at every member.
-    pub(super) fn release(&mut self, id: Id, ballot: Ballot) {
+    pub(crate) fn release(&mut self, id: Id, ballot: Ballot) {
         self.tell_all(id, &Request::Release { id, ballot });
     }
 
     /// Sends a request that has no reply to every member that votes on `id`.
-    pub(super) fn tell_all(&mut self, id: Id, request: &Request) {
+    pub(crate) fn tell_all(&mut self, id: Id, request: &Request) {
         self.send_to_all(self.group_of(&id), request);
     }
 
-    pub(super) fn send_to_all(&mut self, group: GroupId, request: &Request) {
+    pub(crate) fn send_to_all(&mut self, group: GroupId, request: &Request) {
         for place in self.group(group).ranking.places.clone() {
             self.send(group, place, request.clone());
         }
@@ -186,7 +186,7 @@ impl<C: Cipher> Context<C> {
 
     /// Fails if more than f members of a group, and so an honest one, have no room for a write.
     /// `refusal` gives what the member at a place has said.
-    pub(super) fn check_room(
+    pub(crate) fn check_room(
         &mut self,
         group: GroupId,
         refusal: impl Fn(usize, &Link) -> Option<Refusal>,
@@ -202,7 +202,7 @@ impl<C: Cipher> Context<C> {
 
     /// Why a group has no quorum, if more than f of its members are known to be no help.
     /// `refusal` gives what the member at a place last said to the round in question.
-    pub(super) fn blockage(
+    pub(crate) fn blockage(
         &mut self,
         group: GroupId,
         refusal: impl Fn(usize) -> Option<Refusal>,

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use super::in_doubt::Put;
-use super::prepare::{Prepared, Rebuff};
+use super::ops::in_doubt::Put;
+use super::ops::prepare::{Prepared, Rebuff};
 use super::{Cause, Failure, Output, Success, Token};
 use crate::batch::Batch;
 use crate::certificate::Certificate;
@@ -14,17 +14,17 @@ use crate::table::SerialTable;
 use crate::time::Micros;
 
 /// Never reused, so a round whose job has ended reports to nobody.
-pub(super) type JobId = u64;
+pub(crate) type JobId = u64;
 
 /// How an update's deadline moves while it advances in a line.
 #[derive(Clone, Copy)]
-pub(super) struct Patience {
+pub(crate) struct Patience {
     /// What it is given anew, each time.
-    pub(super) timeout: Micros,
-    pub(super) latest: Micros,
+    pub(crate) timeout: Micros,
+    pub(crate) latest: Micros,
 }
 
-pub(super) enum Job {
+pub(crate) enum Job {
     /// A caller's operation.
     Operation {
         token: Token,
@@ -47,12 +47,12 @@ pub(super) enum Job {
         /// Present in an adoption: whose offer it is.
         reserve: Option<Reserve>,
     },
-    /// A batch of this group's [puts in doubt](super::in_doubt).
+    /// A batch of this group's [puts in doubt](super::ops::in_doubt).
     Resend(GroupId),
 }
 
 /// How a round ended.
-pub(super) enum News {
+pub(crate) enum News {
     Read(Option<Vec<u8>>),
     /// A step's read found a record that must be carried over first.
     Uncarried,
@@ -63,30 +63,30 @@ pub(super) enum News {
     Failed(Cause),
 }
 
-pub(super) struct Jobs {
+pub(crate) struct Jobs {
     open: SerialTable<Job>,
     last: JobId,
     /// How many of the open jobs are operations.
     operations: usize,
     /// No operation's deadline is earlier.
-    pub(super) next_deadline: Micros,
+    pub(crate) next_deadline: Micros,
     /// Ended steps, for the updates to act on.
-    pub(super) news: Vec<(Id, News)>,
+    pub(crate) news: Vec<(Id, News)>,
     /// Ended steps of adoptions, each with the member that made the offer.
-    pub(super) adoption_news: Vec<(NodeId, Id, News)>,
+    pub(crate) adoption_news: Vec<(NodeId, Id, News)>,
     /// Keys whose updates are advancing in a line.
-    pub(super) advancing: Vec<Id>,
+    pub(crate) advancing: Vec<Id>,
     /// Signed puts that have ended with an unknown outcome.
-    pub(super) failed_puts: Vec<Put>,
+    pub(crate) failed_puts: Vec<Put>,
     /// Ended resends, and whether each was saved.
-    pub(super) resent: Vec<(GroupId, bool)>,
+    pub(crate) resent: Vec<(GroupId, bool)>,
     /// The places of puts that have ended.
-    pub(super) released: Vec<GroupId>,
-    pub(super) done: Vec<Output>,
+    pub(crate) released: Vec<GroupId>,
+    pub(crate) done: Vec<Output>,
 }
 
 impl Jobs {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let (news, adoption_news, advancing, failed_puts, resent, done) = Default::default();
         Self {
             open: SerialTable::default(),
@@ -103,15 +103,15 @@ impl Jobs {
         }
     }
 
-    pub(super) fn count(&self) -> usize {
+    pub(crate) fn count(&self) -> usize {
         self.open.len()
     }
 
-    pub(super) fn operations(&self) -> usize {
+    pub(crate) fn operations(&self) -> usize {
         self.operations
     }
 
-    pub(super) fn open(&mut self, job: Job) -> JobId {
+    pub(crate) fn open(&mut self, job: Job) -> JobId {
         if let Job::Operation { deadline, .. } = job {
             self.operations += 1;
             self.next_deadline = self.next_deadline.min(deadline);
@@ -121,21 +121,21 @@ impl Jobs {
         self.last
     }
 
-    pub(super) fn is_open(&self, job: JobId) -> bool {
+    pub(crate) fn is_open(&self, job: JobId) -> bool {
         self.open.contains_key(&job)
     }
 
-    pub(super) fn is_operation(&self, job: JobId) -> bool {
+    pub(crate) fn is_operation(&self, job: JobId) -> bool {
         matches!(self.open.get(&job), Some(Job::Operation { .. }))
     }
 
     /// Whether it is an open operation whose deadline is still ahead.
-    pub(super) fn has_time(&self, job: JobId, now: Micros) -> bool {
+    pub(crate) fn has_time(&self, job: JobId, now: Micros) -> bool {
         matches!(self.open.get(&job), Some(Job::Operation { deadline, .. }) if now < *deadline)
     }
 
     /// How long a step waits for the last members, where `grace` is the usual.
-    pub(super) fn stretch(&self, job: JobId, grace: Micros) -> Micros {
+    pub(crate) fn stretch(&self, job: JobId, grace: Micros) -> Micros {
         match self.open.get(&job) {
             Some(Job::Step { doublings, .. }) => grace << doublings,
             _ => grace,
@@ -143,7 +143,7 @@ impl Jobs {
     }
 
     /// The reserve that the job's accept may use, while it is a step of an adoption.
-    pub(super) fn reserve(&self, job: JobId) -> Option<Reserve> {
+    pub(crate) fn reserve(&self, job: JobId) -> Option<Reserve> {
         match self.open.get(&job)? {
             Job::Step { reserve, .. } => *reserve,
             _ => None,
@@ -160,19 +160,19 @@ impl Jobs {
     }
 
     /// Has a put keep its place in a group's limits until it ends.
-    pub(super) fn hold_place(&mut self, job: JobId, group: GroupId) {
+    pub(crate) fn hold_place(&mut self, job: JobId, group: GroupId) {
         match self.open.get_mut(&job) {
             Some(Job::Operation { place, .. }) => *place = Some(group),
             _ => self.released.push(group),
         }
     }
 
-    pub(super) fn cancel(&mut self, job: JobId) {
+    pub(crate) fn cancel(&mut self, job: JobId) {
         self.close(job);
     }
 
     /// Records whether an operation may take effect.
-    pub(super) fn set_may_apply(&mut self, job: JobId, may: bool) {
+    pub(crate) fn set_may_apply(&mut self, job: JobId, may: bool) {
         if let Some(Job::Operation { may_apply, signed, .. }) = self.open.get_mut(&job) {
             *may_apply = may;
             signed.take_if(|_| !may);
@@ -180,14 +180,14 @@ impl Jobs {
     }
 
     /// Notes that the job's item is signed, at `index` of `batch`. Only puts wait for their own items.
-    pub(super) fn sign(&mut self, job: JobId, batch: &Arc<Batch>, index: usize) {
+    pub(crate) fn sign(&mut self, job: JobId, batch: &Arc<Batch>, index: usize) {
         if let Some(Job::Operation { may_apply, signed, .. }) = self.open.get_mut(&job) {
             (*may_apply, *signed) = (true, Some((batch.clone(), index)));
         }
     }
 
     /// For the job of an item: whether it is a delete, if it is a put that has never been signed.
-    pub(super) fn unsigned_put(&self, job: JobId) -> Option<bool> {
+    pub(crate) fn unsigned_put(&self, job: JobId) -> Option<bool> {
         match self.open.get(&job)? {
             Job::Operation { signed: None, is_delete, .. } => Some(*is_delete),
             _ => None,
@@ -195,19 +195,19 @@ impl Jobs {
     }
 
     /// Gives an operation its timeout anew, as far as its caller allows.
-    pub(super) fn renew(&mut self, job: JobId, now: Micros) {
+    pub(crate) fn renew(&mut self, job: JobId, now: Micros) {
         if let Some(Job::Operation { deadline, patience, .. }) = self.open.get_mut(&job) {
             *deadline = now.saturating_add(patience.timeout).min(patience.latest);
         }
     }
 
-    pub(super) fn succeed(&mut self, job: JobId, success: Success) {
+    pub(crate) fn succeed(&mut self, job: JobId, success: Success) {
         if let Some(Job::Operation { token, .. }) = self.close(job) {
             self.done.push(Output::Done(token, Ok(success)));
         }
     }
 
-    pub(super) fn report(&mut self, job: JobId, news: News) {
+    pub(crate) fn report(&mut self, job: JobId, news: News) {
         let (token, outcome_unknown) = match self.close(job) {
             Some(Job::Operation { token, may_apply, is_delete, signed, .. }) => {
                 if let (News::Failed(_), Some((batch, index))) = (&news, signed) {
@@ -234,7 +234,7 @@ impl Jobs {
     }
 
     /// The operations whose deadlines have passed.
-    pub(super) fn overdue(&mut self, now: Micros) -> Vec<(JobId, Id)> {
+    pub(crate) fn overdue(&mut self, now: Micros) -> Vec<(JobId, Id)> {
         let mut overdue = Vec::new();
         self.next_deadline = Micros::MAX;
         for (&job, open) in &self.open {

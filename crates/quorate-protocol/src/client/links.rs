@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::flow::Delay;
-use super::ranking::Ranking;
-use super::repute::Repute;
+use super::policy::flow::Delay;
+use super::policy::ranking::Ranking;
+use super::policy::repute::Repute;
 use super::{Obstacle, Output, Reputation, Tuning};
 use crate::allowance::Allowance;
 use crate::credential::Holder;
@@ -22,38 +22,38 @@ use crate::wire::{Refusal, Request};
 
 const RANK_EVERY: Micros = 2 * MILLISECOND;
 
-pub(super) struct Link {
-    pub(super) node: NodeId,
-    pub(super) repute: Repute,
+pub(crate) struct Link {
+    pub(crate) node: NodeId,
+    pub(crate) repute: Repute,
     /// How long its answers to lookups, its votes and its deferred values take, in this session.
-    pub(super) answers: Delay,
-    pub(super) votes: Delay,
-    pub(super) deferrals: Delay,
-    pub(super) session: Option<Session>,
+    pub(crate) answers: Delay,
+    pub(crate) votes: Delay,
+    pub(crate) deferrals: Delay,
+    pub(crate) session: Option<Session>,
     /// Why the last session ended or was denied, until another works.
-    pub(super) trouble: Option<Obstacle>,
+    pub(crate) trouble: Option<Obstacle>,
     /// The incarnation number in which its answers count, if they do.
     voice: Option<u32>,
-    pub(super) era: u64,
-    /// At least the bytes of its replies that rounds keep. See [`super::retention`].
-    pub(super) retained: usize,
+    pub(crate) era: u64,
+    /// At least the bytes of its replies that rounds keep. See [`super::policy::retention`].
+    pub(crate) retained: usize,
 }
 
 /// What has passed in one session.
 #[derive(Default)]
-pub(super) struct Session {
-    pub(super) standing: Option<Arc<Standing>>,
+pub(crate) struct Session {
+    pub(crate) standing: Option<Arc<Standing>>,
     /// The incarnation numbers that its votes sign.
-    pub(super) numbers: Arc<[u32]>,
-    pub(super) introduced: BTreeSet<Holder>,
-    pub(super) ceiling: Micros,
+    pub(crate) numbers: Arc<[u32]>,
+    pub(crate) introduced: BTreeSet<Holder>,
+    pub(crate) ceiling: Micros,
     /// Why the replica last said that the namespace's records can't grow.
-    pub(super) shortage: Option<Refusal>,
+    pub(crate) shortage: Option<Refusal>,
     /// The generation since whose start the replica has taken no older record.
-    pub(super) frozen_for: Option<u32>,
+    pub(crate) frozen_for: Option<u32>,
     /// How far it says that the namespace's rotations have got.
-    pub(super) checkpoint: Option<Checkpoint>,
-    pub(super) allowance: Allowance,
+    pub(crate) checkpoint: Option<Checkpoint>,
+    pub(crate) allowance: Allowance,
     /// A standing that came past the allowance. No answer counts until it is taken in.
     postponed: Option<Arc<Standing>>,
     offered_epoch: u64,
@@ -76,15 +76,15 @@ impl Link {
         }
     }
 
-    pub(super) fn counts(&self) -> bool {
+    pub(crate) fn counts(&self) -> bool {
         self.voice.is_some()
     }
 
-    pub(super) fn standing(&self) -> Option<&Standing> {
+    pub(crate) fn standing(&self) -> Option<&Standing> {
         self.session.as_ref()?.standing.as_deref()
     }
 
-    pub(super) fn obstacle(&self) -> Option<Obstacle> {
+    pub(crate) fn obstacle(&self) -> Option<Obstacle> {
         let catching_up = self.standing().filter(|standing| !standing.is_voting());
         self.trouble.clone().or(catching_up.map(|_| Obstacle::Refused(Refusal::CatchingUp)))
     }
@@ -119,18 +119,18 @@ impl Link {
     }
 }
 
-pub(super) struct Group {
+pub(crate) struct Group {
     /// In the map's order.
-    pub(super) links: Vec<Link>,
-    pub(super) ranking: Ranking,
+    pub(crate) links: Vec<Link>,
+    pub(crate) ranking: Ranking,
     /// Changes whenever a link's standing or era does.
-    pub(super) serial: u64,
+    pub(crate) serial: u64,
     ranked: Option<Micros>,
 }
 
 /// The groups that have been dialled.
-pub(super) struct Links {
-    pub(super) map: Map,
+pub(crate) struct Links {
+    pub(crate) map: Map,
     groups: BTreeMap<GroupId, Group>,
     places: BTreeMap<NodeId, (GroupId, usize)>,
     incarnations: Incarnations,
@@ -138,12 +138,12 @@ pub(super) struct Links {
     postponed: BTreeSet<NodeId>,
     serial: u64,
     /// Whether some group's serial has changed since rounds were last told.
-    pub(super) changed: bool,
-    pub(super) outputs: Vec<Output>,
+    pub(crate) changed: bool,
+    pub(crate) outputs: Vec<Output>,
 }
 
 impl Links {
-    pub(super) fn new(map: Map) -> Self {
+    pub(crate) fn new(map: Map) -> Self {
         Self {
             map,
             groups: BTreeMap::new(),
@@ -172,7 +172,7 @@ impl Links {
     }
 
     /// A group of the layout in force, which is dialled if need be, with its ranking up to date.
-    pub(super) fn group(&mut self, now: Micros, id: GroupId, tuning: &Tuning) -> &mut Group {
+    pub(crate) fn group(&mut self, now: Micros, id: GroupId, tuning: &Tuning) -> &mut Group {
         if !self.groups.contains_key(&id) {
             self.add_group(id, |_| None);
         }
@@ -186,7 +186,7 @@ impl Links {
     }
 
     /// Dials one more group, whose members may know a map in which the dead ones are gone.
-    pub(super) fn explore(&mut self) {
+    pub(crate) fn explore(&mut self) {
         if let Some(&group) = self.map.layout.groups.keys().find(|id| !self.groups.contains_key(id))
         {
             self.add_group(group, |_| None);
@@ -194,18 +194,18 @@ impl Links {
     }
 
     /// The replicas that it has a session with.
-    pub(super) fn connected(&self) -> Vec<NodeId> {
+    pub(crate) fn connected(&self) -> Vec<NodeId> {
         let links = self.groups.values().flat_map(|group| &group.links);
         links.filter(|link| link.session.is_some()).map(|link| link.node).collect()
     }
 
-    pub(super) fn find(&mut self, node: NodeId) -> Option<(GroupId, usize, &mut Link)> {
+    pub(crate) fn find(&mut self, node: NodeId) -> Option<(GroupId, usize, &mut Link)> {
         let &(group, place) = self.places.get(&node)?;
         Some((group, place, &mut self.groups.get_mut(&group)?.links[place]))
     }
 
     /// Starts or ends a session. Nothing from the last one counts any longer.
-    pub(super) fn reset(
+    pub(crate) fn reset(
         &mut self,
         node: NodeId,
         session: Option<Session>,
@@ -222,7 +222,7 @@ impl Links {
         }
     }
 
-    pub(super) fn set_standing(&mut self, now: Micros, node: NodeId, standing: Arc<Standing>) {
+    pub(crate) fn set_standing(&mut self, now: Micros, node: NodeId, standing: Arc<Standing>) {
         let map = self.map.clone();
         let Some((group, _, link)) = self.find(node) else { return };
         let Some(session) = &mut link.session else { return };
@@ -239,12 +239,12 @@ impl Links {
         self.review(group);
     }
 
-    pub(super) fn session(&mut self, node: NodeId) -> Option<&mut Session> {
+    pub(crate) fn session(&mut self, node: NodeId) -> Option<&mut Session> {
         self.find(node)?.2.session.as_mut()
     }
 
     /// Takes in the postponed standings that there is now room for.
-    pub(super) fn catch_up(&mut self, now: Micros) {
+    pub(crate) fn catch_up(&mut self, now: Micros) {
         for node in std::mem::take(&mut self.postponed) {
             let Some(session) = self.session(node) else { continue };
             if !session.allowance.has_room(now) {
@@ -290,7 +290,7 @@ impl Links {
     }
 
     /// Moves to a newer map, keeping the sessions that it still has a use for.
-    pub(super) fn install(&mut self, map: Map) {
+    pub(crate) fn install(&mut self, map: Map) {
         let old_map = std::mem::replace(&mut self.map, map.clone());
         let groups = std::mem::take(&mut self.groups);
         let mut dialled: BTreeSet<GroupId> = groups.keys().copied().collect();
@@ -316,7 +316,7 @@ impl Links {
         self.outputs.push(Output::NewMap(map));
     }
 
-    pub(super) fn reputations(&self) -> Vec<(NodeId, Reputation)> {
+    pub(crate) fn reputations(&self) -> Vec<(NodeId, Reputation)> {
         let links = self.groups.values().flat_map(|group| &group.links);
         let of =
             |link: &Link| Reputation { latency: link.answers.smoothed(), ..link.repute.totals };

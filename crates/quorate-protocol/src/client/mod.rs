@@ -1,46 +1,20 @@
 //! The client's state machine.
 //!
-//! | File | Its job |
+//! | Part | Its job |
 //! |---|---|
-//! | `flow`, `dispatch` | When a batch leaves, and what it takes |
-//! | `lookup`, `columns` | The first round of a batch of gets and puts |
-//! | `read`, `sightings`, `contended` | A get that its lookup did not settle |
-//! | `probe` | The same for the first round of a put |
-//! | `in_doubt` | Finishing puts whose outcome was unknown |
-//! | `update`, `prepare`, `proposer`, `ballots` | compare-and-swap and update |
-//! | `adoption` | Finishing proposals that other clients abandoned |
-//! | `carry`, `checkpoints` | Following a rotation of the data key |
-//! | `outbox`, `write` | Signed batches, accepts and certificates |
-//! | `round`, `task`, `jobs`, `retention` | Asking a group, and who waits for the answer |
-//! | `links`, `repute`, `ranking` | Whose answers count, and whom to ask for values |
+//! | `rules` | What makes an answer right |
+//! | `ops` | The rounds of gets, puts and updates |
+//! | `policy` | Flow control, and the choice of replicas |
+//! | `links` | Sessions, and whose answers count |
+//! | `jobs`, `context` | Who waits for each round, and what all rounds share |
 
-mod adoption;
 mod api;
-mod ballots;
-mod carry;
-mod checkpoints;
-mod columns;
-mod contended;
 mod context;
-mod dispatch;
-mod flow;
-mod in_doubt;
 mod jobs;
 mod links;
-mod lookup;
-mod outbox;
-mod prepare;
-mod probe;
-mod proposer;
-mod ranking;
-mod read;
-mod repute;
-mod retention;
-mod round;
-mod sightings;
-mod task;
-mod update;
-mod write;
+mod ops;
+mod policy;
+mod rules;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -58,29 +32,29 @@ use crate::table::{SerialTable, Table, table};
 use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
 use crate::wire::{Reply, Request, RequestId, split_follow_up};
-use adoption::Adoptions;
-use ballots::Ballots;
-use contended::Contended;
 use context::Context;
-use dispatch::{Waiting, Work};
-use in_doubt::InDoubt;
 use jobs::{Job, JobId, Jobs, News, Patience};
 use links::{Links, Session};
-use lookup::{Leaver, LeavingKey, Readers};
-use prepare::Prepare;
-use proposer::Attempt;
-use read::Read;
-use round::Round;
-use task::{Question, Task};
-use update::{Admission, Next, Updates};
-use write::Write;
+use ops::adoption::Adoptions;
+use ops::ballots::Ballots;
+use ops::in_doubt::InDoubt;
+use ops::lookup::{Leaver, LeavingKey, Readers};
+use ops::prepare::Prepare;
+use ops::proposer::Attempt;
+use ops::read::Read;
+use ops::round::Round;
+use ops::task::{Question, Task};
+use ops::update::{Admission, Next, Updates};
+use ops::write::Write;
+use policy::contended::Contended;
+use policy::dispatch::{Waiting, Work};
 
 /// Timers are found by walking all rounds or operations, at most this often.
 const TIMER_GRAIN: Micros = 500;
 
 /// Where a round stands.
 #[derive(PartialEq, Eq)]
-enum Progress {
+pub(crate) enum Progress {
     Waiting,
     /// It may have enough votes, once their signatures are checked.
     HasVotes,
@@ -125,7 +99,7 @@ impl<C: Cipher> Client<C> {
             in_doubt: InDoubt::new(seed),
             links: Links::new(map),
             jobs: Jobs::new(),
-            outbox: outbox::Outbox::default(),
+            outbox: ops::outbox::Outbox::default(),
             queues: BTreeMap::new(),
             leavers: Vec::new(),
             ballots: Ballots::new(rng.next_u64() >> 1),
@@ -414,7 +388,7 @@ impl<C: Cipher> Client<C> {
             _ => {}
         }
         let counts = link.counts();
-        link.retained += retention::weight(&reply);
+        link.retained += policy::retention::weight(&reply);
         let may_be_over = link.retained > self.cx.tuning.limits.retained_reply_bytes;
         if is_first_answer {
             let signal = self.cx.group(group).ranking.signal;

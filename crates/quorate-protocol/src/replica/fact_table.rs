@@ -14,12 +14,12 @@ const MAX_SKIPPED: usize = 4096;
 
 /// How many facts about a namespace's credentials it holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Counts {
-    pub(super) writers: usize,
-    pub(super) revocations: usize,
+pub(crate) struct Counts {
+    pub(crate) writers: usize,
+    pub(crate) revocations: usize,
 }
 
-pub(super) struct FactTable {
+pub(crate) struct FactTable {
     /// Each with the position that `latest` had once it was inserted.
     entries: BTreeMap<Topic, (u64, Fact)>,
     /// Counts the lasting facts inserted. Its issuer is drawn anew at each start.
@@ -28,20 +28,20 @@ pub(super) struct FactTable {
 }
 
 impl FactTable {
-    pub(super) fn new(issuer: u64) -> Self {
+    pub(crate) fn new(issuer: u64) -> Self {
         let latest = Cursor { issuer, position: 0 };
         Self { entries: BTreeMap::new(), latest, counts: BTreeMap::new() }
     }
 
-    pub(super) fn get(&self, topic: &Topic) -> Option<&Fact> {
+    pub(crate) fn get(&self, topic: &Topic) -> Option<&Fact> {
         self.entries.get(topic).map(|(_, fact)| fact)
     }
 
-    pub(super) fn contains_key(&self, topic: &Topic) -> bool {
+    pub(crate) fn contains_key(&self, topic: &Topic) -> bool {
         self.entries.contains_key(topic)
     }
 
-    pub(super) fn insert(&mut self, fact: Fact) {
+    pub(crate) fn insert(&mut self, fact: Fact) {
         let topic = fact.topic();
         self.latest.position += u64::from(topic.is_lasting());
         if self.entries.insert(topic, (self.latest.position, fact)).is_none() {
@@ -49,7 +49,7 @@ impl FactTable {
         }
     }
 
-    pub(super) fn remove(&mut self, topic: &Topic) {
+    pub(crate) fn remove(&mut self, topic: &Topic) {
         if self.entries.remove(topic).is_some() {
             self.recount(topic, |count| count - 1);
         }
@@ -66,18 +66,18 @@ impl FactTable {
         }
     }
 
-    pub(super) fn counts(&self, namespace: &Namespace) -> Counts {
+    pub(crate) fn counts(&self, namespace: &Namespace) -> Counts {
         self.counts.get(namespace).copied().unwrap_or_default()
     }
 
     /// The namespaces that have a credential, a revocation or an order.
-    pub(super) fn namespaces(&self) -> impl Iterator<Item = Namespace> {
+    pub(crate) fn namespaces(&self) -> impl Iterator<Item = Namespace> {
         let orders = self.entries.range(Topic::Order(Namespace([0; 8]))..);
         self.counts.keys().copied().chain(orders.filter_map(|(topic, _)| topic.namespace()))
     }
 
     /// The holders in `namespace` on whom it has a fact of this `kind`.
-    pub(super) fn holders(
+    pub(crate) fn holders(
         &self,
         kind: fn(Holder) -> Topic,
         namespace: Namespace,
@@ -91,13 +91,13 @@ impl FactTable {
     }
 
     /// Covers every lasting fact that it holds.
-    pub(super) fn latest(&self) -> Cursor {
+    pub(crate) fn latest(&self) -> Cursor {
         self.latest
     }
 
     /// Lists facts in order, after the topic `after`: the lasting ones that `since` does not cover,
     /// and unless the listing is `lasting` all the others.
-    pub(super) fn list(
+    pub(crate) fn list(
         &self,
         after: Option<Topic>,
         since: Option<Cursor>,
@@ -116,8 +116,8 @@ impl FactTable {
 }
 
 /// An item of [`FactTable::list`].
-pub(super) struct Listed<'a> {
-    pub(super) fact: &'a Fact,
+pub(crate) struct Listed<'a> {
+    pub(crate) fact: &'a Fact,
     /// Whether the search has gone far enough for one reply.
-    pub(super) ends_page: bool,
+    pub(crate) ends_page: bool,
 }

@@ -2,8 +2,8 @@
 
 use rand::Rng;
 
-use super::recall::Recalled;
-use super::staging::Waiter;
+use super::log::staging::Waiter;
+use super::paxos::recall::Recalled;
 use super::state::{Name, State};
 use super::{Output, Replica};
 use crate::crypto::Signed;
@@ -21,7 +21,7 @@ fn is_switch_of(old: &Map, new: &Map) -> bool {
 
 impl<S: Storage> Replica<S> {
     /// Takes in `fact` if it is news. Returns false if it is news that does not prove itself.
-    pub(super) fn learn(&mut self, fact: Fact) -> Result<bool, Damaged> {
+    pub(crate) fn learn(&mut self, fact: Fact) -> Result<bool, Damaged> {
         let is_news = match &fact {
             _ if fact.topic().namespace().is_some_and(|n| self.evictions.contains(&n)) => false,
             Fact::Incarnation(signed) if Some(signed.body.node) == self.next.me => {
@@ -81,7 +81,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Keeps a verified fact that is news.
-    pub(super) fn keep(&mut self, fact: Fact) {
+    pub(crate) fn keep(&mut self, fact: Fact) {
         let topic = fact.topic();
         // These two can be raised without end, so a full disk is owed only the last of each.
         if self.staging.is_disk_full() && matches!(topic, Topic::Ceiling(_) | Topic::Incarnation(_))
@@ -115,7 +115,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Stages what it learned while the disk was full. Call it before any request can wait again.
-    pub(super) fn stage_late_facts(&mut self) {
+    pub(crate) fn stage_late_facts(&mut self) {
         while let Some(topic) = self.unstaged.pop_first() {
             if let Some(fact) = self.facts.get(&topic).cloned() {
                 self.stage_fact(&fact);
@@ -124,7 +124,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Removes a fact from memory and from the disk.
-    pub(super) fn drop_fact(&mut self, topic: Topic) {
+    pub(crate) fn drop_fact(&mut self, topic: Topic) {
         self.facts.remove(&topic);
         self.staging.replace_note(self.now.steady, Name::Fact(topic).delete());
         if let Topic::Writer(writer) = topic {
@@ -133,11 +133,11 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Stages a new incarnation, numbered above its own and `above`.
-    pub(super) fn reincarnate(&mut self, above: u32) {
+    pub(crate) fn reincarnate(&mut self, above: u32) {
         self.stage_incarnation(above, self.next.identity.condition == Condition::Lost);
     }
 
-    pub(super) fn stage_incarnation(&mut self, above: u32, provisional: bool) {
+    pub(crate) fn stage_incarnation(&mut self, above: u32, provisional: bool) {
         let Some(node) = self.next.me else { return };
         let number = self.next.identity.number().max(above).saturating_add(1);
         let incarnation = Incarnation::new(node, number, self.rng.next_u64(), provisional);
@@ -147,7 +147,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Stages `signed` if it is a newer map of this cluster. Returns false if it is forged.
-    pub(super) fn offer_map(&mut self, signed: SignedMap) -> bool {
+    pub(crate) fn offer_map(&mut self, signed: SignedMap) -> bool {
         match self.next.map.advance(signed) {
             Ok(map) => {
                 self.next.install(map);
@@ -158,7 +158,7 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    pub(super) fn stage_map(&mut self) {
+    pub(crate) fn stage_map(&mut self) {
         self.staging.note(self.now.steady, Name::Map.set(self.next.map.signed()));
         // Until the map takes effect, reads may still need the slots that it gives up.
         self.staging.keep_only(self.kept.union(&self.next.kept()));
@@ -172,7 +172,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Puts into effect a state that is now on disk.
-    pub(super) fn enter(&mut self, state: State) {
+    pub(crate) fn enter(&mut self, state: State) {
         let old = std::mem::replace(&mut self.state, state);
         let identity = &self.state.identity;
         let has_merged = !old.identity.merged.covers(&identity.merged)
@@ -201,7 +201,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// After a restart or a merge, it stands in for a memory that it does not have.
-    pub(super) fn forget(&mut self, recalled: Option<Recalled>) {
+    pub(crate) fn forget(&mut self, recalled: Option<Recalled>) {
         self.acceptor.forget_promises();
         // A newcomer that is still copying has accepted nothing.
         if self.state.may_have_voted() {
@@ -210,7 +210,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Works out what the state in effect asks of it.
-    pub(super) fn take_up_duties(&mut self) {
+    pub(crate) fn take_up_duties(&mut self) {
         if self.state.me.is_none() && self.state.identity.incarnation.is_some() {
             return self.stop(Output::Retired);
         }
@@ -229,7 +229,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Brings the standing up to date.
-    pub(super) fn announce(&mut self) {
+    pub(crate) fn announce(&mut self) {
         let mut standing = Standing::of(&self.state.map, self.state.identity.condition);
         standing.adopting = self.state.is_adopting();
         standing.behind = self.followers.behind;

@@ -1,65 +1,29 @@
 //! The replica's state machine.
 //!
-//! | File | Its job |
+//! | Part | Its job |
 //! |---|---|
-//! | `start` | Start-up |
-//! | `sessions`, `requests` | Who is connected, and what each may ask |
-//! | `inbound`, `columns`, `lookups`, `reads`, `writes`, `list`, `testimony` | Answers, votes, listings and audits |
-//! | `acceptor`, `line`, `paxos` | Compare-and-swap |
-//! | `open_proposals`, `offers` | Room for proposals, and handing abandoned ones to writers |
-//! | `staging`, `records`, `state` | The disk |
-//! | `cold` | Requests that wait for a record to be read |
-//! | `budget`, `round_robin` | Sharing memory and time among namespaces |
+//! | `start`, `state` | Start-up, and the replica's own durable state |
+//! | `session` | Who is connected, and what each may ask |
+//! | `serve` | Answers, votes, listings and audits |
+//! | `log` | The disk |
+//! | `paxos` | Compare-and-swap |
+//! | `sync` | Repair and merges |
 //! | `facts`, `fact_table` | Maps, incarnations, credentials and ceilings |
 //! | `orders` | The operator's quotas and evictions |
-//! | `space`, `admission` | What a full namespace may still store |
-//! | `access` | The bounds on credentials and revocations |
 //! | `rotations` | Closing a generation of a data key, and how far its keys have been carried |
-//! | `feed`, `supply`, `receipts` | What it gives the peers that follow it |
-//! | `peers`, `follower`, `intake`, `skipped` | Following them |
-//! | `effort` | Repair's share of its time |
-//! | `merge` | When it may vote |
-//! | `recall` | Recent proposals, for a slot's new owners |
 
-mod acceptor;
-mod access;
-mod admission;
 mod api;
-mod budget;
-mod cold;
-mod columns;
-mod effort;
 mod fact_table;
 mod facts;
-mod feed;
-mod follower;
-mod inbound;
-mod intake;
-mod line;
-mod list;
-mod lookups;
-mod merge;
-mod offers;
-mod open_proposals;
+mod log;
 mod orders;
 mod paxos;
-mod peers;
-mod reads;
-mod recall;
-mod receipts;
-mod records;
-mod requests;
 mod rotations;
-mod round_robin;
-mod sessions;
-mod skipped;
-mod space;
-mod staging;
+mod serve;
+mod session;
 mod start;
 mod state;
-mod supply;
-mod testimony;
-mod writes;
+mod sync;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -78,23 +42,23 @@ use crate::storage::{Damaged, Position, Storage};
 use crate::time::{Micros, Now, SECOND};
 use crate::verifier::Verifier;
 use crate::wire::{Denial, Refusal, Reply, RequestId};
-use acceptor::Acceptor;
-use budget::{Account, Budget};
-use cold::Cold;
-use inbound::Inbound;
-use lookups::Query;
-use peers::Followers;
-use receipts::Receipts;
-use records::Records;
-use sessions::Sessions;
-use staging::{Stage, Staging, Waiter};
+use log::records::Records;
+use log::staging::{Stage, Staging, Waiter};
+use paxos::acceptor::Acceptor;
+use serve::cold::Cold;
+use serve::lookups::Query;
+use serve::writes::Unchecked;
+use session::budget::{Account, Budget};
+use session::inbound::Inbound;
+use session::sessions::Sessions;
 use state::State;
-use supply::Supply;
-use writes::Unchecked;
+use sync::peers::Followers;
+use sync::receipts::Receipts;
+use sync::supply::Supply;
 
 /// Why a request got no answer.
 #[derive(Debug, thiserror::Error)]
-enum Setback {
+pub(crate) enum Setback {
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
@@ -131,15 +95,15 @@ pub struct Replica<S> {
     queries: Vec<Query>,
     inbound: Inbound,
     cold: Cold,
-    lists: list::Lists,
-    audits: testimony::Audits,
+    lists: serve::list::Lists,
+    audits: serve::testimony::Audits,
     /// The bytes of records and proposals that it has read or shown in this turn, and for whom.
     value_bytes: u64,
     turn_budget: Budget,
     /// Whose writes and write-backs wait for the disk.
     write_budget: Budget,
-    overdrafts: space::Overdrafts,
-    expected: space::Expected,
+    overdrafts: serve::space::Overdrafts,
+    expected: serve::space::Expected,
     evictions: orders::Evictions,
     unchecked: Vec<Unchecked>,
     unchecked_bytes: usize,

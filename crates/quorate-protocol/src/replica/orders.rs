@@ -14,14 +14,14 @@ use crate::storage::Storage;
 use crate::wire::{Reply, RequestId};
 
 #[derive(Default)]
-pub(super) struct Evictions {
+pub(crate) struct Evictions {
     namespaces: BTreeSet<Namespace>,
     /// Their orders, oldest first.
     orders: Vec<Signed<Order>>,
 }
 
 impl Evictions {
-    pub(super) fn contains(&self, namespace: &Namespace) -> bool {
+    pub(crate) fn contains(&self, namespace: &Namespace) -> bool {
         self.namespaces.contains(namespace)
     }
 }
@@ -34,7 +34,7 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    pub(super) fn quota(&self, namespace: Namespace) -> Option<u64> {
+    pub(crate) fn quota(&self, namespace: Namespace) -> Option<u64> {
         match self.order(namespace)?.body.terms {
             Terms::Quota(bytes) => Some(bytes),
             Terms::Unlimited | Terms::Evicted => None,
@@ -43,7 +43,7 @@ impl<S: Storage> Replica<S> {
 
     /// Acts on the order that it holds for `namespace`. What an eviction drops goes in the commit that
     /// has the order, so no restart finds one without the other.
-    pub(super) fn apply_order(&mut self, namespace: Namespace) {
+    pub(crate) fn apply_order(&mut self, namespace: Namespace) {
         self.staging.hurry();
         let is_eviction = |order: &&Signed<Order>| order.body.terms == Terms::Evicted;
         let Some(order) = self.order(namespace).filter(is_eviction).cloned() else { return };
@@ -74,7 +74,7 @@ impl<S: Storage> Replica<S> {
 
     /// Sends a peer the evictions that its session has not had. They must precede any reply that lacks
     /// the evicted records, or the peer could finish a merge without those, and say that they are absent.
-    pub(super) fn tell_evictions(&mut self, session: SessionId) {
+    pub(crate) fn tell_evictions(&mut self, session: SessionId) {
         let Some(open) = self.sessions.get(session) else { return };
         let told = std::mem::replace(&mut open.evictions_told, self.evictions.orders.len());
         for order in &self.evictions.orders[told..] {
@@ -90,7 +90,7 @@ impl<S: Storage> Replica<S> {
             .is_some_and(Credential::is_for_register)
     }
 
-    pub(super) fn report_usage(
+    pub(crate) fn report_usage(
         &mut self,
         session: SessionId,
         request: RequestId,

@@ -3,7 +3,7 @@
 mod checkpoints;
 
 pub(super) use self::checkpoints::Checkpoints;
-use super::staging::Waiter;
+use super::log::staging::Waiter;
 use super::{Outcome, Replica, SessionId};
 use crate::credential::Holder;
 use crate::crypto::PublicKey;
@@ -16,7 +16,7 @@ use crate::wire::{Denial, Refusal, Reply, RequestId};
 
 /// How a rotation stands on this replica.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Closure {
+pub(crate) struct Closure {
     /// The rotation that is still on its way to the disk.
     pending: Option<Rank>,
     /// Whether that one overtook another on its way, so that clients hear of it only once it lands.
@@ -27,7 +27,7 @@ pub(super) struct Closure {
 
 impl<S: Storage> Replica<S> {
     /// Acts on a verified rotation that is news, and has just been staged.
-    pub(super) fn rotate(&mut self, decree: Decree) {
+    pub(crate) fn rotate(&mut self, decree: Decree) {
         let namespace = decree.namespace;
         let known = self.verifier.rotation(&namespace).map(|known| known.generation);
         let is_merging = self.is_merging();
@@ -53,7 +53,7 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    pub(super) fn rotation_landed(&mut self, namespace: Namespace, rank: Rank) {
+    pub(crate) fn rotation_landed(&mut self, namespace: Namespace, rank: Rank) {
         if let Some(closure) = self.closures.get_mut(&namespace)
             && closure.pending.take_if(|pending| *pending == rank).is_some()
             && std::mem::take(&mut closure.is_untold)
@@ -63,7 +63,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// A merge takes old records from anybody, even those that a liar has kept back until now.
-    pub(super) fn thaw(&mut self) {
+    pub(crate) fn thaw(&mut self) {
         let frozen = self.closures.iter_mut().filter_map(|(namespace, closure)| {
             std::mem::take(&mut closure.frozen).then_some(*namespace)
         });
@@ -78,7 +78,7 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    pub(super) fn tell_rotation(&mut self, session: SessionId, namespace: Namespace) {
+    pub(crate) fn tell_rotation(&mut self, session: SessionId, namespace: Namespace) {
         if let Some(decree) = self.verifier.rotation(&namespace) {
             let frozen = self.closures.get(&namespace).is_some_and(|closure| closure.frozen);
             self.sessions.tell_rotation(session, decree, frozen);
@@ -88,13 +88,13 @@ impl<S: Storage> Replica<S> {
 
     /// Whether the writer's credential could no longer open a session. Feeds and merges never ask,
     /// since what it saved before must stay.
-    pub(super) fn has_lapsed(&self, writer: &Holder) -> bool {
+    pub(crate) fn has_lapsed(&self, writer: &Holder) -> bool {
         let credential = self.verifier.writer(writer);
         credential.is_some_and(|credential| self.check_access(credential).is_err())
     }
 
     /// Shows a revocation of one of `keys`, so that the owner gives the data key to none that has one.
-    pub(super) fn show_revoked(
+    pub(crate) fn show_revoked(
         &mut self,
         session: SessionId,
         request: RequestId,
@@ -115,13 +115,13 @@ impl<S: Storage> Replica<S> {
 
     /// A client that has offered a rotation takes each later answer to come from a replica that
     /// will never forget it.
-    pub(super) fn check_closed(&self, namespace: &Namespace) -> Result<(), Refusal> {
+    pub(crate) fn check_closed(&self, namespace: &Namespace) -> Result<(), Refusal> {
         let is_pending = self.closures.get(namespace).is_some_and(|c| c.pending.is_some());
         if is_pending { Err(Refusal::CatchingUp) } else { Ok(()) }
     }
 
     /// Whether it takes from a client what `writer` signed at `version`.
-    pub(super) fn check_generation(
+    pub(crate) fn check_generation(
         &self,
         writer: &Holder,
         version: &Version,
@@ -133,7 +133,7 @@ impl<S: Storage> Replica<S> {
 
     /// Whether it takes `record` from a peer. It needs old ones only for slots that it has yet to
     /// merge.
-    pub(super) fn wants_from_peer(&self, record: &Record) -> bool {
+    pub(crate) fn wants_from_peer(&self, record: &Record) -> bool {
         let generations = self.verifier.generations(&record.key.namespace);
         !generations.is_old(&record.version)
             || (!self.is_void(&record.key, &record.version)

@@ -19,7 +19,7 @@ const LINEAGE: usize = 64;
 
 /// The name of a note. A changed format takes a new variant.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) enum Name {
+pub(crate) enum Name {
     Identity,
     Map,
     Commits,
@@ -29,11 +29,11 @@ pub(super) enum Name {
 }
 
 impl Name {
-    pub(super) fn set(self, value: &impl BorshSerialize) -> (Vec<u8>, Option<Vec<u8>>) {
+    pub(crate) fn set(self, value: &impl BorshSerialize) -> (Vec<u8>, Option<Vec<u8>>) {
         (encode(&self), Some(encode(value)))
     }
 
-    pub(super) fn delete(self) -> (Vec<u8>, Option<Vec<u8>>) {
+    pub(crate) fn delete(self) -> (Vec<u8>, Option<Vec<u8>>) {
         (encode(&self), None)
     }
 }
@@ -41,49 +41,49 @@ impl Name {
 /// The random names of the last two commits. One is in flight at a time, so a disk extends its
 /// marker only if the marker names one of them.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Commits {
-    pub(super) last: u64,
-    pub(super) previous: u64,
+pub(crate) struct Commits {
+    pub(crate) last: u64,
+    pub(crate) previous: u64,
 }
 
 /// How far a peer's feed has been taken in, and for which slots.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct Bookmark {
-    pub(super) cursor: Cursor,
-    pub(super) slots: SlotSet,
+pub(crate) struct Bookmark {
+    pub(crate) cursor: Cursor,
+    pub(crate) slots: SlotSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Identity {
-    pub(super) key: PublicKey,
-    pub(super) incarnation: Option<Signed<Incarnation>>,
-    pub(super) condition: Condition,
+pub(crate) struct Identity {
+    pub(crate) key: PublicKey,
+    pub(crate) incarnation: Option<Signed<Incarnation>>,
+    pub(crate) condition: Condition,
     /// The slots that it has merged, and so may vote on.
-    pub(super) merged: SlotSet,
+    pub(crate) merged: SlotSet,
     /// Where the feed ended, on this disk, when each past incarnation did.
-    pub(super) lineage: Vec<Cursor>,
+    pub(crate) lineage: Vec<Cursor>,
 }
 
 impl Identity {
-    pub(super) fn new(key: PublicKey, condition: Condition) -> Self {
+    pub(crate) fn new(key: PublicKey, condition: Condition) -> Self {
         let merged = SlotSet::from_fn(|_| false);
         Self { key, incarnation: None, condition, merged, lineage: Vec::new() }
     }
 
-    pub(super) fn nonce(&self) -> u64 {
+    pub(crate) fn nonce(&self) -> u64 {
         self.incarnation.as_ref().map_or(0, |own| own.body.nonce)
     }
 
-    pub(super) fn number(&self) -> u32 {
+    pub(crate) fn number(&self) -> u32 {
         self.incarnation.as_ref().map_or(0, |own| own.body.number)
     }
 
-    pub(super) fn is_provisional(&self) -> bool {
+    pub(crate) fn is_provisional(&self) -> bool {
         self.incarnation.as_ref().is_some_and(|own| own.body.is_provisional())
     }
 
     /// Begins an incarnation, which may not vote until it has merged.
-    pub(super) fn begin(&mut self, incarnation: Signed<Incarnation>, feed_end: Position) {
+    pub(crate) fn begin(&mut self, incarnation: Signed<Incarnation>, feed_end: Position) {
         self.lineage.insert(0, Cursor { issuer: self.nonce(), position: feed_end });
         self.lineage.truncate(LINEAGE);
         self.incarnation = Some(incarnation);
@@ -93,7 +93,7 @@ impl Identity {
     }
 
     /// The position up to which whoever holds `cursor` has seen this disk's feed.
-    pub(super) fn resume(&self, cursor: Cursor) -> Position {
+    pub(crate) fn resume(&self, cursor: Cursor) -> Position {
         if cursor.issuer == self.nonce() {
             return cursor.position;
         }
@@ -101,24 +101,24 @@ impl Identity {
         ended.map_or(0, |ended| ended.position.min(cursor.position))
     }
 
-    pub(super) fn marker(&self, commit: u64) -> Marker {
+    pub(crate) fn marker(&self, commit: u64) -> Marker {
         Marker { incarnation: self.nonce(), condition: self.condition, commit }
     }
 }
 
 /// What decides whether, and on what, a replica votes. Changes take effect once they are on disk.
 #[derive(Clone, Debug)]
-pub(super) struct State {
-    pub(super) map: Map,
+pub(crate) struct State {
+    pub(crate) map: Map,
     /// Its id, if the map names its key.
-    pub(super) me: Option<NodeId>,
-    pub(super) identity: Identity,
+    pub(crate) me: Option<NodeId>,
+    pub(crate) identity: Identity,
 }
 
 impl State {
     /// A key that was removed and listed again has a new id. Whatever the disk merged under the old
     /// one, it lacks what was saved in between, so it counts as lost.
-    pub(super) fn new(map: Map, identity: Identity) -> Self {
+    pub(crate) fn new(map: Map, identity: Identity) -> Self {
         let mut state = Self { me: map.node_with_key(&identity.key), map, identity };
         if state.has_new_id() {
             state.identity.condition = Condition::Lost;
@@ -128,12 +128,12 @@ impl State {
     }
 
     /// Whether the map gives its key another id than its incarnation has.
-    pub(super) fn has_new_id(&self) -> bool {
+    pub(crate) fn has_new_id(&self) -> bool {
         let own = self.identity.incarnation.as_ref();
         own.zip(self.me).is_some_and(|(own, me)| own.body.node != me)
     }
 
-    pub(super) fn is_voting(&self) -> bool {
+    pub(crate) fn is_voting(&self) -> bool {
         self.identity.condition == Condition::Voting
     }
 
@@ -142,17 +142,17 @@ impl State {
     }
 
     /// Its slots in the layout in force.
-    pub(super) fn owned(&self) -> SlotSet {
+    pub(crate) fn owned(&self) -> SlotSet {
         self.slots(|me| self.map.layout.slots_of(me))
     }
 
     /// Its slots in any layout.
-    pub(super) fn kept(&self) -> SlotSet {
+    pub(crate) fn kept(&self) -> SlotSet {
         self.slots(|me| self.map.slots_kept_by(me))
     }
 
     /// Its slots before the change under way. Its own group's voters all have these.
-    pub(super) fn established(&self) -> SlotSet {
+    pub(crate) fn established(&self) -> SlotSet {
         match &self.map.phase {
             Phase::Switching { previous, .. } => self.slots(|me| previous.slots_of(me)),
             _ => self.owned(),
@@ -160,19 +160,19 @@ impl State {
     }
 
     /// False only for a newcomer that is still copying.
-    pub(super) fn may_have_voted(&self) -> bool {
+    pub(crate) fn may_have_voted(&self) -> bool {
         !matches!(self.map.phase, Phase::Copying { .. })
             || self.me.is_none_or(|me| self.map.layout.group_with(me).is_some())
     }
 
     /// Whether the map has given it slots that it has still to merge from their old owners.
-    pub(super) fn is_adopting(&self) -> bool {
+    pub(crate) fn is_adopting(&self) -> bool {
         matches!(self.map.phase, Phase::Switching { .. })
             && !self.identity.merged.covers(&self.owned())
     }
 
     /// Moves to a newer map. Slots that it has not held throughout no longer count as merged.
-    pub(super) fn install(&mut self, map: Map) {
+    pub(crate) fn install(&mut self, map: Map) {
         let since = |map: &Map| match map.phase {
             Phase::Switching { since, .. } => Some(since),
             _ => None,
@@ -187,13 +187,13 @@ impl State {
 
 /// Everything that a store's notes hold.
 #[derive(Default)]
-pub(super) struct Notes {
-    pub(super) identity: Option<Identity>,
-    pub(super) map: Option<SignedMap>,
-    pub(super) commits: Commits,
-    pub(super) bookmarks: BTreeMap<NodeId, Bookmark>,
-    pub(super) facts: Vec<Fact>,
-    pub(super) checkpoints: BTreeMap<Namespace, Checkpoint>,
+pub(crate) struct Notes {
+    pub(crate) identity: Option<Identity>,
+    pub(crate) map: Option<SignedMap>,
+    pub(crate) commits: Commits,
+    pub(crate) bookmarks: BTreeMap<NodeId, Bookmark>,
+    pub(crate) facts: Vec<Fact>,
+    pub(crate) checkpoints: BTreeMap<Namespace, Checkpoint>,
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Damaged> {
@@ -201,7 +201,7 @@ fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Damaged> {
 }
 
 impl Notes {
-    pub(super) fn read(storage: &impl Storage) -> Result<Self, Damaged> {
+    pub(crate) fn read(storage: &impl Storage) -> Result<Self, Damaged> {
         let mut notes = Self::default();
         for (name, value) in storage.notes()? {
             match decode(&name)? {
@@ -217,7 +217,7 @@ impl Notes {
     }
 
     /// What the disk proves. It votes at once only if it extends the marker of a finished merge.
-    pub(super) fn prove(&self, disk: &Disk) -> Condition {
+    pub(crate) fn prove(&self, disk: &Disk) -> Condition {
         let Some(identity) = &self.identity else { return Condition::Lost };
         if disk.damaged || identity.condition == Condition::Lost {
             return Condition::Lost;

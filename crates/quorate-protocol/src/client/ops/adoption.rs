@@ -1,0 +1,254 @@
+//! Finishing the proposals that other clients abandoned, when a replica offers them.
+//!
+//! An adopter is only a slow proposer: it pursues the proposal's base as the proposer would have,
+//! and stores whatever is chosen there. A liar may offer any proposal that was ever signed, so an
+//! offer proves nothing. Adoptions run apart from the client's own updates, and never hold those up.
+
+use std::collections::BTreeMap;
+
+use super::prepare::{Prepared, Successor};
+use super::proposer::{Attempt, Proposer};
+use crate::batch::Item;
+use crate::client::context::Context;
+use crate::client::jobs::News;
+use crate::client::{Cipher, Client};
+use crate::credential::Role;
+use crate::map::NodeId;
+use crate::proposal::{Bid, Proposal, Reserve, first_bytes};
+use crate::record::Id;
+use crate::time::{Micros, SECOND};
+use crate::wire::Pursuit;
+
+/// A member that still wants a proposal finished offers it again long before this has passed.
+const LIFETIME: Micros = 60 * SECOND;
+
+/// What comes next for an adoption.
+enum Next {
+    Wait,
+    Prepare(Attempt),
+    Done,
+}
+
+struct Adoption {
+    offered: Proposal,
+    proposer: Proposer,
+    /// What the accept under way is for.
+    accepting: Option<Successor>,
+}
+
+impl Adoption {
+    fn prepare(&mut self, cx: &mut Context<impl Cipher>, above: Micros) -> Next {
+        // Replicas must say if they have forgotten any proposal since this one was signed.
+        let Bid { base, ballot } = self.offered.bid;
+        let pursuit = Pursuit { base, since: ballot };
+        self.proposer.prepare(cx, above, Some(pursuit)).map_or(Next::Done, Next::Prepare)
+    }
+
+    /// Sends a successor to be accepted under `bid`, or with none to be stored.
+    fn send(&mut self, cx: &mut Context<impl Cipher>, bid: Option<Bid>, sent: Successor) -> Next {
+        self.accepting = bid.map(|_| sent.clone());
+        let (step, (version, ciphertext)) = (self.proposer.begin_step(cx), sent);
+        cx.post(step, Item { id: self.offered.key.id, version, bid, ciphertext });
+        Next::Wait
+    }
+
+    fn hear(&mut self, cx: &mut Context<impl Cipher>, news: News) -> Next {
+        let Proposal { bid: Bid { base, .. }, version, ref ciphertext, .. } = self.offered;
+        let (offered, accepting) = ((version, ciphertext.clone()), self.accepting.take());
+        match (news, self.proposer.ballot(), accepting) {
+            (News::Prepared(Prepared::Open(later)), Some(ballot), _) => {
+                self.proposer.promised();
+                self.send(cx, Some(Bid { base, ballot }), later.unwrap_or(offered))
+            }
+            // Only a liar may hold the record that it was shown, and then repair would not spread it.
+            (News::Prepared(Prepared::Found(stamp, ciphertext)), ..) => {
+                self.proposer.release(cx);
+                self.send(cx, None, (stamp.version, ciphertext))
+            }
+            (News::Outbid(rebuff), _, accepting) => {
+                let above = self.proposer.outbid(rebuff, accepting.is_some());
+                self.prepare(cx, above)
+            }
+            (News::Chosen, _, Some(chosen)) => self.send(cx, None, chosen),
+            (News::Saved(_), ..) => {
+                self.proposer.stored();
+                Next::Done
+            }
+            _ => Next::Done,
+        }
+    }
+
+    fn end(&mut self, cx: &mut Context<impl Cipher>) {
+        self.proposer.end_step(cx);
+        self.proposer.release(cx);
+    }
+}
+
+/// One member's offers.
+#[derive(Default)]
+struct Offerer {
+    running: BTreeMap<Id, Adoption>,
+    /// When to give those up.
+    deadline: Micros,
+    /// Its latest offer, until that is taken.
+    waiting: Option<Vec<Proposal>>,
+    /// Taking a proposal moves this ahead, and getting one chosen moves it back. So a liar's offers
+    /// of instances that have ended cost little.
+    next_offer: Micros,
+}
+
+/// How long a member's next offer waits for `proposal`, if that leads to nothing.
+fn cost(cx: &Context<impl Cipher>, proposal: &Proposal) -> Micros {
+    let limits = &cx.tuning.limits;
+    limits.abandoned_after * proposal.weight().min(limits.offer_bytes) as Micros
+        / limits.offer_bytes as Micros
+}
+
+impl Offerer {
+    fn give_up(&mut self, cx: &mut Context<impl Cipher>, is_over: impl Fn(&Proposal) -> bool) {
+        let over = self.running.extract_if(.., |_, adoption| is_over(&adoption.offered));
+        over.for_each(|(_, mut adoption)| adoption.end(cx));
+    }
+
+    /// Goes on with the adoptions that are in the new offer too, and begins the rest of it.
+    fn take(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        member: NodeId,
+        mut offer: Vec<Proposal>,
+        is_running: impl Fn(&Proposal) -> bool,
+    ) -> Vec<Attempt> {
+        // Members mostly offer the same proposals. Only the oldest must go under this one's name.
+        let mut is_oldest = true;
+        offer.retain(|offered| std::mem::take(&mut is_oldest) || !is_running(offered));
+        let (mut earlier, mut attempts) = (std::mem::take(&mut self.running), Vec::new());
+        (self.deadline, self.next_offer) = (cx.now.steady + LIFETIME, cx.now.steady);
+        cx.verifier.expect_proposals(offer.iter(), &mut cx.rng);
+        for (index, offered) in offer.into_iter().enumerate() {
+            let (id, reserve) = (offered.key.id, Reserve { member, is_oldest: index == 0 });
+            self.next_offer += cost(cx, &offered);
+            if self.running.contains_key(&id) || !cx.may_adopt(member, &offered) {
+                continue;
+            }
+            let same = |_: &Id, old: &mut Adoption| old.offered.bid.base == offered.bid.base;
+            let known = earlier.extract_if(id..=id, same).next().map(|(_, adoption)| adoption);
+            let is_new = known.is_none();
+            let new = Adoption { offered, proposer: Proposer::new(id), accepting: None };
+            let mut adoption = known.unwrap_or(new);
+            adoption.proposer.adopt_for(reserve);
+            if is_new {
+                let Next::Prepare(attempt) = adoption.prepare(cx, 0) else { continue };
+                attempts.push(attempt);
+            }
+            self.running.insert(id, adoption);
+        }
+        earlier.values_mut().for_each(|adoption| adoption.end(cx));
+        attempts
+    }
+
+    fn is_running(&self, offered: &Proposal) -> bool {
+        let running = self.running.get(&offered.key.id);
+        running.is_some_and(|adoption| adoption.offered.bid.base == offered.bid.base)
+    }
+
+    fn next_wake(&self) -> Micros {
+        let offer = self.waiting.as_ref().map_or(Micros::MAX, |_| self.next_offer);
+        if self.running.is_empty() { offer } else { offer.min(self.deadline) }
+    }
+}
+
+impl<C: Cipher> Context<C> {
+    /// Whether a writer of its namespace signed `offered`, on a key that `member` votes on.
+    fn may_adopt(&mut self, member: NodeId, offered: &Proposal) -> bool {
+        let id = offered.key.id;
+        self.credential.grant.body.role == Role::Writer
+            && offered.key == self.key_of(id)
+            && self.links.map.layout.members(self.group_of(&id)).contains(&member)
+            && !self.generations.is_old(&offered.version)
+            && self.verifier.proposal(offered)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Adoptions {
+    /// Only for members whose offers are running, waiting or still being paid for.
+    offerers: BTreeMap<NodeId, Offerer>,
+}
+
+impl Adoptions {
+    /// Keeps an offer until the next poll, or later if the member's last one led to nothing.
+    pub(crate) fn offered(
+        &mut self,
+        cx: &Context<impl Cipher>,
+        member: NodeId,
+        all: Vec<Proposal>,
+    ) {
+        let offer = first_bytes(all.into_iter(), cx.tuning.limits.offer_bytes, Proposal::weight);
+        self.offerers.entry(member).or_default().waiting = Some(offer.collect());
+    }
+
+    /// Drops the offers of a member whose session has ended. It may have restarted, and offer others.
+    pub(crate) fn lapse(&mut self, cx: &mut Context<impl Cipher>, member: NodeId) {
+        if let Some(offerer) = self.offerers.get_mut(&member) {
+            offerer.waiting = None;
+            offerer.give_up(cx, |_| true);
+        }
+    }
+
+    pub(crate) fn next_wake(&self) -> Micros {
+        self.offerers.values().map(Offerer::next_wake).min().unwrap_or(Micros::MAX)
+    }
+
+    /// Acts on the rounds that have ended and the offers that are due, and returns prepares to start.
+    fn advance(&mut self, cx: &mut Context<impl Cipher>) -> Vec<Attempt> {
+        let (now, mut attempts) = (cx.now.steady, Vec::new());
+        while let Some((member, id, news)) = cx.jobs.adoption_news.pop() {
+            let Some(offerer) = self.offerers.get_mut(&member) else { continue };
+            let Some(adoption) = offerer.running.get_mut(&id) else { continue };
+            if matches!(news, News::Chosen) {
+                offerer.next_offer = offerer.next_offer.saturating_sub(cost(cx, &adoption.offered));
+            }
+            match adoption.hear(cx, news) {
+                Next::Wait => {}
+                Next::Prepare(attempt) => attempts.push(attempt),
+                Next::Done => offerer.running.remove(&id).into_iter().for_each(|mut a| a.end(cx)),
+            }
+        }
+        for member in Vec::from_iter(self.offerers.keys().copied()) {
+            let Some(mut offerer) = self.offerers.remove(&member) else { continue };
+            if let Some(offer) = offerer.waiting.take_if(|_| offerer.next_offer <= now) {
+                let is_running =
+                    |offered: &_| self.offerers.values().any(|o| o.is_running(offered));
+                attempts.extend(offerer.take(cx, member, offer, is_running));
+            } else if offerer.deadline <= now {
+                offerer.give_up(cx, |_| true);
+            }
+            if !offerer.running.is_empty() || now < offerer.next_offer {
+                self.offerers.insert(member, offerer);
+            }
+        }
+        attempts.retain(|attempt| cx.jobs.is_open(attempt.job));
+        attempts
+    }
+}
+
+impl<C: Cipher> Client<C> {
+    pub(crate) fn run_adoptions(&mut self) {
+        loop {
+            let attempts = self.adoptions.advance(&mut self.cx);
+            if attempts.is_empty() {
+                return;
+            }
+            attempts.into_iter().for_each(|attempt| self.start_prepare(attempt));
+        }
+    }
+
+    /// Gives up the adoptions of a generation that has closed. Only a proposal's own proposer may
+    /// carry it into the next: it may have lost, and its update may have run again.
+    pub(crate) fn close_adoptions(&mut self) {
+        let generations = self.cx.generations;
+        for offerer in self.adoptions.offerers.values_mut() {
+            offerer.give_up(&mut self.cx, |offered| generations.is_old(&offered.version));
+        }
+    }
+}

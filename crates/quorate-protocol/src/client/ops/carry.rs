@@ -1,0 +1,199 @@
+//! Carrying a key into a new generation, and what becomes of the writes that a rotation caught.
+//!
+//! One Paxos instance chooses a key's first record in the generation. Its value is an old record
+//! that 2f+1 closed replicas did not exceed, so it is at least everything that was saved. Every
+//! other old record is lost for good.
+
+use std::cmp::Ordering;
+
+use super::update::{Admission, Updates};
+use crate::batch::Item;
+use crate::client::context::Context;
+use crate::client::jobs::{JobId, News};
+use crate::client::policy::dispatch::Work;
+use crate::client::{Cause, Cipher, Client, Output};
+use crate::fact::Fact;
+use crate::map::NodeId;
+use crate::record::{Id, Stamp, Version};
+use crate::rotation::{Decree, Generations};
+use crate::wire::Request;
+
+/// A write that had been signed when its generation was closed. Replicas may hold it.
+pub(crate) struct Stranded {
+    pub(crate) stamp: Stamp,
+    pub(crate) plaintext: Vec<u8>,
+    /// Whether it is a put or a chosen proposal, so that a higher record may stand in for it.
+    pub(crate) is_firm: bool,
+}
+
+/// What is known of a stranded write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fate {
+    /// It has taken effect once the record at hand, or the higher of the two, is saved.
+    Covered,
+    /// It will never take effect, so the operation can begin again.
+    Lost,
+    Unknown,
+}
+
+impl Stranded {
+    fn is_put(&self) -> bool {
+        self.stamp.version.step == 0
+    }
+
+    /// Its fate beside the old record `base`, if this client is the one to carry the key.
+    pub(crate) fn beside(&self, base: &Stamp, generations: Generations) -> Fate {
+        let own = &self.stamp.version;
+        match own.cmp(&base.version) {
+            _ if own.generation.saturating_add(1) < generations.origin().generation => {
+                Fate::Unknown
+            }
+            Ordering::Greater => Fate::Covered,
+            Ordering::Equal if self.stamp == *base => Fate::Covered,
+            Ordering::Equal => Fate::Lost,
+            Ordering::Less if self.is_firm => Fate::Covered,
+            Ordering::Less => Fate::Unknown,
+        }
+    }
+
+    /// Its fate once the key has `base` in a later generation, by another's doing.
+    pub(crate) fn after(&self, base: &Version) -> Fate {
+        let own = &self.stamp.version;
+        // With no put since, the tag is still the counter of the record that was carried.
+        let carried = (base.counter == 0).then_some(base.tag.cmp(&own.counter));
+        match carried {
+            _ if own.generation.checked_add(1) != Some(base.generation) => Fate::Unknown,
+            Some(Ordering::Less) => Fate::Lost,
+            None | Some(Ordering::Greater) if self.is_put() => Fate::Covered,
+            _ => Fate::Unknown,
+        }
+    }
+}
+
+impl<C: Cipher> Context<C> {
+    pub(crate) fn rotation(&self) -> Option<&Decree> {
+        self.verifier.rotation(&self.credential.holder().namespace)
+    }
+
+    /// Fails if it was not given the current data key.
+    pub(crate) fn check_has_key(&self) -> Result<(), Cause> {
+        match self.generations.origin().generation {
+            current if self.cipher.generation() < current => Err(Cause::LeftBehind(current)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Sends the rotation ahead of whatever it asks of `node` from now on.
+    pub(crate) fn offer_rotation(&mut self, node: NodeId) {
+        if let Some(decree) = self.rotation().cloned() {
+            if let Some(session) = self.links.find(node).and_then(|found| found.2.session.as_mut())
+            {
+                // The replica may have passed over this client's ceiling, for one that it now drops.
+                session.ceiling = 0;
+            }
+            self.links.outputs.push(Output::Send(node, Request::Learn(Fact::Rotation(decree))));
+        }
+    }
+
+    /// Its own put of `id` whose outcome is unknown, if that is of a closed generation.
+    pub(crate) fn stranded_in_doubt(&mut self, id: Id) -> Option<Stranded> {
+        let put = self.in_doubt.get(&id).filter(|put| self.generations.is_old(&put.version))?;
+        let Item { version, ciphertext, .. } = put.clone();
+        self.strand(id, (version, &ciphertext), true).ok()
+    }
+
+    pub(crate) fn strand(
+        &mut self,
+        id: Id,
+        (version, ciphertext): (Version, &[u8]),
+        is_firm: bool,
+    ) -> Result<Stranded, Cause> {
+        let plaintext = self.cipher.open(&self.key_of(id), &version, ciphertext);
+        let plaintext = plaintext.ok_or(Cause::Undecryptable(version.generation))?;
+        Ok(Stranded { stamp: Stamp::of(version, ciphertext), plaintext, is_firm })
+    }
+}
+
+impl<C: Cipher> Client<C> {
+    /// Moves to a later rotation of its namespace, if this is one. Every round starts over, with
+    /// replicas that have it on disk. Returns false if it is news that does not prove itself.
+    pub fn learn_rotation(&mut self, decree: &Decree) -> bool {
+        if self.cx.rotation().is_some_and(|known| known.rank() >= decree.rank()) {
+            return true;
+        }
+        let holder = self.cx.credential.holder();
+        // The operator could admit a second owner, whose decree would hand out a data key of its own.
+        let is_own = decree.0.0.body == self.cx.credential.admission.body;
+        if !is_own || !decree.is_valid(&self.map().cluster) {
+            return false;
+        }
+        // What was decided under the last one is acted on under the last one.
+        self.check_votes();
+        self.run_updates();
+
+        let cx = &mut self.cx;
+        let closes = cx.generations.origin().generation < decree.generation;
+        cx.verifier.adopt(decree.clone());
+        cx.generations = decree.generations();
+        if closes {
+            cx.ballots.start_afresh();
+        }
+        if let Some(member) = decree.member(&holder.key) {
+            cx.cipher.rekey(decree.generation, &member.share);
+        }
+        cx.links.connected().into_iter().for_each(|node| cx.offer_rotation(node));
+
+        let mut resumed = Vec::new();
+        for (&id, updates) in self.updates.iter_mut().filter(|_| closes) {
+            updates.strand(cx);
+            resumed.push(id);
+        }
+        self.close_adoptions();
+        self.restart_rounds();
+        resumed.sort_unstable();
+        for id in resumed {
+            if let Some(updates) = self.updates.get_mut(&id) {
+                let next = updates.restart(&mut self.cx);
+                self.take_step(id, next);
+            }
+        }
+        true
+    }
+
+    /// The latest rotation that it knows.
+    pub fn rotation(&self) -> Option<&Decree> {
+        self.cx.rotation()
+    }
+
+    pub(crate) fn told_rotation(&mut self, node: NodeId, decree: &Decree, frozen: bool) {
+        if !self.learn_rotation(decree) {
+            return self.caught_lying(node);
+        }
+        if let Some(session) = self.cx.links.find(node).and_then(|found| found.2.session.as_mut()) {
+            session.frozen_for = frozen.then_some(decree.generation);
+        }
+    }
+
+    /// The updates of a key, for an operation that has begun already.
+    pub(crate) fn updates_of(&mut self, id: Id) -> &mut Updates {
+        self.updates.entry(id).or_insert_with(|| {
+            self.stirred.push(id);
+            Updates::new(id, Admission::Begun(None))
+        })
+    }
+
+    /// Queues an item again, unless its generation has been closed.
+    pub(crate) fn repost(&mut self, job: JobId, item: Item) {
+        if !self.cx.generations.is_old(&item.version) {
+            self.cx.post(job, item);
+        } else if self.cx.jobs.is_operation(job) {
+            match self.cx.strand(item.id, (item.version, &item.ciphertext), true) {
+                Ok(Stranded { plaintext, .. }) if self.cx.jobs.unsigned_put(job).is_some() => {
+                    self.repeat(job, item.id, Work::Put(plaintext));
+                }
+                Ok(stranded) => self.updates_of(item.id).push_put(job, stranded),
+                Err(cause) => self.cx.jobs.report(job, News::Failed(cause)),
+            }
+        }
+    }
+}

@@ -1,0 +1,365 @@
+//! The first round of a batch of gets and puts.
+//!
+//! Every member is asked for every fingerprint, and the best 2f+1 each for a share of the values. A
+//! key on which the members agree is settled here. Any other *leaves* the batch with the answers so
+//! far, and goes on alone as a [`Read`](super::read::Read) or a [`Probe`].
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::probe::Probe;
+use super::round::Round;
+use crate::client::context::Context;
+use crate::client::jobs::{JobId, News};
+use crate::client::policy::ranking::source_of;
+use crate::client::policy::retention::weight_of_cell;
+use crate::client::rules::columns::{self, Tally};
+use crate::client::{Cipher, Progress};
+use crate::record::{Fingerprint, Id};
+use crate::time::Micros;
+use crate::wire::{self, Answer, Cell, Found, Reply, Request};
+
+/// The gets of one key.
+pub(crate) type Readers = SmallVec<[JobId; 2]>;
+
+/// A key that has left its batch.
+pub(crate) struct Leaver {
+    pub(crate) key: LeavingKey,
+    /// The members' places and answers, as the replies that they would have given it alone.
+    pub(crate) replies: Vec<(usize, Reply)>,
+}
+
+pub(crate) enum LeavingKey {
+    /// The id, who reads it, and the member that was asked for its value.
+    Read(Id, Readers, Option<usize>),
+    Probe(Probe),
+}
+
+struct Column {
+    found: Found,
+    /// Whether the member had closed the old generation when it answered, or none is being closed.
+    is_frozen: bool,
+}
+
+/// What a pass over the open keys needs to know of the members.
+struct View<'a> {
+    places: SmallVec<[usize; 10]>,
+    columns: SmallVec<[&'a [Fingerprint]; 10]>,
+    /// The members that are still worth waiting for.
+    awaited: SmallVec<[usize; 10]>,
+    awaits_deferred: bool,
+}
+
+enum Verdict {
+    Wait,
+    Settled,
+    /// The members disagree, or the record is one that a rotation has to carry.
+    Leave,
+    /// They agree, and nobody has shown the value.
+    LeaveForValue,
+}
+
+pub(crate) struct Lookup {
+    asked: Arc<wire::Lookup>,
+    /// For each read. It is empty once the key has been settled or has left.
+    readers: Vec<Readers>,
+    probes: Vec<Option<Probe>>,
+    /// The numbers of the keys that may still be open, and how many are.
+    open: Vec<u16>,
+    open_count: usize,
+    /// For each member, the reads whose values it is to give.
+    shares: SmallVec<[(u16, u16); 10]>,
+    columns: SmallVec<[Option<Column>; 10]>,
+    sent: Micros,
+    /// When to do without the last members. Set once a quorum has answered.
+    give_up_at: Option<Micros>,
+    /// Whether only follow-ups have come since the last pass, and which keys they were for.
+    follow_ups: Option<Vec<u16>>,
+}
+
+impl Lookup {
+    pub(crate) fn new(
+        cx: &mut Context<impl Cipher>,
+        round: &Round,
+        reads: Vec<(Id, Readers)>,
+        probes: Vec<Probe>,
+    ) -> Self {
+        let quorum = cx.quorum();
+        let ranking = &cx.group(round.group).ranking;
+        let (patience, size) = (ranking.signal.patience() as u32, round.seats.len());
+        let sources = &ranking.places[..quorum.min(ranking.places.len())];
+        // A counting sort makes each member's share one run of the column.
+        let owners: Vec<_> = reads.iter().map(|(id, _)| source_of(id, sources)).collect();
+        let mut shares: SmallVec<[(u16, u16); 10]> = smallvec::smallvec![(0, 0); size];
+        owners.iter().flatten().for_each(|&place| shares[place].1 += 1);
+        shares
+            .iter_mut()
+            .fold(0, |start, share| start + std::mem::replace(share, (start, start)).1);
+        let (mut ids, mut readers) =
+            (vec![Id([0; 16]); reads.len()], vec![Readers::new(); reads.len()]);
+        for (index, (read, owner)) in reads.into_iter().zip(owners).enumerate() {
+            let number = owner.map_or(index, |place| {
+                shares[place].1 += 1;
+                usize::from(shares[place].1 - 1)
+            });
+            (ids[number], readers[number]) = read;
+        }
+        let questions = probes.iter().map(|probe| probe.question(cx)).collect();
+        let asked = wire::Lookup { reads: ids, probes: questions, patience };
+        Self {
+            open: (0..asked.len() as u16).collect(),
+            open_count: asked.len(),
+            asked: Arc::new(asked),
+            readers,
+            probes: probes.into_iter().map(Some).collect(),
+            shares,
+            columns: (0..size).map(|_| None).collect(),
+            sent: cx.now.steady,
+            give_up_at: None,
+            follow_ups: None,
+        }
+    }
+
+    pub(crate) fn jobs(&self) -> impl Iterator<Item = JobId> {
+        let puts = self.probes.iter().flatten().map(|probe| probe.job);
+        self.readers.iter().flatten().copied().chain(puts)
+    }
+
+    /// The keys that are still open.
+    pub(crate) fn into_keys(self) -> (Vec<(Id, Readers)>, Vec<Probe>) {
+        let reads = self.asked.reads.iter().copied().zip(self.readers);
+        let reads = reads.filter(|(_, readers)| !readers.is_empty());
+        (reads.collect(), self.probes.into_iter().flatten().collect())
+    }
+
+    pub(crate) fn forget(&mut self, place: usize) {
+        (self.columns[place], self.follow_ups) = (None, None);
+    }
+
+    /// Takes in a member's columns. Returns false if they can't be an honest member's.
+    pub(crate) fn answer(&mut self, place: usize, found: Found, is_frozen: bool) -> bool {
+        let fits = found.fits(&self.asked);
+        if fits {
+            self.columns[place].get_or_insert(Column { found, is_frozen });
+        }
+        self.follow_ups = None;
+        fits
+    }
+
+    /// Takes in a value that the member had deferred, or its refusal to give it.
+    pub(crate) fn follow_up(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        round: &mut Round,
+        (place, number): (usize, usize),
+        reply: Reply,
+    ) {
+        let is_open = self.readers.get(number).is_some_and(|readers| !readers.is_empty());
+        let Some(Column { found, .. }) = self.columns[place].as_mut().filter(|_| is_open) else {
+            return;
+        };
+        let Some(at) = found.position(number).filter(|&at| found.cells[at].1 == Cell::Deferred)
+        else {
+            return;
+        };
+        let now = cx.now.steady;
+        cx.link(round.group, place).deferrals.sample(now, now - self.sent);
+        let cell = match reply {
+            Reply::Holds { answer: Answer::Value { version, ciphertext }, .. } => {
+                Some(Cell::Value { version, ciphertext })
+            }
+            Reply::Holds { answer: Answer::Record(record), .. } => Some(Cell::Record(record)),
+            _ => None,
+        };
+        // One lookup may have a thousand large values. Those that find no room are asked for again.
+        let kept = round.seats[place].bytes as usize;
+        let room = cx.tuning.limits.retained_reply_bytes / 2;
+        match cell.filter(|cell| kept == 0 || kept + weight_of_cell(cell) <= room) {
+            Some(cell) => {
+                round.seats[place].bytes += weight_of_cell(&cell) as u32;
+                found.cells[at].1 = cell;
+            }
+            None => drop(found.cells.remove(at)),
+        }
+        self.follow_ups.iter_mut().for_each(|numbers| numbers.push(number as u16));
+    }
+
+    fn ask(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) {
+        for place in round.recruits(cx) {
+            // If no member had a session when the batch began, the first gives every value.
+            if self.shares.iter().all(|&(_, end)| end == 0) {
+                self.shares[place] = (0, self.readers.len() as u16);
+            }
+            let (lookup, values) = (self.asked.clone(), self.shares[place]);
+            round.ask(cx, place, Request::Lookup { request: round.request, lookup, values });
+        }
+    }
+
+    fn source(&self, number: usize) -> Option<usize> {
+        self.shares.iter().position(|&(start, end)| (start..end).contains(&(number as u16)))
+    }
+
+    fn cell(&self, place: usize, number: usize) -> Option<&Cell> {
+        let found = &self.columns[place].as_ref()?.found;
+        Some(&found.cells[found.position(number)?].1)
+    }
+
+    fn settle_read(&self, cx: &mut Context<impl Cipher>, view: &View, number: usize) -> Verdict {
+        let key = cx.key_of(self.asked.reads[number]);
+        let agreed = match columns::tally(&view.columns, number, cx.quorum()) {
+            Tally::Agreed(fingerprint) => fingerprint,
+            Tally::Short(by) if by <= view.awaited.len() => return Verdict::Wait,
+            Tally::Short(_) => return Verdict::Leave,
+        };
+        let source = self.source(number);
+        let others = view.places.iter().copied().filter(|&place| Some(place) != source);
+        let shown = |place| match self.cell(place, number)? {
+            Cell::Value { version, ciphertext } => Some((*version, &ciphertext[..])),
+            Cell::Record(record) => Some((record.version, &record.ciphertext[..])),
+            Cell::Header(_) | Cell::Deferred => None,
+        };
+        let record = if agreed == Fingerprint::ABSENT {
+            None
+        } else {
+            let mut shown = source.into_iter().chain(others).filter_map(shown);
+            match shown.find(|&(version, bytes)| columns::matches(&key, version, bytes, agreed)) {
+                Some((version, _)) if cx.generations.is_old(&version) => return Verdict::Leave,
+                Some(record) => Some(record),
+                None if source.is_some_and(|place| self.may_give(view, place, number)) => {
+                    return Verdict::Wait;
+                }
+                None => return Verdict::LeaveForValue,
+            }
+        };
+        let (result, readers) = (cx.open(&key, record), &self.readers[number]);
+        for (result, &job) in std::iter::repeat_n(result, readers.len()).zip(readers) {
+            cx.jobs.report(job, result.map_or_else(News::Failed, News::Read));
+        }
+        cx.counters.read_rounds[0] += 1;
+        Verdict::Settled
+    }
+
+    /// Whether a value may still come from this member in time.
+    fn may_give(&self, view: &View, place: usize, number: usize) -> bool {
+        view.awaited.contains(&place)
+            || view.awaits_deferred && self.cell(place, number) == Some(&Cell::Deferred)
+    }
+
+    fn settle_probe(&self, cx: &mut Context<impl Cipher>, view: &View, number: usize) -> Verdict {
+        let lower = view.places.iter().filter(|&&place| self.cell(place, number).is_none()).count();
+        if lower >= cx.quorum() {
+            let probe = self.probes[number - self.readers.len()].as_ref();
+            probe.into_iter().for_each(|probe| probe.store_as_proposed(cx));
+            Verdict::Settled
+        } else if lower + view.awaited.len() >= cx.quorum() {
+            Verdict::Wait
+        } else {
+            Verdict::Leave
+        }
+    }
+
+    /// What the members have said of one key. An answer from before a member closed the old
+    /// generation is left out, since it does not bind whoever carries the key.
+    fn replies(&self, number: usize) -> Vec<(usize, Reply)> {
+        let reply = |(place, column): (usize, &Option<Column>)| {
+            let Column { found, .. } = column.as_ref().filter(|column| column.is_frozen)?;
+            Some((place, found.alone(0, number, self.cell(place, number).cloned())?))
+        };
+        self.columns.iter().enumerate().filter_map(reply).collect()
+    }
+
+    /// Gives a verdict on each of the keys with these numbers that is still open.
+    fn judge(
+        &self,
+        cx: &mut Context<impl Cipher>,
+        numbers: &[u16],
+        awaited: SmallVec<[usize; 10]>,
+        awaits_deferred: bool,
+    ) -> Vec<(usize, Verdict)> {
+        let answered = self.columns.iter().enumerate();
+        let (places, columns) = answered
+            .filter_map(|(place, column)| Some((place, &column.as_ref()?.found.fingerprints[..])))
+            .unzip();
+        let view = View { places, columns, awaited, awaits_deferred };
+        let verdict = |number: usize| match number.checked_sub(self.readers.len()) {
+            None if self.readers[number].is_empty() => None,
+            None => Some((number, self.settle_read(cx, &view, number))),
+            Some(_) => Some((number, self.settle_probe(cx, &view, number))),
+        };
+        numbers.iter().map(|&number| number.into()).filter_map(verdict).collect()
+    }
+
+    /// Closes a key, and frees its value. Returns what waited for it.
+    fn close(&mut self, round: &mut Round, number: usize) -> Option<LeavingKey> {
+        self.open_count -= 1;
+        if let Some(index) = number.checked_sub(self.readers.len()) {
+            return self.probes[index].take().map(LeavingKey::Probe);
+        }
+        let source = self.source(number);
+        if let Some(place) = source
+            && let Some(Column { found, .. }) = &mut self.columns[place]
+            && let Some(at) = found.position(number)
+        {
+            let value = std::mem::replace(&mut found.cells[at].1, Cell::Deferred);
+            round.seats[place].bytes -= weight_of_cell(&value) as u32;
+        }
+        let readers = std::mem::take(&mut self.readers[number]);
+        Some(LeavingKey::Read(self.asked.reads[number], readers, source))
+    }
+
+    pub(crate) fn advance(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        round: &mut Round,
+        late: bool,
+    ) -> Progress {
+        self.ask(cx, round);
+        if self.columns.iter().flatten().count() < cx.quorum() {
+            return Progress::Waiting;
+        }
+        let now = cx.now.steady;
+        let ranking = &cx.group(round.group).ranking;
+        let (slack, due) = (ranking.slack, now.max(self.sent + ranking.latency));
+        let give_up_at = *self.give_up_at.get_or_insert(due + slack);
+        let deferred_until = give_up_at + 2 * ranking.deferral;
+        let is_awaited = |place: &usize| now < give_up_at && round.seats[*place].outstanding > 0;
+        let awaited = ranking.trusted().iter().copied().filter(is_awaited).collect();
+        round.wake = if now < give_up_at { give_up_at } else { deferred_until };
+
+        let follow_ups = self.follow_ups.replace(Vec::new()).filter(|_| !late);
+        let numbers = follow_ups.as_deref().unwrap_or(&self.open);
+        let mut failed: SmallVec<[usize; 10]> = smallvec::smallvec![0; self.shares.len()];
+        for (number, verdict) in self.judge(cx, numbers, awaited, now < deferred_until) {
+            match verdict {
+                Verdict::Wait => continue,
+                Verdict::Settled => {
+                    self.close(round, number);
+                    continue;
+                }
+                Verdict::Leave => {}
+                Verdict::LeaveForValue => {
+                    self.source(number).into_iter().for_each(|p| failed[p] += 1)
+                }
+            }
+            let replies = self.replies(number);
+            let key = self.close(round, number);
+            cx.leavers.extend(key.map(|key| Leaver { key, replies }));
+        }
+        for (place, &count) in failed.iter().enumerate().filter(|(_, count)| **count > 0) {
+            let (link, (start, end)) = (cx.link(round.group, place), self.shares[place]);
+            link.repute.failed_values(count, (end - start).into(), slack);
+            if now >= deferred_until && self.columns[place].is_some() {
+                link.deferrals.sample(now, now - self.sent);
+            }
+        }
+        if follow_ups.is_none() {
+            let Self { open, readers, probes, .. } = self;
+            open.retain(|&number| match usize::from(number).checked_sub(readers.len()) {
+                None => !readers[usize::from(number)].is_empty(),
+                Some(index) => probes[index].is_some(),
+            });
+        }
+        if self.open_count == 0 { Progress::Finished } else { Progress::Waiting }
+    }
+}

@@ -1,0 +1,84 @@
+//! Records and proposals that wait to share a signature.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::batch::{Item, MAX_ITEMS};
+use crate::client::context::Context;
+use crate::client::jobs::JobId;
+use crate::client::{Cipher, Tuning};
+use crate::map::GroupId;
+use crate::wire::FRAME_BUDGET;
+
+#[derive(Default)]
+struct Tray {
+    items: VecDeque<(JobId, Item)>,
+    /// The bytes of the batches sent and not yet finished.
+    in_flight: usize,
+}
+
+fn weight<'a>(items: impl Iterator<Item = &'a Item>) -> usize {
+    items.map(|item| item.ciphertext.len() + size_of::<Item>()).sum()
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    trays: BTreeMap<GroupId, Tray>,
+}
+
+impl Outbox {
+    /// How many of a group's items could be sent now.
+    pub(crate) fn ready(&self, group: GroupId, tuning: &Tuning) -> usize {
+        let has_room = |tray: &&Tray| tray.in_flight < tuning.limits.batch_bytes_in_flight;
+        self.trays.get(&group).filter(has_room).map_or(0, |tray| tray.items.len())
+    }
+
+    /// How much of a group's items waits.
+    pub(crate) fn bytes(&self, group: GroupId) -> usize {
+        self.trays.get(&group).map_or(0, |tray| weight(tray.items.iter().map(|(_, item)| item)))
+    }
+
+    /// A group's next items to sign together.
+    pub(crate) fn take(&mut self, group: GroupId, tuning: &Tuning) -> Option<Vec<(JobId, Item)>> {
+        let most = self.ready(group, tuning).min(tuning.batch_items.clamp(1, MAX_ITEMS));
+        let tray = self.trays.get_mut(&group).filter(|_| most > 0)?;
+        let mut bytes = 0;
+        let fits = |(_, item): &&(JobId, Item)| {
+            let before = bytes;
+            bytes += item.ciphertext.len();
+            before < FRAME_BUDGET
+        };
+        let count = tray.items.iter().take(most).take_while(fits).count();
+        Some(tray.items.drain(..count).collect())
+    }
+
+    /// Counts a batch as in flight, until it has [finished](Self::finished).
+    pub(crate) fn started(&mut self, group: GroupId, items: &[(JobId, Item)]) {
+        self.trays.entry(group).or_default().in_flight +=
+            weight(items.iter().map(|(_, item)| item));
+    }
+
+    pub(crate) fn finished(&mut self, group: GroupId, items: &[Item]) {
+        if let Some(tray) = self.trays.get_mut(&group) {
+            tray.in_flight -= weight(items.iter());
+        }
+    }
+
+    /// Drops what has waited past its deadline.
+    pub(crate) fn retain(&mut self, is_open: impl Fn(JobId) -> bool) {
+        self.trays.values_mut().for_each(|tray| tray.items.retain(|(job, _)| is_open(*job)));
+    }
+
+    /// Empties it, for a new map to sort again.
+    pub(crate) fn drain(&mut self) -> Vec<(JobId, Item)> {
+        std::mem::take(&mut self.trays).into_values().flat_map(|tray| tray.items).collect()
+    }
+}
+
+impl<C: Cipher> Context<C> {
+    /// Queues a record or a proposal for its group's next batch.
+    pub(crate) fn post(&mut self, job: JobId, item: Item) {
+        let group = self.group_of(&item.id);
+        self.queue(group);
+        self.outbox.trays.entry(group).or_default().items.push_back((job, item));
+    }
+}

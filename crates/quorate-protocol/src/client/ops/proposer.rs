@@ -1,0 +1,167 @@
+//! A Paxos proposer's ballots on one key: which is in use, and how to back off when one fails.
+
+use rand::Rng;
+
+use super::prepare::{Rebuff, Retreat};
+use crate::client::context::Context;
+use crate::client::jobs::{Job, JobId};
+use crate::client::{Cause, Cipher};
+use crate::proposal::{Ballot, Reserve};
+use crate::record::Id;
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::wire::{self, Pursuit, Want};
+
+/// How often in a row liars can send a proposer to the back of its line.
+const MAX_YIELDS: u32 = 2;
+/// Enough for the ballots to pass the floor of a replica that has just restarted.
+const QUICK_REBUFFS: u32 = 6;
+const LONGEST_PAUSE: Micros = SECOND;
+
+/// A prepare round for the client to start.
+pub(crate) struct Attempt {
+    pub(crate) job: JobId,
+    pub(crate) request: wire::Prepare,
+    pub(crate) retreat: Retreat,
+}
+
+pub(crate) struct Proposer {
+    id: Id,
+    /// Present if it finishes another client's proposal.
+    reserve: Option<Reserve>,
+    /// The round under way.
+    step: Option<JobId>,
+    /// The last ballot, while it may have a turn or a place in line.
+    ballot: Option<Ballot>,
+    /// Ballots in a row that failed on the word of f members or fewer.
+    rebuffs: u32,
+    /// Turns in a row that were lost while accepting.
+    overruns: u32,
+    /// Ballots that failed, for any reason, since the last success.
+    losses: u32,
+    /// How often its wait for the last members has doubled since the last success. An accept needs
+    /// as long as the prepare before it did.
+    doublings: u32,
+    /// Whether the last accept failed with no higher ballot in its way.
+    lacked_room: bool,
+}
+
+impl Proposer {
+    pub(crate) fn new(id: Id) -> Self {
+        Self {
+            id,
+            reserve: None,
+            step: None,
+            ballot: None,
+            rebuffs: 0,
+            overruns: 0,
+            losses: 0,
+            doublings: 0,
+            lacked_room: false,
+        }
+    }
+
+    /// Makes its next rounds those of an adoption.
+    pub(crate) fn adopt_for(&mut self, reserve: Reserve) {
+        self.reserve = Some(reserve);
+    }
+
+    pub(crate) fn ballot(&self) -> Option<Ballot> {
+        self.ballot
+    }
+
+    /// Opens the job that the next round reports to.
+    pub(crate) fn begin_step(&mut self, cx: &mut Context<impl Cipher>) -> JobId {
+        // With a fixed wait, a liar's rebuffs would beat a slow honest member every time.
+        let doublings = self.overruns.max(self.rebuffs.saturating_sub(QUICK_REBUFFS)).min(8);
+        let doublings = doublings.max(self.doublings);
+        self.doublings = doublings;
+        *self.step.insert(cx.jobs.open(Job::Step { id: self.id, doublings, reserve: self.reserve }))
+    }
+
+    /// Stops waiting for the round under way, if it has not ended.
+    pub(crate) fn end_step(&mut self, cx: &mut Context<impl Cipher>) {
+        if let Some(step) = self.step.take() {
+            cx.jobs.cancel(step);
+        }
+    }
+
+    /// Gives up the ballot's turn, or its place in line.
+    pub(crate) fn release(&mut self, cx: &mut Context<impl Cipher>) {
+        if let Some(ballot) = self.ballot.take() {
+            cx.release(self.id, ballot);
+        }
+    }
+
+    /// Prepares under a new ballot that is later than `above`.
+    pub(crate) fn prepare(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        above: Micros,
+        pursuit: Option<Pursuit>,
+    ) -> Result<Attempt, Cause> {
+        self.release(cx);
+        cx.check_has_key()?;
+        let ballot = cx.ballot(above).ok_or(Cause::VersionExhausted)?;
+        Ok(self.prepare_under(cx, ballot, pursuit))
+    }
+
+    fn prepare_under(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        ballot: Ballot,
+        pursuit: Option<Pursuit>,
+    ) -> Attempt {
+        self.ballot = Some(ballot);
+        cx.counters.prepares += 1;
+        let hedge = cx.hedge(cx.group_of(&self.id));
+        let turn = (100 * MILLISECOND + 4 * hedge) << self.overruns.min(4);
+        let want = if pursuit.is_some() { Want::Record } else { Want::Fingerprint };
+        let turn = turn.try_into().unwrap_or(u32::MAX);
+        let request = wire::Prepare { id: self.id, ballot, want, turn, pursuit };
+        let (pause, not_before) = (self.draw_pause(cx), cx.now.steady + self.wait_for_room(cx));
+        let retreat = Retreat { may_yield: self.rebuffs < MAX_YIELDS, pause, not_before };
+        Attempt { job: self.begin_step(cx), request, retreat }
+    }
+
+    /// Rivals whose prepares each reach a different member late can outbid each other for ever,
+    /// since a line orders only those that are in it. A random pause lets one of them through.
+    fn draw_pause(&self, cx: &mut Context<impl Cipher>) -> Micros {
+        let Some(doublings) = self.losses.checked_sub(QUICK_REBUFFS) else { return 0 };
+        let longest = Rebuff::grace(cx, cx.group_of(&self.id)) << doublings.min(8);
+        cx.rng.next_u64() % longest.min(LONGEST_PAUSE)
+    }
+
+    /// A replica with no room for a proposal still promises. Trying again at once would spend its
+    /// time, which other namespaces share, on signatures and ciphertexts that it will refuse.
+    fn wait_for_room(&mut self, cx: &mut Context<impl Cipher>) -> Micros {
+        if !std::mem::take(&mut self.lacked_room) {
+            return 0;
+        }
+        let grace = Rebuff::grace(cx, cx.group_of(&self.id));
+        (grace << self.overruns.saturating_sub(1).min(8)).min(LONGEST_PAUSE / 2)
+    }
+
+    /// Notes that a quorum promised the ballot.
+    pub(crate) fn promised(&mut self) {
+        self.rebuffs = 0;
+    }
+
+    /// Notes that a record was stored, which ends its proposer's turn.
+    pub(crate) fn stored(&mut self) {
+        self.ballot = None;
+    }
+
+    /// Ends the back-off.
+    pub(crate) fn succeeded(&mut self) {
+        (self.rebuffs, self.overruns, self.losses, self.doublings) = (0, 0, 0, 0);
+    }
+
+    /// Notes that the ballot failed, and returns the time that the next must pass.
+    pub(crate) fn outbid(&mut self, rebuff: Rebuff, was_accepting: bool) -> Micros {
+        self.lacked_room = was_accepting && self.ballot.is_some_and(|b| b.time == rebuff.proven);
+        self.losses += 1;
+        self.overruns += u32::from(was_accepting);
+        self.rebuffs = if rebuff.proven == 0 { self.rebuffs + 1 } else { 0 };
+        rebuff.proven.max(rebuff.credible)
+    }
+}

@@ -1,0 +1,155 @@
+//! A round together with the kind of question that it asks.
+
+use super::lookup::Lookup;
+use super::prepare::Prepare;
+use super::probe::Probe;
+use super::read::Read;
+use super::round::Round;
+use super::write::Write;
+use crate::client::context::Context;
+use crate::client::jobs::{JobId, News};
+use crate::client::{Cipher, Progress};
+use crate::wire::Reply;
+
+pub(crate) enum Question {
+    Lookup(Box<Lookup>),
+    Read(Box<Read>),
+    Probe(Box<Probe>),
+    Prepare(Box<Prepare>),
+    Write(Box<Write>),
+}
+
+pub(crate) struct Task {
+    pub(crate) round: Round,
+    pub(crate) question: Question,
+}
+
+impl Task {
+    fn jobs(&self) -> Vec<JobId> {
+        match &self.question {
+            Question::Lookup(lookup) => lookup.jobs().collect(),
+            Question::Read(read) => read.jobs.clone(),
+            Question::Probe(probe) => vec![probe.job],
+            Question::Prepare(prepare) => vec![prepare.job],
+            Question::Write(write) => write.jobs().collect(),
+        }
+    }
+
+    fn forget(&mut self, place: usize) {
+        self.round.seats[place].bytes = 0;
+        match &mut self.question {
+            Question::Lookup(lookup) => lookup.forget(place),
+            Question::Read(read) => read.forget(place),
+            Question::Probe(probe) => probe.forget(place),
+            Question::Prepare(prepare) => {
+                prepare.forget(place);
+                prepare.sightings.prune();
+            }
+            Question::Write(write) => write.forget(place),
+        }
+    }
+
+    /// Drops a member's answers, as if it had never been asked.
+    pub(crate) fn discard(&mut self, place: usize) {
+        self.round.defer(place);
+        self.forget(place);
+    }
+
+    /// Drops the answers that no longer count, even those that had been counted already.
+    pub(crate) fn sync(&mut self, cx: &mut Context<impl Cipher>) {
+        self.round.sync(cx).into_iter().for_each(|place| self.forget(place));
+    }
+
+    /// Takes a deferred value from a member whose answers count. `cell` is its place and the key's number.
+    pub(crate) fn hear_follow_up(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        cell: (usize, usize),
+        reply: Reply,
+    ) {
+        self.sync(cx);
+        if let Question::Lookup(lookup) = &mut self.question {
+            lookup.follow_up(cx, &mut self.round, cell, reply);
+        }
+    }
+
+    /// Takes a reply from a member whose answers count.
+    pub(crate) fn hear(&mut self, cx: &mut Context<impl Cipher>, place: usize, reply: Reply) {
+        self.sync(cx);
+        if let (Question::Prepare(prepare), Reply::Notice { notice, .. }) =
+            (&mut self.question, &reply)
+        {
+            return prepare.notice(cx, place, *notice);
+        }
+        if !self.round.replied(place) {
+            return;
+        }
+        self.round.seats[place].bytes += crate::client::policy::retention::weight(&reply) as u32;
+        match &mut self.question {
+            Question::Read(read) => read.sightings.note_thaw(cx, place),
+            Question::Prepare(prepare) => prepare.sightings.note_thaw(cx, place),
+            _ => {}
+        }
+        let is_sound = match (&mut self.question, reply) {
+            (_, Reply::Refused { why, .. }) => {
+                cx.link(self.round.group, place).repute.was_no_help();
+                self.round.refused(place, why);
+                self.forget(place);
+                true
+            }
+            (Question::Lookup(lookup), Reply::Found { found, .. }) => {
+                lookup.answer(place, *found, cx.is_frozen(self.round.group, place))
+            }
+            (Question::Read(read), Reply::Holds { answer, .. }) => read.answer(place, answer),
+            (Question::Probe(probe), Reply::Probed { header, .. }) => {
+                probe.answer(place, header);
+                true
+            }
+            (
+                Question::Prepare(prepare),
+                Reply::Promised { answer, proposals, forgotten, accepted, .. },
+            ) => prepare.promised(place, answer, proposals, forgotten, accepted),
+            (Question::Prepare(prepare), Reply::Outbid { promised, ceiling, .. }) => {
+                prepare.outbid(place, promised, ceiling)
+            }
+            (Question::Prepare(prepare), Reply::Holds { answer, .. }) => {
+                prepare.answer(place, answer)
+            }
+            (Question::Write(write), Reply::Written { path, signature, outbid, .. }) => {
+                write.answer(cx, &self.round, place, (path, signature), outbid)
+            }
+            _ => false,
+        };
+        if !is_sound {
+            cx.link(self.round.group, place).repute.lied();
+        }
+    }
+
+    /// Sends what is to be sent, and reports if the round is decided. `late` says that its time to
+    /// wait has passed.
+    pub(crate) fn advance(&mut self, cx: &mut Context<impl Cipher>, late: bool) -> Progress {
+        self.sync(cx);
+        if late {
+            let jobs = self.jobs();
+            if !jobs.iter().any(|&job| cx.jobs.is_open(job)) {
+                return Progress::Finished;
+            }
+            let stubborn = match &self.question {
+                Question::Prepare(prepare) => prepare.request.pursuit.is_some(),
+                question => matches!(question, Question::Write(_)),
+            };
+            if let Some(cause) = self.round.time_out(cx, stubborn) {
+                jobs.into_iter().for_each(|job| cx.jobs.report(job, News::Failed(cause.clone())));
+                return Progress::Finished;
+            }
+        }
+        let round = &mut self.round;
+        match &mut self.question {
+            Question::Lookup(lookup) => lookup.advance(cx, round, late),
+            Question::Read(read) => read.advance(cx, round, late),
+            Question::Probe(probe) => probe.advance(cx, round, late),
+            Question::Prepare(prepare) => prepare.advance(cx, round),
+            Question::Write(write) => write.advance(cx, round),
+        }
+    }
+}

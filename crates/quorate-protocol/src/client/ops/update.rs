@@ -1,0 +1,344 @@
+//! compare-and-swap and update: prepare, accept, store.
+//!
+//! A client runs one instance of a key at a time. All its updates that were waiting when the prepare
+//! was sent ride in it, applied in order.
+
+mod crossing;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::carry::Stranded;
+use super::prepare::{Base, Prepared, Rebuff, Successor};
+use super::proposer::{Attempt, Proposer};
+use crate::batch::Item;
+use crate::certificate::Certificate;
+use crate::client::context::Context;
+use crate::client::jobs::{JobId, News};
+use crate::client::{Cause, Cipher, Success, UpdateFn};
+use crate::map::GroupId;
+use crate::proposal::Bid;
+use crate::record::{Id, Stamp, Version};
+use crate::storage::size;
+use crate::time::Micros;
+use crate::wire::{self, Pursuit};
+
+struct Rider {
+    job: JobId,
+    function: UpdateFn,
+    /// What the function was last given, and whether it wrote.
+    found: Option<Vec<u8>>,
+    wrote: bool,
+    /// What it had signed in a generation that is now closed, until the fate of that is known.
+    stranded: Option<Arc<Stranded>>,
+    /// Whether it is a put that a rotation caught.
+    is_put: bool,
+}
+
+impl Rider {
+    fn new(job: JobId, function: UpdateFn) -> Self {
+        Self { job, function, found: None, wrote: false, stranded: None, is_put: false }
+    }
+}
+
+/// The riders' own proposal, while it may have been accepted or is known to be chosen.
+struct Own {
+    pursuit: Pursuit,
+    successor: Successor,
+    /// Whether it has been sent to be stored.
+    is_chosen: bool,
+}
+
+/// The round that the client should start for a key.
+pub(crate) enum Next {
+    /// None: one is under way, or its item is in the outbox.
+    Wait,
+    Prepare(Attempt),
+    Read(JobId),
+    /// No update of the key is left.
+    Idle,
+}
+
+/// Where a key's updates stand with the flow controller.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Admission {
+    Waiting,
+    /// With the group in whose limits they have a place, if they took one.
+    Begun(Option<GroupId>),
+}
+
+pub(crate) struct Updates {
+    id: Id,
+    pub(crate) admission: Admission,
+    queue: Vec<Rider>,
+    riders: Vec<Rider>,
+    own: Option<Own>,
+    /// What the accept or store under way is for: the riders' proposal, or another's.
+    carried: Option<Successor>,
+    proposer: Proposer,
+}
+
+impl Updates {
+    pub(crate) fn new(id: Id, admission: Admission) -> Self {
+        let (queue, riders) = (Vec::new(), Vec::new());
+        Self { id, admission, queue, riders, own: None, carried: None, proposer: Proposer::new(id) }
+    }
+
+    pub(crate) fn push(&mut self, job: JobId, function: UpdateFn) {
+        self.queue.push(Rider::new(job, function));
+    }
+
+    /// Fails the updates that have not joined an instance.
+    pub(crate) fn refuse_queued(&mut self, cx: &mut Context<impl Cipher>, cause: &Cause) {
+        for rider in self.queue.drain(..) {
+            cx.jobs.report(rider.job, News::Failed(cause.clone()));
+        }
+    }
+
+    /// Starts an instance if none is under way, or if nobody waits for that one any longer.
+    pub(crate) fn resume(&mut self, cx: &mut Context<impl Cipher>) -> Next {
+        self.queue.retain(|rider| cx.jobs.is_open(rider.job));
+        if self.riders.iter().any(|rider| cx.jobs.is_open(rider.job)) {
+            return Next::Wait;
+        }
+        self.proposer.end_step(cx);
+        self.prepare(cx, 0)
+    }
+
+    /// Moves the deadlines of all that wait for the key, which is advancing in its line.
+    pub(crate) fn renew(&self, cx: &mut Context<impl Cipher>) {
+        for rider in self.riders.iter().chain(&self.queue) {
+            cx.jobs.renew(rider.job, cx.now.steady);
+        }
+    }
+
+    fn prepare(&mut self, cx: &mut Context<impl Cipher>, above: Micros) -> Next {
+        self.proposer.release(cx);
+        self.carried = None;
+        self.riders.retain(|rider| cx.jobs.is_open(rider.job));
+        if self.riders.is_empty() {
+            self.own = None;
+        }
+        if self.own.is_none() {
+            self.riders.append(&mut self.queue);
+        }
+        if self.riders.is_empty() {
+            return Next::Idle;
+        }
+        if let Some(put) = self.put_to_store(cx) {
+            return self.send(cx, None, put);
+        }
+        match self.proposer.prepare(cx, above, self.own.as_ref().map(|own| own.pursuit)) {
+            Ok(attempt) => Next::Prepare(attempt),
+            Err(cause) => self.fail(cx, cause),
+        }
+    }
+
+    /// The client's put in doubt, which must be saved before the riders read the key.
+    fn put_to_store(&self, cx: &Context<impl Cipher>) -> Option<Successor> {
+        let put = cx.in_doubt.get(&self.id).filter(|_| self.own.is_none())?;
+        (!cx.generations.is_old(&put.version)).then(|| (put.version, put.ciphertext.clone()))
+    }
+
+    /// Applies the riders' functions in order. Returns the result if any of them wrote.
+    ///
+    /// It leaves out those whose deadlines have passed, since their callers may have given up.
+    fn evaluate(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        mut current: Option<Vec<u8>>,
+    ) -> Option<Vec<u8>> {
+        self.riders.retain(|rider| cx.jobs.has_time(rider.job, cx.now.steady));
+        for rider in &mut self.riders {
+            let written = (rider.function)(current.as_deref());
+            rider.wrote = written.is_some();
+            let next = written.or_else(|| current.clone());
+            rider.found = std::mem::replace(&mut current, next);
+        }
+        current.filter(|_| self.riders.iter().any(|rider| rider.wrote))
+    }
+
+    fn succeed(&mut self, cx: &mut Context<impl Cipher>, certificate: Option<Certificate>) -> Next {
+        for Rider { job, found, wrote, .. } in self.riders.drain(..) {
+            cx.jobs.succeed(
+                job,
+                Success { found, certificate: certificate.clone().filter(|_| wrote) },
+            );
+        }
+        self.proposer.succeeded();
+        self.prepare(cx, 0)
+    }
+
+    fn fail(&mut self, cx: &mut Context<impl Cipher>, cause: Cause) -> Next {
+        for rider in self.riders.drain(..) {
+            cx.jobs.report(rider.job, News::Failed(cause.clone()));
+        }
+        self.prepare(cx, 0)
+    }
+
+    fn set_own(&mut self, cx: &mut Context<impl Cipher>, own: Option<Own>) {
+        for rider in &self.riders {
+            cx.jobs.set_may_apply(
+                rider.job,
+                rider.wrote && (own.is_some() || rider.stranded.is_some()),
+            );
+        }
+        self.own = own;
+    }
+
+    /// Sends a successor to be accepted on `base`, or with no base to be stored. Whoever first
+    /// proposed it, it goes under this client's signature.
+    fn send(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        base: Option<Version>,
+        successor: Successor,
+    ) -> Next {
+        let bid = base.zip(self.proposer.ballot()).map(|(base, ballot)| Bid { base, ballot });
+        let (version, ciphertext): (Version, Bytes) = successor.clone();
+        self.carried = Some(successor);
+        if let Some(own) = &mut self.own {
+            own.is_chosen = bid.is_none();
+        }
+        let step = self.proposer.begin_step(cx);
+        cx.post(step, Item { id: self.id, version, bid, ciphertext });
+        Next::Wait
+    }
+
+    fn prepared(&mut self, cx: &mut Context<impl Cipher>, prepared: Prepared) -> Next {
+        self.proposer.promised();
+        match (prepared, &self.own) {
+            // The put's deadline may have passed before the riders began, and been noticed since.
+            (Prepared::Base(_), _) if self.put_to_store(cx).is_some() => self.prepare(cx, 0),
+            (Prepared::Base(mut base), _) => {
+                if let Some(next) = self.cross(cx, &mut base) {
+                    return next;
+                }
+                let record = (base.stamp.version, base.ciphertext.clone());
+                let Base {
+                    stamp,
+                    instance: base,
+                    plaintext,
+                    is_saved,
+                    is_proposal,
+                    unfinished,
+                    ..
+                } = *base;
+                let written = self.evaluate(cx, plaintext);
+                if let Some(plaintext) = &written
+                    && let Err(cause) = self.check_growth(cx, &record.1, plaintext)
+                {
+                    return self.fail(cx, cause);
+                }
+                if written.is_some() && stamp != Stamp::ABSENT {
+                    cx.tell_all(self.id, &wire::Request::Base { id: self.id, stamp });
+                }
+                match (written, unfinished) {
+                    (None, _) if is_saved => self.succeed(cx, None),
+                    // A comparison that fails is a read, and must leave its value saved like one.
+                    (None, _) if is_proposal => self.store_again(cx, base, record),
+                    (None, _) => {
+                        self.proposer.release(cx);
+                        Next::Read(self.proposer.begin_step(cx))
+                    }
+                    (Some(_), Some(unfinished)) => self.send(cx, Some(base), unfinished),
+                    (Some(plaintext), None) => self.propose(cx, base, &plaintext),
+                }
+            }
+            (Prepared::Decided(stamp) | Prepared::Found(stamp, _), Some(Own { successor, .. }))
+                if stamp == Stamp::of(successor.0, &successor.1) =>
+            {
+                let successor = successor.clone();
+                self.proposer.release(cx);
+                self.send(cx, None, successor)
+            }
+            (Prepared::Open(later), Some(own)) => {
+                let (base, successor) = (own.pursuit.base, later.unwrap_or(own.successor.clone()));
+                self.send(cx, Some(base), successor)
+            }
+            _ => {
+                self.set_own(cx, None);
+                self.prepare(cx, 0)
+            }
+        }
+    }
+
+    /// A proposal that found no room would leave its outcome unknown, so none is signed that grows a
+    /// record in a full namespace.
+    fn check_growth(
+        &self,
+        cx: &mut Context<impl Cipher>,
+        ciphertext: &[u8],
+        plaintext: &[u8],
+    ) -> Result<(), Cause> {
+        let length = plaintext.len() + cx.cipher.overhead();
+        if !ciphertext.is_empty() && size(length) <= size(ciphertext.len()) {
+            return Ok(());
+        }
+        cx.check_room(cx.group_of(&self.id), |_, link| link.session.as_ref()?.shortage)
+    }
+
+    fn propose(&mut self, cx: &mut Context<impl Cipher>, base: Version, plaintext: &[u8]) -> Next {
+        let Some(version) = base.successor(cx.cipher.generation()) else {
+            return self.fail(cx, Cause::VersionExhausted);
+        };
+        let successor = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
+        self.stake(cx, base, &successor);
+        self.send(cx, Some(base), successor)
+    }
+
+    /// Gives up the turn, and ends the riders once `record` is saved.
+    fn store_again(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        base: Version,
+        record: Successor,
+    ) -> Next {
+        self.stake(cx, base, &record);
+        self.proposer.release(cx);
+        self.send(cx, None, record)
+    }
+
+    /// Makes `successor` the riders' own proposal.
+    fn stake(&mut self, cx: &mut Context<impl Cipher>, base: Version, successor: &Successor) {
+        let pursuit = Pursuit { base, since: self.proposer.ballot().unwrap_or_default() };
+        self.set_own(cx, Some(Own { pursuit, successor: successor.clone(), is_chosen: false }));
+    }
+
+    fn outbid(&mut self, cx: &mut Context<impl Cipher>, rebuff: Rebuff) -> Next {
+        // Riders that wrote nothing need not learn how their instance ended.
+        self.own.take_if(|_| self.riders.iter().all(|rider| !rider.wrote));
+        let above = self.proposer.outbid(rebuff, self.carried.is_some());
+        self.prepare(cx, above)
+    }
+
+    /// Acts on the end of the step under way.
+    pub(crate) fn hear(&mut self, cx: &mut Context<impl Cipher>, news: News) -> Next {
+        self.proposer.end_step(cx);
+        match news {
+            News::Prepared(prepared) => self.prepared(cx, prepared),
+            News::Outbid(rebuff) => self.outbid(cx, rebuff),
+            News::Chosen => {
+                let Some(chosen) = self.carried.take() else { return self.prepare(cx, 0) };
+                if self.own.as_ref().is_some_and(|own| own.successor != chosen) {
+                    self.set_own(cx, None);
+                }
+                self.send(cx, None, chosen)
+            }
+            News::Saved(certificate) => {
+                self.proposer.stored();
+                match self.own {
+                    Some(_) => self.succeed(cx, Some(certificate)),
+                    None => self.prepare(cx, 0),
+                }
+            }
+            News::Read(plaintext) => match self.evaluate(cx, plaintext) {
+                None => self.succeed(cx, None),
+                Some(_) => self.prepare(cx, 0),
+            },
+            News::Uncarried => self.prepare(cx, 0),
+            News::Failed(cause) => self.fail(cx, cause),
+        }
+    }
+}

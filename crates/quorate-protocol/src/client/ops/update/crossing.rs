@@ -1,0 +1,95 @@
+//! The steps of a key's updates that cross into a new generation. See [`crate::client::ops::carry`].
+
+use std::sync::Arc;
+
+use super::{Next, Own, Rider, Updates};
+use crate::client::context::Context;
+use crate::client::jobs::{JobId, News};
+use crate::client::ops::carry::{Fate, Stranded};
+use crate::client::ops::prepare::Base;
+use crate::client::{Cause, Cipher};
+
+impl Updates {
+    /// Takes on a put that a rotation caught. If that turns out to be lost, it begins again.
+    pub(crate) fn push_put(&mut self, job: JobId, put: Stranded) {
+        let (stranded, rider) = (Arc::new(put), Rider::new(job, Box::new(|_| None)));
+        self.queue.push(Rider { wrote: true, stranded: Some(stranded), is_put: true, ..rider });
+    }
+
+    /// Gives up the step under way, now that its generation is closed.
+    pub(crate) fn strand(&mut self, cx: &mut Context<impl Cipher>) {
+        self.proposer.end_step(cx);
+        self.carried = None;
+        let Some(Own { successor: (version, ciphertext), is_chosen, .. }) = self.own.take() else {
+            return;
+        };
+        match cx.strand(self.id, (version, &ciphertext), is_chosen).map(Arc::new) {
+            Ok(own) => self.riders.iter_mut().for_each(|rider| {
+                rider.stranded.get_or_insert_with(|| own.clone());
+            }),
+            Err(cause) => (self.riders.drain(..))
+                .for_each(|rider| cx.jobs.report(rider.job, News::Failed(cause.clone()))),
+        }
+    }
+
+    /// Prepares in the new generation.
+    pub(crate) fn restart(&mut self, cx: &mut Context<impl Cipher>) -> Next {
+        self.prepare(cx, 0)
+    }
+
+    /// Acts on the fates of the stranded riders. If any is covered, only those stay aboard.
+    fn settle(&mut self, cx: &mut Context<impl Cipher>, fate: impl Fn(&Stranded) -> Fate) -> bool {
+        for rider in &mut self.riders {
+            match rider.stranded.as_deref().map(&fate) {
+                None | Some(Fate::Covered) => {}
+                Some(Fate::Unknown) if rider.wrote => {
+                    cx.jobs.report(rider.job, News::Failed(Cause::Rotated));
+                }
+                Some(_) => {
+                    cx.jobs.set_may_apply(rider.job, false);
+                    if let Some(put) = rider.stranded.take().filter(|_| rider.is_put) {
+                        cx.lost_puts.push((rider.job, self.id, put.plaintext.clone()));
+                    }
+                }
+            }
+        }
+        let is_lost_put = |rider: &Rider| rider.is_put && rider.stranded.is_none();
+        self.riders.retain(|rider| cx.jobs.is_open(rider.job) && !is_lost_put(rider));
+        let has_covered = self.riders.iter().any(|rider| rider.stranded.is_some());
+        if has_covered {
+            self.queue.splice(..0, self.riders.extract_if(.., |rider| rider.stranded.is_none()));
+        }
+        has_covered
+    }
+
+    /// Takes the step that a rotation calls for before the riders can build on `base`, if any.
+    pub(super) fn cross(&mut self, cx: &mut Context<impl Cipher>, base: &mut Base) -> Option<Next> {
+        let (generations, instance) = (cx.generations, base.instance);
+        if !generations.is_old(&base.stamp.version) {
+            if !self.settle(cx, |stranded| stranded.after(&base.stamp.version)) {
+                return None;
+            }
+            // The base stands in for those puts, and storing it again gets them a certificate.
+            let record = (base.stamp.version, base.ciphertext.clone());
+            return Some(self.store_again(cx, instance, record));
+        }
+        if let Some(unfinished) = base.unfinished.take() {
+            return Some(self.send(cx, Some(instance), unfinished));
+        }
+        let has_covered = self.settle(cx, |stranded| stranded.beside(&base.stamp, generations));
+        let in_doubt = cx.stranded_in_doubt(self.id);
+        let stranded = self.riders.iter().filter_map(|rider| rider.stranded.as_deref());
+        let (highest, plaintext) =
+            (stranded.chain(&in_doubt).map(|own| (own.stamp, &own.plaintext)))
+                .chain(base.plaintext.as_ref().map(|plaintext| (base.stamp, plaintext)))
+                .max_by_key(|(stamp, _)| *stamp)?;
+        let version = generations.carried(&highest.version);
+        let first = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
+        let plaintext = plaintext.clone();
+        // Riders that write nothing have read the value that is carried, once that is saved.
+        if has_covered || self.evaluate(cx, Some(plaintext)).is_none() {
+            self.stake(cx, instance, &first);
+        }
+        Some(self.send(cx, Some(instance), first))
+    }
+}

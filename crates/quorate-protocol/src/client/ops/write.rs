@@ -1,0 +1,260 @@
+//! A signed batch on its way: the certificate for its records, and the accepts for its proposals.
+
+use std::sync::Arc;
+
+use super::prepare::Rebuff;
+use super::round::Round;
+use crate::batch::{Batch, Item};
+use crate::certificate::{Certificate, Vote, VoteRoot, batch_leaf};
+use crate::client::context::Context;
+use crate::client::jobs::{JobId, News};
+use crate::client::{Cipher, Progress};
+use crate::crypto::{Digest, Signature};
+use crate::merkle::{Path, Tree};
+use crate::proposal::{Ballot, Reserve};
+use crate::record::Stamp;
+use crate::time::Micros;
+use crate::verifier::SignedStatement;
+use crate::wire::Request;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Check {
+    Pending,
+    Passed,
+    Failed,
+}
+
+/// One member's reply.
+struct Written {
+    vote: Vote,
+    /// What its path leads to.
+    root: Digest,
+    check: Check,
+    outbid: Vec<(u16, Ballot)>,
+}
+
+pub(crate) struct Write {
+    batch: Arc<Batch>,
+    stamps: Vec<Stamp>,
+    tree: Tree,
+    /// Each item's job, until that is told how the item fared.
+    jobs: Vec<Option<JobId>>,
+    replies: Vec<Option<Written>>,
+    /// When 2f+1 had first replied. Past a grace after that, it stops hoping for the others.
+    quorate_at: Option<Micros>,
+    impatient: bool,
+}
+
+/// The proposals of the adoptions that are still under way, each with its reserve.
+fn adopted(
+    cx: &Context<impl Cipher>,
+    items: &[Item],
+    jobs: &[Option<JobId>],
+) -> Vec<(u16, Reserve)> {
+    let proposals = (0..).zip(items.iter().zip(jobs)).filter(|(_, (item, _))| item.bid.is_some());
+    proposals.filter_map(|(index, (_, job))| Some((index, cx.jobs.reserve((*job)?)?))).collect()
+}
+
+impl Write {
+    pub(crate) fn new(
+        cx: &mut Context<impl Cipher>,
+        round: &mut Round,
+        items: Vec<(JobId, Item)>,
+    ) -> Self {
+        cx.counters.batches += 1;
+        cx.counters.items += items.len() as u64;
+        let (jobs, items): (Vec<_>, Vec<Item>) =
+            items.into_iter().map(|(job, item)| (Some(job), item)).unzip();
+        let namespace = cx.credential.holder().namespace;
+        let (stamps, tree) = Batch::hash(namespace, &items);
+        let adopted = adopted(cx, &items, &jobs);
+        let batch = Batch::seal(&cx.links.map.cluster, &cx.key, items, &tree);
+        let batch = Arc::new(Batch { adopted, ..batch });
+        for (index, &job) in jobs.iter().flatten().enumerate() {
+            cx.jobs.sign(job, &batch, index);
+        }
+        round.wake += Rebuff::grace(cx, round.group);
+        let replies = round.seats.iter().map(|_| None).collect();
+        Self { batch, stamps, tree, jobs, replies, quorate_at: None, impatient: false }
+    }
+
+    pub(crate) fn jobs(&self) -> impl Iterator<Item = JobId> {
+        self.jobs.iter().flatten().copied()
+    }
+
+    pub(crate) fn items(&self) -> &[Item] {
+        &self.batch.items
+    }
+
+    /// The unfinished items, which keep their versions.
+    pub(crate) fn into_items(self) -> impl Iterator<Item = (JobId, Item)> {
+        let items = Arc::unwrap_or_clone(self.batch).items;
+        self.jobs.into_iter().zip(items).filter_map(|(job, item)| Some((job?, item)))
+    }
+
+    pub(crate) fn forget(&mut self, place: usize) {
+        self.replies[place] = None;
+    }
+
+    pub(crate) fn answer(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        round: &Round,
+        place: usize,
+        (path, signature): (Path, Signature),
+        outbid: Vec<(u16, Ballot)>,
+    ) -> bool {
+        let link = cx.link(round.group, place);
+        let root =
+            path.root(batch_leaf(&self.tree.root())).filter(|_| outbid.len() <= self.jobs.len());
+        if let Some((session, root)) = link.session.as_ref().zip(root) {
+            let vote =
+                Vote { node: link.node, incarnations: session.numbers.clone(), path, signature };
+            self.replies[place].get_or_insert(Written {
+                vote,
+                root,
+                check: Check::Pending,
+                outbid,
+            });
+        }
+        root.is_some()
+    }
+
+    fn places(&self, check: Check) -> impl Iterator<Item = usize> {
+        let is_so =
+            move |place: &usize| self.replies[*place].as_ref().is_some_and(|r| r.check == check);
+        (0..self.replies.len()).filter(is_so)
+    }
+
+    fn awaits_certificate(&self) -> bool {
+        self.batch
+            .items
+            .iter()
+            .zip(&self.jobs)
+            .any(|(item, job)| item.bid.is_none() && job.is_some())
+    }
+
+    /// The votes worth checking now: just enough for a certificate, if there are that many. Those of
+    /// members that lately gave a false one would spoil a batch verification, so they are a last resort.
+    pub(crate) fn votes_to_check(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        round: &Round,
+    ) -> Vec<(usize, SignedStatement)> {
+        let (quorum, map) = (cx.quorum(), cx.links.map.clone());
+        let needed = quorum.saturating_sub(self.places(Check::Passed).count());
+        if self.places(Check::Pending).count() < needed || !self.awaits_certificate() {
+            return Vec::new();
+        }
+        let now = cx.now.steady;
+        let links = &cx.group(round.group).links;
+        let is_suspect = |place: &usize| links[*place].repute.is_banned(now);
+        let (suspects, mut places): (Vec<usize>, Vec<usize>) =
+            self.places(Check::Pending).partition(is_suspect);
+        let hopeful =
+            (0..links.len()).filter(|p| round.seats[*p].outstanding > 0 && !is_suspect(p)).count();
+        if self.impatient || places.len() + hopeful < needed {
+            places.extend(suspects);
+        }
+        if places.len() < needed {
+            return Vec::new();
+        }
+        let signed = |place: usize| {
+            let Written { vote, root, .. } = self.replies[place].as_ref()?;
+            let (epoch, incarnations) = (map.epoch(), &vote.incarnations);
+            let statement = VoteRoot { epoch, incarnations, root: *root };
+            let signer = map.nodes[&vote.node].key;
+            Some((place, SignedStatement::new(&map.cluster, signer, &statement, vote.signature)))
+        };
+        places.into_iter().take(needed).filter_map(signed).collect()
+    }
+
+    pub(crate) fn checked(&mut self, place: usize, valid: bool) {
+        if let Some(reply) = &mut self.replies[place] {
+            reply.check = if valid { Check::Passed } else { Check::Failed };
+        }
+    }
+
+    fn certify(&mut self, cx: &mut Context<impl Cipher>) {
+        if self.places(Check::Passed).count() < cx.quorum() {
+            return;
+        }
+        let passed = self.replies.iter().flatten().filter(|reply| reply.check == Check::Passed);
+        let votes: Arc<[Vote]> = passed.map(|reply| reply.vote.clone()).collect();
+        for (index, item) in
+            self.batch.items.iter().enumerate().filter(|(_, item)| item.bid.is_none())
+        {
+            let Some(job) = self.jobs[index].take() else { continue };
+            cx.end_doubt(item.id, item.version);
+            let certificate = Certificate {
+                epoch: cx.links.map.epoch(),
+                key: cx.key_of(item.id),
+                stamp: self.stamps[index],
+                path: self.tree.path(index),
+                votes: votes.clone(),
+            };
+            cx.jobs.report(job, News::Saved(certificate));
+        }
+    }
+
+    fn count_accepts(&mut self, cx: &mut Context<impl Cipher>, round: &Round, replied: usize) {
+        for (index, _) in self.batch.items.iter().enumerate().filter(|(_, item)| item.bid.is_some())
+        {
+            let Some(job) = self.jobs[index] else { continue };
+            let outbid = self.replies.iter().flatten().filter_map(|reply| {
+                reply
+                    .outbid
+                    .iter()
+                    .find(|(item, _)| usize::from(*item) == index)
+                    .map(|found| found.1)
+            });
+            let outbid: Vec<Ballot> = outbid.collect();
+            let accepted = replied - outbid.len();
+            let grace = Rebuff::grace(cx, round.group);
+            let until = self.quorate_at.map(|since| since + cx.jobs.stretch(job, grace));
+            let impatient = until.is_some_and(|until| until <= cx.now.steady);
+            let news = if accepted >= cx.quorum() {
+                News::Chosen
+            } else if let Some(rebuff) =
+                Rebuff::weigh(cx, accepted, outbid, impatient || !round.is_waiting())
+            {
+                News::Outbid(rebuff)
+            } else {
+                continue;
+            };
+            self.jobs[index] = None;
+            cx.jobs.report(job, news);
+        }
+    }
+
+    pub(crate) fn advance(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Progress {
+        for place in round.recruits(cx) {
+            // An offer may have lapsed since the batch was first sent.
+            if !self.batch.adopted.is_empty() {
+                let adopted = adopted(cx, &self.batch.items, &self.jobs);
+                if adopted != self.batch.adopted {
+                    Arc::make_mut(&mut self.batch).adopted = adopted;
+                }
+            }
+            round.ask(
+                cx,
+                place,
+                Request::Write { request: round.request, batch: self.batch.clone() },
+            );
+        }
+        let replied = self.replies.iter().flatten().count();
+        if replied >= cx.quorum() {
+            let until =
+                *self.quorate_at.get_or_insert(cx.now.steady) + Rebuff::grace(cx, round.group);
+            self.impatient = until <= cx.now.steady;
+            round.wake = if self.impatient { round.wake } else { round.wake.min(until) };
+            self.count_accepts(cx, round, replied);
+            self.certify(cx);
+        }
+        match self.jobs().next() {
+            None => Progress::Finished,
+            Some(_) if replied >= cx.quorum() => Progress::HasVotes,
+            Some(_) => Progress::Waiting,
+        }
+    }
+}

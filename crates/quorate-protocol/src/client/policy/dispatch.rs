@@ -1,0 +1,314 @@
+//! What waits for each group's next batch, and that batch's departure.
+//!
+//! A batch carries new operations and the later rounds of earlier ones together, so that each member
+//! gets one packet. The [flow controller](super::flow) says when it leaves, and how many new operations
+//! it may take. The others wait here unsigned, oldest first, and so can be refused as not applied.
+
+use std::collections::VecDeque;
+
+use super::flow::{FULL_BATCH, FULL_BYTES, Flow, Signal};
+use crate::batch::Item;
+use crate::client::jobs::{JobId, News};
+use crate::client::ops::lookup::{Lookup, Readers};
+use crate::client::ops::probe::Probe;
+use crate::client::ops::task::Question;
+use crate::client::ops::update::Admission;
+use crate::client::{Cause, Cipher, Client};
+use crate::map::{GroupId, NodeId};
+use crate::record::Id;
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::wire::{self, Request};
+
+/// Once a group has had to refuse work, nothing waits longer than this until its queue has emptied.
+/// A backlog then ends soon after its cause.
+const LONGEST_WAIT_IN_OVERLOAD: Micros = SECOND;
+/// An operation that has waited for half of its time, while newer ones queued behind it, begins only
+/// with this many times its usual duration left. Under overload durations swing widely, and a write
+/// that runs out of time has an unknown outcome.
+const MARGIN: Micros = 3;
+/// A batch stops holding the window this long after it counts as late.
+const EXPIRY: Micros = 50 * MILLISECOND;
+/// So few writes, or rounds of single keys, send few packets and need no window to space them.
+const FEW: usize = 8;
+
+pub(crate) enum Work {
+    Get,
+    Put(Vec<u8>),
+    /// The first of a key's updates. Later ones join it, and take no place of their own.
+    Update,
+}
+
+impl Work {
+    /// How much it is known to add to a later batch of writes.
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Put(plaintext) => plaintext.len() + size_of::<Item>(),
+            Self::Get | Self::Update => 0,
+        }
+    }
+
+    /// How long it may take once it has begun. Each later round also waits for its batch.
+    fn duration(&self, Signal { round_trip, vote_trip, .. }: Signal) -> Micros {
+        match self {
+            Self::Get => round_trip,
+            Self::Put(_) => 2 * round_trip + vote_trip,
+            Self::Update => 3 * round_trip + 2 * vote_trip,
+        }
+    }
+}
+
+pub(crate) struct Waiting {
+    pub(crate) job: JobId,
+    pub(crate) id: Id,
+    pub(crate) since: Micros,
+    pub(crate) deadline: Micros,
+    pub(crate) work: Work,
+}
+
+/// One group's share of the client's work.
+pub(crate) struct Queue {
+    pub(crate) flow: Flow,
+    reads: VecDeque<Waiting>,
+    writes: VecDeque<Waiting>,
+    /// Gets and puts that have begun and need a lookup again. They take no new place.
+    pub(crate) repeats: VecDeque<Waiting>,
+    /// Later rounds, each with the era of the link that it is meant for.
+    pub(crate) requests: Vec<(NodeId, u64, Request)>,
+    pub(crate) is_overloaded: bool,
+}
+
+impl Default for Queue {
+    fn default() -> Self {
+        let (reads, writes, repeats, requests, is_overloaded) = Default::default();
+        Self { flow: Flow::new(), reads, writes, repeats, requests, is_overloaded }
+    }
+}
+
+impl Queue {
+    pub(crate) fn push(&mut self, waiting: Waiting) {
+        let is_read = matches!(waiting.work, Work::Get);
+        if is_read { &mut self.reads } else { &mut self.writes }.push_back(waiting);
+    }
+
+    /// How many operations the next batch could take.
+    fn ready(&mut self) -> usize {
+        self.flow.note_waiting(self.reads.len(), self.writes.len());
+        let (room, write_room) = self.flow.room();
+        self.repeats.len() + room.min(self.reads.len() + self.writes.len().min(write_room))
+    }
+
+    /// Whether the puts that could begin, with so many `bytes` of signed writes, fill a batch.
+    fn fills_bytes(&self, mut bytes: usize) -> bool {
+        bytes >= FULL_BYTES
+            || self.writes.iter().take(self.flow.room().1).any(|waiting| {
+                bytes += waiting.work.bytes();
+                bytes >= FULL_BYTES
+            })
+    }
+
+    /// Begins the oldest operation that the limits allow.
+    fn admit(&mut self) -> Option<Waiting> {
+        let (room, write_room) = self.flow.room();
+        let read = self.reads.front().filter(|_| room > 0);
+        let write = self.writes.front().filter(|_| write_room > 0);
+        if read.is_some_and(|read| write.is_none_or(|write| read.job < write.job)) {
+            self.flow.begin_read();
+            return self.reads.pop_front();
+        }
+        write?;
+        self.flow.begin_write();
+        self.writes.pop_front()
+    }
+
+    /// Takes out an operation that the limits hold back, and that would have too little time left.
+    fn shed(&mut self, now: Micros, signal: Signal) -> Option<Waiting> {
+        let longest = if self.is_overloaded { LONGEST_WAIT_IN_OVERLOAD } else { Micros::MAX };
+        let (room, write_room) = self.flow.room();
+        let take = |queue: &mut VecDeque<Waiting>, room: usize| {
+            let is_held = queue.len() > room;
+            let newest = queue.back().map_or(0, |last| last.since);
+            queue.pop_front_if(|first| {
+                let (waited, needed) = (now - first.since, first.work.duration(signal));
+                let has_rival = newest > first.since + needed;
+                let wanted = if has_rival { (MARGIN * needed).min(waited) } else { needed };
+                let is_late = waited > needed && first.deadline < now + wanted;
+                is_held && (waited > longest || is_late)
+            })
+        };
+        let shed = take(&mut self.reads, room);
+        let shed = shed.or_else(|| take(&mut self.writes, write_room));
+        let is_empty = self.reads.len() <= room && self.writes.len() <= write_room;
+        self.is_overloaded = shed.is_some() || self.is_overloaded && !is_empty;
+        shed
+    }
+
+    /// Empties it, for a new map to sort again. Says of each operation whether it has begun.
+    pub(crate) fn drain(&mut self) -> impl Iterator<Item = (Waiting, bool)> {
+        let begun = self.repeats.drain(..).map(|waiting| (waiting, true));
+        begun.chain(self.reads.drain(..).chain(self.writes.drain(..)).map(|new| (new, false)))
+    }
+}
+
+impl<C: Cipher> Client<C> {
+    /// Sends every batch that may leave, and works out when the next could.
+    pub(crate) fn dispatch(&mut self) {
+        let now = self.cx.now.steady;
+        let mut next = Some(GroupId::MIN);
+        self.next_departure = Micros::MAX;
+        while let Some((&group, _)) = next.and_then(|from| self.cx.queues.range(from..).next()) {
+            next = group.checked_add(1);
+            self.cx.queue(group).flow.expire(now);
+            loop {
+                self.cx.release_places();
+                self.shed(group);
+                let stores = self.cx.outbox.ready(group, &self.cx.tuning);
+                let store_bytes = if stores > 0 { self.cx.outbox.bytes(group) } else { 0 };
+                let queue = self.cx.queue(group);
+                let (size, opening) = (queue.ready() + stores, queue.flow.opening());
+                let is_full = size >= FULL_BATCH || queue.fills_bytes(store_bytes);
+                if is_full || opening <= now && size + queue.requests.len() > 0 {
+                    self.depart(group);
+                    continue;
+                }
+                if size + queue.requests.len() + queue.reads.len() + queue.writes.len() > 0 {
+                    let wake = if opening > now { opening } else { now + EXPIRY };
+                    self.next_departure = self.next_departure.min(wake);
+                }
+                break;
+            }
+        }
+    }
+
+    fn shed(&mut self, group: GroupId) {
+        let (now, queue) = (self.cx.now.steady, self.cx.queue(group));
+        if queue.reads.is_empty() && queue.writes.is_empty() {
+            queue.is_overloaded = false;
+            return;
+        }
+        let signal = self.cx.group(group).ranking.signal;
+        while let Some(Waiting { job, id, work, .. }) = self.cx.queue(group).shed(now, signal) {
+            let cause = self.cx.blockage(group, |_| None).unwrap_or(Cause::Overloaded);
+            match (work, self.updates.get_mut(&id)) {
+                (Work::Update, Some(updates)) if updates.admission == Admission::Waiting => {
+                    updates.admission = Admission::Begun(None);
+                    updates.refuse_queued(&mut self.cx, &cause);
+                    self.stirred.push(id);
+                }
+                (Work::Update, _) => {}
+                _ => self.cx.jobs.report(job, News::Failed(cause)),
+            }
+        }
+        self.run_updates();
+    }
+
+    fn depart(&mut self, group: GroupId) {
+        let (reads, probes, admitted_reads) = self.board(group);
+        self.run_updates();
+        while let Some(mut items) = self.cx.outbox.take(group, &self.cx.tuning) {
+            self.cx.refuse_excess_puts(group, &mut items);
+            if !items.is_empty() {
+                self.start_write(group, items);
+            }
+        }
+        let now = self.cx.now.steady;
+        let (contended, reads): (Vec<_>, Vec<_>) =
+            reads.into_iter().partition(|(id, _)| self.contended.contains(now, id));
+        contended.into_iter().for_each(|(id, readers)| self.start_contended_read(id, readers));
+        self.cx.send_queued(group);
+
+        let request = if !reads.is_empty() || !probes.is_empty() {
+            self.start(group, |cx, round| {
+                Question::Lookup(Box::new(Lookup::new(cx, round, reads, probes)))
+            })
+        } else if admitted_reads > 0 && self.tasks.len() > FEW
+            || self.cx.queue(group).flow.writes_begun() > FEW
+        {
+            // An empty lookup is answered at once, so the window never waits for a disk or a key's line.
+            self.last_request += 1;
+            let patience = self.cx.group(group).ranking.signal.patience() as u32;
+            let (request, lookup) =
+                (self.last_request, wire::Lookup { patience, ..Default::default() });
+            let empty = Request::Lookup { request, lookup: lookup.into(), values: (0, 0) };
+            self.cx.send_to_all(group, &empty);
+            request
+        } else {
+            return self.cx.queue(group).flow.end_reads(admitted_reads);
+        };
+        let (quorum, ranking) = (self.cx.quorum(), &self.cx.group(group).ranking);
+        let (signal, expiry) = (ranking.signal, now + ranking.hedge() + EXPIRY);
+        self.cx.queue(group).flow.sent((request, admitted_reads), (now, expiry), quorum, signal);
+    }
+
+    /// Begins the operations of the next batch. Returns its reads, its probes, and how many places the
+    /// reads took. Gets of one key share a read, which is sent after all of them began.
+    fn board(&mut self, group: GroupId) -> (Vec<(Id, Readers)>, Vec<Probe>, usize) {
+        let (mut reads, mut probes, mut admitted_reads) = (Vec::new(), Vec::new(), 0);
+        let now = self.cx.now.steady;
+        self.read_numbers.clear();
+        let mut bytes = 0;
+        for _ in 0..FULL_BATCH {
+            if bytes >= FULL_BYTES {
+                break;
+            }
+            let queue = self.cx.queue(group);
+            let repeat = queue.repeats.pop_front().map(|waiting| (waiting, false));
+            let Some((waiting, is_new)) = repeat.or_else(|| Some((queue.admit()?, true))) else {
+                break;
+            };
+            let Waiting { job, id, deadline, work, .. } = waiting;
+            bytes += work.bytes();
+            match work {
+                Work::Get => {
+                    admitted_reads += usize::from(is_new);
+                    let number = *self.read_numbers.entry(id).or_insert(reads.len());
+                    reads.resize_with(reads.len().max(number + 1), || (id, Readers::new()));
+                    reads[number].1.push(job);
+                }
+                Work::Put(plaintext) => {
+                    if is_new {
+                        self.cx.jobs.hold_place(job, group);
+                    }
+                    match self.cx.check_has_key() {
+                        Ok(()) if now < deadline => {
+                            probes.push(Probe::new(&self.cx, job, self.cx.key_of(id), plaintext));
+                        }
+                        Ok(()) => {}
+                        Err(cause) => self.cx.jobs.report(job, News::Failed(cause)),
+                    }
+                }
+                Work::Update => match self.updates.get_mut(&id) {
+                    Some(updates) if updates.admission == Admission::Waiting => {
+                        updates.admission = Admission::Begun(Some(group));
+                        self.stirred.push(id);
+                    }
+                    _ => self.cx.queue(group).flow.end_write(),
+                },
+            }
+        }
+        (reads, probes, admitted_reads)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_put_with_little_time_to_spare_gives_way_to_newer_work_but_not_to_its_own_burst() {
+        let trip = 200 * MILLISECOND;
+        let signal = Signal { round_trip: trip, vote_trip: trip, ..Signal::default() };
+        let put = |since| {
+            let (deadline, work) = (since + 5 * SECOND, Work::Put(Vec::new()));
+            Waiting { job: since, id: Id([0; 16]), since, deadline, work }
+        };
+        let late = 5 * SECOND - 2 * put(0).work.duration(signal);
+        let mut queue = Queue::default();
+        (0..FULL_BATCH).for_each(|_| queue.flow.begin_write());
+        queue.push(put(0));
+        queue.push(put(1));
+        assert!(queue.shed(late, signal).is_none());
+        queue.push(put(2 * SECOND));
+        assert!(queue.shed(2 * SECOND, signal).is_none());
+        assert_eq!(queue.shed(late, signal).map(|shed| shed.since), Some(0));
+    }
+}

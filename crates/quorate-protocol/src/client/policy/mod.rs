@@ -1,0 +1,8 @@
+//! When to send, whom to ask and what to keep. Nothing here can change an answer.
+
+pub(super) mod contended;
+pub(super) mod dispatch;
+pub(super) mod flow;
+pub(super) mod ranking;
+pub(super) mod repute;
+pub(super) mod retention;

@@ -1,0 +1,84 @@
+//! The rule that settles a get from the columns of a lookup. It has no clock, and no view of who is
+//! trusted.
+//!
+//! If 2f+1 members give the same fingerprint, that record meets all three conditions in
+//! [`crate::client::ops::sightings`]. So it may be returned, once anybody has shown contents that hash to it.
+
+use crate::record::{Fingerprint, Key, MAX_CIPHERTEXT, Stamp, Version};
+
+/// What the members' fingerprints of one key come to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Tally {
+    /// A quorum gave this one.
+    Agreed(Fingerprint),
+    /// The commonest is this many short of a quorum.
+    Short(usize),
+}
+
+/// `columns` holds one for each member that has answered, and `number` picks the key.
+pub(crate) fn tally(columns: &[&[Fingerprint]], number: usize, quorum: usize) -> Tally {
+    let mut most = 0;
+    for (first, column) in columns.iter().enumerate() {
+        let (candidate, rest) = (&column[number], &columns[first..]);
+        if rest.len() <= most {
+            break;
+        }
+        if *candidate != Fingerprint::NO_ANSWER {
+            most = most.max(rest.iter().filter(|other| other[number] == *candidate).count());
+        }
+        if most >= quorum {
+            return Tally::Agreed(*candidate);
+        }
+    }
+    Tally::Short(quorum - most)
+}
+
+/// Whether this is the record of `key` that has the `agreed` fingerprint.
+pub(crate) fn matches(key: &Key, version: Version, ciphertext: &[u8], agreed: Fingerprint) -> bool {
+    ciphertext.len() <= MAX_CIPHERTEXT
+        && Fingerprint::of(&Stamp::of(version, ciphertext).leaf(key)) == agreed
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::{Id, Namespace};
+
+    #[test]
+    fn only_a_quorum_of_equal_answers_agrees() {
+        let fingerprint = |letter: u8| match letter {
+            b'-' => Fingerprint::NO_ANSWER,
+            b'0' => Fingerprint::ABSENT,
+            _ => Fingerprint([letter; 24]),
+        };
+        let agreed = |letter| Tally::Agreed(fingerprint(letter));
+        for (answers, expected) in [
+            ("", Tally::Short(3)),
+            ("aa", Tally::Short(1)),
+            ("aaa", agreed(b'a')),
+            ("baaa", agreed(b'a')),
+            ("abaa", agreed(b'a')),
+            ("aabb", Tally::Short(1)),
+            ("abcd", Tally::Short(2)),
+            ("a000", agreed(b'0')),
+            ("---a", Tally::Short(2)),
+            ("----", Tally::Short(3)),
+        ] {
+            let cells: Vec<_> =
+                answers.bytes().map(|c| [fingerprint(b'z'), fingerprint(c)]).collect();
+            let columns: Vec<&[Fingerprint]> = cells.iter().map(|column| &column[..]).collect();
+            assert_eq!(tally(&columns, 1, 3), expected, "{answers}");
+        }
+    }
+
+    #[test]
+    fn a_value_matches_only_with_its_own_key_version_and_bytes() {
+        let key = Key { namespace: Namespace([1; 8]), id: Id([2; 16]) };
+        let version = Version { generation: 1, counter: 2, tag: 3, step: 4 };
+        let agreed = Fingerprint::of(&Stamp::of(version, b"value").leaf(&key));
+        assert!(matches(&key, version, b"value", agreed));
+        assert!(!matches(&key, version, b"other", agreed));
+        assert!(!matches(&key, Version { step: 5, ..version }, b"value", agreed));
+        assert!(!matches(&Key { id: Id([3; 16]), ..key }, version, b"value", agreed));
+    }
+}

@@ -1,0 +1,4 @@
+//! The records on disk, and group commit.
+
+pub(super) mod records;
+pub(super) mod staging;

@@ -1,0 +1,252 @@
+//! The records on disk, with the newest of them kept at hand.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::task::Poll;
+
+use bytes::Bytes;
+
+use super::staging::Held;
+use crate::record::{Fingerprint, Height, Key, Proof, Record, Stamp, Version};
+use crate::storage::{Damaged, Storage};
+use crate::table::{Table, table};
+use crate::time::{MILLISECOND, Micros};
+use crate::wire::{Answer, Want};
+
+/// For this long after it lands, other replicas may still lack a record. So a read gets all of it,
+/// and can write it back in its second round.
+const FRESH_FOR: Micros = 10 * MILLISECOND;
+/// Longer ciphertexts are not worth sending unasked.
+const FRESH_BYTES: usize = 4096;
+/// Far more than the updates that are between their accept and their store.
+const KNOWN_VERSIONS: usize = 1 << 12;
+
+/// What a message needs of a key's record.
+#[derive(Clone, Copy)]
+pub(crate) enum Need {
+    Record,
+    /// The record, unless it is lower than this.
+    Header(Height),
+    Version,
+    /// Its version, unless it is lower than this.
+    Outrank(Height),
+}
+
+fn answer_with(record: Option<Record>, want: Want) -> Answer {
+    match record {
+        None => Answer::Absent,
+        Some(record) if want == Want::Record => Answer::Record(Box::new(record)),
+        Some(Record { version, ciphertext, .. }) => Answer::Value { version, ciphertext },
+    }
+}
+
+fn place(fingerprint: &Fingerprint) -> usize {
+    usize::from(u16::from_le_bytes([fingerprint.0[0], fingerprint.0[1]])) % KNOWN_VERSIONS
+}
+
+pub(crate) struct Records<S> {
+    pub(crate) storage: S,
+    fresh: Table<Key, Held>,
+    landed: VecDeque<(Micros, Held)>,
+    /// The versions that some fingerprints stand for. A fingerprint covers its key and version, so
+    /// these never go out of date, and the index says which of them is current. The key is kept too,
+    /// or a writer could search for a fingerprint that any record of another namespace has.
+    versions: Vec<Option<(Fingerprint, Key, Version)>>,
+    bytes_read: Cell<usize>,
+}
+
+impl<S: Storage> Records<S> {
+    pub(crate) fn new(storage: S, seed: u64) -> Self {
+        Self {
+            storage,
+            fresh: table(seed),
+            landed: VecDeque::new(),
+            versions: vec![None; KNOWN_VERSIONS],
+            bytes_read: Cell::new(0),
+        }
+    }
+
+    /// The bytes of ciphertext that it has read from the store so far.
+    pub(crate) fn bytes_read(&self) -> usize {
+        self.bytes_read.get()
+    }
+
+    fn counted(&self, record: Option<Record>) -> Option<Record> {
+        self.bytes_read.update(|sum| sum + record.as_ref().map_or(0, |r| r.ciphertext.len()));
+        record
+    }
+
+    fn read(&self, key: &Key) -> Result<Option<Record>, Damaged> {
+        Ok(self.counted(self.storage.record(key)?))
+    }
+
+    /// Notes a record that has just become durable.
+    pub(crate) fn landed(&mut self, now: Micros, held: Held) {
+        if held.record.ciphertext.len() <= FRESH_BYTES {
+            self.fresh.insert(held.record.key, held.clone());
+            self.landed.push_back((now, held));
+        } else {
+            self.fresh.remove(&held.record.key);
+        }
+    }
+
+    pub(crate) fn expire(&mut self, now: Micros) {
+        while let Some((_, old)) = self.landed.pop_front_if(|(at, _)| *at + FRESH_FOR <= now) {
+            if self.fresh.get(&old.record.key).is_some_and(|held| Held::ptr_eq(held, &old)) {
+                self.fresh.remove(&old.record.key);
+            }
+        }
+    }
+
+    /// Notes a record that a writer expects this replica to hold. A false one is never looked up.
+    pub(crate) fn learn(&mut self, key: &Key, stamp: &Stamp) {
+        let fingerprint = Fingerprint::of(&stamp.leaf(key));
+        self.versions[place(&fingerprint)] = Some((fingerprint, *key, stamp.version));
+    }
+
+    /// The version of the record on disk, if the index is enough to tell.
+    fn known_version(&self, key: &Key) -> Result<Option<Version>, Damaged> {
+        let Some(current) = self.storage.fingerprint(key)? else {
+            return Ok(Some(Version::ABSENT));
+        };
+        let known = self.versions[place(&current)];
+        Ok(known.filter(|known| (known.0, known.1) == (current, *key)).map(|(.., version)| version))
+    }
+
+    /// The record of `key`, if it is so new that other replicas may lack it.
+    pub(crate) fn fresh(&self, key: &Key) -> Option<&Record> {
+        self.fresh.get(key).map(|held| &held.record)
+    }
+
+    pub(crate) fn try_record(
+        &self,
+        key: &Key,
+        may_load: bool,
+    ) -> Result<Poll<Option<Record>>, Damaged> {
+        if may_load || self.storage.fingerprint(key)?.is_none() {
+            Ok(self.storage.try_record(key)?.map(|record| self.counted(record)))
+        } else {
+            Ok(Poll::Pending)
+        }
+    }
+
+    /// The version and ciphertext of a key that the caller has found to have a record.
+    pub(crate) fn try_value(
+        &self,
+        key: &Key,
+        may_load: bool,
+    ) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {
+        let value = if may_load { self.storage.try_value(key)? } else { Poll::Pending };
+        if let Poll::Ready(Some((_, ciphertext))) = &value {
+            self.bytes_read.update(|sum| sum + ciphertext.len());
+        }
+        Ok(value)
+    }
+
+    /// Whether `need` can be met without waiting for the disk. If not, and it `may_load`, the disk
+    /// starts on the record.
+    pub(crate) fn has(&mut self, key: &Key, need: Need, may_load: bool) -> Result<bool, Damaged> {
+        let is_met = match need {
+            Need::Header(height) | Need::Outrank(height)
+                if self.storage.is_surely_below(key, height) =>
+            {
+                true
+            }
+            _ if self.fresh.contains_key(key) => true,
+            Need::Version | Need::Outrank(_) => self.known_version(key)?.is_some(),
+            Need::Record | Need::Header(_) => false,
+        };
+        if is_met {
+            return Ok(true);
+        }
+        let before = self.storage.fingerprint(key)?;
+        let Poll::Ready(record) = self.try_record(key, may_load)? else { return Ok(false) };
+        // A commit may have replaced the record meanwhile.
+        if let Some((fingerprint, record)) = before.zip(record)
+            && self.storage.fingerprint(key)? == before
+        {
+            self.versions[place(&fingerprint)] = Some((fingerprint, *key, record.version));
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn has_all(
+        &mut self,
+        mut needs: impl Iterator<Item = (Key, Need)>,
+        may_load: bool,
+    ) -> Result<bool, Damaged> {
+        needs.try_fold(true, |so_far, (key, need)| Ok(self.has(&key, need, may_load)? && so_far))
+    }
+
+    pub(crate) fn version(&self, key: &Key) -> Result<Version, Damaged> {
+        if let Some(held) = self.fresh.get(key) {
+            return Ok(held.stamp.version);
+        }
+        Ok(match self.known_version(key)? {
+            Some(version) => version,
+            None => self.read(key)?.map_or(Version::ABSENT, |record| record.version),
+        })
+    }
+
+    pub(crate) fn answer(&self, key: &Key, want: Want) -> Result<Answer, Damaged> {
+        if let Some(held) = self.fresh.get(key) {
+            return Ok(Answer::Record(Box::new(held.record.clone())));
+        }
+        Ok(match want {
+            Want::Fingerprint => {
+                self.storage.fingerprint(key)?.map_or(Answer::Absent, Answer::Fingerprint)
+            }
+            _ => answer_with(self.read(key)?, want),
+        })
+    }
+
+    /// The same, unless that would wait for the disk.
+    pub(crate) fn try_answer(
+        &self,
+        key: &Key,
+        want: Want,
+        may_load: bool,
+    ) -> Result<Poll<Answer>, Damaged> {
+        if want == Want::Fingerprint || self.fresh.contains_key(key) {
+            return self.answer(key, want).map(Poll::Ready);
+        }
+        Ok(self.try_record(key, may_load)?.map(|record| answer_with(record, want)))
+    }
+
+    /// The signed header of the record of `key`, unless that is strictly lower than `height`.
+    pub(crate) fn header_from(
+        &self,
+        key: &Key,
+        height: Height,
+    ) -> Result<Option<(Stamp, Proof)>, Damaged> {
+        let reaches = |version: &Version| version.height() >= height;
+        Ok(match self.fresh.get(key) {
+            Some(held) => {
+                reaches(&held.stamp.version).then(|| (held.stamp, held.record.proof.clone()))
+            }
+            None if self.storage.is_surely_below(key, height) => None,
+            None => (self.read(key)?)
+                .filter(|record| reaches(&record.version))
+                .map(|record| (record.stamp(), record.proof)),
+        })
+    }
+
+    /// Whether the record of `key` is lower than `stamp`.
+    pub(crate) fn is_below(&self, key: &Key, stamp: &Stamp) -> Result<bool, Damaged> {
+        if let Some(held) = self.fresh.get(key) {
+            return Ok(held.stamp < *stamp);
+        }
+        if self.storage.is_surely_below(key, stamp.version.height()) {
+            return Ok(true);
+        }
+        if let Some(version) = self.known_version(key)?.filter(|known| *known != stamp.version) {
+            return Ok(version < stamp.version);
+        }
+        if self.storage.fingerprint(key)? == Some(Fingerprint::of(&stamp.leaf(key))) {
+            return Ok(false);
+        }
+        Ok(self.read(key)?.is_none_or(|record| {
+            record.version.cmp(&stamp.version).then_with(|| record.stamp().cmp(stamp)).is_lt()
+        }))
+    }
+}

@@ -1,0 +1,172 @@
+//! Applies the rules of `space` to writes, write-backs and repair, before anything is staged. A commit
+//! that finds no room can't be taken apart, and would hold up every later one.
+
+use super::space::{Change, Expected, Occupancy, Room, Source};
+use crate::batch::Item;
+use crate::fact::{Fact, Topic};
+use crate::map::slot;
+use crate::record::{Hashed, Key, Namespace, Stamp};
+use crate::replica::{Outcome, Replica, SessionId};
+use crate::storage::{Damaged, Storage, size};
+use crate::time::{Micros, SECOND};
+use crate::wire::{Refusal, Reply};
+
+/// How often repair goes back for skipped records at most. That reads each peer's facts, and its feed
+/// from the bookmark, and a namespace can cause it by filling and freeing its room.
+const RETRY_GAP: Micros = 30 * SECOND;
+const MERGE_RETRY_GAP: Micros = SECOND;
+/// How many writers of its own speed may share the disk's last free space.
+const RIVALS: u64 = 32;
+/// With this much free, whatever puts are on their way will fit.
+const PLENTY: u64 = 4 << 30;
+
+impl<S: Storage> Replica<S> {
+    /// The store's room once all that is staged is on the disk.
+    fn room(&self) -> Room {
+        Room::of(self.records.storage.space()).after(self.staging.bytes() as u64)
+    }
+
+    fn occupancy(&self, namespace: Namespace) -> Occupancy {
+        let quota = self.quota(namespace);
+        let used = quota.map_or(0, |_| {
+            self.records.storage.usage(&namespace).bytes + self.staging.size_of(&namespace)
+        });
+        Occupancy { namespace, used, quota, room: self.room() }
+    }
+
+    /// Why `namespace` can't grow, if it can't.
+    pub(crate) fn shortage(&self, namespace: Namespace) -> Option<Refusal> {
+        self.occupancy(namespace).shortage(size(0))
+    }
+
+    /// Whether it refuses writes that grow, for lack of disk space.
+    pub(crate) fn is_out_of_space(&self) -> bool {
+        self.staging.is_disk_full() || self.room().free < size(0)
+    }
+
+    /// Other programs, and other replicas, may take the free space before a commit does. So as the disk
+    /// fills, it stages no more at once than the reserve could take.
+    pub(crate) fn check_pace(&self, bytes: u64) -> Result<(), Refusal> {
+        let Room { free, reserve_size, .. } = Room::of(self.records.storage.space());
+        let staged = self.staging.bytes() as u64;
+        let is_safe = staged + bytes <= (reserve_size / 4).max(free / RIVALS);
+        if is_safe || staged <= reserve_size / 64 { Ok(()) } else { Err(Refusal::Overloaded) }
+    }
+
+    fn change(&self, key: &Key, length: usize) -> Change {
+        let staged = self.staging.held(key).map(|staged| size(staged.record.ciphertext.len()));
+        Change::of(staged.or_else(|| self.records.storage.size(key)), size(length))
+    }
+
+    /// Refuses a put's probe if the put would grow a full namespace. Its client then signs nothing.
+    pub(crate) fn check_growth(&mut self, key: &Key, length: usize) -> Result<(), Refusal> {
+        let (occupancy, bytes) = (self.occupancy(key.namespace), size(length));
+        let shortage = occupancy.shortage(bytes);
+        let has_plenty = shortage.is_none() && occupancy.room.free > PLENTY;
+        if has_plenty || self.change(key, length) != Change::Grows {
+            return Ok(());
+        }
+        shortage.map_or_else(|| self.expected.add(&occupancy, bytes), Err)
+    }
+
+    /// Tells a proposer whether its namespace is full, if that is news to its session.
+    pub(crate) fn tell_shortage(&mut self, session: SessionId, namespace: Namespace) {
+        let shortage = self.shortage(namespace);
+        if let Some(open) = self.sessions.get(session)
+            && std::mem::replace(&mut open.shortage_told, shortage) != shortage
+        {
+            self.sessions.reply(session, Reply::Shortage(shortage));
+        }
+    }
+
+    fn draw(&mut self, occupancy: &Occupancy, write: (Change, Source, u64)) -> Outcome {
+        let least_overdraft = self.tuning.limits.quota_overdraft_bytes;
+        Ok(self.overdrafts.draw(occupancy, write, least_overdraft)?)
+    }
+
+    /// Finds room for a record that outranks the one that it holds.
+    pub(crate) fn admit_record(&mut self, key: &Key, length: usize, source: Source) -> Outcome {
+        let occupancy = self.occupancy(key.namespace);
+        if occupancy.shortage(size(length)).is_none() {
+            return Ok(());
+        }
+        let change = self.change(key, length);
+        self.draw(&occupancy, (change, source, size(length)))
+    }
+
+    /// The same for a record from a peer. One that it need not store needs none.
+    pub(crate) fn has_room_for_fetched(&mut self, fetched: &Hashed) -> Result<bool, Damaged> {
+        let (key, length) = (&fetched.record.key, fetched.record.ciphertext.len());
+        // What a new owner does not copy before the switch, it must merge while the keys wait.
+        let is_merge = self.is_merging() || !self.owned.contains(slot(&key.id));
+        let source = if is_merge { Source::Merge } else { Source::Repair };
+        Ok(self.occupancy(key.namespace).shortage(size(length)).is_none()
+            || !self.is_highest(key, &fetched.stamp)?
+            || self.admit_record(key, length, source).is_ok())
+    }
+
+    /// Finds room for all of a batch. Records that it need not store need none.
+    pub(crate) fn admit_batch(
+        &mut self,
+        namespace: Namespace,
+        items: &[Item],
+        stamps: &[Stamp],
+    ) -> Outcome {
+        let mut occupancy = self.occupancy(namespace);
+        let bytes = items.iter().map(|item| size(item.ciphertext.len())).sum();
+        self.check_pace(bytes)?;
+        self.expected.arrived(&namespace, bytes);
+        if occupancy.shortage(bytes).is_none() {
+            return Ok(());
+        }
+        for (item, stamp) in items.iter().zip(stamps) {
+            let (key, length) = (Key { namespace, id: item.id }, item.ciphertext.len());
+            let change = match (item.bid, self.change(&key, length)) {
+                (None, _) if !self.is_highest(&key, stamp)? => continue,
+                // A proposal frees nothing, and can be made again and again.
+                (Some(_), Change::Halves) => Change::Replaces,
+                (_, change) => change,
+            };
+            self.draw(&occupancy, (change, Source::Write, size(length)))?;
+            occupancy.used += size(length);
+            occupancy.room = occupancy.room.after(size(length));
+        }
+        Ok(())
+    }
+
+    /// Finds room for a verified fact that is news. Those that are not a namespace's own, or that only
+    /// replace another, always have room.
+    pub(crate) fn has_room_for_fact(&mut self, fact: &Fact) -> bool {
+        let namespace = match fact.topic() {
+            Topic::Incarnation(_) | Topic::Ceiling(_) | Topic::Order(_) => None,
+            topic => topic.namespace(),
+        };
+        namespace.is_none_or(|namespace| {
+            let bytes = borsh::object_length(fact).unwrap_or(0) as u64;
+            self.overdrafts.draw_for_fact((namespace, self.room()), self.is_merging(), bytes)
+        })
+    }
+
+    /// Renews overdrafts, and has repair go back for what there is room for now.
+    pub(crate) fn review_space(&mut self) {
+        self.expected = Expected::default();
+        let mut overdrafts = std::mem::take(&mut self.overdrafts);
+        let namespaces = self.records.storage.usages().len();
+        overdrafts.renew(namespaces, |namespace| self.shortage(namespace).is_some());
+        self.overdrafts = overdrafts;
+
+        let Room { reserve_left, reserve_size, .. } = self.room();
+        let may_merge = self.is_merging() && reserve_left > reserve_size / 4;
+        let has_room = |namespace: &Namespace| may_merge || self.shortage(*namespace).is_none();
+        let (skipped, is_full) = (&self.followers.skipped, self.is_out_of_space());
+        let may_take_facts = skipped.lacks_facts && (may_merge || !is_full);
+        if may_take_facts || skipped.for_space.iter().any(has_room) {
+            self.followers.skipped.retry();
+        }
+        if !is_full {
+            self.overdrafts.renew_for_facts();
+        }
+        let gap = if self.is_merging() { MERGE_RETRY_GAP } else { RETRY_GAP };
+        self.followers.skipped.poll(self.now.steady, gap);
+    }
+}

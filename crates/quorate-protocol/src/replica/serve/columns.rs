@@ -1,0 +1,178 @@
+//! Answers a lookup: a column of fingerprints, a share of the values, and the probes of puts.
+
+use std::sync::Arc;
+use std::task::Poll;
+
+use super::lookups::{CHUNK, Query, Question};
+use crate::credential::Holder;
+use crate::record::{Fingerprint, Key};
+use crate::replica::log::records::Need;
+use crate::replica::session::budget::Account;
+use crate::replica::{Outcome, Replica, SessionId, Setback};
+use crate::storage::Storage;
+use crate::wire::{
+    Cell, FRAME_BUDGET, Found, Lookup, Probe, Refusal, Reply, Request, RequestId, Want, follow_up,
+};
+
+/// A lookup, who sent it, and the run of its reads whose values are wanted.
+pub(crate) struct Asked {
+    pub(crate) session: SessionId,
+    pub(crate) request: RequestId,
+    pub(crate) holder: Holder,
+    pub(crate) lookup: Arc<Lookup>,
+    pub(crate) values: (u16, u16),
+}
+
+/// A reply in the making.
+#[derive(Default)]
+struct Draft {
+    found: Found,
+    /// How many more bytes of records it may carry.
+    room: usize,
+    /// The reads whose values are on the disk, and those whose values did not fit.
+    cold: Vec<u16>,
+    late: Vec<u16>,
+}
+
+impl Asked {
+    fn key(&self, number: u16) -> Key {
+        Key { namespace: self.holder.namespace, id: self.lookup.reads[usize::from(number)] }
+    }
+}
+
+impl<S: Storage> Replica<S> {
+    pub(crate) fn answer_columns(&mut self, asked: &Asked) -> Outcome {
+        let Asked { session, request, holder, .. } = *asked;
+        self.check_closed(&holder.namespace)?;
+        if !self.state.is_voting() {
+            return Err(Refusal::CatchingUp.into());
+        }
+        let account = Account { session, namespace: holder.namespace };
+        let session_limit = self.tuning.limits.session_reply_bytes;
+        let mut draft = Draft { room: FRAME_BUDGET.min(session_limit), ..Draft::default() };
+        match self.metered_up_to(account, session_limit, |replica| {
+            replica.fill_columns(asked, &mut draft)
+        }) {
+            // Fingerprints come from the index, and need none of the turn's room.
+            Err(Setback::Refused(Refusal::Overloaded)) => {
+                draft.room = 0;
+                self.fill_columns(asked, &mut draft)?;
+            }
+            outcome => outcome?,
+        }
+        let Draft { found, cold, late, .. } = draft;
+        self.counters.lookups += asked.lookup.len() as u64;
+        self.sessions.reply(session, Reply::Found { request, found: Box::new(found) });
+        for number in cold {
+            let (request, id) = (follow_up(request, number), asked.key(number).id);
+            let outcome = self.set_aside(account, Request::Read { request, id, want: Want::Value });
+            self.conclude(session, request, outcome);
+        }
+        self.queries.extend(late.into_iter().map(|number| Query {
+            session,
+            request: follow_up(request, number),
+            key: asked.key(number),
+            question: Question::Read(Want::Value),
+        }));
+        Ok(())
+    }
+
+    fn fill_columns(&mut self, asked: &Asked, draft: &mut Draft) -> Outcome {
+        let (Lookup { reads, probes, .. }, namespace) = (&*asked.lookup, asked.holder.namespace);
+        draft.found.fingerprints.reserve_exact(reads.len());
+        let mut keys = Vec::with_capacity(CHUNK.min(reads.len()));
+        let mut stored = Vec::with_capacity(keys.capacity());
+        for chunk in reads.chunks(CHUNK) {
+            keys.clear();
+            keys.extend(chunk.iter().map(|&id| Key { namespace, id }));
+            stored.clear();
+            self.records.storage.fingerprints(&keys, &mut stored)?;
+            for (key, &stored) in keys.iter().zip(&stored) {
+                let number = draft.found.fingerprints.len() as u16;
+                let fingerprint = match self.check_serves(&key.id) {
+                    Ok(()) => stored,
+                    Err(_) => Some(Fingerprint::NO_ANSWER),
+                };
+                draft.found.fingerprints.push(fingerprint.unwrap_or(Fingerprint::ABSENT));
+                if fingerprint.is_some_and(|held| held != Fingerprint::NO_ANSWER) {
+                    self.fill_read(asked, number, key, draft)?;
+                }
+            }
+        }
+        let may_probe = !probes.is_empty()
+            && self.sessions.get(asked.session).is_some_and(|open| open.is_admitted)
+            && !self.waits_for_credential(&asked.holder);
+        for (number, probe) in (reads.len() as u16..).zip(probes) {
+            let cell = match may_probe {
+                true => self.fill_probe(asked, probe, draft)?,
+                false => Some(Cell::Deferred),
+            };
+            draft.found.cells.extend(cell.map(|cell| (number, cell)));
+        }
+        Ok(())
+    }
+
+    /// Adds the cell of a key that has a record, if it needs one.
+    fn fill_read(&mut self, asked: &Asked, number: u16, key: &Key, draft: &mut Draft) -> Outcome {
+        let is_wanted = (asked.values.0..asked.values.1).contains(&number);
+        let (cell, bytes) = match self.records.fresh(key) {
+            Some(record) if draft.room > 0 => {
+                let record = Box::new(record.clone());
+                self.sessions.introduce(asked.session, record.writer(), &self.verifier);
+                let bytes = record.ciphertext.len();
+                (Cell::Record(record), bytes)
+            }
+            _ if !is_wanted => return Ok(()),
+            _ if draft.room == 0 => {
+                draft.late.push(number);
+                (Cell::Deferred, 0)
+            }
+            _ => match self.records.try_value(key, self.cold.may_load_after(draft.cold.len()))? {
+                Poll::Ready(None) => return Ok(()),
+                Poll::Ready(Some((version, ciphertext))) => {
+                    let bytes = ciphertext.len();
+                    (Cell::Value { version, ciphertext }, bytes)
+                }
+                Poll::Pending => {
+                    draft.cold.push(number);
+                    (Cell::Deferred, 0)
+                }
+            },
+        };
+        self.value_bytes += bytes as u64;
+        draft.room = draft.room.saturating_sub(bytes);
+        draft.found.cells.push((number, cell));
+        Ok(())
+    }
+
+    /// A probe's cell. One that must wait or be refused is deferred, and learns why when it comes alone.
+    fn fill_probe(
+        &mut self,
+        asked: &Asked,
+        probe: &Probe,
+        draft: &mut Draft,
+    ) -> Outcome<Option<Cell>> {
+        let key = Key { namespace: asked.holder.namespace, id: probe.id };
+        let (mut header, read_before) = (None, self.records.bytes_read());
+        if self.check_serves(&key.id).is_err() {
+            return Ok(Some(Cell::Deferred));
+        }
+        if !self.records.storage.is_surely_below(&key, probe.height) {
+            if draft.room == 0
+                || !self.records.has(&key, Need::Header(probe.height), self.cold.may_load())?
+            {
+                return Ok(Some(Cell::Deferred));
+            }
+            header = self.records.header_from(&key, probe.height)?;
+            draft.room = draft.room.saturating_sub(self.records.bytes_read() - read_before);
+        }
+        if self.check_growth(&key, probe.length as usize).is_err() {
+            return Ok(Some(Cell::Deferred));
+        }
+        Ok(header.map(|header| {
+            let writer = Holder { namespace: key.namespace, key: header.1.signer };
+            self.sessions.introduce(asked.session, writer, &self.verifier);
+            Cell::Header(Box::new(header))
+        }))
+    }
+}

@@ -1,0 +1,210 @@
+//! Decides which records a namespace may still store, once it is at its quota or the disk is full.
+//!
+//! Such a namespace is *full*. Its clients are told before they sign a write that grows a record, so
+//! little is left to refuse. But what was signed just before must still be stored everywhere, or reads
+//! of its key could not finish. So a full namespace has an *overdraft*, which comes back only once it
+//! is no longer full. On a full disk, all overdrafts together are a quarter of the store's reserve.
+//!
+//! | A record that | Is stored |
+//! |---|---|
+//! | Grows its key | Within the overdraft: a quarter for writes, half for repair, all for write-backs |
+//! | Does not | While half the reserve is left. After that, as much again as the overdraft |
+//! | Halves its key, as deletes of large values do, or comes in a merge | While an eighth of the reserve is left |
+//!
+//! Credentials, revocations and decrees have an overdraft of their own, half as large, so that a thief
+//! can't use up the room to revoke it. The last sixteenth of the reserve is the replica's own, so that fences, revocations and evictions go on.
+
+use std::collections::BTreeMap;
+
+use crate::record::Namespace;
+use crate::storage::Space;
+use crate::wire::Refusal;
+
+/// What a record does to the space that its key takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Change {
+    Grows,
+    /// It leaves garbage, which compaction turns back into room.
+    Replaces,
+    /// The same, but a key can't be halved for ever.
+    Halves,
+}
+
+impl Change {
+    /// For a record of size `new` in place of one of size `old`.
+    pub(crate) fn of(old: Option<u64>, new: u64) -> Self {
+        match old {
+            Some(old) if 2 * new <= old => Self::Halves,
+            Some(old) if new <= old => Self::Replaces,
+            _ => Self::Grows,
+        }
+    }
+}
+
+/// How a record came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    Write,
+    Repair,
+    WriteBack,
+    Merge,
+}
+
+/// What a replica may still write.
+#[derive(Clone, Copy)]
+pub(crate) struct Room {
+    /// Without touching the reserve.
+    pub(crate) free: u64,
+    pub(crate) reserve_left: u64,
+    pub(crate) reserve_size: u64,
+}
+
+impl Room {
+    pub(crate) fn of(space: Space) -> Self {
+        let Space { is_full, free_bytes, reserve_left, reserve_size } = space;
+        Self { free: if is_full { 0 } else { free_bytes }, reserve_left, reserve_size }
+    }
+
+    /// Whether `bytes` more leave at least one in `part` of the reserve.
+    fn keeps(self, part: u64, bytes: u64) -> bool {
+        bytes <= self.free || self.reserve_left >= self.reserve_size / part + bytes
+    }
+
+    /// What is left once `bytes` more are written.
+    pub(crate) fn after(self, bytes: u64) -> Self {
+        let reserve_left = self.reserve_left.saturating_sub(bytes.saturating_sub(self.free));
+        Self { free: self.free.saturating_sub(bytes), reserve_left, ..self }
+    }
+}
+
+/// How things stand for one namespace, counting what is staged.
+#[derive(Clone, Copy)]
+pub(crate) struct Occupancy {
+    pub(crate) namespace: Namespace,
+    pub(crate) used: u64,
+    pub(crate) quota: Option<u64>,
+    pub(crate) room: Room,
+}
+
+impl Occupancy {
+    /// Why `bytes` more would not fit.
+    pub(crate) fn shortage(&self, bytes: u64) -> Option<Refusal> {
+        if self.quota.is_some_and(|quota| self.used.saturating_add(bytes) > quota) {
+            Some(Refusal::OverQuota)
+        } else {
+            (bytes > self.room.free).then_some(Refusal::DiskFull)
+        }
+    }
+}
+
+/// The bytes that full namespaces have written.
+#[derive(Default)]
+pub(crate) struct Overdrafts {
+    /// Since the namespace became full.
+    grown: BTreeMap<Namespace, u64>,
+    /// Since half the reserve was last left.
+    replaced: BTreeMap<Namespace, u64>,
+    /// For facts, since the disk became full.
+    facts: BTreeMap<Namespace, u64>,
+    /// How many namespaces share the disk.
+    namespaces: u64,
+}
+
+impl Overdrafts {
+    /// Charges a record of `bytes` that does not fit, or says why it can't be stored. A quota's
+    /// overdraft is an eighth of it, and at least `least_overdraft`.
+    pub(crate) fn draw(
+        &mut self,
+        occupancy: &Occupancy,
+        (change, source, bytes): (Change, Source, u64),
+        least_overdraft: u64,
+    ) -> Result<(), Refusal> {
+        let Some(shortage) = occupancy.shortage(bytes) else { return Ok(()) };
+        let Room { free, reserve_size, .. } = occupancy.room;
+        let (is_on_reserve, keeps) = (bytes > free, |part| occupancy.room.keeps(part, bytes));
+        if keeps(2) {
+            self.replaced.clear();
+        }
+        let is_unmetered = source == Source::Merge || change == Change::Halves;
+        if (is_unmetered && keeps(8)) || (change != Change::Grows && keeps(2)) {
+            return Ok(());
+        }
+        if !keeps(16) {
+            return Err(Refusal::DiskFull);
+        }
+        let of_disk =
+            if is_on_reserve { reserve_size / 4 / self.namespaces.max(1) } else { u64::MAX };
+        let (drawn, limit, why) = match (change, occupancy.quota) {
+            (Change::Grows, Some(quota)) if shortage == Refusal::OverQuota => {
+                (&mut self.grown, of_disk.min(least_overdraft.max(quota / 8)), shortage)
+            }
+            (Change::Grows, _) => (&mut self.grown, of_disk, shortage),
+            _ => (&mut self.replaced, of_disk, Refusal::DiskFull),
+        };
+        let limit = match source {
+            Source::Write if change == Change::Grows => limit / 4,
+            Source::Write | Source::Repair => limit / 2,
+            Source::WriteBack | Source::Merge => limit,
+        };
+        let drawn = drawn.entry(occupancy.namespace).or_default();
+        if *drawn >= limit {
+            return Err(why);
+        }
+        *drawn += bytes;
+        Ok(())
+    }
+
+    /// Charges a fact of `bytes` if it does not fit on the disk. Returns whether it can be stored.
+    pub(crate) fn draw_for_fact(
+        &mut self,
+        (namespace, room): (Namespace, Room),
+        is_merge: bool,
+        bytes: u64,
+    ) -> bool {
+        if bytes <= room.free || (is_merge && room.keeps(8, bytes)) {
+            return true;
+        }
+        let drawn = self.facts.entry(namespace).or_default();
+        let has_room =
+            room.keeps(16, bytes) && *drawn < room.reserve_size / 8 / self.namespaces.max(1);
+        *drawn += if has_room { bytes } else { 0 };
+        has_room
+    }
+
+    /// Gives back the overdraft of each namespace that is no longer full.
+    pub(crate) fn renew(&mut self, namespaces: usize, is_full: impl Fn(Namespace) -> bool) {
+        self.namespaces = namespaces as u64;
+        self.grown.retain(|namespace, _| is_full(*namespace));
+    }
+
+    /// Call it when the disk is not full.
+    pub(crate) fn renew_for_facts(&mut self) {
+        self.facts.clear();
+    }
+}
+
+/// The bytes of each namespace's puts that have passed their probe lately, and have yet to come.
+///
+/// Were they more than the disk has room for, the replicas with room would store what the others
+/// refuse, and no overdraft might cover the reads of those keys. A replica sees only some of the
+/// probes, so it lets through a small part of its free space at a time.
+#[derive(Default)]
+pub(crate) struct Expected(BTreeMap<Namespace, u64>);
+
+impl Expected {
+    pub(crate) fn add(&mut self, occupancy: &Occupancy, bytes: u64) -> Result<(), Refusal> {
+        let Room { free, reserve_size, .. } = occupancy.room;
+        let expected = self.0.entry(occupancy.namespace).or_default();
+        if *expected > (free / 16).max(reserve_size / 64) {
+            return Err(Refusal::Overloaded);
+        }
+        *expected += bytes;
+        Ok(())
+    }
+
+    pub(crate) fn arrived(&mut self, namespace: &Namespace, bytes: u64) {
+        if let Some(expected) = self.0.get_mut(namespace) {
+            *expected = expected.saturating_sub(bytes);
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! A writer's batch, from its arrival to the vote for it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::batch::{Batch, Item, MAX_ITEMS, is_well_formed};
+use crate::certificate::{VoteRoot, batch_leaf};
+use crate::credential::Holder;
+use crate::crypto::{Digest, Verified};
+use crate::map::Epoch;
+use crate::merkle::{MAX_DEPTH, Tree};
+use crate::proposal::{Ballot, Bid, Proposal};
+use crate::record::{Fingerprint, Hashed, Key, Proof, Record, Stamp, Version};
+use crate::replica::log::staging::Waiter;
+use crate::replica::session::budget::{Account, Level};
+use crate::replica::{Outcome, Replica, SessionId};
+use crate::storage::{Damaged, Storage};
+use crate::wire::{Denial, Refusal, Reply, RequestId};
+
+/// A batch whose signature is checked, with the others', just before the next commit.
+pub(crate) struct Unchecked {
+    session: SessionId,
+    request: RequestId,
+    writer: Holder,
+    batch: Arc<Batch>,
+    stamps: Vec<Stamp>,
+    tree: Tree,
+    bytes: usize,
+}
+
+impl Unchecked {
+    fn account(&self) -> Account {
+        Account { session: self.session, namespace: self.writer.namespace }
+    }
+
+    /// Its key and stamp, if it is a single put.
+    fn lone_put(&self) -> Option<(Key, Stamp)> {
+        let ([item], &[stamp]) = (&self.batch.items[..], &self.stamps[..]) else { return None };
+        let key = Key { namespace: self.writer.namespace, id: item.id };
+        (item.bid.is_none() && item.version.step == 0).then_some((key, stamp))
+    }
+}
+
+/// A vote to cast once a commit is durable.
+pub(crate) struct OwedVote {
+    pub(crate) account: Account,
+    pub(crate) request: RequestId,
+    epoch: Epoch,
+    root: Digest,
+    outbid: Vec<(u16, Ballot)>,
+    /// The proposals that it accepted and the successors that it stored. Either ends a turn.
+    accepts: Vec<(Key, Bid)>,
+    successors: Vec<(Key, Version)>,
+    pub(crate) bytes: usize,
+}
+
+impl<S: Storage> Replica<S> {
+    /// Whether there is room to stage anything at all. Clients alone can't use it up.
+    pub(crate) fn check_room(&self) -> Result<(), Refusal> {
+        if self.staging.is_disk_full() {
+            Err(Refusal::DiskFull)
+        } else if self.staging.bytes() + self.unchecked_bytes > 2 * self.tuning.max_staged_bytes {
+            Err(Refusal::Overloaded)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether `account` may have more bytes wait for the disk.
+    pub(crate) fn check_write_budget(&self, account: Account) -> Result<(), Refusal> {
+        self.check_room()?;
+        let (total, limit) =
+            (self.staging.bytes() + self.unchecked_bytes, self.tuning.max_staged_bytes);
+        let level = Level { total, limit, session_limit: limit / 4 };
+        if self.write_budget.has_room(account, level) { Ok(()) } else { Err(Refusal::Overloaded) }
+    }
+
+    pub(crate) fn write(
+        &mut self,
+        session: SessionId,
+        request: RequestId,
+        writer: Holder,
+        batch: Arc<Batch>,
+    ) -> Outcome {
+        let items = &batch.items;
+        let well_formed =
+            |item: &Item| is_well_formed(&item.version, item.bid.as_ref(), &item.ciphertext);
+        if !(1..=MAX_ITEMS).contains(&items.len())
+            || batch.adopted.len() > items.len()
+            || !items.iter().all(well_formed)
+        {
+            return Err(Denial::Violation.into());
+        }
+        items.iter().try_for_each(|item| self.check_serves(&item.id))?;
+        let account = Account { session, namespace: writer.namespace };
+        self.check_write_budget(account)?;
+
+        let bytes = items.iter().map(|item| item.ciphertext.len() + 2 * size_of::<Hashed>()).sum();
+        self.write_budget.charge(account, bytes);
+        self.counters.writes += items.len() as u64;
+        let (stamps, tree) = Batch::hash(writer.namespace, items);
+        self.unchecked.push(Unchecked { session, request, writer, batch, stamps, tree, bytes });
+        self.unchecked_bytes += bytes;
+        self.staging.hurry();
+        Ok(())
+    }
+
+    /// Checks the waiting batches' signatures together, and stages the valid ones.
+    pub(crate) fn stage_unchecked(&mut self) {
+        let mut batches = std::mem::take(&mut self.unchecked);
+        self.unchecked_bytes = 0;
+        let mut highest = BTreeMap::new();
+        for (key, stamp) in batches.iter().filter_map(Unchecked::lone_put) {
+            let known = highest.entry(key).or_insert(stamp);
+            *known = stamp.max(*known);
+        }
+        let is_outranked = |batch: &mut Unchecked| {
+            batch.lone_put().is_some_and(|(key, stamp)| stamp < highest[&key])
+        };
+        let mut outranked: Vec<_> = batches.extract_if(.., is_outranked).collect();
+        self.check_and_stage(batches);
+
+        // Of a crowd's puts of one key, only the highest is stored. A vote for a lower one says
+        // "this or higher", which is true whoever signed it.
+        let is_covered = |batch: &mut Unchecked| {
+            let account = batch.account();
+            batch.lone_put().is_some_and(|(key, stamp)| self.will_hold(account, &key, &stamp))
+        };
+        for covered in outranked.extract_if(.., is_covered).collect::<Vec<_>>() {
+            // With no stamps, nothing of it is staged.
+            self.settle(Unchecked { stamps: Vec::new(), ..covered }, true);
+        }
+        self.check_and_stage(outranked);
+    }
+
+    /// Whether it holds `stamp` or higher once everything staged is durable.
+    fn will_hold(&mut self, account: Account, key: &Key, stamp: &Stamp) -> bool {
+        matches!(self.metered(account, |replica| Ok(replica.is_highest(key, stamp)?)), Ok(false))
+    }
+
+    fn check_and_stage(&mut self, batches: Vec<Unchecked>) {
+        let signed = |Unchecked { writer, batch, tree, .. }: &Unchecked| {
+            self.verifier.signed_root(writer.key, tree.root(), batch.signature)
+        };
+        let roots: Vec<_> = batches.iter().map(signed).collect();
+        let verdicts = self.verifier.check(&roots, &mut self.rng);
+        for (unchecked, valid) in batches.into_iter().zip(verdicts) {
+            self.settle(unchecked, valid);
+        }
+    }
+
+    fn settle(&mut self, unchecked: Unchecked, valid: bool) {
+        let Unchecked { session, request, bytes, .. } = unchecked;
+        let (account, before) = (unchecked.account(), self.staging.bytes());
+        let outcome = if valid {
+            self.metered(account, |replica| replica.stage_batch(unchecked))
+        } else {
+            Err(Denial::Violation.into())
+        };
+        self.staging.attribute_to_client(before);
+        if outcome.is_err() {
+            self.write_budget.release(account, bytes);
+        }
+        self.conclude(session, request, outcome);
+    }
+
+    fn stage_batch(&mut self, unchecked: Unchecked) -> Outcome {
+        let account = unchecked.account();
+        let Unchecked { request, writer, batch, stamps, tree, bytes, .. } = unchecked;
+        // The map may have changed since the batch arrived.
+        batch.items.iter().try_for_each(|item| self.check_serves(&item.id))?;
+        batch.items.iter().try_for_each(|item| self.check_generation(&writer, &item.version))?;
+        // So may the rotation, and the writer's credential may have gone with it.
+        self.verifier.writer(&writer).ok_or(Refusal::Inapplicable)?;
+        if self.staging.is_disk_full() {
+            return Err(Refusal::DiskFull.into());
+        }
+        self.admit_batch(writer.namespace, &batch.items, &stamps)?;
+        let (epoch, root) = (self.state.map.epoch(), tree.root());
+        let (mut outbid, mut accepts, mut successors) = (Vec::new(), Vec::new(), Vec::new());
+        let Batch { items, signature, adopted } = Arc::unwrap_or_clone(batch);
+        let receipt = Fingerprint::of(&batch_leaf(&root));
+        let has_records = items.iter().any(|item| item.bid.is_none());
+        if has_records {
+            self.staging.receipt(receipt);
+        }
+        for (index, (item, stamp)) in items.into_iter().zip(stamps).enumerate() {
+            let Item { id, version, bid, ciphertext } = item;
+            let key = Key { namespace: writer.namespace, id };
+            let proof = Proof { signer: writer.key, signature, path: tree.path(index) };
+            if let Some(bid) = bid {
+                let adopted = adopted
+                    .binary_search_by_key(&(index as u16), |(index, _)| *index)
+                    .map(|at| adopted[at].1);
+                match self
+                    .accept(Proposal { key, bid, version, ciphertext, proof }, adopted.ok())?
+                {
+                    Some(promised) => outbid.push((index as u16, promised)),
+                    None => accepts.push((key, bid)),
+                }
+                continue;
+            }
+            if version.step > 0 {
+                successors.push((key, version));
+            }
+            let fingerprint = Fingerprint::of(&tree.leaf(index));
+            let record = Record { key, version, ciphertext, proof };
+            self.stage_covered(Verified(Hashed { record, stamp, fingerprint }))?;
+        }
+        if has_records {
+            self.followers.seen_batches.insert(receipt);
+        }
+        let owed = OwedVote { account, request, epoch, root, outbid, accepts, successors, bytes };
+        self.staging.wait(Waiter::Vote(owed));
+        Ok(())
+    }
+
+    /// Stages `record` if it is the highest of its key, and returns whether it is.
+    pub(crate) fn stage(&mut self, record: Verified<Hashed>) -> Result<bool, Damaged> {
+        // A peer that has had the whole of its batch has this record.
+        let root = record.record.proof.path.root(record.stamp.leaf(&record.record.key));
+        let receipt = Fingerprint::of(&batch_leaf(&root.expect("its path has been checked")));
+        let is_highest = self.stage_covered(record)?;
+        if is_highest {
+            self.staging.receipt(receipt);
+        }
+        Ok(is_highest)
+    }
+
+    /// The same, for a record that its batch's receipt covers.
+    fn stage_covered(&mut self, record: Verified<Hashed>) -> Result<bool, Damaged> {
+        let is_highest = self.is_highest(&record.record.key, &record.stamp)?;
+        if is_highest {
+            self.staging.record(self.now.steady, Arc::new(record));
+        }
+        Ok(is_highest)
+    }
+
+    /// Whether `stamp` outranks all that it holds or has staged of `key`.
+    pub(crate) fn is_highest(&self, key: &Key, stamp: &Stamp) -> Result<bool, Damaged> {
+        match self.staging.stamp(key) {
+            Some(staged) => Ok(staged < stamp),
+            None => self.records.is_below(key, stamp),
+        }
+    }
+
+    /// Signs once for all the batches of a durable commit.
+    pub(crate) fn vote(&mut self, mut owed: Vec<OwedVote>) {
+        for vote in &owed {
+            self.write_budget.release(vote.account, vote.bytes);
+        }
+        let (epoch, voting) = (self.state.map.epoch(), self.state.is_voting());
+        for late in owed.extract_if(.., |vote| vote.epoch != epoch || !voting) {
+            let why = if voting { Refusal::Moved } else { Refusal::CatchingUp };
+            self.sessions.refuse(late.account.session, late.request, why);
+        }
+        let map = self.state.map.clone();
+        let Some(group) = self.state.me.and_then(|me| map.layout.group_with(me)) else { return };
+        let incarnations = self.sessions.standing().numbers(map.layout.members(group));
+        for owed in owed.chunks_mut(1 << MAX_DEPTH) {
+            let tree = Tree::new(owed.iter().map(|vote| batch_leaf(&vote.root)).collect());
+            let statement = VoteRoot { epoch, incarnations: &incarnations, root: tree.root() };
+            let signature = self.key.sign(&map.cluster, &statement);
+            for (index, vote) in owed.iter_mut().enumerate() {
+                let (request, outbid) = (vote.request, std::mem::take(&mut vote.outbid));
+                let reply = Reply::Written { request, path: tree.path(index), signature, outbid };
+                self.sessions.reply(vote.account.session, reply);
+            }
+        }
+        for (key, bid) in owed.iter().flat_map(|vote| &vote.accepts) {
+            self.acceptor.accepted(key, *bid);
+        }
+        for (key, version) in owed.iter().flat_map(|vote| &vote.successors) {
+            self.acceptor.stored(key, version);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Requests that wait a moment for a commit. Holding one changes no answer's meaning: to its client,
+//! it was only slow to arrive.
+//!
+//! A lookup may ask to wait for the writes that came before it. Its reply then shares a packet with
+//! their votes. And since replicas get a write at nearly one time, but commit it at different ones, a
+//! read that does not wait may find them split, and need a second round.
+//!
+//! A new writer's probes wait too, until its credential is on disk. So 2f+1 replicas have
+//! a credential before its holder signs a record, and no one damaged disk can take the only copy.
+
+use std::collections::BTreeMap;
+
+use crate::credential::Holder;
+use crate::replica::serve::columns::Asked;
+use crate::replica::serve::lookups::Query;
+use crate::replica::{Outcome, Replica};
+use crate::storage::Storage;
+use crate::time::{MILLISECOND, Micros};
+use crate::wire::Refusal;
+
+/// A slow disk holds up a lookup for no longer than this, whatever it asks for.
+const LONGEST_HOLD: Micros = 25 * MILLISECOND;
+/// Lookups beyond this many are answered at once.
+const MAX_HELD_LOOKUPS: usize = 1 << 10;
+const MAX_HELD_PROBES: usize = 1 << 14;
+
+struct Held {
+    asked: Asked,
+    /// The count of commits that it waits for, and the time at which it stops waiting.
+    commits: u64,
+    until: Micros,
+}
+
+#[derive(Default)]
+pub(crate) struct Inbound {
+    lookups: Vec<Held>,
+    /// For each new writer, the count of commits at which its credential is on disk.
+    unsaved: BTreeMap<Holder, u64>,
+    probes: Vec<(Holder, Query)>,
+}
+
+impl Inbound {
+    pub(crate) fn next_wake(&self) -> Micros {
+        self.lookups.iter().map(|held| held.until).min().unwrap_or(Micros::MAX)
+    }
+}
+
+impl<S: Storage> Replica<S> {
+    /// Notes that a writer's credential has just been staged.
+    pub(crate) fn await_credential(&mut self, writer: Holder) {
+        self.inbound.unsaved.insert(writer, self.counters.commits + self.staging.commits_owed());
+    }
+
+    /// Whether `writer` must wait for its credential to reach the disk, which this hurries. With a
+    /// full disk nobody does, or a new credential could not delete.
+    pub(crate) fn waits_for_credential(&mut self, writer: &Holder) -> bool {
+        let is_unsaved =
+            self.inbound.unsaved.get(writer).is_some_and(|&at| self.counters.commits < at);
+        let waits = is_unsaved && !self.staging.is_disk_full();
+        if waits {
+            self.staging.make_room();
+        }
+        waits
+    }
+
+    pub(crate) fn queue_probe(&mut self, writer: Holder, probe: Query) -> Outcome {
+        if !self.waits_for_credential(&writer) {
+            self.queries.push(probe);
+        } else if self.inbound.probes.len() < MAX_HELD_PROBES {
+            self.inbound.probes.push((writer, probe));
+        } else {
+            return Err(Refusal::Overloaded.into());
+        }
+        Ok(())
+    }
+
+    /// Answers a lookup, or holds it. A session's lookups are answered in order.
+    pub(crate) fn take_lookup(&mut self, asked: Asked) -> Outcome {
+        let (owed, held) = (self.staging.urgent_commits(), &mut self.inbound.lookups);
+        let patience = LONGEST_HOLD.min(asked.lookup.patience.into());
+        if owed > 0 && patience > 0 && held.len() < MAX_HELD_LOOKUPS {
+            let (commits, until) = (self.counters.commits + owed, self.now.steady + patience);
+            let earlier = held.iter_mut().filter(|other| other.asked.session == asked.session);
+            earlier.for_each(|other| other.until = other.until.min(until));
+            held.push(Held { asked, commits, until });
+            return Ok(());
+        }
+        self.release_lookups(|held| held.asked.session == asked.session);
+        self.answer_columns(&asked)
+    }
+
+    fn release_lookups(&mut self, is_due: impl FnMut(&mut Held) -> bool) {
+        for Held { asked, .. } in Vec::from_iter(self.inbound.lookups.extract_if(.., is_due)) {
+            let outcome = self.answer_columns(&asked);
+            self.conclude(asked.session, asked.request, outcome);
+        }
+    }
+
+    /// Takes up the requests that have waited enough. They are checked as if they had just come.
+    pub(crate) fn release_reads(&mut self) {
+        let (commits, now) = (self.counters.commits, self.now.steady);
+        self.inbound.unsaved.retain(|_, at| commits < *at);
+        self.release_lookups(|held| held.commits <= commits || held.until <= now);
+        let Inbound { unsaved, probes, .. } = &mut self.inbound;
+        let is_due = |(writer, _): &mut (Holder, _)| {
+            self.staging.is_disk_full() || !unsaved.contains_key(writer)
+        };
+        for (_, probe) in Vec::from_iter(probes.extract_if(.., is_due)) {
+            match self.check_closed(&probe.key.namespace) {
+                Ok(()) => self.queries.push(probe),
+                Err(why) => self.sessions.refuse(probe.session, probe.request, why),
+            }
+        }
+    }
+}

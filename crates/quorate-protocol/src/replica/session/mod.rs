@@ -1,0 +1,8 @@
+//! Who is connected, what each may ask, and their shares of memory and time.
+
+pub(super) mod access;
+pub(super) mod budget;
+pub(super) mod inbound;
+pub(super) mod requests;
+pub(super) mod round_robin;
+pub(super) mod sessions;

@@ -1,0 +1,283 @@
+//! Decides what each session may ask, and hands its requests on.
+
+use std::sync::Arc;
+
+use crate::audit::MAX_CHALLENGES;
+use crate::credential::{Credential, Holder, Role};
+use crate::crypto::{PublicKey, Verified};
+use crate::fact::{Fact, Topic};
+use crate::map::Epoch;
+use crate::record::Key;
+use crate::replica::paxos::line::Suitor;
+use crate::replica::serve::columns::Asked;
+use crate::replica::serve::lookups::{Query, Question};
+use crate::replica::{Outcome, Replica, SessionId};
+use crate::storage::Storage;
+use crate::wire::{Denial, MAX_LOOKUP, Refusal, Reply, Request};
+
+use crate::replica::Machine;
+
+fn is_costly(request: &Request) -> bool {
+    use Request::{Audit, Facts, List, Revoked, Superseded};
+    matches!(
+        request,
+        Audit { .. } | Facts { .. } | List { .. } | Revoked { .. } | Superseded { .. }
+    )
+}
+
+fn begins_write(request: &Request) -> bool {
+    use Request::{Learn, Prepare, Probe, Write};
+    matches!(request, Probe { .. } | Write { .. } | Prepare { .. } | Learn(Fact::Ceiling(_)))
+}
+
+impl<S: Storage> Replica<S> {
+    pub(crate) fn request(&mut self, session: SessionId, request: Request) -> Outcome {
+        if is_costly(&request) {
+            self.sessions.allow_costly(session)?;
+        }
+        let Some(open) = self.sessions.get(session) else { return Ok(()) };
+        let client = open.grant.as_ref().map(|grant| (grant.holder(), grant.role));
+        match (open.epoch, request, client) {
+            (None, Request::Hello { credential, epoch }, _) => {
+                self.hello(session, credential, epoch)
+            }
+            (None, ..) => Err(Denial::Violation.into()),
+            (_, Request::Map(map), _) => {
+                if self.offer_map(map) {
+                    Ok(())
+                } else {
+                    Err(Denial::Violation.into())
+                }
+            }
+            (_, Request::Learn(Fact::Incarnation(_)), _)
+                if !open.allowance.take(self.now.steady, &self.state.map) =>
+            {
+                Ok(())
+            }
+            // Whoever revokes, or gives an order, takes the next answer for a receipt.
+            (_, Request::Status { .. } | Request::Facts { .. } | Request::Usage { .. }, _)
+                if self.counters.commits < open.saved_at =>
+            {
+                Err(Refusal::Overloaded.into())
+            }
+            (_, request, Some((holder, role))) => {
+                self.client_request(session, holder, role, request)
+            }
+            (_, request, None) => self.keyed_request(session, request),
+        }
+    }
+
+    fn hello(
+        &mut self,
+        session: SessionId,
+        credential: Option<Box<Credential>>,
+        epoch: Epoch,
+    ) -> Outcome {
+        let Some(key) = self.sessions.get(session).map(|open| open.key) else { return Ok(()) };
+        let credential = credential.map(|shown| self.authenticate(key, *shown)).transpose()?;
+        let Some(open) = self.sessions.get(session) else { return Ok(()) };
+        open.grant = credential.as_ref().map(|credential| credential.grant.body.clone());
+        open.credential = credential.map(Arc::new);
+        open.epoch = Some(epoch);
+        if let Some(holder) = open.grant.as_ref().map(|grant| grant.holder()) {
+            self.sessions.admit_client(session, holder);
+            self.tell_rotation(session, holder.namespace);
+        }
+        self.sessions.bring_up_to_date(session);
+        Ok(())
+    }
+
+    /// Checks the credential that a session with this key shows.
+    fn authenticate(&self, key: PublicKey, shown: Credential) -> Outcome<Verified<Credential>> {
+        if shown.holder().key != key {
+            return Err(Denial::BadCredential.into());
+        }
+        let credential = if self.verifier.writer(&shown.holder()) == Some(&shown) {
+            Verified(shown)
+        } else {
+            shown.verify(&self.state.map.cluster).ok_or(Denial::BadCredential)?
+        };
+        self.check_access(&credential)?;
+        Ok(credential)
+    }
+
+    /// A client names keys by id alone, so it can't reach outside its namespace.
+    fn client_request(
+        &mut self,
+        session: SessionId,
+        holder: Holder,
+        role: Role,
+        request: Request,
+    ) -> Outcome {
+        let namespace = holder.namespace;
+        let key = |id| Key { namespace, id };
+        let writes = role == Role::Writer;
+        if request.id().is_some() {
+            self.check_closed(&namespace)?;
+        }
+        if writes && begins_write(&request) {
+            let admitted = self.admit_writer(session);
+            let Some(open) = self.sessions.get(session) else { return Ok(()) };
+            if let (Err(_), Request::Learn(ceiling)) = (&admitted, &request) {
+                open.early_ceiling = Some(Box::new(ceiling.clone()));
+                return Ok(());
+            }
+            admitted?;
+            if let Some(ceiling) = open.early_ceiling.take() {
+                self.client_request(session, holder, role, Request::Learn(*ceiling))?;
+            }
+        }
+        match request {
+            Request::Read { request, id, want } => {
+                let question = Question::Read(want);
+                self.queries.push(Query { session, request, key: key(id), question });
+                Ok(())
+            }
+            Request::Lookup { request, lookup, values }
+                if lookup.len() <= MAX_LOOKUP && (writes || lookup.probes.is_empty()) =>
+            {
+                let asked = Asked { session, request, holder, lookup, values };
+                // A writer that can't be admitted may still read. Its probes learn why alone.
+                if !asked.lookup.probes.is_empty() {
+                    _ = self.admit_writer(session);
+                }
+                self.take_lookup(asked)
+            }
+            Request::Sync => {
+                if self.state.is_voting() {
+                    self.staging.test_disk();
+                }
+                Ok(())
+            }
+            Request::WriteBack { request, record } if record.key.namespace == namespace => {
+                self.write_back(session, request, *record)
+            }
+            Request::Probe { request, id, height, length } if writes => {
+                self.check_growth(&key(id), length as usize)?;
+                let question = Question::Probe(height);
+                self.queue_probe(holder, Query { session, request, key: key(id), question })
+            }
+            Request::Write { request, batch }
+                if writes
+                    && batch.items.iter().all(|item| self.verifier.reaches(&holder, &item.id)) =>
+            {
+                self.write(session, request, holder, batch)
+            }
+            // A writer that a rotation left behind could outbid the others for ever.
+            Request::Prepare { .. } if writes && !self.verifier.is_member(&holder) => {
+                Err(Refusal::Inapplicable.into())
+            }
+            Request::Prepare { request, prepare } if writes => {
+                self.tell_shortage(session, namespace);
+                self.prepare(Suitor { session, request, key: key(prepare.id), prepare })
+            }
+            Request::Base { id, stamp } if writes => {
+                self.records.learn(&key(id), &stamp);
+                Ok(())
+            }
+            Request::Release { id, ballot } if writes => {
+                self.acceptor.release(&key(id), &ballot);
+                Ok(())
+            }
+            Request::Learn(fact) if fact.topic().namespace().is_none_or(|own| own == namespace) => {
+                self.offered(session, fact)
+            }
+            Request::Checkpoint { namespace: asked, carried } if asked == namespace => {
+                carried
+                    .into_iter()
+                    .for_each(|report| self.take_report(namespace, holder.key, report));
+                self.tell_checkpoint(session, namespace);
+                Ok(())
+            }
+            Request::Revoked { request, keys } => {
+                self.show_revoked(session, request, namespace, &keys)
+            }
+            Request::List { request, slots, restart } => {
+                self.list_ids(session, request, namespace, &slots, restart)
+            }
+            Request::Audit { request, challenges } if challenges.len() <= MAX_CHALLENGES => {
+                Ok(self.audits.add((session, request), namespace, challenges)?)
+            }
+            Request::Status { request } => self.report(session, request),
+            _ => Err(Denial::Violation.into()),
+        }
+    }
+
+    /// Peers and the operator are known by their keys.
+    fn keyed_request(&mut self, session: SessionId, request: Request) -> Outcome {
+        let Some(key) = self.sessions.get(session).map(|open| open.key) else { return Ok(()) };
+        let peer = self.state.map.node_with_key(&key);
+        if peer.is_none() && key != self.state.map.cluster.operator {
+            // It may be a newcomer whose map is not on disk here yet.
+            return Err(Refusal::Inapplicable.into());
+        }
+        match (request, peer) {
+            (Request::Learn(fact), _) => self.offered(session, fact),
+            (Request::Status { request }, _) => self.report(session, request),
+            (Request::Facts { request, after, lasting, since }, _) => {
+                self.list_facts(session, request, after, lasting, since)
+            }
+            (Request::Usage { request, only }, None) => self.report_usage(session, request, only),
+            (Request::Lock { request }, None) => {
+                self.sessions.lock(session)?;
+                self.report(session, request)
+            }
+            (Request::Override { request, order }, _) => {
+                self.apply_override(order)?;
+                self.sessions.reply(session, Reply::Done { request });
+                Ok(())
+            }
+            (Request::Fence { request, incarnation }, Some(peer)) => {
+                self.fence(session, request, peer, incarnation)
+            }
+            (Request::Pull { request, cursor, scope }, Some(peer)) => {
+                self.order_page((session, request, peer), cursor, scope)
+            }
+            (Request::Superseded { request, since, after }, Some(peer)) => {
+                self.list_superseded(session, request, peer, since, after)
+            }
+            (Request::Checkpoint { namespace, carried: None }, Some(_)) => {
+                self.tell_checkpoint(session, namespace);
+                Ok(())
+            }
+            (Request::Fetch { request, keys }, Some(peer)) => {
+                self.order_records((session, request, peer), keys)
+            }
+            _ => Err(Denial::Violation.into()),
+        }
+    }
+
+    /// Proposals come only by an accept or a merge.
+    fn offered(&mut self, session: SessionId, fact: Fact) -> Outcome {
+        let needs_receipt = matches!(fact, Fact::Revoked(_) | Fact::Order(_));
+        let valid = match fact.topic() {
+            Topic::Proposal(..) => false,
+            Topic::Revoked(holder) if self.evictions.contains(&holder.namespace) => true,
+            // It is about to be acknowledged, so it is kept even if a restriction makes it needless.
+            topic @ Topic::Revoked(holder) if !self.facts.contains_key(&topic) => {
+                self.check_revocation_room(holder)?;
+                let valid = self.verifier.fact(&self.next.map, &fact);
+                if valid {
+                    self.has_room_for_fact(&fact).then_some(()).ok_or(Denial::DiskFull)?;
+                    self.keep(fact);
+                }
+                valid
+            }
+            _ => self.learn(fact)?,
+        };
+        // An offer has no reply, and its sender relies on it from now on.
+        if std::mem::take(&mut self.followers.skipped.has_just_skipped_fact) {
+            return Err(Denial::DiskFull.into());
+        }
+        if let Some(open) = self.sessions.get(session).filter(|_| needs_receipt) {
+            open.saved_at = self.counters.commits + self.staging.commits_owed();
+        }
+        if valid { Ok(()) } else { Err(Denial::Violation.into()) }
+    }
+
+    fn report(&mut self, session: SessionId, request: u64) -> Outcome {
+        let status = Box::new(self.status());
+        self.sessions.reply(session, Reply::Status { request, status });
+        Ok(())
+    }
+}

@@ -1,0 +1,334 @@
+//! Taking in one page of a peer's feed: finding what is lacking, fetching it, and checking it.
+//!
+//! Peers list much the same records at much the same time. So a follower claims the keys that it
+//! fetches, and the others leave those to it unless it is slow.
+//!
+//! A listing is only a hint. What counts is the answer to the fetch, which covers a key if it brings
+//! the peer's record, or says that the peer holds none or the same as this replica. A peer that
+//! lists what it can't give has done no more than one that lists nothing, so the pass goes on.
+
+use std::collections::VecDeque;
+
+use super::effort;
+use super::follower::PENALTY;
+use super::peers::{Follower, Step};
+use crate::map::{Layout, NodeId, slot};
+use crate::record::{Fingerprint, Key, Record};
+use crate::replica::Replica;
+use crate::replica::log::records::Need;
+use crate::replica::serve::cold::{READ_AHEAD, Stall};
+use crate::storage::{Damaged, Storage};
+use crate::time::{MILLISECOND, Micros};
+use crate::wire::{MAX_FETCH, MAX_SPAN, Page, Request};
+
+/// How long to let a write that a peer lists arrive from its client.
+pub(crate) const GRACE: Micros = 50 * MILLISECOND;
+/// Between looks at whether other followers have brought what was left to them.
+const LOOK_GAP: Micros = MILLISECOND;
+/// For each needless fetch of a record that was not the one listed. An honest peer causes one only
+/// when a key is overwritten in between, and a false feed is slowed to a trickle.
+const MISLISTED: Micros = 2 * MILLISECOND;
+/// The shortest pause between passes that a client can bring about.
+const HASTENED: Micros = 20 * MILLISECOND;
+/// How many keys are prefetched together.
+const CHUNK: usize = 64;
+
+type Entry = (Key, Fingerprint);
+
+/// A record that is lacking: its key, its fingerprint as listed, and that of the one held.
+type Lack = (Key, Fingerprint, Option<Fingerprint>);
+
+/// A page, on its way in. Its entries move down these lists.
+pub(crate) struct Intake {
+    /// Without its entries.
+    page: Page,
+    began: Micros,
+    /// It leaves everything to others until then.
+    shy_until: Micros,
+    unread: VecDeque<Entry>,
+    /// Left to other followers, and since when it has had nothing else to do.
+    left: VecDeque<Entry>,
+    pub(crate) idle_since: Option<Micros>,
+    /// Claimed: asked for, or about to be.
+    claimed: Vec<Lack>,
+    /// Not checked yet, each with its fingerprint as listed.
+    arrived: VecDeque<(Record, Fingerprint)>,
+    /// For the record that the first of them would replace.
+    stall: Stall,
+    /// How long to rest before the next fetch, for what the last one wasted.
+    rest: Micros,
+    /// Whether it listed anything lacking, and anything in a slot that this replica votes on.
+    has_missed: bool,
+    is_behind: bool,
+}
+
+impl<S: Storage> Replica<S> {
+    /// Whether a merge, or a change of the map, may be waiting for its followers.
+    fn is_pressed(&self) -> bool {
+        self.is_merging() || !self.sources.is_empty()
+    }
+
+    /// Has the idle followers begin a pass soon, since a client says that peers have a record that it lacks.
+    pub(crate) fn hasten_repair(&mut self) {
+        let soon = self.now.steady + HASTENED;
+        for follower in self.followers.each.values_mut().flatten() {
+            if matches!(follower.step, Step::Idle) && follower.standing.is_some() {
+                follower.wake = follower.wake.min(soon.max(follower.not_before));
+            }
+        }
+    }
+
+    /// Begins on a page that lists records, or whose receipts have all been seen.
+    pub(crate) fn begin_intake(&mut self, follower: &mut Follower, mut page: Page, is_new: bool) {
+        let now = self.now.steady;
+        follower.lag = page.remaining.saturating_add(page.keys.len() as u64);
+        let listed = std::mem::take(&mut page.keys).into_iter();
+        let unread = listed.zip(std::mem::take(&mut page.fingerprints)).collect();
+        let shyness = if self.followers.is_distrusted(follower.peer, now) {
+            GRACE + follower.patience()
+        } else if is_new && page.remaining == 0 && !self.is_pressed() {
+            // The newest writes may still be on their way here from their clients.
+            GRACE
+        } else {
+            0
+        };
+        let intake = Intake {
+            page,
+            began: now,
+            shy_until: now + shyness,
+            unread,
+            left: VecDeque::new(),
+            idle_since: None,
+            claimed: Vec::new(),
+            arrived: VecDeque::new(),
+            stall: Stall::default(),
+            rest: 0,
+            has_missed: false,
+            is_behind: false,
+        };
+        (follower.step, follower.wake) = (Step::Taking(Box::new(intake)), now);
+    }
+
+    /// Does a slice of the work on a page.
+    pub(crate) fn take_in(
+        &mut self,
+        follower: &mut Follower,
+        mut intake: Box<Intake>,
+    ) -> Result<(), Damaged> {
+        let now = self.now.steady;
+        follower.wake = now;
+        if !intake.arrived.is_empty() {
+            if !self.check_arrived(follower, &mut intake)? {
+                self.followers.distrust(follower.peer, now);
+                follower.lied(now);
+                return Ok(());
+            }
+        } else if intake.rest > 0 && !self.is_pressed() {
+            follower.wake = now + std::mem::take(&mut intake.rest).min(PENALTY);
+        } else {
+            let room = MAX_FETCH / usize::from(MAX_SPAN) * usize::from(self.span(follower));
+            let is_stuck = self.sift(follower, &mut intake, room)?;
+            let is_sifted = intake.unread.is_empty() && (is_stuck || intake.left.is_empty());
+            if intake.claimed.len() >= room || (is_sifted && !intake.claimed.is_empty()) {
+                let keys = intake.claimed.iter().map(|&(key, _, held)| (key, held)).collect();
+                self.ask(follower, Step::Taking(intake), |request| Request::Fetch {
+                    request,
+                    keys,
+                });
+                return Ok(());
+            } else if is_stuck {
+                follower.wake = (now + LOOK_GAP).max(intake.shy_until.min(now + GRACE / 2));
+            } else if is_sifted {
+                follower.note_progress(now, intake.page.remaining, intake.is_behind);
+                follower.is_trailing = !intake.has_missed;
+                self.turn_page(follower, &intake.page);
+                return Ok(());
+            }
+        }
+        follower.step = Step::Taking(intake);
+        Ok(())
+    }
+
+    /// Goes through entries until `room` are claimed or the turn is over. Returns true if all that
+    /// remains is to wait for others.
+    fn sift(
+        &mut self,
+        follower: &Follower,
+        intake: &mut Intake,
+        room: usize,
+    ) -> Result<bool, Damaged> {
+        while intake.claimed.len() < room && self.followers.effort_left > 0 {
+            let is_last_look = intake.unread.is_empty();
+            let list = if is_last_look { &mut intake.left } else { &mut intake.unread };
+            let is_kept = |(key, _): &Entry| {
+                self.kept.contains(slot(&key.id)) && !self.evictions.contains(&key.namespace)
+            };
+            if list.is_empty() {
+                break;
+            }
+            let chunk: Vec<_> = list.drain(..CHUNK.min(list.len())).filter(is_kept).collect();
+            self.followers.spend(effort::of_lookups(chunk.len().max(CHUNK / 4)));
+            let keys: Vec<_> = chunk.iter().map(|(key, _)| *key).collect();
+            self.records.storage.prefetch(&keys);
+            if is_last_look {
+                intake.idle_since.get_or_insert(self.now.steady);
+            }
+            for (place, &(key, listed)) in chunk.iter().enumerate() {
+                let held = self.held(&key)?;
+                if held == Some(listed) {
+                    continue;
+                }
+                intake.has_missed = true;
+                intake.is_behind |= self.owned.contains(slot(&key.id));
+                if !self.leaves_to_others(follower, intake, &key) {
+                    self.followers.claims.insert(key, (follower.peer, self.now.steady));
+                    intake.claimed.push((key, listed, held));
+                } else if is_last_look {
+                    chunk[place..].iter().rev().for_each(|entry| intake.left.push_front(*entry));
+                    return Ok(true);
+                } else {
+                    intake.left.push_back((key, listed));
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// The fingerprint of its highest record of `key`, which may be on its way to the disk.
+    fn held(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
+        match self.staging.stamp(key) {
+            Some(stamp) => Ok(Some(Fingerprint::of(&stamp.leaf(key)))),
+            None => self.records.storage.fingerprint(key),
+        }
+    }
+
+    /// Whether to wait for a record to come some other way.
+    fn leaves_to_others(&mut self, follower: &Follower, intake: &Intake, key: &Key) -> bool {
+        let now = self.now.steady;
+        if now < intake.shy_until {
+            return true;
+        }
+        let Some(&(peer, since)) = self.followers.claims.get(key) else { return false };
+        let Some(rival @ Follower { step: Step::Taking(theirs), .. }) = self.followers.get(peer)
+        else {
+            return false;
+        };
+        if since < theirs.began || self.followers.is_distrusted(peer, now) {
+            return false;
+        }
+        // A liar can have a key asked of it anew for ever, so this follower's own wait counts too.
+        let patience = follower.patience();
+        let is_late = rival.asked.is_some_and(|(_, sent)| now > sent + patience)
+            || intake.idle_since.is_some_and(|idle| now > idle + 4 * patience);
+        if is_late {
+            self.followers.distrust(peer, now);
+        }
+        !is_late
+    }
+
+    /// Whether the map has `peer` keep `key`. It lists only what it holds, and drops nothing else.
+    fn must_keep(&self, peer: NodeId, key: &Key) -> bool {
+        let holds = |layout: &Layout| layout.members(layout.group_of(&key.id)).contains(&peer);
+        self.state.map.layouts().any(holds) && !self.evictions.contains(&key.namespace)
+    }
+
+    /// Takes the answer to a fetch. Returns false if it is not one.
+    pub(crate) fn fetched(
+        &mut self,
+        follower: &mut Follower,
+        mut intake: Box<Intake>,
+        records: Vec<Record>,
+        covered: usize,
+    ) -> bool {
+        if !(1..=intake.claimed.len()).contains(&covered) {
+            return false;
+        }
+        let (mut records, mut is_false) = (records.into_iter().peekable(), false);
+        for (key, listed, held) in intake.claimed.drain(..covered) {
+            match records.next_if(|record| record.key == key) {
+                Some(record) => intake.arrived.push_back((record, listed)),
+                None => {
+                    is_false |= held.is_none() && self.must_keep(follower.peer, &key);
+                    intake.rest += MISLISTED;
+                    self.followers.claims.remove(&key);
+                }
+            }
+        }
+        follower.lies += u64::from(is_false);
+        (follower.step, follower.wake) = (Step::Taking(intake), self.now.steady);
+        records.next().is_none()
+    }
+
+    /// Whether the next record that has arrived must be compared with one that is not in memory.
+    fn must_wait_for_disk(
+        &mut self,
+        follower: &mut Follower,
+        Intake { arrived, stall, .. }: &mut Intake,
+    ) -> Result<bool, Damaged> {
+        let mut needs =
+            arrived.iter().map(|(record, _)| (record.key, Need::Outrank(record.version.height())));
+        let has_begun = stall.has_begun();
+        if self.records.has_all(needs.by_ref().take(1), true)? || !stall.go_on(self.now.steady) {
+            stall.advance();
+            return Ok(false);
+        }
+        if !has_begun {
+            self.records.has_all(needs.take(READ_AHEAD), true)?;
+        }
+        follower.wake = stall.until;
+        Ok(true)
+    }
+
+    /// Checks and stages a slice of the records that have arrived. Returns false if one is forged.
+    ///
+    /// It passes over a record whose signer it does not admit. An honest peer sends its decree and
+    /// the signer's credential first, so that never befalls a saved record of a namespace whose owner
+    /// and writers keep to the protocol.
+    fn check_arrived(
+        &mut self,
+        follower: &mut Follower,
+        intake: &mut Intake,
+    ) -> Result<bool, Damaged> {
+        let (mut records, mut listed) = (Vec::<Record>::new(), Vec::new());
+        while self.followers.effort_left > 0
+            && !self.must_wait_for_disk(follower, intake)?
+            && let Some(next) = intake.arrived.pop_front()
+        {
+            let Record { ciphertext, proof, .. } = &next.0;
+            let is_new = records.last().is_some_and(|last| last.proof.signature != proof.signature);
+            let signature = if is_new { effort::SIGNATURE } else { 0 };
+            self.followers.spend(effort::of_record(ciphertext.len()) + signature);
+            self.followers.claims.remove(&next.0.key);
+            if self.evictions.contains(&next.0.key.namespace) {
+                continue;
+            }
+            if self.may_have_turned_down(follower, &next.0.writer()) {
+                follower.skip();
+            } else if !self.wants_from_peer(&next.0) {
+                follower.ahead.get_or_insert(follower.bookmark.cursor);
+            } else if self.verifier.admits(&next.0.key, next.0.proof.signer, &next.0.version) {
+                records.push(next.0);
+                listed.push(next.1);
+            }
+        }
+        let Some(records) = self.verifier.records(records, &mut self.rng) else { return Ok(false) };
+        let mut news = 0;
+        for (record, listed) in records.into_iter().zip(listed) {
+            let is_as_listed = record.fingerprint == listed;
+            if !self.has_room_for_fetched(&record)? {
+                self.followers.skipped.for_space.insert(record.record.key.namespace);
+                follower.skip();
+            } else if self.stage(record)? {
+                news += 1;
+            } else {
+                // A peer that lists old records costs little.
+                intake.rest += if is_as_listed { MISLISTED / 8 } else { MISLISTED };
+            }
+        }
+        if news > 0 {
+            let commit = self.counters.commits + self.staging.commits_owed();
+            *self.followers.unlanded.entry(commit).or_default() += news;
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,11 @@
+//! Repair and merges: following peers, and being followed.
+
+pub(super) mod effort;
+pub(super) mod feed;
+pub(super) mod follower;
+pub(super) mod intake;
+pub(super) mod merge;
+pub(super) mod peers;
+pub(super) mod receipts;
+pub(super) mod skipped;
+pub(super) mod supply;

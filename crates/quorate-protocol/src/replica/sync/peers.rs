@@ -1,0 +1,420 @@
+//! Which peers a replica follows, and how far it has got with each.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use super::effort::SLICE;
+use super::follower::PENALTY;
+use super::intake::Intake;
+use super::skipped::Skipped;
+use crate::allowance::Allowance;
+use crate::fact::{Fact, Topic};
+use crate::incarnation::{Condition, Standing};
+use crate::map::{Node, NodeId};
+use crate::record::{Fingerprint, Key, Namespace, Version};
+use crate::replica::paxos::recall::Recall;
+use crate::replica::state::{Bookmark, Name};
+use crate::replica::{Output, Replica};
+use crate::status::FeedStatus;
+use crate::storage::Storage;
+use crate::table::{RecentSet, Table, table};
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::wire::{Cursor, MAX_SPAN, Page, RequestId};
+
+/// How many of the newest batches a replica recognises by their receipts.
+const SEEN: usize = 1 << 14;
+/// A follower that finds a missed write this far from the feed's end has a backlog.
+const BACKLOG: u64 = 4096;
+/// How long a peer that was slow, or forged a record, is the last to be asked.
+const DISTRUST: Micros = 10 * SECOND;
+
+/// Where a pass stands.
+pub(crate) enum Step {
+    Idle,
+    Fencing,
+    Listing {
+        after: Option<Topic>,
+    },
+    Recalling {
+        after: Option<(Key, Version)>,
+    },
+    Pulling,
+    /// Waiting for the batches of a page of receipts to come from their writers.
+    Expecting(Box<Page>),
+    /// Asking for the records behind those that did not.
+    Expanding(Box<Page>),
+    Taking(Box<Intake>),
+}
+
+/// How a pass began.
+#[derive(Clone, Copy)]
+pub(crate) struct Pass {
+    /// On [`Followers::clock`].
+    pub(crate) began: u64,
+    /// The peer's.
+    pub(crate) condition: Condition,
+    /// Whether it takes in ceilings and proposals too.
+    pub(crate) is_merge: bool,
+}
+
+pub(crate) struct Follower {
+    pub(crate) peer: NodeId,
+    node: Node,
+    pub(crate) connected: bool,
+    pub(crate) standing: Option<Arc<Standing>>,
+    pub(crate) allowance: Allowance,
+    /// A standing that came past the allowance. No pass begins until it is taken in.
+    pub(crate) postponed: Option<Arc<Standing>>,
+    /// The peer's incarnation number, in which `fenced` and `finished` hold.
+    pub(crate) incarnation: u32,
+    /// When it recorded this replica's incarnation, on [`Followers::clock`].
+    pub(crate) fenced: Option<u64>,
+    pub(crate) pass: Option<Pass>,
+    /// The last pass that reached the end of its feed.
+    pub(crate) finished: Option<Pass>,
+    /// Once it has listed its superseded proposals: where it may have dropped some.
+    pub(crate) gaps: Option<BTreeSet<Namespace>>,
+    pub(crate) step: Step,
+    /// The request in flight, and when it was sent.
+    pub(crate) asked: Option<(RequestId, Micros)>,
+    pub(crate) wake: Micros,
+    pub(crate) not_before: Micros,
+    /// The last round trip, the shortest, and the longest of late.
+    pub(crate) round_trip: Micros,
+    least_trip: Micros,
+    long_trip: Micros,
+    pub(crate) bookmark: Bookmark,
+    /// Where it has got to, while the bookmark stays before an old record that it passed over. A
+    /// merge would need that record, until the rotation is complete.
+    pub(crate) ahead: Option<Cursor>,
+    /// Whether it has everything committed before its cursor, so that receipts will do. Until a
+    /// page has reached the feed's end, a record may have been moved ahead of the cursor unseen.
+    pub(crate) brief: bool,
+    /// How far its lasting facts went when it gave its last page, and how far they have been listed.
+    pub(crate) facts_offered: Option<Cursor>,
+    pub(crate) facts_listed: Option<Cursor>,
+    /// Whether its bookmark stays before a record that there was no room for.
+    pub(crate) has_skipped: bool,
+    /// [`Skipped::retries`], when it last began a pass.
+    pub(crate) retries: u64,
+    /// Whether the last page listed nothing that this replica lacked.
+    pub(crate) is_trailing: bool,
+    /// Whether it has much to fetch, if that is known.
+    backlog: Option<bool>,
+    /// How much of its feed is left, with the page in hand.
+    pub(crate) lag: u64,
+    /// When the lag was at its peak, and what it was.
+    peak: (Micros, u64),
+    pub(crate) lies: u64,
+}
+
+impl Follower {
+    fn new(peer: NodeId, node: Node, bookmark: Bookmark) -> Self {
+        Self {
+            peer,
+            node,
+            connected: false,
+            standing: None,
+            allowance: Allowance::default(),
+            postponed: None,
+            incarnation: 0,
+            fenced: None,
+            pass: None,
+            finished: None,
+            gaps: None,
+            step: Step::Idle,
+            asked: None,
+            wake: Micros::MAX,
+            not_before: 0,
+            round_trip: 0,
+            least_trip: Micros::MAX,
+            long_trip: 0,
+            bookmark,
+            ahead: None,
+            brief: false,
+            facts_offered: None,
+            facts_listed: None,
+            has_skipped: false,
+            retries: 0,
+            is_trailing: false,
+            backlog: None,
+            lag: 0,
+            peak: (0, 0),
+            lies: 0,
+        }
+    }
+
+    /// Drops the pass in hand, and begins another at `wake`. The cursor keeps its progress.
+    pub(crate) fn abandon(&mut self, wake: Micros) {
+        (self.step, self.pass, self.asked) = (Step::Idle, None, None);
+        self.wake = wake.max(self.not_before);
+    }
+
+    /// Leaves the bookmark before the page in hand, which has a record that there is no room for.
+    pub(crate) fn skip(&mut self) {
+        self.ahead.get_or_insert(self.bookmark.cursor);
+        self.has_skipped = true;
+    }
+
+    /// Where its next page starts.
+    pub(crate) fn cursor(&self) -> Cursor {
+        self.ahead.unwrap_or(self.bookmark.cursor)
+    }
+
+    pub(crate) fn disconnected(&mut self) {
+        (self.connected, self.standing, self.backlog) = (false, None, None);
+        self.postponed = None;
+        self.abandon(Micros::MAX);
+    }
+
+    /// Drops the pass in hand, and rests, for something that no honest peer would send.
+    pub(crate) fn lied(&mut self, now: Micros) {
+        self.lies += 1;
+        self.not_before = now + PENALTY;
+        self.abandon(0);
+    }
+
+    pub(crate) fn answered(&mut self, round_trip: Micros) {
+        self.round_trip = round_trip;
+        self.least_trip = self.least_trip.min(round_trip);
+        self.long_trip = round_trip.max(self.long_trip - self.long_trip / 8);
+    }
+
+    /// How long it lets another follower's fetch take.
+    pub(crate) fn patience(&self) -> Micros {
+        20 * MILLISECOND + 3 * self.long_trip
+    }
+
+    /// Notes that a page is done, and whether it listed a missed write.
+    pub(crate) fn note_progress(&mut self, now: Micros, remaining: u64, has_missed: bool) {
+        self.backlog = match self.backlog {
+            _ if remaining == 0 => Some(false),
+            _ if has_missed && remaining >= BACKLOG => Some(true),
+            known => known,
+        };
+        self.lag = remaining;
+        if remaining == 0 || remaining > self.peak.1 {
+            self.peak = (now, remaining);
+        }
+    }
+
+    fn seconds_left(&self, now: Micros) -> Option<u64> {
+        let done = u128::from(self.peak.1.saturating_sub(self.lag));
+        let micros = (u128::from(self.lag) * u128::from(now - self.peak.0)).checked_div(done)?;
+        u64::try_from(micros / u128::from(SECOND)).ok()
+    }
+}
+
+pub(crate) struct Followers {
+    /// A follower is taken out while it acts.
+    pub(crate) each: BTreeMap<NodeId, Option<Follower>>,
+    /// The other members of its own group, in any layout.
+    mates: BTreeSet<NodeId>,
+    /// Bookmarks from the disk that no follower has taken up yet.
+    bookmarks: BTreeMap<NodeId, Bookmark>,
+    /// The receipts of the batches whose records it has lately staged, or found superseded, in whole.
+    pub(crate) seen_batches: RecentSet<Fingerprint>,
+    /// Which follower last claimed a key, and when.
+    pub(crate) claims: Table<Key, (NodeId, Micros)>,
+    /// Until when nobody waits for a peer's fetches, latest first.
+    distrusted: VecDeque<(NodeId, Micros)>,
+    /// What is left of this turn's slice.
+    pub(crate) effort_left: Micros,
+    /// How many records from peers each coming commit will make durable.
+    pub(crate) unlanded: BTreeMap<u64, u64>,
+    unsure_until: Micros,
+    /// Numbers requests, and orders fences and passes.
+    pub(crate) clock: u64,
+    /// Names the current wait, for an override.
+    pub(crate) ticket: u64,
+    /// The peers that the operator has declared faulty for this wait.
+    pub(crate) declared: BTreeSet<NodeId>,
+    pub(crate) recall: Recall,
+    pub(crate) skipped: Skipped,
+    /// Whether the operator has vouched for the disk in this wait.
+    pub(crate) vouched: bool,
+    /// Whether the operator has let it merge from what is left, in this wait.
+    pub(crate) salvaging: bool,
+    pub(crate) behind: bool,
+}
+
+impl Followers {
+    pub(crate) fn new(
+        now: Micros,
+        bookmarks: BTreeMap<NodeId, Bookmark>,
+        ticket: u64,
+        seed: u64,
+    ) -> Self {
+        Self {
+            each: BTreeMap::new(),
+            mates: BTreeSet::new(),
+            bookmarks,
+            seen_batches: RecentSet::new(SEEN, seed),
+            claims: table(seed),
+            distrusted: VecDeque::new(),
+            effort_left: 0,
+            unlanded: BTreeMap::new(),
+            unsure_until: now + SECOND,
+            clock: 0,
+            ticket,
+            declared: BTreeSet::new(),
+            recall: Recall::default(),
+            skipped: Skipped::default(),
+            vouched: false,
+            salvaging: false,
+            behind: true,
+        }
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Follower> {
+        self.each.values().flatten()
+    }
+
+    pub(crate) fn get(&self, peer: NodeId) -> Option<&Follower> {
+        self.each.get(&peer)?.as_ref()
+    }
+
+    pub(crate) fn mates(&self) -> impl Iterator<Item = NodeId> {
+        self.mates.iter().copied()
+    }
+
+    pub(crate) fn is_mate(&self, peer: NodeId) -> bool {
+        self.mates.contains(&peer)
+    }
+
+    /// Begins a new wait, to which no earlier override applies.
+    pub(crate) fn begin_wait(&mut self, ticket: u64) {
+        (self.ticket, self.vouched, self.salvaging) = (ticket, false, false);
+        self.declared.clear();
+    }
+
+    /// Begins to merge in a new epoch or incarnation. No fence or pass so far counts toward it.
+    pub(crate) fn restart(&mut self) {
+        self.recall = Recall::default();
+        self.seen_batches.clear();
+        self.skipped.retry_now();
+        for follower in self.each.values_mut().flatten() {
+            (follower.fenced, follower.finished, follower.gaps) = (None, None, None);
+            (follower.ahead, follower.brief) = (None, false);
+            follower.abandon(0);
+        }
+    }
+
+    /// Whether more than `faults` of its group, and so an honest one, show a backlog. Just after a
+    /// start, so does each that has yet to show otherwise.
+    fn has_backlog(&self, now: Micros, faults: usize) -> bool {
+        let shows = |f: &&Follower| f.backlog.unwrap_or(now < self.unsure_until);
+        self.iter().filter(shows).filter(|follower| self.is_mate(follower.peer)).count() > faults
+    }
+
+    pub(crate) fn spend(&mut self, effort: Micros) {
+        self.effort_left = self.effort_left.saturating_sub(effort);
+    }
+
+    /// Makes a peer the last to be asked for records. That goes for a third of them at most, as a
+    /// stall of this replica makes all look slow.
+    pub(crate) fn distrust(&mut self, peer: NodeId, now: Micros) {
+        self.distrusted.retain(|(other, _)| *other != peer);
+        self.distrusted.push_front((peer, now + DISTRUST));
+        self.distrusted.truncate(self.each.len() / 3);
+    }
+
+    pub(crate) fn is_distrusted(&self, peer: NodeId, now: Micros) -> bool {
+        self.distrusted.iter().any(|&(other, until)| other == peer && now < until)
+    }
+
+    /// The median guess, which liars can't move far.
+    pub(crate) fn seconds_left(&self, now: Micros) -> Option<u64> {
+        let mut guesses: Vec<u64> = self.iter().filter_map(|f| f.seconds_left(now)).collect();
+        guesses.sort_unstable();
+        guesses.get(guesses.len() / 2).copied()
+    }
+
+    pub(crate) fn report(&self) -> Vec<FeedStatus> {
+        let unlanded = self.unlanded.values().sum();
+        let report = |&Follower { peer, connected, lag, lies, .. }| FeedStatus {
+            peer,
+            connected,
+            lag: lag.max(unlanded),
+            lies,
+        };
+        self.iter().map(report).collect()
+    }
+}
+
+impl<S: Storage> Replica<S> {
+    /// Whether the peer speaks in the latest incarnation of it that is known.
+    pub(crate) fn is_current(&self, follower: &Follower) -> bool {
+        matches!(
+            self.facts.get(&Topic::Incarnation(follower.peer)),
+            Some(Fact::Incarnation(known)) if known.body.number == follower.incarnation
+        )
+    }
+
+    /// How many times the least to ask for at once. A long reply holds up live requests, which matters
+    /// less where they take long anyway. A group that is being copied is slow on purpose, so there
+    /// only its distance counts.
+    pub(crate) fn span(&self, follower: &Follower) -> u8 {
+        let is_copying = !self.sources.is_empty() && !self.is_merging();
+        let trip = if is_copying { follower.least_trip } else { follower.round_trip };
+        (trip / (4 * MILLISECOND)).clamp(1, MAX_SPAN.into()) as u8
+    }
+
+    /// Follows its own group, and the groups that it takes slots from.
+    pub(crate) fn choose_peers(&mut self) {
+        let Some(me) = self.state.me else { return };
+        let (map, now) = (self.state.map.clone(), self.now.steady);
+        self.followers.mates = map.mates(me).filter(|&peer| peer != me).collect();
+        let mut wanted = self.followers.mates.clone();
+        wanted.extend(self.sources.iter().flatten().copied().filter(|&peer| peer != me));
+
+        let Followers { each, bookmarks, .. } = &mut self.followers;
+        for (peer, follower) in each.extract_if(.., |peer, _| !wanted.contains(peer)) {
+            self.sessions.outputs.push(Output::Disconnect(peer));
+            bookmarks.extend(follower.map(|follower| (peer, follower.bookmark)));
+        }
+        for (&peer, node) in map.nodes.iter().filter(|(peer, _)| wanted.contains(peer)) {
+            let start = || Bookmark { cursor: Cursor::default(), slots: self.kept.clone() };
+            let place = each.entry(peer).or_default();
+            if place.as_ref().is_none_or(|follower| !follower.node.is_reached_like(node)) {
+                let bookmark = place.take().map(|old| old.bookmark).or(bookmarks.remove(&peer));
+                *place = Some(Follower::new(peer, node.clone(), bookmark.unwrap_or_else(start)));
+                self.sessions.outputs.push(Output::Connect(peer, node.clone()));
+            }
+            // A cursor says nothing about slots that were not kept all along.
+            if let Some(Follower { bookmark, .. }) =
+                place.as_mut().filter(|f| f.bookmark.slots != self.kept)
+            {
+                let cursor = Some(bookmark.cursor).filter(|_| bookmark.slots.covers(&self.kept));
+                *bookmark = Bookmark { cursor: cursor.unwrap_or_default(), ..start() };
+                self.staging.note(now, Name::Cursor(peer).set(bookmark));
+            }
+        }
+        for peer in std::mem::take(bookmarks).into_keys() {
+            self.staging.note(now, Name::Cursor(peer).delete());
+        }
+    }
+
+    /// Moves the followers whose time has come, longest waiting first, for one slice.
+    pub(crate) fn poll_followers(&mut self) {
+        let now = self.now.steady;
+        let landed = self.followers.unlanded.extract_if(..=self.counters.commits, |_, _| true);
+        self.counters.repaired += landed.map(|(_, records)| records).sum::<u64>();
+        // Clients read elsewhere while it is behind, and ask nothing of one that merges.
+        self.followers.effort_left = match (self.is_merging(), self.followers.behind) {
+            (true, _) => 12 * SLICE,
+            (false, true) => 6 * SLICE,
+            (false, false) => SLICE,
+        };
+        let due = self.followers.iter().filter(|f| f.wake <= now).map(|f| (f.wake, f.peer));
+        for (_, peer) in due.collect::<BTreeSet<_>>() {
+            if self.followers.effort_left > 0 {
+                self.with_follower(peer, Self::follow);
+            }
+        }
+        let behind = self.followers.has_backlog(now, self.state.map.faults());
+        if std::mem::replace(&mut self.followers.behind, behind) != behind {
+            self.announce();
+        }
+    }
+}
