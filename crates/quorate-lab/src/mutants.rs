@@ -40,9 +40,7 @@ struct Mutant {
 struct Edit {
     /// The crate to edit, if that is not quorate-protocol.
     package: Option<String>,
-    /// Under the crate's `src`.
-    file: String,
-    /// Text that occurs once in the file, with the expression to break between `«` and `»`.
+    /// Text that occurs once under the crate's `src`, with the expression to break between `«` and `»`.
     /// Whitespace does not count.
     find: String,
     broken: String,
@@ -68,20 +66,48 @@ fn catalog() -> anyhow::Result<BTreeMap<String, Mutant>> {
     Ok(toml::from_str(CATALOG)?)
 }
 
+/// A crate's source file, and its text without whitespace.
+struct Source {
+    file: PathBuf,
+    text: String,
+    solid: String,
+}
+
+fn solid(text: &str) -> String {
+    text.split_ascii_whitespace().collect()
+}
+
+/// Every file under `directory`.
+fn sources(directory: &Path) -> anyhow::Result<Vec<Source>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(directory).context(directory.display().to_string())? {
+        let file = entry?.path();
+        if file.is_dir() {
+            found.extend(sources(&file)?);
+        } else {
+            let text = fs::read_to_string(&file)?;
+            found.push(Source { file, solid: solid(&text), text });
+        }
+    }
+    Ok(found)
+}
+
 impl Edit {
-    /// Where the expression starts and ends in `text`.
-    fn locate(&self, text: &str) -> anyhow::Result<(usize, usize)> {
-        let solid = |text: &str| text.split_ascii_whitespace().collect::<String>();
-        let (find, haystack) = (solid(&self.find), solid(text));
+    /// The file that has the expression, and where it starts and ends there.
+    fn locate(&self, sources: &[Source]) -> anyhow::Result<(PathBuf, usize, usize)> {
+        let find = solid(&self.find);
         let (before, rest) = find.split_once('«').context("no «")?;
         let (expression, after) = rest.split_once('»').context("no »")?;
         let needle = [before, expression, after].concat();
-        let found: Vec<usize> = haystack.match_indices(&needle).map(|(at, _)| at).collect();
-        ensure!(found.len() == 1, "{:?} occurs {} times in {}", self.find, found.len(), self.file);
+        let found: Vec<(&Source, usize)> = (sources.iter())
+            .flat_map(|source| source.solid.match_indices(&needle).map(move |(at, _)| (source, at)))
+            .collect();
+        ensure!(found.len() == 1, "{:?} occurs {} times", self.find, found.len());
+        let (Source { file, text, .. }, at) = found[0];
         let places: Vec<usize> =
             (0..text.len()).filter(|&at| !text.as_bytes()[at].is_ascii_whitespace()).collect();
-        let start = found[0] + before.len();
-        Ok((places[start], places[start + expression.len() - 1] + 1))
+        let start = at + before.len();
+        Ok((file.clone(), places[start], places[start + expression.len() - 1] + 1))
     }
 }
 
@@ -94,16 +120,20 @@ fn mutated(root: &Path) -> anyhow::Result<BTreeMap<PathBuf, String>> {
     let read = |file: &Path| fs::read_to_string(file).context(file.display().to_string());
     // For each file, what to insert where. Of those at one place, the widest opens first.
     let mut insertions: BTreeMap<PathBuf, BTreeSet<(usize, usize, String)>> = BTreeMap::new();
+    let mut crates = BTreeMap::new();
     for (name, mutant) in catalog()? {
         for edit in mutant.edits {
             let package = edit.package.as_deref().unwrap_or(PROTOCOL);
             let source = root.join("crates").join(package).join("src");
-            let (library, file) = (source.join("lib.rs"), source.join(&edit.file));
+            let library = source.join("lib.rs");
+            if !crates.contains_key(&source) {
+                crates.insert(source.clone(), sources(&source)?);
+            }
             let lenience = (0, 0, "#![allow(unused_parens)]\n".into());
             let end = read(&library)?.len();
             insertions.entry(library).or_default().extend([lenience, (end, 0, switch.clone())]);
 
-            let (start, end) = edit.locate(&read(&file)?).context(name.clone())?;
+            let (file, start, end) = edit.locate(&crates[&source]).context(name.clone())?;
             let opening = format!("(if *crate::MUTANT == {name:?} {{ {} }} else {{ ", edit.broken);
             let closing = format!(" /* {name} */ }})");
             let pair = [(start, usize::MAX - end, opening), (end, 0, closing)];
