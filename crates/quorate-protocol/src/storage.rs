@@ -18,8 +18,14 @@ pub type Note = (Vec<u8>, Vec<u8>);
 
 /// A read failed its checksum, or the disk failed. It never stands for "absent".
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the store is damaged: {0}")]
-pub struct Damaged(pub String);
+pub enum Damaged {
+    /// This key's current record is [unreadable](Storage::unreadable). Other keys are unharmed.
+    #[error("a record is unreadable")]
+    Record(Key),
+    /// The store can't tell what it has lost.
+    #[error("the store is damaged: {0}")]
+    Store(String),
+}
 
 /// A commit found no room, and changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -159,6 +165,16 @@ pub trait Storage {
     /// How much room is left. It is cheap, and may be a moment out of date.
     fn space(&self) -> Space;
 
+    /// The keys whose current records have been found damaged, in order, with those records'
+    /// fingerprints. It is cheap while there are none. A restart forgets them until they are read.
+    ///
+    /// Every read of such a key fails with [`Damaged::Record`], except that [`Storage::fingerprints`]
+    /// gives [`Fingerprint::NO_ANSWER`]. The feed, sizes and [`Storage::is_surely_below`] still go by
+    /// the record. That lasts until a commit replaces or discards it, or a retention rule drops it.
+    fn unreadable(&self) -> Vec<(Key, Fingerprint)> {
+        Vec::new()
+    }
+
     /// Every note, as a name and a value. Read once, at start-up.
     fn notes(&self) -> Result<Vec<Note>, Damaged>;
 }
@@ -170,7 +186,11 @@ pub trait Storage {
 /// its space comes back.
 #[derive(Clone, Debug, Default)]
 pub struct Commit {
-    /// Each is higher than its key's current record, and replaces it. No key occurs twice.
+    /// Those of these keys that are still [unreadable](Storage::unreadable) become absent, before
+    /// `records` are stored. A restart may bring back the discarded record, or an older one.
+    pub discard: Vec<Key>,
+    /// Each replaces its key's current record, and is higher, or the same if that is unreadable.
+    /// No key occurs twice.
     /// Records of one writer's batch are mostly adjacent.
     pub records: Vec<Arc<Verified<Hashed>>>,
     /// Small named values, to set or to delete, in order. Few are live at once, but they change

@@ -95,7 +95,7 @@ pub fn serve_until<M: Machine>(
             let dir = &config.data_dir;
             bail!("{damage}; repairs don't last, so check the disk, empty {dir:?} and start again");
         }
-        error!(cause = ?damage.0, "the store is damaged; salvaging it, then merging from peers");
+        error!(cause = ?damage.to_string(), "the store is damaged; salvaging it, then merging from peers");
     }
 }
 

@@ -121,7 +121,7 @@ impl Image {
 
     fn read(&self, key: &Key) -> Result<Option<&Hashed>, Damaged> {
         if self.rotten == Some(*key) {
-            return Err(Damaged("a record failed its checksum".into()));
+            return Err(Damaged::Store("a record failed its checksum".into()));
         }
         Ok(self.records.get(key).map(|(_, record)| &***record))
     }

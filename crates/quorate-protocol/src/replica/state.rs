@@ -197,7 +197,8 @@ pub(crate) struct Notes {
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Damaged> {
-    borsh::from_slice(bytes).map_err(|error| Damaged(format!("a note is unreadable: {error}")))
+    borsh::from_slice(bytes)
+        .map_err(|error| Damaged::Store(format!("a note is unreadable: {error}")))
 }
 
 impl Notes {

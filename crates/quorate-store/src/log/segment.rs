@@ -323,11 +323,11 @@ impl Segment {
 
     fn fill(&self, start: u64, bytes: &mut [u8]) -> Result<(), Damaged> {
         let read = self.file.read_exact_at(bytes, start);
-        read.map_err(|error| Damaged(format!("{} at {start}: {error}", self.name)))
+        read.map_err(|error| Damaged::Store(format!("{} at {start}: {error}", self.name)))
     }
 
     fn bad_checksum(&self, offset: u64) -> Damaged {
-        Damaged(format!("{} at {offset}: bad checksum", self.name))
+        Damaged::Store(format!("{} at {offset}: bad checksum", self.name))
     }
 }
 
