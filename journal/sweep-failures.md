@@ -2,7 +2,7 @@
 
 Each seed replays on commit `8f87537` with `quorate-lab sim --seeds N --trace`. The causes come from the traces, and from
 a build with prints at the places that refuse, accuse and drop replies. A run reports only its first failure. None of the causes
-found in these 21 seeds can give a wrong answer or lose a write. Two are fixed.
+found in these 21 seeds can give a wrong answer or lose a write.
 
 | Check | Seeds | Fault of | State |
 |---|---|---|---|
@@ -10,8 +10,8 @@ found in these 21 seeds can give a wrong answer or lose a write. Two are fixed.
 | `Drained` | 10285039, 10482910, 10965856 | The check | Open |
 | `Liveness`, merges | 10668378, 10756032 | The simulator | Open. One step is inferred |
 | `Liveness`, a get | 10880772 | The client | Fixed |
-| `Liveness`, a get | 10014070 | The client | Open |
-| `Liveness`, a get | 10244352 | The client, under a shrunk bound | Open |
+| `Liveness`, a get | 10014070 | The client | Fixed |
+| `Liveness`, a get | 10244352 | The client, under a shrunk bound | Fixed |
 | `Liveness`, "overloaded" | 10121386, 10210498, 10320394, 10640683, 10786163, 10869544, 10952202 | Shrunk bounds | Open. Found in part |
 | `Liveness`, a deadline | 10824048, 10861736 | Not found | Open |
 
@@ -62,12 +62,21 @@ In 10014070, s0 is down. One member refuses a get's read at 15.1 s, and another 
 second apart, and `blocked_since` is never cleared, so the second timeout ends the get as "no quorum". Each member had refused
 only once. The failure says that nothing was applied, which is true.
 
+The round now keeps that time for each member, and clears it once the member has answered. It fails when more than f members have each been
+no help for a second. Clearing the one time whenever a timeout found no blockage would not have helped, since both timeouts found one.
+`single_refusals_by_different_members_do_not_end_a_get` failed before.
+
 ## An old round keeps all the room for replies
 
 In 10244352, `retained_reply_bytes` is 1. `shed_replies` keeps the oldest round's answers, so that some round can always
 end. Here the oldest is a prepare in pursuit, which has three promises, one of them "forgotten", and whose fourth member is down.
 It never ends. A later lookup's answers are dropped each time that they come, until its gets reach their deadline. With the
 default of 128 MiB, stuck rounds would have to hold 64 MiB from one member.
+
+The room is now leased. A round that has had none of its answers dropped for a second, plus twice the group's usual wait, goes to the back of the line.
+A round whose answers are being dropped keeps its place, so it reaches the front. Two other orders were turned down on paper. Fewest timeouts first
+starves a prepare that waits in a key's line. A lease that doubles soon outlasts the other operations' deadlines.
+`a_round_that_can_not_end_gives_up_the_room_for_replies` failed before.
 
 ## Requests that wait for the disk are refused
 

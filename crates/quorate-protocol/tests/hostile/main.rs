@@ -21,5 +21,6 @@ mod retention;
 mod revocations;
 mod rivals;
 mod rotations;
+mod rounds;
 mod shares;
 mod space;

@@ -9,8 +9,10 @@ use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::wire::{Refusal, Request, RequestId};
 
 const LONGEST_WAIT: Micros = 200 * MILLISECOND;
-/// How long a round bears with a group that is known to have no quorum.
-const PATIENCE: Micros = SECOND;
+/// A round fails once more than f members have each refused it, or been down, for this long.
+const LASTING_OBSTACLE: Micros = SECOND;
+/// A round keeps its priority for the room for replies this much longer than it should need.
+const ROOM_LEASE: Micros = SECOND;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Seat {
@@ -38,8 +40,12 @@ pub(crate) struct Round {
     /// One for each member, in the map's order.
     pub(crate) seats: SmallVec<[Seat; 10]>,
     pub(crate) wake: Micros,
-    /// When it first found the group without a quorum.
-    blocked_since: Option<Micros>,
+    /// For each member, the first of the timeouts since which it has been no help.
+    blocked_since: Vec<Option<Micros>>,
+    /// When it joined the line for the room for replies. The earliest keep their answers.
+    pub(crate) in_line_since: Micros,
+    /// Since when none of its answers has been dropped.
+    has_room_since: Micros,
     timeouts: u32,
     /// The group's serial when the seats were last brought up to date.
     serial: u64,
@@ -47,14 +53,17 @@ pub(crate) struct Round {
 
 impl Round {
     pub(crate) fn new(cx: &mut Context<impl Cipher>, request: RequestId, group: GroupId) -> Self {
-        let wake = cx.now.steady + cx.hedge(group);
+        let now = cx.now.steady;
+        let wake = now + cx.hedge(group);
         let members = cx.group(group);
         Self {
             request,
             group,
             seats: smallvec![Seat::default(); members.links.len()],
             wake,
-            blocked_since: None,
+            blocked_since: Vec::new(),
+            in_line_since: now,
+            has_room_since: now,
             timeouts: 0,
             serial: members.serial,
         }
@@ -153,21 +162,39 @@ impl Round {
         let hedge = cx.hedge(self.group);
         self.wake = now + (hedge << self.timeouts.min(10)).min(LONGEST_WAIT.max(hedge));
         self.timeouts += 1;
-        self.seats.iter_mut().for_each(|seat| seat.is_deferred = false);
-        let refusals: Vec<_> = self.seats.iter_mut().map(|seat| seat.refusal.take()).collect();
-        let cause = cx.blockage(self.group, |place| refusals[place])?;
-        let Cause::Unavailable { obstacles, .. } = &cause else { return Some(cause) };
-        // A slow round's first timeout may come late, and one refusal must not end it.
-        let since = *self.blocked_since.get_or_insert(now);
-        if now < since + PATIENCE / 2 {
-            return None;
+        // A round that has had room and has not ended may never end, so it goes to the back.
+        if self.seats.iter().any(|seat| seat.is_deferred) {
+            self.has_room_since = now;
+        } else if now >= self.has_room_since + ROOM_LEASE + 2 * hedge {
+            (self.in_line_since, self.has_room_since) = (now, now);
         }
-        cx.links.explore();
-        let is_lasting = |(_, obstacle): &&(String, Obstacle)| match obstacle {
-            Obstacle::Refused(why) => why.is_for_lack_of_room() || *why == Refusal::Overloaded,
-            _ => !stubborn,
-        };
-        let hopeless = obstacles.iter().filter(is_lasting).count() > cx.faults();
-        (hopeless && now >= since + PATIENCE).then_some(cause)
+        self.seats.iter_mut().for_each(|seat| seat.is_deferred = false);
+
+        let refusals: Vec<_> = self.seats.iter_mut().map(|seat| seat.refusal.take()).collect();
+        self.blocked_since.resize(self.seats.len(), None);
+        let (mut persistent, mut lasting) = (0, 0);
+        for (place, link) in cx.group(self.group).links.iter().enumerate() {
+            let since = &mut self.blocked_since[place];
+            let Some(obstacle) = link.obstacle().or(refusals[place].map(Obstacle::Refused)) else {
+                // A member that has been asked again may be about to refuse again.
+                since.take_if(|_| self.seats[place].outstanding == 0);
+                continue;
+            };
+            let is_final = match obstacle {
+                Obstacle::Refused(why) => why.is_for_lack_of_room() || why == Refusal::Overloaded,
+                _ => !stubborn,
+            };
+            let age = now - *since.get_or_insert(now);
+            persistent += usize::from(age >= LASTING_OBSTACLE / 2);
+            lasting += usize::from(is_final && age >= LASTING_OBSTACLE);
+        }
+        let cause = cx.blockage(self.group, |place| refusals[place])?;
+        if !matches!(cause, Cause::Unavailable { .. }) {
+            return Some(cause);
+        }
+        if persistent > cx.faults() {
+            cx.links.explore();
+        }
+        (lasting > cx.faults()).then_some(cause)
     }
 }

@@ -46,13 +46,13 @@ pub(crate) fn weight(reply: &Reply) -> usize {
 impl<C: Cipher> Client<C> {
     /// Counts what rounds still keep of a member's replies, and cuts it to half of the limit.
     ///
-    /// The oldest rounds keep their answers, at every member, so some round can always end. The
-    /// others ask again after their next timeout.
+    /// The rounds that are first in line keep their answers, at every member, so each has a turn in
+    /// which it can end. The others ask again after their next timeout.
     pub(crate) fn shed_replies(&mut self, group: GroupId, place: usize) {
         let holders = self.tasks.values_mut().filter(|task| task.round.group == group);
         let mut holders: Vec<_> =
             holders.filter(|task| task.round.seats[place].bytes > 0).collect();
-        holders.sort_unstable_by_key(|task| task.round.request);
+        holders.sort_unstable_by_key(|task| (task.round.in_line_since, task.round.request));
         let (mut kept, most) = (0, self.cx.tuning.limits.retained_reply_bytes / 2);
         for task in holders {
             let bytes = task.round.seats[place].bytes as usize;

@@ -1,0 +1,136 @@
+//! When a round gives up, and what a round that can't end costs the others.
+
+use std::collections::BTreeMap;
+
+use quorate_protocol::client::{
+    Cause, Client, Config, Event, Failure, Operation, Output, Token, Tuning,
+};
+use quorate_protocol::limits::Limits;
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
+use quorate_protocol::wire::{Refusal, Reply, Request};
+
+use crate::group::{Caller, Group, Plain, id};
+
+/// What a member does with a request.
+enum Treatment {
+    Serve,
+    Refuse,
+    Ignore,
+}
+
+/// A client of a group whose member 3 is down, so that each of the others is needed.
+struct Scene {
+    group: Group,
+    client: Client<Plain>,
+    callers: Vec<Caller>,
+    ended: BTreeMap<Token, Result<Option<Vec<u8>>, Failure>>,
+}
+
+impl Scene {
+    fn new(limits: Limits) -> Self {
+        let mut group = Group::new();
+        let writer = group.writer(1);
+        let callers = (0..3).map(|member| writer.call(&mut group, member)).collect();
+        let (map, tuning) = (group.map.clone(), Tuning { limits, ..Tuning::default() });
+        let (credential, key) = (writer.credential, writer.key);
+        let client = Client::new(Config { map, credential, key, seed: [0; 32], tuning }, Plain);
+        let mut scene = Self { group, client, callers, ended: BTreeMap::new() };
+        scene.submit(0, 0, Operation::Get);
+        let now = scene.group.clock();
+        (0..3).for_each(|at| scene.client.handle(now, Event::Connected(scene.group.node(at))));
+        scene.client.handle(now, Event::Disconnected(scene.group.node(3), "down".into()));
+        scene.run(SECOND / 10, |_, _| Treatment::Serve);
+        assert_eq!(scene.ended.remove(&0), Some(Ok(None)));
+        scene
+    }
+
+    fn submit(&mut self, token: usize, key: usize, operation: Operation) {
+        let now = self.group.clock();
+        self.client.submit(now, token as Token, id(key), operation, now.steady + 60 * SECOND);
+    }
+
+    /// Polls the client until `time` has passed, and at least once.
+    fn run(&mut self, time: Micros, treat: impl Fn(usize, &Request) -> Treatment) {
+        let end = self.group.now + time.max(1);
+        while self.group.now < end {
+            let mut outputs = Vec::new();
+            self.client.poll(self.group.clock(), &mut outputs);
+            for output in outputs {
+                match output {
+                    Output::Send(_, Request::Hello { .. }) => {}
+                    Output::Send(node, request) => {
+                        let member = (0..3).find(|&at| self.group.node(at) == node).unwrap();
+                        match (treat(member, &request), request.id()) {
+                            (Treatment::Refuse, Some(request)) => {
+                                let reply = Reply::Refused { request, why: Refusal::Overloaded };
+                                self.client.handle(self.group.clock(), Event::Reply(node, reply));
+                            }
+                            (Treatment::Ignore, _) => {}
+                            _ => self.group.send(self.callers[member], request),
+                        }
+                    }
+                    Output::Done(token, result) => {
+                        self.ended.insert(token, result.map(|success| success.found));
+                    }
+                    _ => {}
+                }
+            }
+            for caller in self.callers.clone() {
+                for reply in self.group.replies(caller) {
+                    let event = Event::Reply(self.group.node(caller.0), reply);
+                    self.client.handle(self.group.clock(), event);
+                }
+            }
+        }
+    }
+}
+
+fn refused_by(refuser: usize) -> impl Fn(usize, &Request) -> Treatment {
+    move |member, _| if member == refuser { Treatment::Refuse } else { Treatment::Serve }
+}
+
+#[test]
+fn single_refusals_by_different_members_do_not_end_a_get() {
+    let mut scene = Scene::new(Limits::default());
+    scene.submit(1, 1, Operation::Get);
+    let delayed = std::cell::Cell::new(None);
+    scene.run(0, |member, request| match member {
+        1 => {
+            delayed.set(request.id());
+            Treatment::Ignore
+        }
+        _ => refused_by(0)(member, request),
+    });
+    scene.run(2 * SECOND, |_, _| Treatment::Serve);
+    let refusal = Reply::Refused { request: delayed.get().unwrap(), why: Refusal::Overloaded };
+    scene.client.handle(scene.group.clock(), Event::Reply(scene.group.node(1), refusal));
+    scene.run(SECOND, |_, _| Treatment::Serve);
+    assert_eq!(scene.ended.get(&1), Some(&Ok(None)));
+}
+
+#[test]
+fn a_member_that_keeps_refusing_ends_a_get_that_needs_it() {
+    let mut scene = Scene::new(Limits::default());
+    scene.submit(1, 1, Operation::Get);
+    scene.run(900 * MILLISECOND, refused_by(0));
+    assert!(scene.ended.is_empty());
+    scene.run(SECOND, refused_by(0));
+    let failure = scene.ended.remove(&1).unwrap().unwrap_err();
+    assert!(matches!(failure.cause, Cause::Unavailable { .. }), "{failure:?}");
+}
+
+#[test]
+fn a_round_that_can_not_end_gives_up_the_room_for_replies() {
+    const KEYS: usize = 20;
+    let mut scene = Scene::new(Limits { retained_reply_bytes: 1, ..Limits::default() });
+    (0..2 * KEYS).for_each(|key| scene.submit(key, key, Operation::Put(vec![7; 100])));
+    scene.run(SECOND, |_, _| Treatment::Serve);
+    assert!(std::mem::take(&mut scene.ended).into_values().all(|result| result.is_ok()));
+
+    (0..KEYS).for_each(|key| scene.submit(key, key, Operation::Get));
+    scene.run(0, |member, _| if member == 2 { Treatment::Ignore } else { Treatment::Serve });
+    (KEYS..2 * KEYS).for_each(|key| scene.submit(key, key, Operation::Get));
+    scene.run(3 * SECOND, |_, _| Treatment::Serve);
+    let found: Vec<_> = scene.ended.into_values().collect();
+    assert_eq!(found, vec![Ok(Some(vec![7; 100])); KEYS]);
+}
