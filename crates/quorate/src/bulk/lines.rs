@@ -17,6 +17,13 @@ pub(super) const MAX_LINE: usize = 8 << 20;
 const INCOMPLETE: &str = "this export failed or was cut short; make a new one. To import a part of \
     an export on purpose, remove `export_start` from its first line";
 
+/// The export of an empty namespace. Programs that read lines or JSON find nothing in it, yet it
+/// differs from what a killed export leaves.
+const EMPTY_EXPORT: &str = " ";
+
+const NO_INPUT: &str = "the input is empty, so whatever was to write it failed or was killed. The \
+    export of an empty namespace has one space";
+
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Line {
@@ -63,7 +70,7 @@ pub(super) fn export_entry(earlier: u64, Entry { name, value }: Entry) -> Vec<u8
 
 /// What follows the last of an export's `entries`.
 pub(super) fn export_end(entries: u64) -> &'static str {
-    if entries == 0 { "" } else { ",\"export_end\":true}\n" }
+    if entries == 0 { EMPTY_EXPORT } else { ",\"export_end\":true}\n" }
 }
 
 /// What follows the `entries` of an export that has failed.
@@ -75,6 +82,7 @@ pub(super) fn export_failure(entries: u64) -> &'static str {
 /// and their lines sorted.
 #[derive(Default)]
 pub(super) struct Decoder {
+    has_input: bool,
     starts: u64,
     ends: u64,
 }
@@ -82,6 +90,7 @@ pub(super) struct Decoder {
 impl Decoder {
     /// Parses a line, which may be blank. No error quotes a name or a value.
     pub(super) fn decode(&mut self, bytes: &[u8]) -> Result<Option<Entry>> {
+        self.has_input = true;
         let is_torn = self.starts > self.ends && !bytes.ends_with(b"\n");
         let parsed =
             parse(bytes).map_err(|error| if is_torn { anyhow!(INCOMPLETE) } else { error });
@@ -98,6 +107,7 @@ impl Decoder {
 
     /// Decodes a line only if it may have a mark, which is much faster.
     pub(super) fn skim(&mut self, bytes: &[u8]) -> Result<()> {
+        self.has_input = true;
         let marks = ["\"export_start\"", "\"export_end\"", "\"export_failed\""];
         let text = str::from_utf8(bytes).unwrap_or_default();
         if text.contains("\"export_") && marks.iter().any(|mark| text.contains(mark)) {
@@ -108,6 +118,7 @@ impl Decoder {
 
     /// Call it after the last line.
     pub(super) fn finish(&self) -> Result<()> {
+        ensure!(self.has_input, NO_INPUT);
         ensure!(self.starts <= self.ends, INCOMPLETE);
         Ok(())
     }

@@ -44,6 +44,19 @@ fn import_refuses_an_export_that_failed_or_was_cut_anywhere() {
 }
 
 #[test]
+fn an_export_that_was_killed_before_its_first_line_is_not_taken_for_an_empty_one() {
+    let cluster = TestCluster::start(1);
+    // Nobody writes to this configuration, so the export waits until it is killed.
+    let killed = "timeout -s KILL 0.2 \"$0\" export - --config fifo";
+    succeeds(shell(&cluster, &format!("mkfifo fifo; {killed} > killed || true")));
+    for script in [&format!("{killed} | quorate import -"), "quorate import killed"] {
+        fails(shell(&cluster, script), "the input is empty");
+    }
+    let empty = "quorate export - | sort | quorate import -; quorate export e; quorate import e";
+    assert_eq!(succeeds(shell(&cluster, empty)).matches("Imported 0 keys").count(), 2);
+}
+
+#[test]
 fn an_export_goes_to_any_pipe_whatever_its_size() {
     let cluster = TestCluster::start(1);
     for count in 0..3 {
