@@ -61,11 +61,23 @@ first had renamed it, and truncate the finished file. It now checks the file's n
 | Always leaving the last line open until the end | A full disk or a broken connection may still cut at a line's end |
 | A field on the first entry and one on the last | Chosen, with the failure line for an export that fails before its first entry |
 
-Import counts starts and ends, so exports can be joined and sorted. An export that is killed before it writes anything leaves empty
-input. That is also the export of an empty namespace, which must still import, so it is accepted and reported as 0 keys.
+Import counts starts and ends, so exports can be joined and sorted.
+
+An export that is killed before it writes anything leaves no bytes. That was also the export of an empty namespace, so it imported as 0 keys
+with exit code 0. The two must differ, and only the finished export can be made to.
+
+| The export of an empty namespace | Why not, or why |
+|---|---|
+| Stays empty, and `import` needs a flag for it | Breaks `export - \| import -` on the day that a namespace is empty |
+| A line such as `{"export_empty":true}` | Scripts would find an entry with no key |
+| A blank line | `wc -l` and `while read` would count one entry |
+| One space | Chosen. `wc -l`, `while read` and `jq` find nothing, `sort` keeps it, and every release imports it |
 
 ## A killed restore's late puts
 
 The careless operator's test once had a resumed restore refused, for keys that were not the backup's. The restore counted the namespace's keys, and then how many of the backup's it held. The
 likely cause is that puts of the killed run, which had reached only a few replicas, took effect between the two counts. The run's logs do not show the counts. Accepting a larger second count would be wrong, and
 so was accepting an equal one: a late put can stand in for a foreign key. The keys are now counted again after the comparison, and both repeat until they agree. That costs a resumed restore one more scan.
+
+The repeat first had no bound, so a writer that kept changing the count kept the restore from ending. It now gives up after five
+comparisons and says why. A count of zero needs no comparison and no second count, so a fresh restore scans once.
