@@ -60,8 +60,25 @@ With several groups, each command could have a group of its own, so one also sta
 split the locks give them back, and try again after a random pause. With the lock, 140 races in four runs left no server on a
 rival map. They covered f = 1, f = 3 and three groups.
 
-It does not cover a command that loses its sessions between confirming and handing out its map, as when it is killed or the replicas restart.
-Nor does it cover `--assume-newest`, or two offline machines with the key. The manual still says to sign from one directory.
+It does not cover a command that is killed between signing its map and handing it out. The manual still says to sign from one directory.
+
+### Signing without a quorum, or without a network
+
+`--assume-newest` first skipped the locks together with the quorum, so two such commands forked a group whose live servers both could reach.
+
+| Rule under `--assume-newest` | Verdict |
+|---|---|
+| Sign with the locks of most servers that answer | One liar and one honest server are a tie, so the liar blocks its own replacement |
+| Sign only if no server refuses | The same, with any number of honest servers |
+| **Sign if no server refuses, or if at most f of each group have refused for 10 s** | Chosen. A rival that has a lock hands out its map within milliseconds, and the waiting command then learns it. A liar costs 10 s a map |
+
+Every later map of a change takes the locks again by that rule, since a replica that restarts forgets its lock. Two commands that reach no
+honest server in common can still fork. That is inherent, and the flag's help says so.
+
+An offline machine can see no lock, and once two rival maps are signed a liar can hand out either. Two ways to narrow that were rejected
+without being built. A directory could notice that it is a copy, by its inode, but a snapshot keeps that, and the original would go on signing
+unasked. The online machine could look for a rival before it hands a map out, but replicas pass a map on at once, so that would only help
+in a partition, where it sees nothing. So `cluster sign` needs `--only-signer`, and refuses with the risk.
 
 ## Does it have teeth?
 

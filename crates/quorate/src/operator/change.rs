@@ -26,6 +26,9 @@ const REPORT_EVERY: Duration = Duration::from_secs(2);
 const ADVISE_EVERY: Duration = Duration::from_secs(10);
 /// Stragglers get as long again as the others took, and at least this.
 const LEAST_GRACE: Duration = Duration::from_secs(2);
+/// How long up to f members of a group, who may be liars, can hold up a signature by refusing their
+/// locks while too few others answer. A rival command that has those locks shows its map far sooner.
+const LOCK_GRACE: Duration = Duration::from_secs(10);
 const HOLDUPS_SHOWN: usize = 5;
 
 /// Where the operator's key is.
@@ -60,7 +63,8 @@ pub struct Pace {
 /// What every command that signs a map waits for.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Patience {
-    /// Sign though no group has 2f+1 voting servers. If a newer map exists, this splits the cluster
+    /// Sign though no group has 2f+1 voting servers. This splits the cluster if a newer map exists,
+    /// or if a command in another directory is signing one and reaches other servers
     #[arg(long)]
     pub assume_newest: bool,
     /// Stop waiting after this long, such as 30m, and exit with 3. Running it again resumes
@@ -151,13 +155,14 @@ impl Change {
     pub fn drive(&mut self, first: Option<MapBody>, pace: Pace) -> anyhow::Result<Outcome> {
         let Patience { assume_newest, timeout } = pace.patience;
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(*timeout));
-        let (mut next, mut is_confirmed) = (first, assume_newest);
+        let (mut next, mut needs_quorum) = (first, !assume_newest);
         loop {
             if let Some(body) = next {
-                is_confirmed = is_confirmed || self.confirm_newest(&body, deadline)?;
-                if !is_confirmed {
+                // A replica that restarts forgets its lock, so each signature takes them again.
+                if !self.confirm_newest(&body, needs_quorum, deadline)? {
                     return Ok(Outcome::TimedOut);
                 }
+                needs_quorum = false;
                 let Signer::Here(key) = &self.signer else {
                     let path = self.ledger.home().draft_file();
                     quorate_files::write_public(&path, DRAFT, &body)?;
@@ -180,13 +185,15 @@ impl Change {
     /// Waits until 2f+1 voting members of a group have given it their locks, at their addresses in
     /// the newest map or in `draft`. Any map that settled reached 2f+1 too, so an honest one of them
     /// shows it, and a restored directory signs no rival. Nor does one that runs at the same time,
-    /// since it can't have those locks. Returns false at the deadline.
+    /// since it can't have those locks. Unless it `needs_quorum`, the locks of whichever servers
+    /// answer will do. Returns false at the deadline.
     fn confirm_newest(
         &mut self,
         draft: &MapBody,
+        needs_quorum: bool,
         deadline: Option<Instant>,
     ) -> anyhow::Result<bool> {
-        let (map, mut noted) = (self.map().clone(), None);
+        let (map, mut noted, mut refused_since) = (self.map().clone(), None, None);
         loop {
             let (mut heard, mut taken) = (BTreeSet::new(), BTreeSet::new());
             let has_group = |among: &BTreeSet<NodeId>, least: usize| {
@@ -196,7 +203,8 @@ impl Change {
             for nodes in [&map.nodes, &draft.nodes] {
                 let answers = match self.signer {
                     Signer::Here(_) => self.admin.lock(nodes.clone(), PATIENCE),
-                    // The machine with the key signs one map for each epoch, whoever drafts them.
+                    // `cluster sign` signs one map for each epoch, whoever drafts them, and has the
+                    // operator's word that nothing else signs.
                     Signer::Elsewhere(_) => self.admin.statuses_of(nodes.clone(), PATIENCE),
                 };
                 let is_taken = |id: &NodeId| answers[id] == Err(Problem::Refused(Inapplicable));
@@ -209,9 +217,16 @@ impl Change {
                     return Ok(true);
                 }
             }
+            let may_be_lies = !taken.is_empty() && !has_group(&taken, map.faults() + 1);
+            refused_since = may_be_lies.then(|| refused_since.unwrap_or_else(Instant::now));
+            let is_free =
+                taken.is_empty() || refused_since.is_some_and(|at| at.elapsed() >= LOCK_GRACE);
+            if is_free && !needs_quorum {
+                return Ok(true);
+            }
             self.admin.unlock();
             if noted.is_none_or(|at: Instant| at.elapsed() >= REPORT_EVERY) {
-                note(why_unconfirmed(&map, taken.iter().copied()));
+                note(why_unconfirmed(&map, taken.iter().copied(), needs_quorum));
                 noted = Some(Instant::now());
             }
             if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
@@ -287,7 +302,7 @@ impl Change {
     }
 }
 
-fn why_unconfirmed(map: &Map, taken: impl Iterator<Item = NodeId>) -> String {
+fn why_unconfirmed(map: &Map, taken: impl Iterator<Item = NodeId>, needs_quorum: bool) -> String {
     let taken = names(map, taken.filter(|id| map.nodes.contains_key(id)));
     let why = match &taken[..] {
         [] => "`quorate cluster status` says why they don't".into(),
@@ -296,10 +311,13 @@ fn why_unconfirmed(map: &Map, taken: impl Iterator<Item = NodeId>) -> String {
             taken.join(", ")
         ),
     };
+    if !needs_quorum {
+        return format!("waiting for the servers' locks; {why}");
+    }
     format!(
         "waiting for 2f+1 voters of a group to confirm that epoch {} is the newest; {why}. If they \
-         can't be had, and no map was signed elsewhere or before a restore of this directory, add \
-         --assume-newest",
+         can't be had, and no map was signed elsewhere or before a restore of this directory, nor is \
+         being signed now, add --assume-newest. A wrong assumption splits the cluster for good",
         map.epoch()
     )
 }

@@ -41,6 +41,9 @@ enum Command {
     Sign {
         /// The draft
         draft: PathBuf,
+        /// Affirm that this directory has every map that was signed, and that no other signs
+        #[arg(long)]
+        only_signer: bool,
     },
     /// Deliver an override that `vouch` or `declare` wrote with --out
     Deliver {
@@ -82,7 +85,16 @@ impl Args {
                 note("servers.toml is now out of date; `quorate cluster show` prints a new one");
                 return conclude(outcome);
             }
-            Command::Sign { draft } => sign(home, &draft)?,
+            Command::Sign { draft, only_signer } => {
+                ensure!(
+                    only_signer,
+                    "with no network, this command can't see whether another copy of the key has \
+                     signed a map for the same epoch, or is about to. Two such maps can split the \
+                     cluster for good. If this directory has every map that was signed, and no other \
+                     signs until this map is handed out, add --only-signer"
+                );
+                sign(home, &draft)?;
+            }
             Command::Deliver { file } => {
                 return overrides::deliver_file(admin(home, global)?, &file);
             }

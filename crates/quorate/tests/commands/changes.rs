@@ -221,7 +221,7 @@ fn maps_can_be_signed_on_a_machine_with_no_network() {
 
     for phase in ["copying", "switching", "settled"] {
         dev.run("cluster apply").fails(5, "quorate cluster sign");
-        let signed = run(&vault, "cluster sign ../cluster/operator/next.draft").ok();
+        let signed = run(&vault, "cluster sign ../cluster/operator/next.draft --only-signer").ok();
         assert!(signed.contains(phase), "{signed}");
         quorate_files::replace(
             &online.join("cluster.map"),
@@ -283,7 +283,7 @@ fn a_stale_list_undoes_nothing_however_its_directory_learns_of_later_maps() {
             take_map(dir).unwrap();
         }),
         ("restored-in-place", &|dir| copy_directory(&operator.join("maps"), &dir.join("maps"))),
-        ("by-signing-a-draft", &|dir| drop(run(dir, "cluster sign ../draft").ok())),
+        ("by-signing-a-draft", &|dir| drop(run(dir, "cluster sign ../draft --only-signer").ok())),
     ];
     for (way, learn) in ways {
         let restored = dev.path(way);

@@ -93,7 +93,7 @@ fn signing_refuses_a_second_map_for_an_epoch_and_a_skipped_phase() {
     let map = quorate_files::read_map(&dir.path().join("cluster.map")).unwrap();
     let sign = |draft: &MapBody| {
         quorate_files::write_public(&dir.path().join("draft"), "map-draft", draft).unwrap();
-        run(dir.path(), "cluster sign draft")
+        run(dir.path(), "cluster sign draft --only-signer")
     };
     let keep = |group| {
         let members = map.layout.members(group).iter().map(|id| map.nodes[id].clone());
@@ -111,6 +111,18 @@ fn signing_refuses_a_second_map_for_an_epoch_and_a_skipped_phase() {
     sign(&keep(1)).fails(2, "the last map signed here is of epoch 2");
 }
 
+#[test]
+fn signing_with_no_network_needs_the_operators_word_that_nothing_else_signs() {
+    let (dir, _) = directory(1, 4, 4);
+    run(dir.path(), "cluster create").ok();
+    let map = quorate_files::read_map(&dir.path().join("cluster.map")).unwrap();
+    let mut draft = map.draft_next();
+    draft.nodes.values_mut().for_each(|node| node.provider.push('2'));
+    quorate_files::write_public(&dir.path().join("draft"), "map-draft", &draft).unwrap();
+    run(dir.path(), "cluster sign draft").fails(2, "split the cluster");
+    assert!(!dir.path().join("maps/000002.map").exists());
+}
+
 /// The operator judges a draft by what `sign` prints, and the draft's machine is not trusted.
 #[test]
 fn signing_refuses_a_draft_whose_text_could_rewrite_the_terminal() {
@@ -124,7 +136,7 @@ fn signing_refuses_a_draft_whose_text_could_rewrite_the_terminal() {
         field(&mut servers[0]).insert_str(0, "\x1b[2J\n");
         let draft = placement::revise(&map, &servers).unwrap().unwrap();
         quorate_files::write_public(&dir.path().join("draft"), "map-draft", &draft).unwrap();
-        let ran = run(dir.path(), "cluster sign draft");
+        let ran = run(dir.path(), "cluster sign draft --only-signer");
         ran.fails(2, "the draft has a bad server");
         assert!(ran.stdout.is_empty() && !ran.stderr.contains('\x1b'), "{ran:?}");
     }

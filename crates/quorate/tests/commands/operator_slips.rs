@@ -237,7 +237,7 @@ fn a_directory_that_lost_a_race_says_so_and_blames_no_server() {
     let mut rival = map.draft_next();
     rival.nodes.values_mut().for_each(|node| node.provider.push('2'));
     quorate_files::write_public(&dev.path("draft"), "map-draft", &rival).unwrap();
-    run(&loser, "cluster sign ../draft").ok();
+    run(&loser, "cluster sign ../draft --only-signer").ok();
     fs::write(loser.join("servers.toml"), run(&loser, "cluster show").ok()).unwrap();
 
     for provider in ["moved", "moved-again"] {
@@ -299,4 +299,26 @@ fn a_second_directory_signs_nothing_while_the_first_may_be_about_to() {
     let _other = lock(&map.layout.members(0)[..1]);
     dev.run("cluster apply").ok();
     assert!(dev.run("cluster show").ok().contains("moved"));
+}
+
+#[test]
+fn assuming_the_newest_map_does_not_skip_the_locks() {
+    let dev = Dev::start("--gateways 0");
+    let home = quorate::operator::Home::new(dev.path("cluster/operator"));
+    let (mut other, mut nodes) = (home.admin().unwrap(), home.newest_map().unwrap().nodes.clone());
+    ["node-2", "node-3"].into_iter().for_each(|name| kill(dev.node(name).pid));
+    edit(&dev, |servers| servers[0].provider = "moved".into());
+    let epoch = || home.newest_map().unwrap().epoch();
+
+    // Each of two commands would have half of the servers that are left.
+    nodes.retain(|_, node| node.name == "node-0");
+    assert!(other.lock(nodes, Duration::from_secs(60)).values().all(Result::is_ok));
+    dev.run("cluster apply --assume-newest --timeout 1s")
+        .fails(3, "a command in another directory");
+    assert_eq!(epoch(), 1);
+
+    // A liar may refuse its lock for ever, and must not keep the operator from replacing it.
+    let mut apply = dev.command("cluster apply --assume-newest");
+    let _apply = Background::start(&mut apply, &dev.path("apply.log"));
+    eventually("it signs", || epoch() == 2);
 }
