@@ -240,6 +240,10 @@ struct Run<'a> {
 impl Run<'_> {
     fn tick(&mut self) -> anyhow::Result<()> {
         thread::sleep(TICK);
+        self.tend()
+    }
+
+    fn tend(&mut self) -> anyhow::Result<()> {
         ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
         self.rig.tend()?;
         self.crowd.has_left()?;
@@ -329,12 +333,7 @@ impl Run<'_> {
         goal: &str,
         mut is_reached: impl FnMut(&mut Self) -> anyhow::Result<bool>,
     ) -> anyhow::Result<()> {
-        let began = Instant::now();
-        while !is_reached(self)? {
-            ensure!(began.elapsed() < RECOVERY_LIMIT, "could not {goal} in {RECOVERY_LIMIT:?}");
-            self.tick()?;
-        }
-        Ok(())
+        wait_until(goal, || self.tend().and_then(|()| is_reached(self)))
     }
 
     /// Reads every key with a new client, updates it, and then uses each gateway. Nothing may fail.
@@ -387,6 +386,19 @@ impl Run<'_> {
             &Client::open(client_config)?.id(door::name(written)).0,
         )
     }
+}
+
+/// Asks `is_reached` once a tick, for as long as a stage of recovery may take.
+fn wait_until(
+    goal: &str,
+    mut is_reached: impl FnMut() -> anyhow::Result<bool>,
+) -> anyhow::Result<()> {
+    let began = Instant::now();
+    while !is_reached()? {
+        ensure!(began.elapsed() < RECOVERY_LIMIT, "could not {goal} in {RECOVERY_LIMIT:?}");
+        thread::sleep(TICK);
+    }
+    Ok(())
 }
 
 impl fmt::Display for Report {

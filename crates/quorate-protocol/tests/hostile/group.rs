@@ -510,3 +510,22 @@ pub fn client(group: &Group) -> Client<Plain> {
     client.handle(group.clock(), client::Event::Connected(group.node(0)));
     client
 }
+
+/// The same client with a session at every member, and those sessions in the members' order.
+pub fn connected_client(group: &mut Group) -> (Client<Plain>, Vec<Caller>) {
+    let (writer, mut client, mut callers) = (group.writer(1), client(group), Vec::new());
+    for member in 0..4 {
+        client.handle(group.clock(), client::Event::Connected(group.node(member)));
+        callers.push(group.call(member, writer.key.public(), Some(writer.credential.clone())));
+    }
+    (client, callers)
+}
+
+/// Gives `client` the replies that its sessions have got.
+pub fn deliver_replies(group: &mut Group, client: &mut Client<Plain>, callers: &[Caller]) {
+    for &caller in callers {
+        for reply in group.replies(caller) {
+            client.handle(group.clock(), client::Event::Reply(group.node(caller.0), reply));
+        }
+    }
+}

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use quorate_protocol::client::{Client, Event, Failure, Operation, Output, Success, Token};
+use quorate_protocol::client::{Client, Failure, Operation, Output, Success, Token};
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::Request;
 
@@ -29,11 +29,7 @@ impl Scene {
     /// Key 1 holds `[0]`.
     fn new() -> Self {
         let mut group = Group::new();
-        let (writer, mut client, mut callers) = (group.writer(1), group::client(&group), vec![]);
-        for member in 0..4 {
-            client.handle(group.clock(), Event::Connected(group.node(member)));
-            callers.push(group.call(member, writer.key.public(), Some(writer.credential.clone())));
-        }
+        let (client, callers) = group::connected_client(&mut group);
         let mut scene = Self { group, client, callers, held: None, ended: [].into() };
         scene.call(Operation::Put(vec![0]));
         scene
@@ -63,12 +59,7 @@ impl Scene {
     }
 
     fn receive(&mut self) {
-        for caller in self.callers.clone() {
-            for reply in self.group.replies(caller) {
-                let event = Event::Reply(self.group.node(caller.0), reply);
-                self.client.handle(self.group.clock(), event);
-            }
-        }
+        group::deliver_replies(&mut self.group, &mut self.client, &self.callers);
     }
 
     fn run(&mut self, time: Micros) {

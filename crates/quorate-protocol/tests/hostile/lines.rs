@@ -44,13 +44,8 @@ fn update(
     timeouts: RangeInclusive<Micros>,
     mut tamper: impl FnMut(Micros, usize, Option<RequestId>, &mut Vec<Reply>),
 ) -> (Result<(), Cause>, Micros) {
-    let (writer, began) = (group.writer(1), group.now);
-    let mut client = group::client(&group);
-    let mut callers = Vec::new();
-    for member in 0..4 {
-        client.handle(group.clock(), Event::Connected(group.node(member)));
-        callers.push(group.call(member, writer.key.public(), Some(writer.credential.clone())));
-    }
+    let began = group.now;
+    let (mut client, callers) = group::connected_client(&mut group);
     let update = Operation::Update(Box::new(|_| Some(vec![1])));
     let deadlines = began + timeouts.start()..=began + timeouts.end();
     client.submit_patiently(group.clock(), UPDATE, id(1), update, deadlines);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quorate_protocol::client::{Cause, Client, Event, Failure, Operation, Output, Token};
+use quorate_protocol::client::{Cause, Client, Failure, Operation, Output, Token};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::Request;
 
@@ -29,11 +29,7 @@ struct Scene {
 impl Scene {
     fn new() -> Self {
         let mut group = Group::new();
-        let (writer, mut client, mut callers) = (group.writer(1), group::client(&group), vec![]);
-        for member in 0..4 {
-            client.handle(group.clock(), Event::Connected(group.node(member)));
-            callers.push(group.call(member, writer.key.public(), Some(writer.credential.clone())));
-        }
+        let (client, callers) = group::connected_client(&mut group);
         let (busy_until, arriving, sent, began, ended) = Default::default();
         let mut scene = Self { group, client, callers, busy_until, arriving, sent, began, ended };
         scene.run(SECOND / 10, 0, || Operation::Get);
@@ -82,12 +78,7 @@ impl Scene {
             for (member, request) in std::mem::replace(&mut self.arriving, later).into_values() {
                 self.group.send(self.callers[member], request);
             }
-            for caller in self.callers.clone() {
-                for reply in self.group.replies(caller) {
-                    let event = Event::Reply(self.group.node(caller.0), reply);
-                    self.client.handle(self.group.clock(), event);
-                }
-            }
+            group::deliver_replies(&mut self.group, &mut self.client, &self.callers);
         }
     }
 

@@ -18,10 +18,9 @@ use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
@@ -30,7 +29,7 @@ use rand::{RngExt, SeedableRng};
 use self::fleet::Fleet;
 use self::probes::Probes;
 use self::shell::Shell;
-use super::{RECOVERY_LIMIT, TICK};
+use super::wait_until;
 use crate::cluster::Rig;
 
 /// The operator's directory, from the run's.
@@ -212,22 +211,16 @@ impl<'a> Operator<'a> {
         goal: &str,
         mut is_reached: impl FnMut(&mut Self) -> anyhow::Result<bool>,
     ) -> anyhow::Result<()> {
-        let began = Instant::now();
-        loop {
+        let waited = wait_until(goal, || {
             ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
             for (name, error) in self.fleet.exits()? {
                 self.follow_advice(&name, &error)?;
             }
-            if is_reached(self)? {
-                return Ok(());
-            }
-            ensure!(
-                began.elapsed() < RECOVERY_LIMIT,
-                "could not {goal} in {RECOVERY_LIMIT:?}:\n{}",
-                self.shell.ask(&format!("cluster status --dir {HOME}"))?
-            );
-            thread::sleep(TICK);
-        }
+            is_reached(self)
+        });
+        waited.or_else(|error| {
+            bail!("{error:#}:\n{}", self.shell.ask(&format!("cluster status --dir {HOME}"))?)
+        })
     }
 
     /// The first group's members, once any change under way has ended.
