@@ -1,12 +1,17 @@
 //! A writer's batch: records and proposals for one group, under one signature.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::crypto::{Cluster, Digest, SecretKey, Signature, Statement};
+use crate::credential::Holder;
+use crate::crypto::{Cluster, Digest, SecretKey, Signature, Statement, Verified};
 use crate::merkle::Tree;
-use crate::proposal::{Bid, Reserve};
-use crate::record::{Id, Key, MAX_CIPHERTEXT, Namespace, Stamp, Version};
+use crate::proposal::{Bid, Proposal, Reserve};
+use crate::record::{
+    Fingerprint, Id, Key, MAX_CIPHERTEXT, Namespace, Proof, Record, Stamp, Version,
+};
 
 /// The most items in a batch.
 pub const MAX_ITEMS: usize = 256;
@@ -89,5 +94,67 @@ impl Batch {
     ) -> (Self, Tree) {
         let (_, tree) = Self::hash(namespace, &items);
         (Self::seal(cluster, key, items, &tree), tree)
+    }
+}
+
+/// A batch with its hashes worked out.
+#[derive(Debug)]
+pub struct HashedBatch {
+    /// Who claims to have signed it.
+    pub writer: Holder,
+    /// The batch.
+    pub batch: Batch,
+    /// Each item's [`Item::stamp`].
+    pub stamps: Vec<Stamp>,
+    /// The tree of the items' leaves.
+    pub tree: Tree,
+}
+
+/// One item of a batch whose signature has been checked. It keeps the whole batch in memory.
+#[derive(Clone, Debug)]
+pub struct BatchEntry {
+    /// The batch.
+    pub batch: Arc<Verified<HashedBatch>>,
+    /// The item's index there.
+    pub index: u16,
+}
+
+impl BatchEntry {
+    /// The item.
+    pub fn item(&self) -> &Item {
+        &self.batch.batch.items[usize::from(self.index)]
+    }
+
+    /// The item's key.
+    pub fn key(&self) -> Key {
+        Key { namespace: self.batch.writer.namespace, id: self.item().id }
+    }
+
+    /// The item's stamp.
+    pub fn stamp(&self) -> &Stamp {
+        &self.batch.stamps[usize::from(self.index)]
+    }
+
+    /// The item's fingerprint, if it is a record.
+    pub fn fingerprint(&self) -> Fingerprint {
+        Fingerprint::of(&self.batch.tree.leaf(self.index.into()))
+    }
+
+    /// Works out the proof that the writer signed the item.
+    pub fn proof(&self) -> Proof {
+        let HashedBatch { writer, batch, tree, .. } = &**self.batch;
+        Proof { signer: writer.key, signature: batch.signature, path: tree.path(self.index.into()) }
+    }
+
+    /// The item as a record that stands alone, if it is one.
+    pub fn record(&self) -> Record {
+        let Item { version, ciphertext, .. } = self.item().clone();
+        Record { key: self.key(), version, ciphertext, proof: self.proof() }
+    }
+
+    /// The item as a proposal that stands alone, if it is one.
+    pub fn proposal(&self) -> Option<Proposal> {
+        let Item { version, bid, ciphertext, .. } = self.item().clone();
+        Some(Proposal { key: self.key(), bid: bid?, version, ciphertext, proof: self.proof() })
     }
 }
