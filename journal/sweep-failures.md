@@ -7,8 +7,8 @@ found in these 21 seeds can give a wrong answer or lose a write.
 | Check | Seeds | Fault of | State |
 |---|---|---|---|
 | `Unframed` | 10411659, 10491251, 10740848, 10910543 | The replica | Fixed |
-| `Drained` | 10285039, 10482910, 10965856 | The check | Open |
-| `Liveness`, merges | 10668378, 10756032 | The simulator | Open. One step is inferred |
+| `Drained` | 10285039, 10482910, 10965856 | The check | Fixed |
+| `Liveness`, merges | 10668378, 10756032 | The simulator | Fixed |
 | `Liveness`, a get | 10880772 | The client | Fixed |
 | `Liveness`, a get | 10014070 | The client | Fixed |
 | `Liveness`, a get | 10244352 | The client, under a shrunk bound | Fixed |
@@ -24,8 +24,9 @@ came in between counted as a lie. In all four seeds the prints showed a skipped 
 clear, and a retry owed.
 
 The cost was a false count of lies in the replica's status. The pass is dropped for a second either way. The excuse now
-lasts until the follower starts over, as it already did for records. `a_skipped_credential_frames_no_peer` runs the four
-seeds. It is no directed schedule, so a change to the simulator's draws will blunt it.
+lasts until the follower starts over, as it already did for records. `a_skipped_credential_frames_no_peer` scripts the case,
+and fails without the fix. Its first draft did not: a peer sends the credential once more just ahead of the ceiling, so room must
+come back between those two.
 
 The first guess was that the pass had stopped being a merge, so that a ceiling was not asked for. The trace showed that it had not.
 
@@ -33,8 +34,12 @@ The first guess was that the pass had stopped being a merge, so that a ceiling w
 
 All three seeds have f = 3, and two liars with `incarnation-churn`, which reach about 2,800 incarnations. Honest replicas stage
 each as a note, and go on committing to the end. The check wants a moment when the sum over all honest replicas is zero, and with
-that many replicas under churn none comes. The sum at the end is 1,134 or 4,872 bytes. The check should ask that each replica
-commits what it had staged when the wait began.
+that many replicas under churn none comes. The sum at the end is 1,134 or 4,872 bytes. The traces show every honest replica committing
+in the last second of the wait.
+
+The first idea was to ask only that each replica commits what it had staged when the wait began. That would miss a count that leaks.
+So the check still looks for the common moment first. Failing that, and only for staged bytes in a run with liars, each replica must
+have been empty at a moment of its own, and the common moment must come once the liars are switched off. All three seeds pass so.
 
 ## A group that needs a salvage, which the operator never orders
 
@@ -42,9 +47,11 @@ In both seeds a new group has a member swapped during the switch, and another me
 `needs_salvage`. The simulated operator salvages only if at most 2f disks are harmed, and it counts three. The run should
 then check safety alone, but `count_losses` decides that only when a standing changes.
 
-The third "harmed" disk, s6 in 10668378 and s5 in 10756032, was only rebooted. By elimination, the mark comes from the operator's
-swap of a living member: it calls `may_forget` before placement has agreed, and a refused swap leaves the mark and changes
-no standing. No print confirmed that step. The mark should be set only once the swap is signed.
+The third "harmed" disk, s6 in 10668378 and s5 in 10756032, was only rebooted. The mark came from the operator's swap of a
+living member: it called `may_forget` before placement had agreed, and a refused swap left the mark and changed no standing. The
+traces now show those refusals, at 5.18 s for s6 and at 9.01 s for s5. A refused swap now takes its mark back, and in both seeds the
+operator salvages the group and every check passes. The stale marks had also made the simulator gentler, since each used up one of
+the f disks that it may harm.
 
 ## A liar keeps a read from timing out
 

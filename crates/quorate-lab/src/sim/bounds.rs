@@ -3,7 +3,8 @@
 //! Some seeds shrink the [`Limits`], and some have clients die with a burst of updates half done.
 //! Once the faults stop, whatever they filled must drain, and the cluster must do all it did before.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_protocol::limits::Limits;
 use quorate_protocol::map::NodeId;
@@ -25,6 +26,7 @@ const PROPOSAL: usize = 700;
 const BURST_KEYS: usize = 8;
 /// What replicas keep for `proposal_memory`, so that only some runs wait for it.
 const REMEMBERED: [&str; 2] = ["bytes of superseded proposals", "promises"];
+const STAGED: &str = "staged bytes";
 
 /// Draws limits that a run of a few operations can reach. Each is left alone half of the time.
 pub fn shrink(env: &mut Env, latency: Micros) -> Limits {
@@ -135,25 +137,65 @@ impl World {
         }
     }
 
-    /// What honest replicas hold that should drain, by name.
-    pub fn backlog(&self) -> BTreeMap<&'static str, usize> {
+    /// What each honest replica holds that should drain: its name and its size.
+    fn backlogs(&self) -> impl Iterator<Item = (NodeId, &'static str, usize)> {
         let honest = self.servers.values().filter(|server| !server.liar);
         let listed = honest.filter(|server| self.operator.map().nodes.contains_key(&server.node));
+        listed.flat_map(|server| {
+            let held = server.machine.iter().flat_map(|it| it.backlog(&self.keys[0].namespace));
+            held.map(|(name, size)| (server.node, name, size))
+        })
+    }
+
+    /// The same, summed by name.
+    pub fn backlog(&self) -> BTreeMap<&'static str, usize> {
         let mut total = BTreeMap::new();
-        for machine in listed.filter_map(|server| server.machine.as_ref()) {
-            for (name, size) in machine.backlog(&self.keys[0].namespace) {
-                *total.entry(name).or_default() += size;
-            }
-        }
+        self.backlogs().for_each(|(_, name, size)| *total.entry(name).or_default() += size);
         total
     }
 
+    /// Runs until no honest replica holds any of `name`. If that moment never comes, returns those
+    /// that held some throughout.
+    fn drain(&mut self, name: &str) -> Result<(), BTreeSet<NodeId>> {
+        let holders = |world: &Self| -> BTreeSet<NodeId> {
+            let held = world.backlogs().filter(|&(_, other, size)| other == name && size > 0);
+            held.map(|(node, ..)| node).collect()
+        };
+        let throughout = RefCell::new(holders(self));
+        let is_empty = |world: &Self| {
+            let holders = holders(world);
+            throughout.borrow_mut().retain(|node| holders.contains(node));
+            holders.is_empty()
+        };
+        let has_drained = self.run_until(2 * PATIENCE + 20 * SECOND, is_empty);
+        if has_drained { Ok(()) } else { Err(throughout.into_inner()) }
+    }
+
+    /// The same, while the liars are switched off.
+    fn drain_without_liars(&mut self, name: &str) -> Result<(), BTreeSet<NodeId>> {
+        let liars = self.servers.iter().filter(|(_, server)| server.liar);
+        for index in Vec::from_iter(liars.map(|(&index, _)| index)) {
+            self.stop_server(index);
+        }
+        let outcome = self.drain(name);
+        self.restart_liars();
+        outcome
+    }
+
     /// Each bounded thing must be empty at some moment, with a writer connected to every group.
+    ///
+    /// Liars can sign new incarnations without end, and each is staged. So staged bytes may instead be
+    /// empty on each replica at a moment of its own, and then on all at once when the liars stop.
     fn demand_drained(&mut self, is_patient: bool) {
         let names = self.backlog().into_keys();
         for name in names.filter(|name| is_patient || !REMEMBERED.contains(name)) {
-            let is_empty = |world: &Self| world.backlog().get(name).is_none_or(|size| *size == 0);
-            if !self.run_until(2 * PATIENCE + 20 * SECOND, is_empty) {
+            let mut outcome = self.drain(name);
+            let has_liars = self.servers.values().any(|server| server.liar);
+            if name == STAGED && has_liars && outcome.as_ref().is_err_and(BTreeSet::is_empty) {
+                self.env.count("calm: liars kept some replica staging");
+                outcome = self.drain_without_liars(name);
+            }
+            if outcome.is_err() {
                 let left = self.backlog().get(name).copied().unwrap_or(0);
                 self.oracle.fail(Check::Drained, format!("{left} {name} are left"));
             }

@@ -195,13 +195,8 @@ impl World {
             }
             (_, 1) if self.env.chance(0.5) => {
                 let choices = self.env.one_of([&gainers, &members]);
-                let leaving = self
-                    .env
-                    .pick(choices)
-                    .filter(|id| self.may_forget(id.0 as usize, Amnesia::Evident));
-                let leaving = Vec::from_iter(leaving);
                 // Half of the time it goes on, so that swaps come back to back.
-                self.revise(&leaving, leaving.len(), "change: living member swapped")
+                self.env.pick(choices).is_some_and(|leaving| self.swap_living(leaving))
                     && self.env.chance(0.5)
             }
             // Placement must refuse this.
@@ -213,6 +208,22 @@ impl World {
         if !changed {
             self.env.after(8 * self.plan.weather.latency, Task::Start(Host::Operator));
         }
+    }
+
+    /// Swaps out a member whose disk still works. That disk counts as lost only if the swap is signed.
+    fn swap_living(&mut self, leaving: NodeId) -> bool {
+        let index = leaving.0 as usize;
+        let server = self.server(index);
+        let unharmed = (server.amnesia, server.ever_harmed, server.unmounted.take());
+        // The mark comes first, since it limits whether the newcomer may be a liar.
+        let is_signed = self.may_forget(index, Amnesia::Evident)
+            && self.revise(&[leaving], 1, "change: living member swapped");
+        if !is_signed {
+            self.env.trace(Host::Operator, format_args!("does not swap {leaving}"));
+            let server = self.server(index);
+            (server.amnesia, server.ever_harmed, server.unmounted) = unharmed;
+        }
+        is_signed
     }
 
     /// Whether a client with this map can still find an honest server to tell it of a newer one.

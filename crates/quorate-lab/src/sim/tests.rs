@@ -51,20 +51,6 @@ fn seeds_pass_and_reach_the_rare_paths() {
     }
 }
 
-/// In these seeds room comes back between a skipped credential and the ceiling that rests on it.
-#[test]
-fn a_skipped_credential_frames_no_peer() {
-    for seed in [10411659, 10491251, 10740848, 10910543] {
-        assert_eq!(run_all(seed..seed + 1, Options::default(), 1, 1).failures, []);
-    }
-}
-
-/// In this seed one member refuses a read once, and a liar drops its session at each write-back.
-#[test]
-fn a_liar_that_reconnects_does_not_put_off_a_timeout() {
-    assert_eq!(run_all(10880772..10880773, Options::default(), 1, 1).failures, []);
-}
-
 #[test]
 fn a_seed_replays_identically() {
     let runs = || (0..40).map(|seed| run(seed, Options::default())).collect::<Vec<Run>>();

@@ -15,6 +15,7 @@ mod namespaces;
 mod operator;
 mod overload;
 mod proposals;
+mod reconnects;
 mod renames;
 mod repair;
 mod retention;

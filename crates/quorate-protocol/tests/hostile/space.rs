@@ -1,6 +1,8 @@
 //! Namespaces at their quota, on full disks, and evicted.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use quorate_protocol::batch::Item;
@@ -238,6 +240,41 @@ fn a_ceiling_that_came_while_its_writer_had_no_room_counts_later() {
     assert_eq!(ask(&mut group, caller, prepare.clone()), Err(Refusal::DiskFull));
     group.disks[0].set_space(Space::UNLIMITED);
     assert_eq!(ask(&mut group, caller, prepare), Ok(()));
+}
+
+/// A peer lists a writer's credential, which finds no room, and then that writer's ceiling. Room comes
+/// back while the ceiling is on its way.
+#[test]
+fn a_skipped_credential_frames_no_peer() {
+    let mut group = Group::tuned(Tuning { page_records: 1, ..Tuning::default() });
+    let (writer, disk) = (group.writer(1), group.disks[0].clone());
+    disk.set_space(Space { reserve_left: RESERVE / 20, ..FULL });
+    store(&mut group, &writer, 1..4, 0..1);
+    group.run(2 * SECOND);
+    let credential = borsh::to_vec(&Fact::Writer(writer.credential.clone().into())).unwrap();
+    assert!(disk.notes().unwrap().iter().all(|(_, note)| *note != credential));
+
+    let is_ceiling = |fact: &Fact| matches!(fact, Fact::Ceiling(_));
+    let is_on_its_way = Rc::new(Cell::new(false));
+    let sent = is_on_its_way.clone();
+    group.script = Box::new(move |_, to, reply| match reply {
+        Reply::Facts { facts, .. } if to == 0 && facts.iter().any(is_ceiling) => {
+            sent.set(true);
+            900 * MILLISECOND
+        }
+        _ => 50 * MILLISECOND,
+    });
+    group.reboot(0);
+    while !is_on_its_way.get() {
+        assert!(group.now < 20 * SECOND, "no peer listed the ceiling");
+        group.run(MILLISECOND);
+    }
+    // The credential is sent once more just ahead of the ceiling, and must find no room either.
+    group.run(100 * MILLISECOND);
+    disk.set_space(Space::UNLIMITED);
+    group.run(10 * SECOND);
+    assert!(group.is_voting(0) && record(&group, &writer, 0, 0).is_some());
+    assert_eq!(lies(&group), 0);
 }
 
 #[test]

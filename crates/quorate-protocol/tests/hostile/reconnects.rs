@@ -1,0 +1,71 @@
+//! A liar that drops its session, and takes a new one, whenever a client is about to get somewhere.
+
+use quorate_protocol::batch::Item;
+use quorate_protocol::client::{Event, Operation, Output};
+use quorate_protocol::record::Version;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::{Refusal, Reply, Request};
+
+use crate::group::{self, Group, id};
+
+const BUSY: usize = 0;
+const LIAR: usize = 3;
+
+/// The get needs a member that refused it, and a round asks such a member again only at a timeout.
+/// The liar says that the key is absent, and so is sent one write-back after another.
+#[test]
+fn a_liar_that_reconnects_does_not_put_off_a_timeout() {
+    let mut group = Group::new();
+    let (writer, mut client) = (group.writer(1), group::client(&group));
+    group.script = Box::new(|_, to, _| if to == LIAR { 1000 * SECOND } else { MILLISECOND });
+    for member in 0..LIAR {
+        let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+        let item = Item { id: id(1), version, bid: None, ciphertext: "value".into() };
+        let caller = writer.call(&mut group, member);
+        group.send(caller, writer.write(item));
+    }
+    let call = |group: &mut Group, member| {
+        group.call(member, writer.key.public(), Some(writer.credential.clone()))
+    };
+    let mut callers = [0, 1, 2, 3].map(|member| call(&mut group, member));
+    (0..4).for_each(|member| client.handle(group.clock(), Event::Connected(group.node(member))));
+
+    let (mut has_begun, mut write_backs, mut outputs) = (false, 0, Vec::new());
+    let found = 'get: loop {
+        client.poll(group.clock(), &mut outputs);
+        for output in outputs.drain(..) {
+            let (node, request) = match output {
+                Output::Send(_, Request::Hello { .. }) => continue,
+                Output::Send(node, request) => (node, request),
+                // The client's first get has opened its sessions.
+                Output::Done(0, _) => {
+                    client.submit(group.clock(), 1, id(1), Operation::Get, group.now + 5 * SECOND);
+                    has_begun = true;
+                    continue;
+                }
+                Output::Done(_, result) => break 'get result.unwrap().found,
+                _ => continue,
+            };
+            match ((0..4).find(|&member| group.node(member) == node).unwrap(), request.id()) {
+                (BUSY, Some(request)) if has_begun && write_backs < 2 => {
+                    let refusal = Reply::Refused { request, why: Refusal::Overloaded };
+                    client.handle(group.clock(), Event::Reply(node, refusal));
+                }
+                (LIAR, _) if matches!(request, Request::WriteBack { .. }) => {
+                    write_backs += 1;
+                    client.handle(group.clock(), Event::Disconnected(node, "reset".into()));
+                    callers[LIAR] = call(&mut group, LIAR);
+                    client.handle(group.clock(), Event::Connected(node));
+                }
+                (member, _) => group.send(callers[member], request),
+            }
+        }
+        for caller in callers {
+            for reply in group.replies(caller) {
+                client.handle(group.clock(), Event::Reply(group.node(caller.0), reply));
+            }
+        }
+    };
+    assert_eq!(found.as_deref(), Some(&b"value"[..]));
+    assert!(write_backs >= 2, "the liar never got to reconnect");
+}
