@@ -41,6 +41,19 @@ their salts and sums, and from then on they are checked like new ones.
 Before that, they have no identity. Two test stores with equal records had segments of exactly equal lengths, so lengths are not enough. But each checkpoint holds
 every note, and the notes differ between replicas. So a segment's notes, replayed, must equal those that its successor begins with.
 
+That left a gap, which was at first written off as a limit of the format: a segment whose two neighbours are retired has nothing to be compared with. It
+is no limit. Every checkpoint holds the replica's identity note, which starts with its public key, and a store's first segment sets it in its first commit.
+The first open now compares that key with the newest segment's. This also closes a second gap: a peer's old segment that already had a new summary skipped the
+check of the notes. Fixtures from the released build, with equal lengths and both neighbours retired, opened as whole before the change.
+
+What remains is a segment from the same server's other store (a wiped disk, or a copy that ran elsewhere) with the same number and length. The key is the same,
+and the incarnation can't decide, since a salvage resets its lineage. Counting every lone segment as damage would stop a group whose members all upgrade.
+
+Old segments were first left to ordinary compaction. An upgrade in the middle of a rotation then kept some for ever: records that the released build had already
+carried to the new generation stay current, and a log within its budget compacts nothing. One such segment had 48 of those among 3,268 entries. Now every old segment
+is worth compacting, emptiest first and at the usual pace. That writes the log once, in the background. It waits for the first commit, so that a store which is only
+opened is not rewritten.
+
 Hashing all frames again has one trap. A store that was once salvaged still has the bad block, and only its summary says that it no longer counts. So the old summary
 decides which records are needed. A fixture that the released build salvaged tests this.
 

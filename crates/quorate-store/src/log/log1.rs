@@ -2,14 +2,15 @@
 //!
 //! Its frames and blocks are like today's, and stay as they are until compaction moves their records.
 //! Its summaries hold only half of each fingerprint, so the first open hashes every record again and
-//! writes a new summary over the old. Its segments don't say whose they are, so that open also checks
-//! that they fit together.
+//! writes a new summary over the old. Its segments don't name their store, so that open also checks
+//! that one server wrote them all, and that they fit together.
 
 use std::borrow::Cow;
 use std::io;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::record::{Height, Key};
 use quorate_protocol::storage::Position;
 
@@ -22,6 +23,8 @@ use super::summary::{self, CHUNK, Entry};
 
 const ENTRY: usize = 44;
 const TRAILER: u64 = 220;
+/// The name of the note in which every replica kept its identity, which starts with its public key.
+const IDENTITY_NOTE: &[u8] = &[0];
 
 /// The key count, and the number and length of each older segment.
 type OldCheckpoint = (u64, Vec<(u64, u64)>);
@@ -95,6 +98,12 @@ pub fn reconcile(segment: &Segment, trailer: &Trailer, bytes: &Bytes, scan: &mut
         }
         (entry.offset, entry.is_hole) = (offset, entry.is_hole || weight == 0);
     }
+}
+
+/// The server that wrote a frame, if the frame says. Every checkpoint but a store's first does.
+pub fn server(meta: &Meta) -> Option<PublicKey> {
+    let (_, identity) = meta.notes.iter().find(|(name, _)| name == IDENTITY_NOTE)?;
+    identity.as_ref()?.first_chunk().copied().map(PublicKey)
 }
 
 /// Whether `next` can follow the scanned segment in one log. If it was started right after it, its

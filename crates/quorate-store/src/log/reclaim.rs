@@ -1,4 +1,5 @@
-//! Background upkeep: sweeps dropped records, writes summaries, and compacts the emptiest segments.
+//! Background upkeep: sweeps dropped records, writes summaries, and compacts the emptiest segments
+//! and all those of the format `log-1`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -147,7 +148,10 @@ fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appende
     let (live, all) = (segment.live_size(), segment.totals.lock().sizes);
     let cost =
         || segment.live_bytes() + appender.checkpoints_for(segment.count() as u64 * live / all);
+    // A store that is only opened stays as it is. Moved records may grow, so they need room.
+    let may_migrate = appender.commit_bytes > 0 && pressure < Pressure::Low;
     live == 0
+        || (segment.name.is_log1() && may_migrate)
         || segment.dropped.load(Acquire) * DROPPED_SHARE >= all
         || (pressure >= Pressure::Due && cost() * 100 <= segment.length() * MAX_LIVE_PERCENT)
         || (pressure >= Pressure::Low && live * 100 <= all * MAX_LIVE_PERCENT_WHEN_LOW)

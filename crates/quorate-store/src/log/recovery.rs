@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
 use bytes::Bytes;
+use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::storage::{Damaged, Storage};
 
 use super::frame::{self, Scan};
@@ -149,6 +150,18 @@ fn scan(segment: &Segment) -> io::Result<(Scan, Bytes)> {
     Ok((scan, bytes))
 }
 
+fn log1_server(scan: &Scan) -> Option<PublicKey> {
+    scan.metas.iter().find_map(|(_, meta)| log1::server(meta))
+}
+
+/// The server that wrote a `log-1` segment. It reads past the checkpoint only if that doesn't say.
+fn author_of_log1(segment: &Segment) -> io::Result<Option<PublicKey>> {
+    match frame::first(segment).as_ref().and_then(log1::server) {
+        None => Ok(log1_server(&scan(segment)?.0)),
+        server => Ok(server),
+    }
+}
+
 /// Recovers the newest segment. Takes out of `order`, and returns, those that it says are retired.
 fn read_newest(
     directory: &Directory,
@@ -170,7 +183,12 @@ fn read_newest(
     }
     // A damaged store of the old format has loaded whatever it found, and may still need it.
     let is_exact = has_checkpoint && !(ledger.is_log1 && directory.is_flagged());
+    let server = log1_server(&found).filter(|_| ledger.is_log1);
     for [segment, next] in order.array_windows().filter(|_| is_exact) {
+        if server.is_some() && author_of_log1(segment)?.is_some_and(|author| Some(author) != server)
+        {
+            return Err(directory.refuse(segment.name, newest.name));
+        }
         match ledger.judge(segment.name) {
             Verdict::Sealed => {}
             Verdict::Retired(seal) => {

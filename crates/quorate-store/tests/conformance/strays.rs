@@ -99,6 +99,24 @@ fn a_peers_segment_is_refused_in_a_released_store() {
     check_peers_segments(released_store(), Image::fixture("log-1-peer"));
 }
 
+/// In the fixtures `log-1-gaps-own` and `log-1-gaps-peer`, two servers wrote the same records, and
+/// the released build retired the segments on both sides of the oldest that is left.
+#[test]
+fn a_peers_released_segment_is_refused_though_its_neighbours_are_gone() {
+    let (own, peer) = (Image::fixture("log-1-gaps-own"), Image::fixture("log-1-gaps-peer"));
+    let upgraded_peer = extend(&peer, &mut Model::default(), 2, 0..0);
+    let (name, bytes) = own.data_files().next().unwrap();
+    assert_eq!(bytes.len(), peer.data_files().next().unwrap().1.len());
+    for peer in [peer, upgraded_peer] {
+        let stray = peer.data_files().next().unwrap();
+        let left = check_refused(&with(&without(&own, name), stray), stray.0);
+        let dir = with(&without(&left, stray.0), (name, bytes)).restore();
+        let store = open(dir.path());
+        assert!(!store.damaged);
+        assert_eq!(store.reader.stats().keys, 90);
+    }
+}
+
 #[test]
 fn a_peers_released_segment_is_refused_in_an_upgraded_store() {
     let (own, model) = released_store();

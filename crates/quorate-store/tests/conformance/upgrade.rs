@@ -37,6 +37,19 @@ fn a_released_store_opens_and_compaction_replaces_its_segments() {
 }
 
 #[test]
+fn released_segments_are_migrated_even_if_they_hold_no_garbage() {
+    let (image, mut model) = released_store();
+    let dir = image.restore();
+    let mut store = open(dir.path());
+    model.commit(&mut store, &puts(&mut Author::default(), [1000], 200));
+    eventually(|| image.data_files().all(|(name, _)| !dir.path().join(name).exists()));
+    drop(store);
+    let store = open(dir.path());
+    assert!(!store.damaged);
+    model.check(&store.reader);
+}
+
+#[test]
 fn only_the_first_open_hashes_the_records_again() {
     let (image, model) = released_store();
     let dir = image.restore();
