@@ -5,9 +5,11 @@ use std::task::Poll;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use crate::crypto::Verified;
 use crate::map::SlotSet;
+use crate::merkle::MAX_DEPTH;
 use crate::record::{Fingerprint, Hashed, Height, Key, Namespace, Record, Version};
 
 /// A place in a store's change feed. The feed starts at 0.
@@ -132,6 +134,12 @@ pub trait Storage {
     /// strictly lower than `height`. False is always allowed.
     fn is_surely_below(&self, key: &Key, height: Height) -> bool;
 
+    /// Appends [`Storage::is_surely_below`] of each key and height to `out`. It costs less than a
+    /// call for each.
+    fn are_surely_below(&self, probes: &[(Key, Height)], out: &mut Vec<bool>) {
+        out.extend(probes.iter().map(|(key, height)| self.is_surely_below(key, *height)));
+    }
+
     /// A hint that these keys are about to be looked up.
     fn prefetch(&self, _keys: &[Key]) {}
 
@@ -202,4 +210,49 @@ pub struct Commit {
     pub retain: Vec<(Namespace, Retain)>,
     /// Whether it may use the space that the store holds in reserve for a full disk.
     pub is_essential: bool,
+}
+
+impl Commit {
+    /// Its records, in the order in which a store writes them.
+    pub fn record_refs(&self) -> impl Iterator<Item = RecordRef<'_>> {
+        self.records.iter().map(|hashed| RecordRef::new(&hashed.record, hashed.fingerprint))
+    }
+}
+
+/// A record that borrows its bytes, from a commit or from a block on disk.
+#[derive(Clone, Debug)]
+pub struct RecordRef<'a> {
+    /// The record's key.
+    pub key: Key,
+    /// The record's version.
+    pub version: Version,
+    /// The record's fingerprint.
+    pub fingerprint: Fingerprint,
+    /// The record's ciphertext.
+    pub ciphertext: &'a [u8],
+    /// The writer's public key.
+    pub signer: &'a [u8; 32],
+    /// The writer's signature over the root of the record's batch.
+    pub signature: &'a [u8; 64],
+    /// Bit `i` is set if sibling `i` is on the left.
+    pub sides: u16,
+    /// The Merkle path, from the leaf's level upward.
+    pub siblings: SmallVec<[&'a [u8; 24]; MAX_DEPTH]>,
+}
+
+impl<'a> RecordRef<'a> {
+    /// Borrows `record`, which has this `fingerprint`.
+    pub fn new(record: &'a Record, fingerprint: Fingerprint) -> Self {
+        let Record { key, version, ciphertext, proof } = record;
+        Self {
+            key: *key,
+            version: *version,
+            fingerprint,
+            ciphertext,
+            signer: &proof.signer.0,
+            signature: &proof.signature.0,
+            sides: proof.path.sides,
+            siblings: proof.path.siblings.iter().map(|sibling| &sibling.0).collect(),
+        }
+    }
 }
