@@ -1,5 +1,6 @@
 //! What a server can see.
 
+use std::collections::HashMap;
 use std::fs;
 
 use quorate_lab::chaos::disks::{empty, files_under};
@@ -53,4 +54,65 @@ fn no_name_or_value_reaches_a_replica() {
     // The search does see what is there to see.
     assert_eq!(transcripts_with_id, 4);
     assert!(stores_with_id >= 3);
+}
+
+/// Whether some four bytes occur with most keys of one user, and with no key of the other.
+fn marks_a_user(traffic: &[(usize, Vec<u8>)]) -> bool {
+    let mut counts = HashMap::<&[u8], [usize; 2]>::new();
+    for (user, bytes) in traffic {
+        let mut pieces: Vec<&[u8]> = bytes.windows(4).collect();
+        pieces.sort_unstable();
+        pieces.dedup();
+        pieces.into_iter().for_each(|piece| counts.entry(piece).or_default()[*user] += 1);
+    }
+    counts
+        .values()
+        .any(|&[first, second]| first.min(second) == 0 && first + second > traffic.len() / 4)
+}
+
+/// Two users' keys differ only in the user's name, which is also in every value. They are written in
+/// turns, since timing may link keys.
+#[test]
+fn nothing_that_a_replica_sees_groups_one_users_keys() {
+    let mut cluster = Fixture::start(1, |args| args.transcripts = true);
+    let client = cluster.client();
+    let mut ids = Vec::new();
+    for field in 0..128_u32 {
+        let user = field.count_ones() as usize % 2;
+        let name = ["alice", "bruno"][user];
+        // Braces are how Redis Cluster is asked to keep keys together.
+        let (key, value) = (format!("user:{{{name}}}:{field:03}"), name.repeat(20));
+        client.put(&key, &value).wait().unwrap();
+        let same = Some(value.as_bytes());
+        assert!(client.compare_and_swap(&key, same, same).wait().unwrap().wrote());
+        client.get(&key).wait().unwrap();
+        ids.push((user, client.id(&key).0));
+    }
+    // An id decides a key's group and its place in every index.
+    for (user, bit) in (0..2).flat_map(|user| (0..128).map(move |bit| (user, bit))) {
+        let own = ids.iter().filter(|(owner, _)| *owner == user);
+        let ones = own.filter(|(_, id)| u128::from_be_bytes(*id) >> bit & 1 == 1).count();
+        assert!((5..60).contains(&ones), "bit {bit} is set in {ones} of a user's 64 ids");
+    }
+
+    let nodes = cluster.nodes();
+    cluster.kill(&names(&nodes)).unwrap();
+    let mut keys_seen = 0;
+    for node in nodes {
+        let transcript = fs::read(node.log.with_file_name("transcript")).unwrap();
+        let first_seen = |id: &[u8; 16]| transcript.windows(16).position(|window| window == id);
+        let mut starts: Vec<_> =
+            ids.iter().filter_map(|(user, id)| Some((first_seen(id)?, *user))).collect();
+        starts.sort_unstable();
+        let stretch =
+            |pair: &[(usize, usize)]| (pair[0].1, transcript[pair[0].0..pair[1].0].to_vec());
+        let mut traffic: Vec<_> = starts.windows(2).map(stretch).collect();
+        assert!(!marks_a_user(&traffic), "{} can tell the users apart", node.name);
+        keys_seen += starts.len();
+
+        // The search does find a mark that is there.
+        traffic.iter_mut().for_each(|(user, bytes)| bytes.extend([b"mark", b"MARK"][*user]));
+        assert!(starts.len() < ids.len() / 2 || marks_a_user(&traffic));
+    }
+    assert!(keys_seen >= 3 * ids.len());
 }
