@@ -18,7 +18,8 @@ command is a second operation, and an abandoned one never ends. The lab's own Re
 
 In their sources, Jedis has `DEFAULT_TIMEOUT = 2000`, go-redis a `ReadTimeout` of 3 s, and redis-py 8.2 has 5 s and ten retries. ioredis 6.2
 sets no timeout for commands. The default is 1.5 s. The gateway gives up on its own client thread an eighth later, which leaves 0.3 s for the network.
-Jedis and go-redis were read and not run. The test uses redis-py with Jedis's 2 s.
+Jedis and go-redis 9 were read and not run, since neither Maven's nor Go's registry could be reached. Debian has no Jedis, and only
+version 5 of go-redis, which was run once, below. The test uses redis-py with Jedis's 2 s.
 
 ## When the clock starts
 
@@ -48,6 +49,35 @@ the whole cluster on a few cores of a busy machine. Each cell is one run, and gi
 So a long pipeline has a width, which each operation widens by one if it took under a quarter of the timeout, and narrows otherwise.
 This is not flow control: it knows nothing of the library's other callers. The last row is the price of being safe for go-redis, since those
 pipelines are short, and so get errors in place of time.
+
+## One timeout for a whole pipeline
+
+Slowing a long pipeline is safe only if its sender times each reply by itself. Two libraries don't, and both then send everything again.
+go-redis has 3 s to send a pipeline and 3 s to read it. redis-py's asyncio client has 5 s to send it, which nobody had noticed: only the
+blocking client had been read and tested.
+
+Each row is one pipeline of `INCR`s of new keys, with f = 1 on a busy machine. go-redis is version 5, given the three retries and the name
+of version 9, whose source has the same two deadlines. redis-py 8.2 has its defaults, and a cluster that is slowed by short pauses.
+
+| Client, commands | Before | After | Valkey 9.1 |
+|---|---|---|---|
+| redis-py, 25,000 with 1,000-byte keys | 384 applied twice, with no error | Each once | Not run |
+| redis-py, 100,000 of those | Every retry timed out | Each once or refused | Not run |
+| go-redis, 400,000 | 39,898 applied two to four times | 36,567 once and the rest refused, in 1.8 s | Not run |
+| go-redis, 1 million | Not run | 41,927 once and the rest refused | Each once |
+| go-redis, 2 million | Not run | Applied up to four times | Applied twice, with no error |
+
+The last row is inherent: no server can answer a pipeline that takes longer than the timeout merely to read.
+
+| Option | Verdict |
+|---|---|
+| Count every timeout from the pipeline's start | `redis-cli --pipe` would fail after 1.5 s |
+| Recognise a pipeline that is sent again | It may come to another gateway, and a job that is run again looks the same |
+| Read ahead for every client | It does nothing for go-redis's second deadline, and 16 loaders would make memory scarce |
+| Go by the name in `CLIENT SETINFO` | Chosen. Both libraries send it by default |
+
+Two cases are left, and the manual names them. A go-redis that gives no name looks like `redis-cli`. And over 32 MiB of plain `SET`s
+from redis-py are slowed and not refused, because its blocking client loads data that way and gives the same name.
 
 ## A frozen gateway
 

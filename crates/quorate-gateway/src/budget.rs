@@ -105,9 +105,11 @@ impl Account {
         (received + self.ledger.budget.free()).max(ALLOWANCE)
     }
 
-    pub(crate) fn may_read_ahead(&self) -> bool {
-        let backlog = self.ledger.backlog.load(Relaxed);
-        backlog == 0 || (backlog < BACKLOG_BYTES && !self.ledger.budget.is_scarce())
+    /// A connection that `can_advance` without reading ahead stops well before memory is scarce.
+    pub(crate) fn may_read_ahead(&self, can_advance: bool) -> bool {
+        let (backlog, budget) = (self.ledger.backlog.load(Relaxed), &self.ledger.budget);
+        let limit = budget.limit / if can_advance { 4 } else { 2 };
+        backlog == 0 || (backlog < BACKLOG_BYTES && budget.used() < limit)
     }
 
     pub(crate) fn reservation(&self) -> Reservation {

@@ -129,7 +129,7 @@ struct Connection<'a, T, S: Store> {
 enum Intake {
     Drained,
     Full,
-    /// Its backlog is full too, and its peer is not taking replies.
+    /// Its backlog is full too, and its peer can't wait to send.
     Jammed,
     TurnOver,
     Ended,
@@ -143,8 +143,13 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         let mut intake = self.take_requests(cx, arrival)?;
         let made_room = self.run(cx, arrival)?;
         let (sent, mid_request) = (self.output.is_sent(), !self.parser.is_between_requests());
-        if intake == Intake::Full && self.is_full() && !sent {
-            intake = self.read_ahead(cx)?;
+        let must_read_ahead = !sent || self.pipeline.lanes.deadlines.must_read_ahead();
+        if intake == Intake::Full && self.is_full() && must_read_ahead {
+            intake = self.read_ahead(cx, sent)?;
+        }
+        if intake == Intake::Jammed && self.pipeline.lanes.deadlines.must_cut_short(now) {
+            self.pipeline.lanes.deadlines.cut_short();
+            self.refuse_the_rest(cx);
         }
         if mid_request {
             self.delay = self.delay.max(pause);
@@ -154,7 +159,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         }
         match intake {
             Intake::Ended if sent && self.pipeline.is_empty() => return Poll::Ready(Ok(())),
-            Intake::Drained => self.pipeline.drained(arrival, sent && !mid_request),
+            Intake::Drained => self.pipeline.drained(arrival, sent, mid_request),
             Intake::Full if !self.is_full() => cx.waker().wake_by_ref(),
             Intake::TurnOver => cx.waker().wake_by_ref(),
             _ => {}
@@ -228,7 +233,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
                 return Ok(Intake::Ended);
             }
             if self.is_full() {
-                self.pipeline.lanes.burst.is_long = true;
+                self.pipeline.lanes.deadlines.filled(arrival);
                 return Ok(Intake::Full);
             }
             if self.take_request(arrival) {
@@ -273,6 +278,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
                 (refusal(Reply::error(format_args!("Protocol error: {violation}"))), 0)
             }
         };
+        self.pipeline.lanes.deadlines.library = self.session.library;
         if let Some(plan) = plan {
             self.pipeline.push(plan, size, room, self.session.protocol, arrival);
         }
@@ -281,12 +287,12 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
 
     /// Some clients send a whole pipeline before they read any reply. If the connection stopped
     /// reading while its replies wait, neither side could go on.
-    fn read_ahead(&mut self, cx: &mut Context) -> io::Result<Intake> {
+    fn read_ahead(&mut self, cx: &mut Context, is_sent: bool) -> io::Result<Intake> {
         if !self.session.authenticated {
             return Ok(Intake::Full);
         }
         for _ in 0..READS_PER_TURN {
-            if !self.account.may_read_ahead() {
+            if !self.account.may_read_ahead(is_sent) {
                 return Ok(Intake::Jammed);
             }
             let Poll::Ready(bytes) = self.input.poll_read_ahead(cx, &mut self.socket)? else {
@@ -298,18 +304,22 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         Ok(Intake::TurnOver)
     }
 
+    fn refuse_the_rest(&mut self, cx: &mut Context) {
+        tracing::warn!(
+            connection = self.id,
+            "refusing the rest of a pipeline that is too long to be sent before its replies are read"
+        );
+        self.pipeline.start_refusing();
+        cx.waker().wake_by_ref();
+    }
+
     /// Waits for the peer, or fails if that has kept the connection waiting for too long.
     fn bear_stall(&mut self, cx: &mut Context, now: Instant, intake: Intake) -> io::Result<()> {
         let (is_jammed, is_charged) = (intake == Intake::Jammed, self.account.is_charged());
         let period = if is_jammed || is_charged { STALL_CHECK } else { PATIENCE / 4 };
         let stalled = self.stall.poll(cx, now, period);
         if is_jammed && stalled >= DEADLOCK {
-            tracing::warn!(
-                connection = self.id,
-                "refusing the rest of a pipeline that is too long to be sent before its replies are read"
-            );
-            self.pipeline.start_refusing();
-            cx.waker().wake_by_ref();
+            self.refuse_the_rest(cx);
             return Ok(());
         }
         let cause = if stalled >= PATIENCE {

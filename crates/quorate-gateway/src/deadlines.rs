@@ -4,14 +4,17 @@
 //! that is long, has large values or only reads, which may need more than one timeout in all. Its time
 //! counts from the last reply before it, so the peer still never waits a timeout in silence. The
 //! exception ends with the first command that times out: in an outage, all that was sent is answered.
+//!
+//! There is no exception for go-redis's pipelines of writes, which have one timeout in all.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::action::Action;
+use crate::action::{Action, Method};
 use crate::batch::{Step, StepId};
+use crate::library::Library;
 
 /// When input came.
 #[derive(Clone, Copy)]
@@ -23,22 +26,17 @@ pub(crate) struct Arrival {
 
 /// What a connection has been sent since it last had nothing to answer.
 #[derive(Default)]
-pub(crate) struct Burst {
-    /// Whether it was more than the connection takes at once.
-    pub(crate) is_long: bool,
-    pub(crate) has_writes: bool,
-}
-
-impl Burst {
-    /// go-redis has one timeout for a whole pipeline, and then sends all of it again. So a short
-    /// pipeline of writes gets errors under overload, and is never slowed past its timeout.
-    pub(crate) fn may_take_long(&self) -> bool {
-        self.is_long || !self.has_writes
-    }
+struct Burst {
+    /// When it became more than the connection takes at once.
+    long_since: Option<Instant>,
+    has_writes: bool,
+    has_updates: bool,
 }
 
 pub(crate) struct Deadlines {
     timeout: Duration,
+    pub(crate) library: Library,
+    burst: Burst,
     /// When the peer last had a reply to read.
     replied: Instant,
     /// The steps that have been held back.
@@ -61,8 +59,61 @@ enum Lateness {
 
 impl Deadlines {
     pub(crate) fn new(timeout: Duration, now: Instant) -> Self {
-        let lateness = Lateness::OnTime;
-        Self { timeout, replied: now, held_back: 0..0, drained: now, has_unread: false, lateness }
+        Self {
+            timeout,
+            library: Library::default(),
+            burst: Burst::default(),
+            replied: now,
+            held_back: 0..0,
+            drained: now,
+            has_unread: false,
+            lateness: Lateness::OnTime,
+        }
+    }
+
+    /// Whether the peer has sent more than the connection takes at once.
+    pub(crate) fn is_long(&self) -> bool {
+        self.burst.long_since.is_some()
+    }
+
+    /// A library that gives no name may be an old go-redis. So a short pipeline of writes gets errors
+    /// under overload, and is never slowed past its timeout.
+    pub(crate) fn may_take_long(&self) -> bool {
+        self.is_long() || !self.burst.has_writes
+    }
+
+    /// Whether all of the pipeline must be answered within one timeout.
+    fn is_timed_whole(&self) -> bool {
+        self.library == Library::GoRedis && self.burst.has_writes
+    }
+
+    /// Whether the peer would send its writes again if it were kept from sending the rest of them.
+    pub(crate) fn must_read_ahead(&self) -> bool {
+        self.library == Library::RedisPy && self.burst.has_writes
+    }
+
+    /// Whether the rest of a pipeline that can't be read ahead must be refused, so that its sender
+    /// finishes in time. redis-py's plain `SET`s are only slowed: its blocking client loads any
+    /// amount that way, and can't be told from the asyncio one.
+    pub(crate) fn must_cut_short(&self, now: Instant) -> bool {
+        (self.is_timed_whole() || (self.library == Library::RedisPy && self.burst.has_updates))
+            && self.burst.long_since.is_some_and(|since| since + self.timeout <= now)
+    }
+
+    /// Makes what the peer has yet to send of a long pipeline as old as its beginning.
+    pub(crate) fn cut_short(&mut self) {
+        if let Some(since) = self.burst.long_since {
+            self.drained = self.drained.min(since);
+            (self.has_unread, self.lateness) = (true, Lateness::Late);
+        }
+    }
+
+    pub(crate) fn filled(&mut self, at: Arrival) {
+        self.burst.long_since.get_or_insert(at.earliest);
+    }
+
+    pub(crate) fn end_burst(&mut self) {
+        self.burst = Burst::default();
     }
 
     /// When the timeout of a command that has just been parsed begins.
@@ -70,16 +121,19 @@ impl Deadlines {
         if matches!(self.lateness, Lateness::Until(end) if end <= arrival.read) {
             self.caught_up(arrival);
         }
-        match self.lateness {
+        self.burst.has_writes |= !action.is_read();
+        self.burst.has_updates |= action.method() == Method::Update;
+        let start = match self.lateness {
             // A late read harms nobody, so a pause does not count against it.
             Lateness::OnTime if action.is_read() => arrival.read,
             Lateness::OnTime => arrival.earliest,
             Lateness::Late | Lateness::Until(_) => self.drained,
-        }
+        };
+        self.burst.long_since.filter(|_| self.is_timed_whole()).map_or(start, |at| at.min(start))
     }
 
     pub(crate) fn of(&self, step: &Step) -> Instant {
-        let is_held_back = self.held_back.contains(&step.id);
+        let is_held_back = self.held_back.contains(&step.id) && !self.is_timed_whole();
         let start = if is_held_back { step.arrived.max(self.replied) } else { step.arrived };
         start + self.timeout
     }
@@ -104,10 +158,15 @@ impl Deadlines {
     }
 
     /// Notes that the socket is empty.
-    pub(crate) fn drained(&mut self, at: Arrival) {
+    pub(crate) fn drained(&mut self, at: Arrival, mid_request: bool) {
         match self.lateness {
             Lateness::Late if self.has_unread => {
                 self.lateness = Lateness::Until(at.read + self.margin())
+            }
+            // The pipeline is still coming. The limit is for a peer whose every request comes in parts.
+            Lateness::Until(end) if at.read < end && mid_request => {
+                let later = (at.read + self.margin()).min(self.drained + 2 * self.timeout);
+                self.lateness = Lateness::Until(end.max(later));
             }
             Lateness::Until(end) if at.read < end => {}
             _ => self.caught_up(at),
@@ -128,6 +187,9 @@ impl Deadlines {
         self.held_back.start = next;
         if let Lateness::OnTime = self.lateness {
             self.lateness = Lateness::Late;
+            if self.is_timed_whole() {
+                self.cut_short();
+            }
         }
     }
 }

@@ -20,7 +20,7 @@ use crate::action::{Cell, Method};
 use crate::alarm::Alarm;
 use crate::batch::{Batch, Step, StepId, Steps};
 use crate::budget::Account;
-use crate::deadlines::{Burst, Deadlines};
+use crate::deadlines::Deadlines;
 use crate::overdue::{OverduePut, OverduePuts};
 use crate::resp::Reply;
 use crate::store::{Failure, Found, Operation, Store};
@@ -37,7 +37,6 @@ pub(crate) const NO_ROOM: &str = "the gateway has no memory left for the reply";
 pub(crate) struct Lanes<S: Store> {
     store: S,
     pub(crate) deadlines: Deadlines,
-    pub(crate) burst: Burst,
     window: Window,
     overdue: Arc<OverduePuts>,
     /// The waiting steps of each key that is in `idle` or `running`.
@@ -70,12 +69,11 @@ impl<S: Store> Lanes<S> {
         window: Window,
         overdue: Arc<OverduePuts>,
     ) -> Self {
-        let (burst, waiting, idle, running, fences, alarm) = Default::default();
+        let (waiting, idle, running, fences, alarm) = Default::default();
         let (next, no_room_before) = (0, 0);
         Self {
             store,
             deadlines,
-            burst,
             window,
             overdue,
             waiting,
@@ -91,7 +89,6 @@ impl<S: Store> Lanes<S> {
     /// Queues a step, unless its key is fenced.
     pub(crate) fn push(&mut self, key: &Bytes, step: Step) -> Result<(), Failure> {
         self.next = step.id + 1;
-        self.burst.has_writes |= !step.action.is_read();
         if !self.fences.is_empty() && self.fences.contains_key(&self.fences.hasher().hash_one(key))
         {
             return Err(Failure::not_applied(FENCED));
@@ -174,8 +171,10 @@ impl<S: Store> Lanes<S> {
     fn may_start(&mut self, first: &Step, turn: &Turn) -> bool {
         let needs_room = first.action.returns_value() && first.id >= turn.oldest_end;
         let room = if needs_room { turn.account.room(false) } else { usize::MAX };
-        let verdict = self.window.judge(self.running.len(), room, self.burst.is_long);
-        if verdict == Verdict::Full || (verdict == Verdict::Crowded && self.burst.may_take_long()) {
+        let verdict = self.window.judge(self.running.len(), room, self.deadlines.is_long());
+        if verdict == Verdict::Full
+            || (verdict == Verdict::Crowded && self.deadlines.may_take_long())
+        {
             self.deadlines.hold_back(self.next);
         }
         verdict == Verdict::Open

@@ -26,6 +26,7 @@ mod describe;
 mod heartbeat;
 mod input;
 mod lanes;
+mod library;
 mod limits;
 mod listener;
 mod metrics;

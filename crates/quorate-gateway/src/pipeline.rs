@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use crate::batch::{Step, StepId};
 use crate::budget::Account;
 use crate::command::Gather;
-use crate::deadlines::{Arrival, Burst};
+use crate::deadlines::Arrival;
 use crate::lanes::{Lanes, NO_ROOM, Outcome, Turn};
 use crate::limits::{ALLOWANCE, MAX_DEPTH};
 use crate::metrics::Metrics;
@@ -171,14 +171,14 @@ impl<S: Store> Pipeline<S> {
         }
     }
 
-    /// Call when all that the peer has sent has been read. The peer `is_informed` if it has
-    /// been sent every encoded reply, and has begun no request.
-    pub(crate) fn drained(&mut self, at: Arrival, is_informed: bool) {
-        self.lanes.deadlines.drained(at);
-        if self.slots.is_empty() {
-            self.lanes.burst = Burst::default();
+    /// Call when all that the peer has sent has been read. `is_sent` tells whether the peer has
+    /// been sent every encoded reply.
+    pub(crate) fn drained(&mut self, at: Arrival, is_sent: bool, mid_request: bool) {
+        self.lanes.deadlines.drained(at, mid_request);
+        if self.slots.is_empty() && !mid_request {
+            self.lanes.deadlines.end_burst();
         }
-        if is_informed {
+        if is_sent && !mid_request {
             self.lanes.lift_fences(self.answered);
         }
     }

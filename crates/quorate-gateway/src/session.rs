@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use crate::command::{self, COMMANDS, Command, Gather, Handler, Work, is};
 use crate::describe::{REDIS_VERSION, unknown_subcommand};
+use crate::library::Library;
 use crate::resp::{Protocol, Reply, integer, quote};
 use crate::security::Password;
 
@@ -24,6 +25,7 @@ pub(crate) struct Session {
     wants_tracking: bool,
     pub(crate) authenticated: bool,
     pub(crate) protocol: Protocol,
+    pub(crate) library: Library,
     /// Set once no further request may be read.
     pub(crate) ended: bool,
 }
@@ -47,6 +49,7 @@ impl Session {
             wants_other_database: false,
             wants_tracking: false,
             protocol: Protocol::default(),
+            library: Library::default(),
             ended: false,
         }
     }
@@ -215,6 +218,9 @@ impl Session {
                 client_name(name).map(|name| self.name = name).err().unwrap_or(Reply::OK)
             }
             (Some("setinfo"), [field, value]) if is(field, "lib-name") || is(field, "lib-ver") => {
+                if is(field, "lib-name") {
+                    self.library = Library::named(value);
+                }
                 printable(field.escape_ascii(), value).err().unwrap_or(Reply::OK)
             }
             (Some("setinfo"), [field, _]) => {
@@ -252,7 +258,7 @@ impl Session {
     }
 
     pub(crate) fn reset(&mut self, _: &[Bytes]) -> Reply {
-        *self = Self::new(self.id, self.password.take());
+        *self = Self { library: self.library, ..Self::new(self.id, self.password.take()) };
         Reply::Status("RESET")
     }
 

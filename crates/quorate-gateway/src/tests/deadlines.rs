@@ -5,7 +5,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, advance, sleep};
 
-use super::{Fate, Gateway, each};
+use super::{Fate, Gateway, Peer, each};
 
 /// How long Jedis waits, which is less than go-redis and redis-py do.
 const STOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -84,6 +84,74 @@ async fn long_pipelines_see_no_error_while_they_advance() {
         assert!(began.elapsed() > STOCK_TIMEOUT);
         assert!(gateway.state().most_in_flight < 25_000);
     }
+}
+
+/// Connects as `library`, to a cluster that ends each operation in 200 ms.
+async fn slow_cluster_and(library: &str) -> (Gateway, Peer) {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(200));
+    let mut peer = gateway.connect();
+    assert_eq!(peer.ask(&format!("client setinfo LIB-NAME {library}")).await, "+OK|");
+    (gateway, peer)
+}
+
+const GO_REDIS: &str = "go-redis(,go1.24.1)";
+
+#[tokio::test(start_paused = true)]
+async fn go_redis_gets_every_reply_to_its_writes_before_it_sends_them_again() {
+    let large_reads = each("GET", 1000) + "incr last\n";
+    for commands in [each("incr", 100_000), each("GET", 100_000) + "incr last\n", large_reads] {
+        let (gateway, mut peer) = slow_cluster_and(GO_REDIS).await;
+        gateway.fill(1000, if commands.len() < 10_000 { 1 << 20 } else { 0 });
+        let began = Instant::now();
+        peer.send(&commands).await;
+        let replies = peer.first_lines(commands.lines().count()).await;
+        let updates = gateway.started().into_iter().filter(|kind| *kind == "update").count();
+        assert!(updates == 0 || began.elapsed() < STOCK_TIMEOUT, "{:?}", began.elapsed());
+        assert_eq!(count(&replies, ":") + count(&replies, "-ERR"), updates);
+        sleep(STOCK_TIMEOUT / 8).await;
+        assert_eq!(peer.ask("incr next").await, ":1|");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn go_redis_may_take_long_over_reads() {
+    let (_, mut peer) = slow_cluster_and(GO_REDIS).await;
+    peer.send(each("get", 50_000)).await;
+    assert_eq!(count(&peer.first_lines(50_000).await, "$-1"), 50_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pipeline_that_was_cut_short_is_not_resumed_while_it_is_still_coming() {
+    let (gateway, mut peer) = slow_cluster_and(GO_REDIS).await;
+    peer.send(each("incr", 50_000) + "incr ").await;
+    peer.first_lines(50_000).await;
+    gateway.started();
+    for _ in 0..20 {
+        sleep(STOCK_TIMEOUT / 40).await;
+        peer.send("more\nincr ").await;
+    }
+    assert_eq!((peer.replies().await, gateway.started().len()), (EXPIRED.repeat(20), 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn redis_py_is_never_kept_from_sending_updates() {
+    for (keys, fits) in [(30_000, true), (100_000, false)] {
+        let (gateway, mut peer) = slow_cluster_and("redis-py").await;
+        let (began, commands) = (Instant::now(), each("INCR", keys));
+        peer.send(commands.replace('\n', &format!("{:.>1000}", "\n"))).await;
+        assert!(began.elapsed() < STOCK_TIMEOUT, "{:?}", began.elapsed());
+        let replies = peer.first_lines(keys).await;
+        let refused = count(&replies, "-NOTAPPLIED");
+        assert_eq!((refused == 0, gateway.started().len()), (fits, keys - refused));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn redis_py_may_load_any_amount_with_plain_sets() {
+    let (_, mut peer) = slow_cluster_and("redis-py").await;
+    peer.send(each("SET", 10_000).replace('\n', &format!(" {:.>10000}", "\n"))).await;
+    assert_eq!(count(&peer.first_lines(10_000).await, "+OK"), 10_000);
 }
 
 #[tokio::test(start_paused = true)]
