@@ -110,7 +110,7 @@ impl Args {
             Command::Status(args) if home.has_key() => {
                 return args.run_as_operator(home.newest_map()?, &home.read_key()?, global);
             }
-            Command::Status(args) => return args.run(admin(home, global)?, global),
+            Command::Status(args) => return args.run(admin(home, global)?, None, global),
         }
         Ok(Exit::Success)
     }

@@ -19,6 +19,8 @@ use crate::status::names;
 
 const KIND: &str = "override";
 const REFUSED: &str = "refused the override: its wait has ended, or this remedy does not fit it";
+const DECLARE_RISK: &str = "You affirm that the named servers and any liars are together at most f \
+    of their group. If that is wrong, saved writes can be lost.";
 
 /// The replicas that an override is for, and how it reaches them.
 #[derive(Debug, clap::Args)]
@@ -93,6 +95,7 @@ impl Declare {
                     (ids.iter().filter(|id| members.contains(id)).count(), map.faults());
                 ensure!(named <= f, "{named} members of group {group} are named, but f is {f}");
             }
+            note(DECLARE_RISK);
             Ok(Remedy::Declare(ids.into_iter().collect()))
         })
     }
@@ -234,6 +237,36 @@ pub(crate) fn advise(map: &Map, node: NodeId, wait: &Wait) -> String {
         );
     }
     advice
+}
+
+/// The commands that would each bring back a whole group, whose members have these `waits` while
+/// the servers `down` do not answer. `None` if its members need advice of their own.
+pub(crate) fn advise_group(
+    map: &Map,
+    group: GroupId,
+    waits: &[&Wait],
+    down: &[NodeId],
+) -> Option<String> {
+    let is_awaited = |id: &NodeId| waits.iter().any(|wait| wait.missing.contains(id));
+    let fits = waits.len() > map.faults()
+        && !waits.iter().any(|wait| wait.needs_salvage)
+        && (1..=map.faults()).contains(&down.len())
+        && down.iter().all(is_awaited);
+    let down = names(map, down.iter().copied());
+    let vouch = format!(
+        "\n  quorate vouch --group {group} --only-copy\n    Use it after a mere reboot. You affirm \
+         that each waiting server's disk has everything that it ever wrote, and that no copy of \
+         the server will run. If that is wrong, reads can return old values."
+    );
+    fits.then(|| {
+        format!(
+            "Group {group} waits for {}. Bringing that back is safe. Otherwise, one command brings \
+             the group back:{}\n  quorate declare --group {group} --faulty {}\n    {DECLARE_RISK}",
+            down.join(", "),
+            if waits.iter().all(|wait| wait.may_vouch) { &vouch } else { "" },
+            down.join(","),
+        )
+    })
 }
 
 fn find(map: &Map, name: &str) -> anyhow::Result<NodeId> {

@@ -60,8 +60,8 @@ fn parse_quota(text: &str) -> Result<Terms, String> {
 }
 
 /// What the servers say of one namespace.
-#[derive(Serialize)]
-struct Summary {
+#[derive(Debug, Serialize)]
+pub(crate) struct Summary {
     namespace: String,
     /// The sum over the groups of each one's median, which liars can't move far.
     keys: u64,
@@ -138,22 +138,43 @@ impl Summary {
     }
 }
 
-/// Asks every server, and returns the largest namespace first. `None` if a group has no quorum.
-fn summarize(admin: &mut Admin, only: Option<Namespace>) -> Option<Vec<Summary>> {
+/// Every namespace, by the word of the servers that answer, however few.
+pub(crate) fn usage(admin: &mut Admin) -> Vec<Summary> {
+    let answers = admin.usage(None, PATIENCE);
+    summarize(admin.map(), &answers, None)
+}
+
+pub(crate) fn usage_table(summaries: &[Summary]) -> String {
+    let head = ["NAMESPACE", "KEYS", "PER SERVER", "QUOTA", "LARGEST", "WRITERS", "REVOKED"];
+    let rows = summaries.iter().map(Summary::row);
+    table(&[head.map(String::from).into()].into_iter().chain(rows).collect::<Vec<_>>())
+}
+
+/// Asks every server. `None` if a group has no quorum.
+fn quorum_usage(admin: &mut Admin, only: Option<Namespace>) -> Option<Vec<Summary>> {
     let answers = admin.usage(only, PATIENCE);
     report_delivery(admin.map(), &answers, "answered")?;
+    Some(summarize(admin.map(), &answers, only))
+}
+
+/// The largest namespace comes first.
+fn summarize(
+    map: &Map,
+    answers: &Answers<Vec<NamespaceUsage>>,
+    only: Option<Namespace>,
+) -> Vec<Summary> {
     let mut reports: BTreeMap<Namespace, Reports> = BTreeMap::new();
     reports.extend(only.map(|only| (only, Reports::new())));
-    for (id, usages) in &answers {
+    for (id, usages) in answers {
         let asked_for = |usage: &&NamespaceUsage| only.is_none_or(|only| only == usage.namespace);
         for usage in usages.iter().flatten().filter(asked_for) {
             reports.entry(usage.namespace).or_default().insert(*id, usage);
         }
     }
-    let summary = |of| Summary::new(admin.map(), &answers, of);
+    let summary = |of| Summary::new(map, answers, of);
     let mut summaries: Vec<Summary> = reports.into_iter().map(summary).collect();
     summaries.sort_by_key(|summary| Reverse(summary.bytes_per_server));
-    Some(summaries)
+    summaries
 }
 
 impl Command {
@@ -169,15 +190,13 @@ impl Command {
 }
 
 fn show(home: &Home, only: Option<Namespace>, global: &Global) -> anyhow::Result<Exit> {
-    let Some(summaries) = summarize(&mut home.admin()?, only) else {
+    let Some(summaries) = quorum_usage(&mut home.admin()?, only) else {
         return Ok(Exit::Unavailable);
     };
     if global.json {
         say(serde_json::json!({ "namespaces": summaries }))?;
     } else {
-        let head = ["NAMESPACE", "KEYS", "PER SERVER", "QUOTA", "LARGEST", "WRITERS", "REVOKED"];
-        let rows = summaries.iter().map(Summary::row);
-        say(table(&[head.map(String::from).into()].into_iter().chain(rows).collect::<Vec<_>>()))?;
+        say(usage_table(&summaries))?;
     }
     Ok(Exit::Success)
 }
@@ -189,7 +208,7 @@ fn issue(
     is_confirmed: bool,
 ) -> anyhow::Result<Exit> {
     let mut admin = home.admin()?;
-    let Some(now) = summarize(&mut admin, Some(namespace)).and_then(|mut all| all.pop()) else {
+    let Some(now) = quorum_usage(&mut admin, Some(namespace)).and_then(|mut all| all.pop()) else {
         return Ok(Exit::Unavailable);
     };
     if now.is_unknown() {

@@ -19,7 +19,7 @@ use quorate_protocol::wire::Denial;
 
 use crate::cli::Global;
 use crate::exit::Exit;
-use crate::operator::PATIENCE;
+use crate::operator::{PATIENCE, quotas};
 use crate::output::{count, say};
 pub(crate) use report::phase_name;
 use report::{Health, Report};
@@ -39,7 +39,7 @@ pub(crate) struct Args {
 
 impl Args {
     pub(crate) fn run_as_client(self, global: &Global) -> anyhow::Result<Exit> {
-        self.run(client_admin(global)?, global)
+        self.run(client_admin(global)?, None, global)
     }
 
     /// The operator can read no tenant's keys, so it tests the replicas on an empty namespace of its
@@ -51,13 +51,21 @@ impl Args {
         global: &Global,
     ) -> anyhow::Result<Exit> {
         let reader = Owner::create(&map.cluster, key)?.issue(Role::Reader, None);
-        self.run(Admin::as_client(map, &reader)?, global)
+        let operator = Admin::as_operator(map.clone(), key)?;
+        self.run(Admin::as_client(map, &reader)?, Some(operator), global)
     }
 
-    pub(crate) fn run(self, mut admin: Admin, global: &Global) -> anyhow::Result<Exit> {
+    /// With sessions as the `operator`, it also reports each namespace's usage.
+    pub(crate) fn run(
+        self,
+        mut admin: Admin,
+        mut operator: Option<Admin>,
+        global: &Global,
+    ) -> anyhow::Result<Exit> {
         let clear = if self.watch && io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
         loop {
-            let report = examine(&mut admin)?;
+            let mut report = examine(&mut admin)?;
+            report.namespaces = operator.as_mut().map(quotas::usage);
             say(if global.json {
                 serde_json::to_string(&report)?
             } else {

@@ -6,8 +6,11 @@ use quorate_protocol::status::STALLED_COMMIT;
 use quorate_protocol::time::MILLISECOND;
 use serde::Serialize;
 
-use super::report::{Replica, Report, State};
+use super::report::{Group, Replica, Report, State};
+use crate::operator::quotas;
 use crate::output::{count, table};
+
+const NAMESPACES_SHOWN: usize = 10;
 
 pub(super) fn text(report: &Report) -> String {
     let headline = format!(
@@ -47,17 +50,33 @@ pub(super) fn text(report: &Report) -> String {
             notes(node, report.faults),
         ]
     }));
-    let waiting = (report.nodes.iter())
-        .find(|node| node.waits_for.is_some() && node.seconds_left.is_none() && !node.misbehaving);
-    let advice = waiting.and_then(|Replica { name, advice, .. }| {
-        Some(format!("{name} waits for peers; {}.", advice.as_ref()?))
-    });
     [headline, table(&groups), table(&nodes)]
         .into_iter()
+        .chain(namespaces(report))
         .chain(full_disks(report))
-        .chain(advice)
+        .chain(report.groups.iter().filter_map(|group| advice(report, group)))
         .collect::<Vec<_>>()
         .join("\n\n")
+}
+
+fn namespaces(report: &Report) -> Option<String> {
+    let all = report.namespaces.as_ref().filter(|all| !all.is_empty())?;
+    let (shown, others) = all.split_at(all.len().min(NAMESPACES_SHOWN));
+    let mut text = quotas::usage_table(shown);
+    if !others.is_empty() {
+        text += &format!("\nand {} more, which `quorate namespace usage` lists", others.len());
+    }
+    Some(text)
+}
+
+/// How to end the waits of all of a group's members, or else of the first that makes no progress.
+fn advice(report: &Report, group: &Group) -> Option<String> {
+    let is_stuck = |node: &&Replica| {
+        node.waits_for.is_some() && node.seconds_left.is_none() && !node.misbehaving
+    };
+    let mut members = report.nodes.iter().filter(|node| node.group == Some(group.group));
+    let Replica { name, advice, .. } = members.find(is_stuck)?;
+    group.advice.clone().or_else(|| Some(format!("{name} waits for peers; {}.", advice.as_ref()?)))
 }
 
 fn full_disks(report: &Report) -> Option<String> {

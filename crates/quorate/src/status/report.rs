@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorate_client::admin::{Checkup, Fault, Finding, Problem};
+use quorate_client::admin::{Answers, Checkup, Fault, Finding, Problem};
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{Epoch, GroupId, Map, NodeId, Phase};
 use quorate_protocol::status::Status;
@@ -10,7 +10,7 @@ use quorate_protocol::time::MILLISECOND;
 use serde::Serialize;
 
 use super::{describe_wait, names};
-use crate::operator::overrides;
+use crate::operator::{overrides, quotas};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -32,6 +32,9 @@ pub(super) struct Report {
     pub keys_checked: usize,
     pub groups: Vec<Group>,
     pub nodes: Vec<Replica>,
+    /// Largest first. Only the operator may ask for them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub namespaces: Option<Vec<quotas::Summary>>,
 }
 
 #[derive(Debug, Serialize)]
@@ -43,6 +46,8 @@ pub(super) struct Group {
     /// How many more members may fail before it has no quorum. Known liars count as failed.
     pub margin: isize,
     pub slots: usize,
+    /// The overrides that would each end the waits of all its members.
+    pub advice: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -116,8 +121,12 @@ impl Report {
             (id, Replica::new(map, id, answer, checkup.findings.get(&id), accusers))
         };
         let nodes: BTreeMap<NodeId, Replica> = map.nodes.keys().map(replica).collect();
-        let groups: Vec<Group> =
-            map.layout.groups.keys().map(|&group| Group::new(map, group, &nodes)).collect();
+        let groups: Vec<Group> = map
+            .layout
+            .groups
+            .keys()
+            .map(|&group| Group::new(map, group, &nodes, answers))
+            .collect();
         let mut nodes: Vec<Replica> = nodes.into_values().collect();
         nodes.sort_by_key(|node| node.group);
         Self {
@@ -129,6 +138,7 @@ impl Report {
             keys_checked: checkup.keys,
             groups,
             nodes,
+            namespaces: None,
         }
     }
 }
@@ -142,7 +152,12 @@ pub(crate) fn phase_name(phase: &Phase) -> &'static str {
 }
 
 impl Group {
-    fn new(map: &Map, group: GroupId, nodes: &BTreeMap<NodeId, Replica>) -> Self {
+    fn new(
+        map: &Map,
+        group: GroupId,
+        nodes: &BTreeMap<NodeId, Replica>,
+        answers: &Answers<Status>,
+    ) -> Self {
         let members = || map.layout.members(group).iter().map(|id| &nodes[id]);
         // One with an old map votes as soon as any client shows it the new one.
         let votes = |node: &&Replica| {
@@ -157,7 +172,13 @@ impl Group {
             Health::Degraded
         };
         let sound = voters().filter(|node| !node.misbehaving && node.state != State::Stale).count();
+        let ids = map.layout.members(group);
+        let waits: Vec<_> =
+            ids.iter().filter_map(|id| answers.get(id)?.as_ref().ok()?.wait.as_ref()).collect();
+        let down: Vec<_> =
+            ids.iter().copied().filter(|id| nodes[id].state == State::Unreachable).collect();
         Self {
+            advice: overrides::advise_group(map, group, &waits, &down),
             group,
             health,
             members: members().count(),

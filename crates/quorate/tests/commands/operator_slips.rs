@@ -322,3 +322,24 @@ fn assuming_the_newest_map_does_not_skip_the_locks() {
     let _apply = Background::start(&mut apply, &dev.path("apply.log"));
     eventually("it signs", || epoch() == 2);
 }
+
+#[test]
+fn each_command_that_status_gives_a_rebooted_group_brings_it_back() {
+    for verb in ["vouch", "declare"] {
+        let (dev, nodes) = stopped();
+        nodes.iter().for_each(|node| empty(&node.runtime_dir));
+        let _running: Vec<_> = nodes[1..].iter().map(|node| dev.restart(node)).collect();
+        nodes[1..].iter().for_each(|node| wait_for_state(&dev, &node.name, "unproven"));
+        let mut shown = String::new();
+        eventually("status gives the command", || {
+            shown = dev.run("status").exits(3);
+            shown.contains("Group 0 waits for node-0.")
+        });
+        let mut lines = shown.lines().skip_while(|l| !l.starts_with(&format!("  quorate {verb} ")));
+        let (command, risk) = (lines.next().unwrap(), lines.next().unwrap());
+        assert!(risk.contains("If that is wrong"), "{shown}");
+        dev.run(command.strip_prefix("  quorate ").unwrap()).ok();
+        nodes[1..].iter().for_each(|node| wait_for_state(&dev, &node.name, "voting"));
+        assert_eq!(dev.run("get k").ok(), "v");
+    }
+}

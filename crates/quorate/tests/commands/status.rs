@@ -146,3 +146,16 @@ fn watching_follows_a_failure() {
     kill(dev.node("node-0").pid);
     assert!(reports.take(10).any(|report| report["nodes"][0]["state"] == "unreachable"));
 }
+
+#[test]
+fn the_operators_status_has_each_namespaces_usage_even_with_no_quorum() {
+    let dev = Dev::start("--gateways 0");
+    let saved = dev.run("put k v --json").json();
+    let namespace = saved["certificate"]["namespace"].as_str().unwrap();
+    ["node-0", "node-1"].into_iter().for_each(|name| kill(dev.node(name).pid));
+    let report = dev.run("cluster status --json").json();
+    let [usage] = &report["namespaces"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert!(usage["namespace"] == namespace && usage["keys"] == 1, "{usage}");
+    assert!(dev.run("cluster status").exits(3).contains(namespace));
+    assert!(dev.run("status --json").json().get("namespaces").is_none());
+}
