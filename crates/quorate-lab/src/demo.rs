@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::path::Path;
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -13,10 +13,23 @@ use quorate::dev::{Manifest, remove_runtime_dirs};
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
+use crate::bench::report::{Counts, Report};
+
 const CLUSTER: &str = "cluster --faults 3 --liars 3 --attack mixed --gateways 0 --base-port 0";
 const BENCH: &str = "bench --keys 10000";
 const START_LIMIT: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(50);
+
+/// What the liars tried, and parts of the names of the attacks that count as each. The first match
+/// wins, and the empty part matches the rest.
+const LIES: [(&str, &[&str]); 6] = [
+    ("mislead replicas that were repairing their data", &["feed", "fetches", "merges"]),
+    ("pass off an old value, or none, as the latest", &["stale", "lagging", "absent"]),
+    ("pass off a forged value", &["forged", "inflated", "signed", "swapped", "signatures"]),
+    ("stay silent, stall or refuse", &["silent", "slow", "-values", "refusals", "denials"]),
+    ("derail a compare-and-swap", &["promises", "outbid", "forgotten", "proposal", "ballots"]),
+    ("break the protocol in other ways", &[""]),
+];
 
 /// Runs wallet traffic on ten local replicas, three of which lie, and checks every answer.
 #[derive(Debug, clap::Args)]
@@ -69,16 +82,43 @@ impl Args {
 
         let Self { duration, rate } = self;
         println!("Sending a wallet's traffic for {duration} s, and checking every answer.\n");
-        let line = format!("{BENCH} --duration {duration} --rate {rate}");
-        let mut bench = Running(lab(&line, dir)?.spawn()?);
+        let (mut bench, results) = (lab(BENCH, dir)?, dir.join("report.json"));
+        bench.args(format!("--duration {duration} --rate {rate} --json").split(' ')).arg(&results);
+        let mut bench = Running(bench.stdout(Stdio::null()).spawn()?);
         loop {
             pause()?;
             if let Some(status) = bench.0.try_wait()? {
                 ensure!(status.success(), "the demo failed");
-                return Ok(());
+                return narrate(Report::load(&results)?.counts());
             }
         }
     }
+}
+
+fn narrate(counts: &Counts) -> anyhow::Result<()> {
+    let mut totals = [0; LIES.len()];
+    for (attack, count) in &counts.lies {
+        let is_of = |(_, parts): &(_, &[&str])| parts.iter().any(|part| attack.contains(part));
+        totals[LIES.iter().position(is_of).expect("the last matches any")] += count;
+    }
+    println!("The liars tried to:");
+    for ((tried, _), total) in LIES.iter().zip(totals).filter(|(_, total)| *total > 0) {
+        println!("  {tried} ({total})");
+    }
+    println!("\nOn this machine, half of the operations took at most:");
+    for (operation, row) in &counts.rows {
+        if let Some(micros) = row.latencies.quantile(0.5) {
+            println!("  {:.1} ms for a {operation}", micros as f64 / 1000.0);
+        }
+    }
+    let Counts { checked, errors, wrong_keys, .. } = counts;
+    println!("\nlies told      {}\nerrors         {errors}", totals.iter().sum::<u64>());
+    for (cause, count) in &counts.causes {
+        println!("{count:>13}  {cause}");
+    }
+    println!("wrong answers  {wrong_keys} keys, in {checked} operations checked");
+    println!("\nThe demo passed: no lie reached the application.");
+    Ok(())
 }
 
 /// This program, with other arguments.

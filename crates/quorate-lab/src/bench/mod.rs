@@ -12,7 +12,7 @@ mod flights;
 mod generator;
 pub(crate) mod latency;
 mod log;
-mod report;
+pub(crate) mod report;
 mod target;
 mod usage;
 mod worker;

@@ -150,7 +150,11 @@ impl Report {
         }
     }
 
-    fn load(path: &Path) -> anyhow::Result<Self> {
+    pub(crate) fn counts(&self) -> &Counts {
+        &self.counts
+    }
+
+    pub(crate) fn load(path: &Path) -> anyhow::Result<Self> {
         let report: Self = serde_json::from_slice(&std::fs::read(path)?)?;
         ensure!(report.version == VERSION, "its version is {}, not {VERSION}", report.version);
         Ok(report)

@@ -17,5 +17,7 @@ fn the_demo_is_lied_to_gives_no_wrong_answer_and_cleans_up() {
     for line in ["lies told", "errors         0\n", "wrong answers  0 keys"] {
         assert!(report.contains(line), "{report}");
     }
+    assert!(report.contains("The liars tried to:\n  ") && !report.contains("missed"), "{report}");
+    assert!(report.contains("The demo passed"), "{report}");
     assert_eq!(temporary.path().read_dir().unwrap().count(), 0);
 }
