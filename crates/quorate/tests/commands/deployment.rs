@@ -11,6 +11,14 @@ const GUIDE: &str = include_str!("../../../../docs/deployment.md");
 const STAND_INS: &str = include_str!("stand_ins.sh");
 const SERVERS: u16 = 10;
 
+/// A retired server has erased its key, and its unit must not start it again at each boot.
+#[test]
+fn the_unit_starts_a_server_only_while_the_guides_key_file_exists() {
+    let unit = include_str!("../../../../deploy/quorate-replica.service");
+    let condition = unit.lines().find_map(|line| line.strip_prefix("ConditionPathExists="));
+    assert!(GUIDE.contains(&format!("key_file = {:?}", condition.unwrap())));
+}
+
 #[test]
 fn the_guide_leads_to_a_certified_write() {
     let scratch = tempfile::tempdir().unwrap();
