@@ -60,6 +60,15 @@ fn a_record_that_never_comes_is_waited_for_in_the_end() {
     assert_eq!(answered(&mut group, caller), [10]);
 }
 
+/// Each request would otherwise take a place at the disk, and begin its patience anew.
+#[test]
+fn requests_for_one_record_share_one_wait() {
+    let (mut group, _, caller) = stalled();
+    (0..3000).for_each(|request| group.send(caller, read(request, 0, Want::Value)));
+    group.run(200 * MILLISECOND);
+    assert_eq!(answered(&mut group, caller), Vec::from_iter(0..3000));
+}
+
 #[test]
 fn a_flood_of_cold_reads_is_shed_and_starves_no_other_session() {
     let (mut group, writer, flooder) = stalled();

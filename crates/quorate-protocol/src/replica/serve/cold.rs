@@ -2,9 +2,11 @@
 //!
 //! A request is set aside before any of it is acted on, and is later handled as if it had just come.
 //! To the protocol that is only a slow network. The store fetches in the background and says nothing
-//! when it is done, so each request is tried again, at growing intervals.
+//! when it is done, so each request is tried again, at growing intervals. Requests for one record
+//! share one wait, so a crowd on one key holds up no others.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::batch::MAX_ITEMS;
 use crate::credential::Role;
@@ -63,6 +65,19 @@ struct Waiting {
     stall: Stall,
 }
 
+impl Waiting {
+    /// The record that it waits for, unless it is a batch.
+    fn key(&self) -> Option<Key> {
+        let id = match &self.request {
+            Request::Read { id, .. } | Request::Probe { id, .. } => *id,
+            Request::Prepare { prepare, .. } => prepare.id,
+            Request::WriteBack { record, .. } => record.key.id,
+            _ => return None,
+        };
+        Some(Key { namespace: self.account.namespace, id })
+    }
+}
+
 /// A round that starts over asks again under the same ballot.
 type PrepareId = (SessionId, Id, Ballot, RequestId);
 
@@ -75,6 +90,8 @@ pub(crate) struct Cold {
     loading: Vec<Waiting>,
     /// The disk has not begun on these.
     queued: RoundRobin<Waiting>,
+    /// For each record that a loading or queued request needs, the later requests that need it too.
+    behind: BTreeMap<Key, VecDeque<Waiting>>,
     /// The waiting prepares that have not been released since. One that has would hold its key for
     /// a whole turn, which no proposer would end.
     prepares: BTreeSet<PrepareId>,
@@ -89,6 +106,7 @@ impl Cold {
         Self {
             loading: Vec::new(),
             queued: RoundRobin::default(),
+            behind: BTreeMap::new(),
             prepares: BTreeSet::new(),
             bytes: 0,
             budget: Budget::default(),
@@ -125,6 +143,14 @@ impl Cold {
         self.budget.charge(account, bytes);
         self.prepares.extend(as_prepare(account.session, &request));
         let mut waiting = Waiting { account, request, bytes, stall: Stall::default() };
+        match waiting.key().map(|key| self.behind.entry(key)) {
+            Some(Entry::Occupied(mut others)) => {
+                others.get_mut().push_back(waiting);
+                return Ok(());
+            }
+            Some(Entry::Vacant(first)) => drop(first.insert(VecDeque::new())),
+            None => {}
+        }
         if self.may_load() {
             waiting.stall.go_on(now);
             self.loading.push(waiting);
@@ -135,10 +161,19 @@ impl Cold {
     }
 
     /// Takes out the requests to try now: those that are due, and as many more as the disk has room for.
-    fn take_due(&mut self, now: Micros) -> Vec<Waiting> {
+    fn take_due(&mut self, now: Micros) -> VecDeque<Waiting> {
         let room = self.max_loading.saturating_sub(self.loading.len());
         let due = self.loading.extract_if(.., |waiting| waiting.stall.until <= now);
         due.chain(std::iter::from_fn(|| Some(self.queued.pop()?.1)).take(room)).collect()
+    }
+
+    /// The next request for a record, which takes over the wait of one that has left.
+    fn next_for(&mut self, key: Key, stall: Stall) -> Option<Waiting> {
+        let next = self.behind.get_mut(&key)?.pop_front();
+        if next.is_none() {
+            self.behind.remove(&key);
+        }
+        next.map(|waiting| Waiting { stall, ..waiting })
     }
 }
 
@@ -174,7 +209,9 @@ impl<S: Storage> Replica<S> {
     /// Handles the requests whose records have come, and has the disk start on others.
     pub(crate) fn resume_cold(&mut self) {
         let now = self.now.steady;
-        for Waiting { account, request, bytes, mut stall } in self.cold.take_due(now) {
+        let mut due = self.cold.take_due(now);
+        while let Some(waiting) = due.pop_front() {
+            let (key, Waiting { account, request, bytes, mut stall }) = (waiting.key(), waiting);
             let (session, id) = (account.session, request.id().unwrap_or(0));
             // Finding a read's record is not charged, since showing it is.
             let is_read = matches!(request, Request::Read { .. });
@@ -196,6 +233,7 @@ impl<S: Storage> Replica<S> {
                     self.cold.bytes -= bytes;
                     self.cold.budget.release(account, bytes);
                     self.conclude(session, id, outcome.map(drop));
+                    due.extend(key.and_then(|key| self.cold.next_for(key, stall)));
                 }
             }
         }
