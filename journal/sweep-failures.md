@@ -12,8 +12,8 @@ found in these 21 seeds can give a wrong answer or lose a write.
 | `Liveness`, a get | 10880772 | The client | Fixed |
 | `Liveness`, a get | 10014070 | The client | Fixed |
 | `Liveness`, a get | 10244352 | The client, under a shrunk bound | Fixed |
-| `Liveness`, "overloaded" | 10121386, 10210498, 10320394, 10640683, 10786163, 10869544, 10952202 | Shrunk bounds | Open. Found in part |
-| `Liveness`, a deadline | 10824048, 10861736 | Not found | Open |
+| `Liveness`, "overloaded" | 10121386, 10210498, 10320394, 10640683, 10786163, 10869544, 10952202 | The client and the replica, under shrunk bounds | Fixed |
+| `Liveness`, a deadline | 10824048, 10861736 | The client, under shrunk bounds | Fixed |
 
 ## A skipped credential framed an honest peer
 
@@ -90,10 +90,45 @@ starves a prepare that waits in a key's line. A lease that doubles soon outlasts
 In the seven "overloaded" seeds `cold_reads` is 1 or 2, where the default is 128, and `cold_bytes` is small enough for a session to
 have one or two requests waiting. Most of the refusals come from `Cold::add` in five seeds, and nearly half in 10869544 and
 10952202. The refused requests are mostly prepares, and in 10320394 a probe. Refusals that last a second end the operation.
-Why the queue stays full in the calm was not found. Prepares of adoptions that outbid each other are a guess.
 
-## Not found
+Two faults kept the queue full in the calm:
 
-In 10824048 and 10861736 an update's prepares are refused as "unfinished" for 45 s, with `namespace_prepares` at 3 and 1.
-Meanwhile clients keep sending several prepares each for one or two keys. Why those rounds never end was not found. In
-10861736 `retained_reply_bytes` is 1 and an old prepare keeps the room, as in 10244352.
+- **A client bid against itself.** Each member's oldest proposal was adopted under that member's name, for the sake of its reserve. Members
+  mostly have the same oldest proposal, so one client ran up to 3f+1 proposers on one instance. They took all of its session's room,
+  and its own operations were refused.
+- **Requests for one record each waited for it anew.** One simulated key in sixteen never comes into the cache, so each request
+  for it held a place at the disk for its own 100 ms. With one place, that serves ten requests a second. In 10320394 a prepare waited 0.8 s, and was
+  then outbid or had lost its turn at the other members. Its proposer prepared again at the back of the queue, so the load fed itself.
+
+A client's adoptions of one instance now take turns. One whose accept fails goes to the back, so a liar that offers first with a full
+reserve delays the honest members' offers by one try. Requests for one record now share one place and one wait. That also helps at
+the default bounds, where a crowd on one cold key could take all 128 places.
+
+Any change moves a seed's draws, so the nine seeds passing proves nothing. The fixes were measured on a build that forced `cold_reads` to 1,
+a small `cold_bytes`, room for one proposal and twelve abandoned bursts, and made half of the keys never come. Each run stopped after 110 s, between
+seeds 750 and 1,000.
+
+| Fix | Seeds in which an update failed | Seeds in which a get failed |
+|---|---|---|
+| Neither | 5 | 6 |
+| Adoptions take turns | 1 | 5 |
+| One wait for each record | 0 | 7 |
+| Both | 0 | 6 |
+
+The gets that still fail there are a real overload, with no backlog behind it. The run's last reads ask for many keys at once, of a disk
+that gives ten records a second, and those that are refused for a second end as not applied.
+
+Counting the 100 ms from a request's arrival would bound the queue's delay too. It was turned down on paper: under a real
+overload every request would then block the loop on the disk. `offered-by-all` and `requests_for_one_record_share_one_wait` failed before, and
+`liar-offers-first` checks the turns.
+
+## Updates refused as "unfinished" for 45 s
+
+In both seeds the namespace has room for one proposal, and the adoption that would free it never ends. `namespace_prepares` plays no part.
+
+In 10824048, two of seven members are dead, and four clients each run about five adoptions of one instance. `session_prepares` is 2,
+so each replica lets a different eight of them into the key's line. Nearly every turn goes to a ballot that lacks a quorum, and lasts 0.6 s. Over 45 s
+the clients sent 34,000 prepares and 24 accepts. This is the client bidding against itself, as above.
+
+In 10861736, the update's own prepare has two promises, and the third member refuses it for lack of room. As the oldest round it keeps all the room for
+replies, so the promises to the adoptions that would make room are dropped. This is the fault of 10244352.

@@ -67,6 +67,8 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("accepts-past-the-room", adoption::accepts_past_the_room),
     on_four("adopters-die", adoption::adopters_die),
     on_four("liar-fills-the-reserve", adoption::liar_fills_the_reserve),
+    on_four("offered-by-all", adoption::offered_by_all),
+    on_four("liar-offers-first", adoption::liar_offers_first),
     on_four("offers-from-before-a-restart", adoption::offers_from_before_a_restart),
     on_four("base-that-nobody-holds", adoption::base_that_nobody_holds),
     on_four("chosen-long-ago", adoption::chosen_long_ago),

@@ -70,6 +70,11 @@ impl World {
     /// Has `member` offer a proposal to a new writer, and returns that user.
     pub fn offer(&mut self, member: usize, proposal: Proposal) -> usize {
         let user = self.newcomer();
+        self.offer_to(user, member, proposal);
+        user
+    }
+
+    fn offer_to(&mut self, user: usize, member: usize, proposal: Proposal) {
         let signer = self.users.iter().find(|user| user.key.public() == proposal.proof.signer);
         let credential = Box::new(signer.expect("a user signed it").credential.clone());
         let now = self.clock(Host::User(user));
@@ -78,7 +83,21 @@ impl World {
             client.handle(now, Event::Reply(NodeId(member as u32), reply));
         }
         self.poll_soon(Host::User(user));
-        user
+    }
+
+    /// Fills A, B and C with keys 0, 1 and 2, and their reserves for the liar with its own offers.
+    fn fill_the_liars_reserve(&mut self) {
+        self.shrink_room(6);
+        // A liar keeps to no limit.
+        let usual = std::mem::take(&mut self.plan.replica.limits);
+        self.kill(&[L]);
+        self.plan.replica.limits = usual;
+        self.abandon(&[(0, &[A]), (1, &[B]), (2, &[C]), (3, &[L]), (4, &[L]), (5, &[L])]);
+        for honest in [A, B, C] {
+            let user = self.offer(L, self.proposal_at(L, 3 + honest));
+            self.doom(user, &[honest]);
+            self.run_for(20 * MILLISECOND);
+        }
     }
 
     /// With no help from the fourth server, an update of a fresh key succeeds and no proposal stays open.
@@ -123,18 +142,34 @@ pub fn adopters_die(world: &mut World) {
 
 /// A liar's offers leave a different proposal in the reserve of each honest replica.
 pub fn liar_fills_the_reserve(world: &mut World) {
-    world.shrink_room(6);
-    // A liar keeps to no limit.
-    let usual = std::mem::take(&mut world.plan.replica.limits);
-    world.kill(&[L]);
-    world.plan.replica.limits = usual;
-    world.abandon(&[(0, &[A]), (1, &[B]), (2, &[C]), (3, &[L]), (4, &[L]), (5, &[L])]);
-    for honest in [A, B, C] {
-        let user = world.offer(L, world.proposal_at(L, 3 + honest));
-        world.doom(user, &[honest]);
-        world.run_for(20 * MILLISECOND);
-    }
+    world.fill_the_liars_reserve();
     world.expect_no_jam();
+}
+
+/// Every member offers one proposal to the same writer, which must not bid against itself.
+pub fn offered_by_all(world: &mut World) {
+    world.shrink_room(1);
+    world.abandon(&[(0, ALL)]);
+    let user = world.newcomer();
+    world.talk(user, &[]);
+    ALL.iter().for_each(|&member| world.offer_to(user, member, world.proposal_at(member, 0)));
+    world.pause();
+    let prepares = world.users[user].client.as_ref().map_or(0, |client| client.counters().prepares);
+    world.expect(prepares == 1, &format!("the writer has {prepares} ballots for one instance"));
+    world.talk(user, ALL);
+    world.expect(world.backlog()["bytes of open proposals"] == 0, "the proposal is still open");
+}
+
+/// A liar whose reserve is full is the first to offer A's proposal, and A's own offer comes second.
+pub fn liar_offers_first(world: &mut World) {
+    world.fill_the_liars_reserve();
+    let proposal = world.proposal_at(A, 0);
+    let user = world.offer(L, proposal.clone());
+    world.talk(user, &[A, B, C]);
+    world.offer_to(user, A, proposal);
+    world.run_for(5 * SECOND);
+    let stored = world.servers[&A].store.record(&world.keys[0]).expect("the disk is sound");
+    world.expect(stored.is_some(), "the liar's offer still holds up A's");
 }
 
 /// Writers take offers, and then every replica restarts and finds another proposal to be its oldest.

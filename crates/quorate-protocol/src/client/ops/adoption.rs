@@ -3,6 +3,9 @@
 //! An adopter is only a slow proposer: it pursues the proposal's base as the proposer would have,
 //! and stores whatever is chosen there. A liar may offer any proposal that was ever signed, so an
 //! offer proves nothing. Adoptions run apart from the client's own updates, and never hold those up.
+//!
+//! Several members often offer one instance, and each offer needs a try with that member's reserve.
+//! Those adoptions take turns, since a client's rival proposers would only outbid each other.
 
 use std::collections::BTreeMap;
 
@@ -26,6 +29,9 @@ const LIFETIME: Micros = 60 * SECOND;
 enum Next {
     Wait,
     Prepare(Attempt),
+    /// Its accept failed, perhaps for lack of room in its member's reserve. Another offer of the
+    /// instance may try first, and its own next ballot must pass this time.
+    Yield(Micros),
     Done,
 }
 
@@ -67,7 +73,7 @@ impl Adoption {
             }
             (News::Outbid(rebuff), _, accepting) => {
                 let above = self.proposer.outbid(rebuff, accepting.is_some());
-                self.prepare(cx, above)
+                if accepting.is_some() { Next::Yield(above) } else { self.prepare(cx, above) }
             }
             (News::Chosen, _, Some(chosen)) => self.send(cx, None, chosen),
             (News::Saved(_), ..) => {
@@ -88,6 +94,8 @@ impl Adoption {
 #[derive(Default)]
 struct Offerer {
     running: BTreeMap<Id, Adoption>,
+    /// The adoptions that wait for their turn: since when, and the time that their ballot must pass.
+    queued: BTreeMap<Id, (Micros, Micros)>,
     /// When to give those up.
     deadline: Micros,
     /// Its latest offer, until that is taken.
@@ -108,20 +116,21 @@ impl Offerer {
     fn give_up(&mut self, cx: &mut Context<impl Cipher>, is_over: impl Fn(&Proposal) -> bool) {
         let over = self.running.extract_if(.., |_, adoption| is_over(&adoption.offered));
         over.for_each(|(_, mut adoption)| adoption.end(cx));
+        self.queued.retain(|id, _| self.running.contains_key(id));
     }
 
-    /// Goes on with the adoptions that are in the new offer too, and begins the rest of it.
+    /// Goes on with the adoptions that are in the new offer too, and queues the rest of it.
     fn take(
         &mut self,
         cx: &mut Context<impl Cipher>,
         member: NodeId,
         mut offer: Vec<Proposal>,
         is_running: impl Fn(&Proposal) -> bool,
-    ) -> Vec<Attempt> {
+    ) {
         // Members mostly offer the same proposals. Only the oldest must go under this one's name.
         let mut is_oldest = true;
         offer.retain(|offered| std::mem::take(&mut is_oldest) || !is_running(offered));
-        let (mut earlier, mut attempts) = (std::mem::take(&mut self.running), Vec::new());
+        let mut earlier = std::mem::take(&mut self.running);
         (self.deadline, self.next_offer) = (cx.now.steady + LIFETIME, cx.now.steady);
         cx.verifier.expect_proposals(offer.iter(), &mut cx.rng);
         for (index, offered) in offer.into_iter().enumerate() {
@@ -137,18 +146,21 @@ impl Offerer {
             let mut adoption = known.unwrap_or(new);
             adoption.proposer.adopt_for(reserve);
             if is_new {
-                let Next::Prepare(attempt) = adoption.prepare(cx, 0) else { continue };
-                attempts.push(attempt);
+                self.queued.insert(id, (cx.now.steady, 0));
             }
             self.running.insert(id, adoption);
         }
         earlier.values_mut().for_each(|adoption| adoption.end(cx));
-        attempts
+        self.queued.retain(|id, _| self.running.contains_key(id));
     }
 
     fn is_running(&self, offered: &Proposal) -> bool {
         let running = self.running.get(&offered.key.id);
         running.is_some_and(|adoption| adoption.offered.bid.base == offered.bid.base)
+    }
+
+    fn has_turn(&self, offered: &Proposal) -> bool {
+        self.is_running(offered) && !self.queued.contains_key(&offered.key.id)
     }
 
     fn next_wake(&self) -> Micros {
@@ -211,6 +223,10 @@ impl Adoptions {
             match adoption.hear(cx, news) {
                 Next::Wait => {}
                 Next::Prepare(attempt) => attempts.push(attempt),
+                Next::Yield(above) => {
+                    adoption.end(cx);
+                    offerer.queued.insert(id, (now, above));
+                }
                 Next::Done => offerer.running.remove(&id).into_iter().for_each(|mut a| a.end(cx)),
             }
         }
@@ -219,7 +235,7 @@ impl Adoptions {
             if let Some(offer) = offerer.waiting.take_if(|_| offerer.next_offer <= now) {
                 let is_running =
                     |offered: &_| self.offerers.values().any(|o| o.is_running(offered));
-                attempts.extend(offerer.take(cx, member, offer, is_running));
+                offerer.take(cx, member, offer, is_running);
             } else if offerer.deadline <= now {
                 offerer.give_up(cx, |_| true);
             }
@@ -227,8 +243,30 @@ impl Adoptions {
                 self.offerers.insert(member, offerer);
             }
         }
+        self.give_turns(cx, &mut attempts);
         attempts.retain(|attempt| cx.jobs.is_open(attempt.job));
         attempts
+    }
+
+    /// For each instance that has no adoption under way, begins the one that has waited longest.
+    fn give_turns(&mut self, cx: &mut Context<impl Cipher>, attempts: &mut Vec<Attempt>) {
+        let mut queued = Vec::new();
+        for (&member, offerer) in &self.offerers {
+            queued.extend(offerer.queued.iter().map(|(&id, &times)| (times, member, id)));
+        }
+        queued.sort_unstable();
+        for ((_, above), member, id) in queued {
+            let offered = &self.offerers[&member].running[&id].offered;
+            if self.offerers.values().any(|offerer| offerer.has_turn(offered)) {
+                continue;
+            }
+            let Some(offerer) = self.offerers.get_mut(&member) else { continue };
+            offerer.queued.remove(&id);
+            match offerer.running.get_mut(&id).map(|adoption| adoption.prepare(cx, above)) {
+                Some(Next::Prepare(attempt)) => attempts.push(attempt),
+                _ => drop(offerer.running.remove(&id)),
+            }
+        }
     }
 }
 
