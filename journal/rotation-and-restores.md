@@ -76,5 +76,39 @@ those answer or are replaced. The schedule `forged-after-a-rotation` fails under
 The first form of the fix counted members that showed *any* void record. The independent check put a saved record under the forgery, and the owner carried the forgery over it
 (`forged-over-a-saved-record`). Only members that show this record or a higher void one count now. Demanding f+1 of exactly one record would stall the repair of a key with concurrent puts, even with no fault.
 
-Two cases are left, both only while 2f+1 members have no checkpoint. An honest member may have stored the thief's record before it heard of the rotation, or may hold an unsaved record above it.
-Either way, it and f liars make f+1.
+## The owner now has to say which it is
+
+Two cases were left, both only while 2f+1 members have no checkpoint. An honest member may have stored the thief's record before it heard of the rotation, or may hold an unsaved record above it.
+Either way, it and f liars make f+1. The schedules `thief-reaches-a-laggard` and `forged-under-a-put` play both with no restore, and in each the owner's update read the thief's value. They use f = 2,
+since at f = 1 the member that lost its disk has to merge from the witness too.
+
+No rule over the replicas' answers can fix this. After a restore, f honest members may lack a saved record and f liars may hide it, so one honest holder and f others is all that a saved record is sure to show.
+Carrying is right in that world and wrong in the other, and the answers are the same.
+
+| Option | Why, or why not |
+|---|---|
+| Demand 2f+1 holders | A saved record that f liars hide could never be repaired |
+| Complete a rotation only when every member has the checkpoint | One silent liar would stop every rotation |
+| `rotate` refuses whenever 2f+1 do not show the checkpoint | One liar and one slow member would put a dangerous question to the owner for nothing |
+| **No client acts on a void record. `rotate` asks when it meets one** | Chosen. The operator knows whether disks were restored, and a true answer is never wrong inside the threat model |
+
+`--disks-restored` sets a flag in the owner's client, and `--disks-not-restored` reports every slot as carried. The simulator's owner answers truthfully. The last report of a rotation also waits
+half a second for the last f members, so the question needs a member that was out of reach just then.
+
+## A carry that outlived a restore
+
+The manual used to tell the operator to stop `rotate` before a restore. A restore opens the old generation again, so a new client's put is saved there. The owner then reconnected and sent the carried records that
+it had in flight, which outrank every old record. On real processes that undid 83 of 10,000 puts. The root is that "2f+1 closed replicas did not exceed this value" was taken to hold for ever.
+
+| Option | Why, or why not |
+|---|---|
+| A replica refuses a carried record below its own old one | An unsaved old record looks the same, so f silent liars would stop the key |
+| A replica accepts only ballots that it has promised | It covers the accept, and not the store that follows |
+| Compare incarnation numbers | A restore takes the numbers back too, so they can repeat |
+| Prepare again whenever a session opens | A liar that keeps reconnecting would stop the rotation |
+| **Send the record only in sessions that are older than its prepare, and prepare again if those are too few** | Chosen. No session outlives a restore, and a liar only shuts itself out |
+
+`restored-under-an-accept` and `restored-under-a-store` fail without the rule.
+
+It covers what a client carries for others. An application's own update that is in flight for the whole of a restore is still sent again, on a base that may be gone. So is a carried record that a liar kept.
+Both are past the threat model, which promises nothing once all of a group's disks go back.

@@ -58,6 +58,7 @@ pub struct Client {
 struct Shared {
     access: Access,
     options: Options,
+    assumes_restored: bool,
     namer: Namer,
     link: Link,
 }
@@ -76,7 +77,7 @@ impl Client {
 
     /// Like [`Client::open`], with no files.
     pub fn new(map: Map, access: &Access, options: Options) -> Result<Self, OpenError> {
-        Self::knowing(map, access, options, None)
+        Self::knowing(map, access, options, None, false)
     }
 
     pub(crate) fn knowing(
@@ -84,6 +85,7 @@ impl Client {
         access: &Access,
         options: Options,
         decree: Option<&Decree>,
+        assumes_restored: bool,
     ) -> Result<Self, OpenError> {
         access.check(&map.cluster)?;
         let namespace = access.credential.holder().namespace;
@@ -95,8 +97,9 @@ impl Client {
         let shared = Shared {
             access: access.clone(),
             options: options.clone(),
+            assumes_restored,
             namer: Namer::new(&access.secrets),
-            link: driver::spawn(map, access, options, decree)?,
+            link: driver::spawn(map, access, options, decree, assumes_restored)?,
         };
         Ok(Self { shared: Arc::new(shared), timeout, longest, room })
     }
@@ -104,8 +107,9 @@ impl Client {
     /// A client like it, with a thread and sessions of its own.
     pub(crate) fn sibling(&self) -> Result<Self, OpenError> {
         let (options, decree) = (self.shared.options.clone(), self.rotation());
+        let restored = self.shared.assumes_restored;
         let Self { shared, .. } =
-            Self::knowing(self.map(), self.access(), options, decree.as_ref())?;
+            Self::knowing(self.map(), self.access(), options, decree.as_ref(), restored)?;
         Ok(Self { shared, ..*self })
     }
 

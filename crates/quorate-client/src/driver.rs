@@ -32,6 +32,7 @@ pub(crate) fn spawn(
     access: &Access,
     options: Options,
     decree: Option<&Decree>,
+    assumes_restored: bool,
 ) -> io::Result<Link> {
     let endpoint = Endpoint::new(&access.key)?;
     let (link, inbox) = link::new(map.clone(), endpoint.waker(), options.tuning.bytes_in_flight());
@@ -47,6 +48,9 @@ pub(crate) fn spawn(
     if let Some(decree) = decree {
         machine.learn_rotation(decree);
         inbox.report().rotation = machine.rotation().cloned();
+    }
+    if assumes_restored {
+        machine.assume_restored();
     }
     let driver = Driver {
         machine,

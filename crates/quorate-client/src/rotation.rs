@@ -73,7 +73,7 @@ impl Rotator {
         decree: Option<&Decree>,
     ) -> Result<Self, OpenError> {
         let access = owner.grant(owner.key.clone(), Role::Writer, None);
-        let client = Client::knowing(map, &access, options.clone(), decree)?;
+        let client = Client::knowing(map, &access, options.clone(), decree, false)?;
         Ok(Self { client, owner: owner.clone(), options })
     }
 
@@ -82,6 +82,16 @@ impl Rotator {
     pub fn deliver(&mut self, decree: &Decree) -> Result<Decree, RotationError> {
         *self = Self::open(&self.owner, self.map(), self.options.clone(), Some(decree))?;
         Ok(self.sync()?.unwrap_or_else(|| decree.clone()))
+    }
+
+    /// Lets it carry the records that the last completed rotation left behind, until it next
+    /// delivers a decree. Call it only if the disks were restored from before that rotation. If they
+    /// were not, it may carry a record that a dropped writer signed afterwards.
+    pub fn assume_restored(&mut self) -> Result<(), OpenError> {
+        let (client, decree) = (&self.client, self.client.rotation());
+        let options = self.options.clone();
+        self.client = Client::knowing(self.map(), client.access(), options, decree.as_ref(), true)?;
+        Ok(())
     }
 
     fn admin(&self) -> Result<Admin, OpenError> {

@@ -52,6 +52,8 @@ pub(crate) enum Command {
         #[arg(long, value_name = "CREDENTIAL", num_args = 1..)]
         keep: Vec<String>,
         #[command(flatten)]
+        answer: rotate::Answer,
+        #[command(flatten)]
         target: Target,
     },
     /// Give the current data key to credentials that the last rotation did not keep
@@ -103,7 +105,9 @@ impl Command {
                     note("the data key has been rotated, so run `quorate namespace share` next");
                 }
             }
-            Self::Rotate { keep, target } => rotate::rotate(&target, &keep, global)?,
+            Self::Rotate { keep, answer, target } => {
+                rotate::rotate(&target, &keep, answer, global)?
+            }
             Self::Operator(command) => return command.run(global),
             Self::Share { with, target } => rotate::share(&target, &with, global)?,
             Self::Revoke { credential, target } => {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use borsh::BorshDeserialize;
-use quorate_client::Options;
+use quorate_client::Cause::Restored;
 use quorate_client::keys::Owner;
 use quorate_client::rotation::{Decree, RotationError, Rotator};
+use quorate_client::{Options, Reason};
 use quorate_files::Cause;
 use quorate_protocol::crypto::PublicKey;
 
@@ -21,6 +22,26 @@ use crate::output::{note, say};
 const RECORD_FILE: &str = "rotation";
 /// For one key, which waits behind thousands of others.
 const TIMEOUT: Duration = Duration::from_secs(30);
+
+const QUESTION: &str = "\
+the servers hold records from before the last completed rotation, and can't tell whether their \
+disks were restored from before it. If they were, run this again with --disks-restored, which \
+carries those records: one may be a dropped writer's. If they were not, run it with \
+--disks-not-restored, which discards them: after a restore, that would lose their keys";
+
+/// What the owner knows and the servers can't: whether a restore has undone the last rotation.
+#[derive(Clone, Copy, Debug, clap::Args)]
+#[group(multiple = false)]
+pub(crate) struct Answer {
+    /// Affirm that a group's disks were restored from before the last completed rotation, and carry
+    /// its keys again. This may carry a record that a dropped writer has signed since
+    #[arg(long)]
+    disks_restored: bool,
+    /// Affirm that they were not, and discard the records which that rotation left behind. If they
+    /// were, every key that the restore took back reads as absent for good
+    #[arg(long)]
+    disks_not_restored: bool,
+}
 
 /// The last decree that this copy of the owner's file has seen. It outlives a restore of the disks.
 struct Record(Decree);
@@ -135,7 +156,14 @@ impl Session {
                 logged = percent;
             }
         };
-        self.rotator.carry_all(&begun, count).context(STOPPED)?;
+        match self.rotator.carry_all(&begun, count) {
+            Err(RotationError::Cluster(error))
+                if matches!(error.reason(), Reason::Protocol(Restored(_))) =>
+            {
+                bail!(QUESTION)
+            }
+            carried => carried.context(STOPPED)?,
+        }
         drop(progress);
         // Another copy may have shared the key meanwhile.
         self.catch_up().context(STOPPED)?;
@@ -151,10 +179,25 @@ impl Session {
     }
 }
 
-pub(crate) fn rotate(target: &Target, keep: &[String], global: &Global) -> anyhow::Result<()> {
+pub(crate) fn rotate(
+    target: &Target,
+    keep: &[String],
+    answer: Answer,
+    global: &Global,
+) -> anyhow::Result<()> {
     let owner = Owner::load(&target.owner)?;
     let keep = target.holders(&owner, keep)?;
     let mut session = Session::open(owner, &keep, target, global)?;
+    if answer.disks_restored {
+        session.rotator.assume_restored()?;
+    }
+    if let Some(last) = session.decree.as_ref().filter(|_| answer.disks_not_restored) {
+        session.rotator.reissue_checkpoint(last)?;
+        if last.complete && keep.is_empty() {
+            let generation = last.generation;
+            return Ok(say(format_args!("the rotation to generation {generation} stands"))?);
+        }
+    }
     let is_all = match &session.decree {
         Some(last) if !last.complete => {
             let is_all = keep.is_empty() || session.owner.shares_with_exactly(last, &keep);
@@ -171,8 +214,8 @@ pub(crate) fn rotate(target: &Target, keep: &[String], global: &Global) -> anyho
         }
         Some(last) if !session.rotator.has_carried(last)? => {
             note(format_args!(
-                "the servers do not all show the rotation to generation {} as carried out, as \
-                 after a restore of their disks; carrying the keys again",
+                "the servers do not all show the rotation to generation {} as carried out; \
+                 going through the keys again",
                 last.generation
             ));
             session.finish()?;

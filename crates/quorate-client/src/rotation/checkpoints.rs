@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use quorate_protocol::fact::Fact;
 use quorate_protocol::map::{SLOTS, SlotSet};
-use quorate_protocol::rotation::{Carried, Decree, Ticket, reached_by};
+use quorate_protocol::rotation::{Carried, Decree, FIRST_GENERATION, Ticket, reached_by};
 use quorate_protocol::wire::{Reply, Request};
 
 use super::{RotationError, Rotator};
@@ -17,13 +17,15 @@ use crate::{Error, ScanPosition};
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// How long replicas get to take a report. Those that must hear it from their peers need a second.
 const REPORT_PATIENCE: Duration = Duration::from_secs(5);
+/// How long the last f members get to take the last report. With it, the checkpoint outlives a lost disk.
+const LAST_REPORT_GRACE: Duration = Duration::from_millis(500);
 /// How many errors in a row a rotation bears. Carrying a key again is harmless.
 const RETRIES: u32 = 3;
 
 /// What the replicas say before keys are listed.
 struct Survey {
     tickets: Vec<Ticket>,
-    /// The slots that 2f+1 have in the decree's generation.
+    /// The slots that 2f+1 have in that generation.
     carried: SlotSet,
 }
 
@@ -31,11 +33,13 @@ struct Survey {
 struct Reporter<'a> {
     admin: Admin,
     decree: &'a Decree,
+    /// The generation that it asks about and reports.
+    generation: u32,
 }
 
 impl Reporter<'_> {
     fn survey(&mut self, timeout: Duration) -> Result<Survey, Error> {
-        let Self { admin, decree } = self;
+        let Self { admin, decree, generation } = self;
         let offer = Request::Learn(Fact::Rotation(decree.clone()));
         let ask = Request::Checkpoint { namespace: decree.namespace, carried: None };
         let map = admin.map().clone();
@@ -50,19 +54,19 @@ impl Reporter<'_> {
         let carried = SlotSet::from_fn(|slot| {
             let members = map.layout.members(map.layout.slots[slot]).iter();
             let claims = members.filter_map(|node| Some(&answers.get(node)?.1));
-            reached_by(map.quorum(), claims, slot) >= decree.generation
+            reached_by(map.quorum(), claims, slot) >= *generation
         });
         Ok(Survey { tickets: answers.values().map(|(ticket, _)| *ticket).collect(), carried })
     }
 
     /// Succeeds once 2f+1 of each group have those of `slots` that are theirs on disk as carried.
-    fn report(&mut self, slots: SlotSet, tickets: &[Ticket]) -> Result<(), Error> {
-        let (namespace, generation) = (self.decree.namespace, self.decree.generation);
+    fn report(&mut self, slots: SlotSet, tickets: &[Ticket], grace: Duration) -> Result<(), Error> {
+        let (namespace, generation) = (self.decree.namespace, self.generation);
         let carried = Carried { generation, slots: slots.clone(), tickets: tickets.to_vec() };
         let report = Request::Checkpoint { namespace, carried: Some(carried) };
         let answers = self.admin.ask_until_quorums(
             |_| vec![report],
-            (REPORT_PATIENCE, Duration::ZERO),
+            (REPORT_PATIENCE, grace),
             |map, node, reply| {
                 let Reply::Checkpoint { checkpoint, .. } = reply else { return None };
                 let theirs = slots.intersection(&map.layout.slots_of(node));
@@ -74,16 +78,33 @@ impl Reporter<'_> {
 }
 
 impl Rotator {
+    fn reporter<'a>(&self, decree: &'a Decree) -> Result<Reporter<'a>, RotationError> {
+        Ok(Reporter { admin: self.admin()?, decree, generation: decree.generation })
+    }
+
+    /// Tells the replicas that the last completed rotation still stands, so that the records which it
+    /// left behind count as absent. Call it only if no disks were restored from before that rotation.
+    /// If they were, every key that the restore took back is lost.
+    pub fn reissue_checkpoint(&self, decree: &Decree) -> Result<(), RotationError> {
+        let generation = decree.generations().oldest();
+        if generation > FIRST_GENERATION {
+            let mut reporter = Reporter { generation, ..self.reporter(decree)? };
+            let tickets = reporter.survey(self.options.timeout)?.tickets;
+            reporter.report(SlotSet::from_fn(|_| true), &tickets, LAST_REPORT_GRACE)?;
+        }
+        Ok(())
+    }
+
     /// Whether every key is known to be in the generation of `decree`. After a restore of the disks
     /// that may be false, though the decree is complete.
     pub fn has_carried(&self, decree: &Decree) -> Result<bool, RotationError> {
-        let survey = Reporter { admin: self.admin()?, decree }.survey(self.options.timeout)?;
+        let survey = self.reporter(decree)?.survey(self.options.timeout)?;
         Ok(survey.carried.count() == SLOTS)
     }
 
     /// Fails unless the replicas still say that [`Rotator::carry_all`] has ended.
     pub fn confirm_carried(&self, decree: &Decree) -> Result<(), RotationError> {
-        Ok(Reporter { admin: self.admin()?, decree }.report(SlotSet::from_fn(|_| true), &[])?)
+        Ok(self.reporter(decree)?.report(SlotSet::from_fn(|_| true), &[], Duration::ZERO)?)
     }
 
     /// Carries every key into the generation of `decree`, which has been delivered. It resumes from
@@ -93,7 +114,7 @@ impl Rotator {
         decree: &Decree,
         mut progress: impl FnMut(f64),
     ) -> Result<(), RotationError> {
-        let (mut reporter, mut errors) = (Reporter { admin: self.admin()?, decree }, 0);
+        let (mut reporter, mut errors) = (self.reporter(decree)?, 0);
         let bear = |error: Error, errors: &mut u32| {
             *errors += 1;
             if *errors > RETRIES { Err(error) } else { Ok(()) }
@@ -108,8 +129,9 @@ impl Rotator {
                 if next.is_none() || reported.elapsed() >= REPORT_EVERY {
                     let position = carry.position();
                     let slots = SlotSet::from_fn(|s| position.is_past(s) && !carried.contains(s));
+                    let grace = if next.is_none() { LAST_REPORT_GRACE } else { Duration::ZERO };
                     // Restarts or a new map have voided the tickets, and a restore would look the same.
-                    if let Err(error) = reporter.report(slots, &tickets) {
+                    if let Err(error) = reporter.report(slots, &tickets, grace) {
                         bear(error, &mut errors)?;
                         continue 'listing;
                     }

@@ -15,6 +15,7 @@ use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use self::Loss::{RolledBack, Wiped};
 pub use self::unknown::put_in_doubt;
 use super::env::Host;
+use super::rotation::restores::Witness::{HoldsAHigherOne, HoldsIt};
 use super::rotation::{leftovers, old_record_resurfaces, restores, revoked};
 use super::user::Kind::{Get, Put, Update};
 use super::user::PATIENCE;
@@ -122,6 +123,10 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("restored-during-a-rotation", restores::restored_before_the_report),
     on_four("forged-after-a-rotation", |world| restores::forged_after_the_end(world, false)),
     on_four("forged-over-a-saved-record", |world| restores::forged_after_the_end(world, true)),
+    on_seven("thief-reaches-a-laggard", |world| restores::checkpoint_lost(world, HoldsIt)),
+    on_seven("forged-under-a-put", |world| restores::checkpoint_lost(world, HoldsAHigherOne)),
+    on_four("restored-under-an-accept", |world| restores::restored_under_a_carry(world, 1)),
+    on_four("restored-under-a-store", |world| restores::restored_under_a_carry(world, 2)),
     on_four("old-record-left-over", restores::leftover_record),
     on_four("saved-then-revoked", revoked::saved_then_revoked),
     on_seven("fences-forgotten", |world| fences_forgotten(world, Wiped, false)),

@@ -55,6 +55,9 @@ pub struct Rotator {
     unreachable: Vec<usize>,
     /// Whether a restore has undone a carry that the owner has yet to repeat.
     pub is_undone: bool,
+    /// Whether the owner has truthfully answered that no disk was restored, and has yet to reissue
+    /// the checkpoint.
+    reissues: bool,
 }
 
 enum Stage {
@@ -118,6 +121,21 @@ impl World {
         self.demand("a last rotation ends", |w| w.rotator.as_ref().is_none_or(Rotator::is_done));
     }
 
+    /// A call has found no checkpoint, though no disks were restored. The owner says so. Returns
+    /// false if nothing has happened that could take a checkpoint away.
+    pub fn reissue_checkpoint(&mut self) -> bool {
+        let may_be_lost =
+            self.operator.maps.len() > 1 || self.servers.values().any(|server| server.ever_harmed);
+        let Some(rotator) = self.rotator.as_mut().filter(|_| may_be_lost) else { return false };
+        if rotator.is_done() && !self.nemesis.storming {
+            self.env.after(0, Task::Rotate);
+        }
+        if !std::mem::replace(&mut rotator.reissues, true) {
+            rotator.begin(Stage::Surveying);
+        }
+        true
+    }
+
     fn enter_thief(&mut self, rotations: usize) {
         self.stop_user(OWNER);
         let key = self.operator.owner.clone();
@@ -139,6 +157,7 @@ impl World {
             reports: Reports::default(),
             unreachable: Vec::new(),
             is_undone: false,
+            reissues: false,
         });
     }
 
@@ -224,8 +243,13 @@ impl World {
             self.stop_user(OWNER);
             self.start_user(OWNER);
         }
+        let rotator = self.rotator();
+        let (repairs, reissues) = (rotator.is_undone && !rotator.is_done(), rotator.reissues);
         let Some(client) = &mut self.users[OWNER].client else { return };
         assert!(client.learn_rotation(&decree));
+        if repairs {
+            client.assume_restored();
+        }
         self.poll_soon(Host::User(OWNER));
         if !self.users[OWNER].is_idle() {
             return;
@@ -237,7 +261,8 @@ impl World {
             Stage::Listing if has_lister => {}
             Stage::Surveying => {
                 if self.survey(&decree) {
-                    self.rotator().stage = Stage::Listing;
+                    let next = if reissues { Stage::Reporting(REPORTS) } else { Stage::Listing };
+                    self.rotator().stage = next;
                 }
             }
             Stage::Carrying(keys) if keys.is_empty() => {
@@ -249,12 +274,19 @@ impl World {
             }
             &Stage::Reporting(tries) => {
                 self.rotator().stage = Stage::Reporting(tries - 1);
-                if self.report_carried(&decree) {
-                    if !decree.complete {
-                        self.decree(true);
-                    }
-                    self.rotator().stage = Stage::Announcing;
+                let generation =
+                    if reissues { decree.generations().oldest() } else { decree.generation };
+                if !self.report_carried(&decree, generation) {
+                    return;
                 }
+                self.rotator().reissues = false;
+                if generation < decree.generation {
+                    return self.rotator().begin(Stage::Surveying);
+                }
+                if !decree.complete {
+                    self.decree(true);
+                }
+                self.rotator().stage = Stage::Announcing;
             }
             Stage::Carrying(keys) => {
                 let key = keys[0];

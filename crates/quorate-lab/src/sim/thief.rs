@@ -30,6 +30,8 @@ pub struct Signatures {
     pub ceiling: Option<Signed<Ceiling>>,
     /// What its liars say of every carry, if that is not left to chance.
     pub claim: Option<Claim>,
+    /// Whether its liars show its records to every client, and to no peer.
+    pub is_insistent: bool,
 }
 
 /// What a liar says of every carry.
@@ -71,6 +73,7 @@ impl Accomplice {
     ) -> Self {
         let [clients, peers] = [(); 2].map(|()| [0.0, 0.3, 0.9][rng.random_range(0..3)]);
         let zeal = (clients, if storming { peers } else { 0.0 });
+        let zeal = if forgeries.borrow().is_insistent { (1.0, 0.0) } else { zeal };
         let deaf = storming && rng.random_bool(0.3);
         let drawn = [None, Some(Claim::Carried), Some(Claim::Denied)][rng.random_range(0..3)];
         let staged = forgeries.borrow().claim;

@@ -345,7 +345,7 @@ impl World {
         if running.must_succeed && !excused {
             self.oracle.fail(Check::Liveness, format!("operation {token}: {}", failure.cause));
         }
-        self.env.count(match failure.cause {
+        let outcome = match failure.cause {
             Cause::Deadline { .. } => "failure: deadline",
             Cause::Unavailable { .. } => "failure: unavailable",
             Cause::TooManyInDoubt { .. } => "failure: too many puts in doubt",
@@ -355,11 +355,13 @@ impl World {
             Cause::Restored(_) if self.rotator.as_ref().is_some_and(|r| r.is_undone) => {
                 "failure: restored"
             }
+            Cause::Restored(_) if self.reissue_checkpoint() => "failure: no checkpoint",
             Cause::Rotated if self.rotator.is_some() => "failure: caught by a rotation",
             cause => {
                 return self.oracle.fail(Check::Contract, format!("operation {token}: {cause}"));
             }
-        });
+        };
+        self.env.count(outcome);
         let (outcome, name) = match failure.outcome_unknown {
             true => (Outcome::Unknown, "operation: outcome unknown"),
             false => (Outcome::NotApplied, "operation: not applied"),

@@ -104,8 +104,9 @@ pub enum Cause {
     #[error("the data key was rotated to generation {0}, and this credential was not given it")]
     LeftBehind(u32),
     #[error(
-        "the servers' disks were restored from before the rotation to generation {0}, so the key \
-         can't be read until the owner runs `quorate namespace rotate` again"
+        "the servers do not show the rotation to generation {0} as carried out, as when their disks \
+         are restored from before it, so the key can't be read until the owner runs `quorate \
+         namespace rotate` again"
     )]
     Restored(u32),
     #[error("a rotation of the data key caught the write, and another client moved the key first")]

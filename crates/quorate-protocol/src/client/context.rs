@@ -33,6 +33,8 @@ pub(crate) struct Context<C> {
     pub(crate) verifier: Verifier,
     /// From the rotation that the verifier knows.
     pub(crate) generations: Generations,
+    /// See [`Client::assume_restored`](super::Client::assume_restored).
+    pub(super) assumes_restored: bool,
     /// Gets that can't end until their keys are carried over.
     pub(crate) uncarried: Vec<(JobId, Id)>,
     /// Puts that a rotation left behind for good, with their plaintexts. They begin again.

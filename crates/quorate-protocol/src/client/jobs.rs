@@ -46,6 +46,8 @@ pub(crate) enum Job {
         doublings: u32,
         /// Present in an adoption: whose offer it is.
         reserve: Option<Reserve>,
+        /// Present if its item may go only to links whose era is no later.
+        last_era: Option<u64>,
     },
     /// A batch of this group's [puts in doubt](super::ops::in_doubt).
     Resend(GroupId),
@@ -146,6 +148,21 @@ impl Jobs {
     pub(crate) fn reserve(&self, job: JobId) -> Option<Reserve> {
         match self.open.get(&job)? {
             Job::Step { reserve, .. } => *reserve,
+            _ => None,
+        }
+    }
+
+    /// Keeps a step's item from the sessions that began after `era`.
+    pub(super) fn confine(&mut self, job: JobId, era: u64) {
+        if let Some(Job::Step { last_era, .. }) = self.open.get_mut(&job) {
+            *last_era = Some(era);
+        }
+    }
+
+    /// The era that [`Jobs::confine`] was given.
+    pub(super) fn last_era(&self, job: JobId) -> Option<u64> {
+        match self.open.get(&job)? {
+            Job::Step { last_era, .. } => *last_era,
             _ => None,
         }
     }

@@ -185,6 +185,11 @@ impl Links {
         group
     }
 
+    /// No link's era is later than this yet.
+    pub(super) fn era(&self) -> u64 {
+        self.serial
+    }
+
     /// Dials one more group, whose members may know a map in which the dead ones are gone.
     pub(crate) fn explore(&mut self) {
         if let Some(&group) = self.map.layout.groups.keys().find(|id| !self.groups.contains_key(id))

@@ -94,6 +94,7 @@ impl<C: Cipher> Client<C> {
             cipher,
             verifier: Verifier::new(map.cluster, seed),
             generations: Default::default(),
+            assumes_restored: false,
             uncarried: Vec::new(),
             lost_puts: Vec::new(),
             in_doubt: InDoubt::new(seed),

@@ -72,9 +72,9 @@ impl World {
         true
     }
 
-    /// Reports that every slot is carried. Returns whether enough have recorded that.
-    pub(super) fn report_carried(&mut self, decree: &Decree) -> bool {
-        let (generation, tickets) = (decree.generation, self.rotator().reports.tickets.clone());
+    /// Reports that every slot is carried into `generation`. Returns whether enough have recorded that.
+    pub(super) fn report_carried(&mut self, decree: &Decree, generation: u32) -> bool {
+        let tickets = self.rotator().reports.tickets.clone();
         let is_recorded =
             self.has_quorums(|checkpoint, slots| checkpoint.covers(slots, generation));
         if !is_recorded {

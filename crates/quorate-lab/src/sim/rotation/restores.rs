@@ -1,11 +1,14 @@
 //! Directed schedules in which the liar denies a carry that stands, or affirms one that a restore of
 //! every disk has undone.
 
+use quorate_protocol::batch::{Batch, Item};
+use quorate_protocol::record::Record;
 use quorate_protocol::rotation::FIRST_GENERATION;
 use quorate_protocol::time::SECOND;
+use quorate_protocol::wire::Request;
 
-use super::{Rotator, Stage};
-use crate::sim::env::Task;
+use super::{OWNER, Rotator, Stage};
+use crate::sim::env::{Host, Task};
 use crate::sim::thief::Claim;
 use crate::sim::user::{Kind, PATIENCE};
 use crate::sim::world::World;
@@ -14,15 +17,18 @@ const ALL: &[usize] = &[0, 1, 2, 3];
 const LIAR: usize = 3;
 
 impl World {
-    /// Leaves the owner idle, and a liar that makes this claim of every carry.
+    /// Leaves the owner idle, and the last f servers as liars that make this claim of every carry.
     fn stage_rotation(&mut self, claim: Claim) {
         self.plan.generation = FIRST_GENERATION;
         self.plan.replica.pull_interval = SECOND / 10;
         self.enter_thief(0);
         self.rotator().forges = false;
         self.rotator().forgeries.borrow_mut().claim = Some(claim);
-        self.turn_liar(LIAR, "stale");
-        self.kill(ALL);
+        let all = Vec::from_iter(self.servers.keys().copied());
+        for &liar in all.iter().rev().take(self.plan.faults.into()) {
+            self.turn_liar(liar, "stale");
+        }
+        self.kill(&all);
         for user in 0..self.users.len() {
             self.stop_user(user);
             self.start_user(user);
@@ -33,6 +39,31 @@ impl World {
 
     fn rotate_until(&mut self, has_come: fn(&Rotator) -> bool) {
         self.demand("the rotation goes on", |world| world.rotator.as_ref().is_some_and(has_come));
+    }
+
+    /// Has the thief sign records until its last for `key` is an old one.
+    fn forge_old(&mut self, key: usize) -> Record {
+        let id = self.keys[key].id;
+        loop {
+            let last = self.rotator().forgeries.borrow().records.get(&id).cloned();
+            match last.filter(|last| last.version.generation == FIRST_GENERATION) {
+                Some(record) => return record,
+                None => self.forge(),
+            }
+        }
+    }
+
+    /// Has the thief write one of its records to a server.
+    fn plant(&mut self, server: usize, Record { key, version, ciphertext, .. }: Record) {
+        let (cluster, visitor) = (self.operator.map().cluster, self.oracle.tick());
+        let Rotator { thief, credential, .. } = self.rotator();
+        let item = Item { id: key.id, version, bid: None, ciphertext };
+        let batch = Batch::sign(&cluster, thief, key.namespace, vec![item]).0.into();
+        let (credential, write) = (credential.clone(), Request::Write { request: 1, batch });
+        self.visit(server, (visitor, &credential), [write]);
+        self.pause();
+        let held = self.servers[&server].store.image.borrow().stamp(&key);
+        self.expect(held.version == version, "the server did not store the thief's record");
     }
 
     fn restore_all(&mut self, snapshots: [usize; 4]) {
@@ -93,7 +124,7 @@ pub fn leftover_record(world: &mut World) {
     world.stop_user(1);
     world.start_user(1);
     (world.rotator().left, world.rotator().unreachable) = (1, vec![c]);
-    world.talk(super::OWNER, &[a, b, LIAR]);
+    world.talk(OWNER, &[a, b, LIAR]);
     world.rotate_until(Rotator::is_done);
 
     world.join(c, &[a, b, LIAR]);
@@ -109,7 +140,7 @@ pub fn leftover_record(world: &mut World) {
 }
 
 /// No checkpoint is left, and only the liar shows a record that the thief signed after the rotation.
-/// The owner must not carry it.
+/// The owner must not carry it, even when told that the disks were restored.
 pub fn forged_after_the_end(world: &mut World, over_saved_records: bool) {
     world.stage_rotation(Claim::Denied);
     for key in (0..world.keys.len()).filter(|_| over_saved_records) {
@@ -119,22 +150,95 @@ pub fn forged_after_the_end(world: &mut World, over_saved_records: bool) {
     world.rotator().left = 1;
     world.rotate_until(Rotator::is_done);
     world.restore_all(snapshots);
+    world.users[OWNER].client.iter_mut().for_each(|client| client.assume_restored());
     for key in 0..world.keys.len() {
-        let id = world.keys[key].id;
-        let is_forged = |rotator: &Rotator| {
-            let forgeries = rotator.forgeries.borrow();
-            forgeries.records.get(&id).is_some_and(|r| r.version.generation == FIRST_GENERATION)
-        };
-        while !is_forged(world.rotator()) {
-            world.forge();
-        }
-        world.talk(super::OWNER, &[0, 1, LIAR]);
-        world.submit(super::OWNER, key, Kind::Update, PATIENCE);
+        world.forge_old(key);
+        world.talk(OWNER, &[0, 1, LIAR]);
+        world.submit(OWNER, key, Kind::Update, PATIENCE);
         world.run_for(SECOND / 2);
-        world.talk(super::OWNER, ALL);
-        world.demand("the update ends", |world| world.users[super::OWNER].is_idle());
+        world.talk(OWNER, ALL);
+        world.demand("the update ends", |world| world.users[OWNER].is_idle());
     }
     world.rotator().begin(Stage::Surveying);
     world.rotate_until(Rotator::is_done);
     world.rotator().is_undone = false;
+}
+
+/// How an honest server comes to lend weight to a thief's record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Witness {
+    /// It stored that record before it heard of the rotation.
+    HoldsIt,
+    /// It holds an unsaved put above that record.
+    HoldsAHigherOne,
+}
+
+/// Two servers of seven miss a whole rotation, and a third loses its checkpoint before they have copied
+/// it. The two liars and one witness then show what looks like a saved record on restored disks.
+pub fn checkpoint_lost(world: &mut World, witness: Witness) {
+    let (quorum, all) = ([0, 1, 2, 5, 6], [0, 1, 2, 3, 4, 5, 6]);
+    let (wiped, laggard, holder) = (2, 3, 4);
+    world.stage_rotation(Claim::Denied);
+    world.rotator().forgeries.borrow_mut().is_insistent = true;
+    world.rotator().revocation = None;
+    world.restart_liars();
+    world.pause();
+    let snapshot = world.snapshot(wiped);
+    [laggard, holder].into_iter().for_each(|server| world.part(server, &all));
+    (0..world.users.len()).for_each(|user| world.talk(user, &quorum));
+    if witness == Witness::HoldsAHigherOne {
+        world.process(Host::User(1)).skew = 1 << 50;
+        world.sign_put(1, 0);
+        world.exchange(1, &[holder]);
+        world.stop_user(1);
+        world.process(Host::User(1)).skew = 0;
+    }
+    (world.rotator().left, world.rotator().unreachable) = (1, vec![laggard, holder]);
+    world.rotate_until(Rotator::is_done);
+    let forged = world.forge_old(0);
+    if witness == Witness::HoldsIt {
+        world.plant(holder, forged);
+    }
+
+    world.replace_disk(wiped, Some(snapshot));
+    world.join(laggard, &quorum);
+    world.run_for(SECOND);
+    world.join(holder, &all);
+    world.rotator().unreachable.clear();
+    world.run_for(SECOND);
+    world.perform(OWNER, Kind::Update, 0, &all);
+    world.run_for(SECOND);
+    world.oracle.judge_history(true);
+    let refusals = world.env.coverage.get("failure: no checkpoint").copied();
+    world.expect(refusals == Some(1), "the owner's update did not ask for the operator");
+    world.rotate_until(Rotator::is_done);
+    world.submit(2, 0, Kind::Get, PATIENCE);
+    world.talk(2, &all);
+    world.start_user(1);
+}
+
+/// The disks go back to before the rotation while the owner's `batches`-th batch, the accept or the
+/// store of a carried record, is on its way. A client that knows nothing of the rotation then writes.
+pub fn restored_under_a_carry(world: &mut World, batches: u64) {
+    world.stage_rotation(Claim::Denied);
+    world.perform(1, Kind::Put, 0, ALL);
+    let snapshots = [0, 1, 2, 3].map(|server| world.snapshot(server));
+    let decree = world.decree(false);
+    world.users[OWNER].client.as_mut().map(|client| client.learn_rotation(&decree));
+    world.perform(OWNER, Kind::Get, 1, ALL);
+    world.begin(OWNER, Kind::Carry, 0);
+    world.exchange_until_signed(OWNER, batches, ALL);
+
+    (1..world.users.len()).for_each(|user| world.stop_user(user));
+    world.restore_all(snapshots);
+    world.rotator().is_undone = false;
+    (1..world.users.len()).for_each(|user| world.start_user(user));
+    world.perform(1, Kind::Put, 0, ALL);
+    world.expect(world.users[1].is_idle(), "the put was not saved");
+    world.talk(OWNER, ALL);
+    world.demand("the carry ends", |world| world.users[OWNER].is_idle());
+    world.perform(2, Kind::Get, 0, ALL);
+    world.rotator().begin(Stage::Surveying);
+    world.env.after(0, Task::Rotate);
+    world.rotate_until(Rotator::is_done);
 }

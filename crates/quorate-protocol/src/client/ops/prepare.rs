@@ -48,7 +48,7 @@ pub(crate) enum Prepared {
 }
 
 /// Why a ballot failed.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Rebuff {
     /// An honest replica has promised this much.
     pub(crate) proven: Micros,

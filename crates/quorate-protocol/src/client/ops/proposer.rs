@@ -75,7 +75,8 @@ impl Proposer {
         let doublings = self.overruns.max(self.rebuffs.saturating_sub(QUICK_REBUFFS)).min(8);
         let doublings = doublings.max(self.doublings);
         self.doublings = doublings;
-        *self.step.insert(cx.jobs.open(Job::Step { id: self.id, doublings, reserve: self.reserve }))
+        let step = Job::Step { id: self.id, doublings, reserve: self.reserve, last_era: None };
+        *self.step.insert(cx.jobs.open(step))
     }
 
     /// Stops waiting for the round under way, if it has not ended.

@@ -77,12 +77,15 @@ pub(crate) struct Updates {
     /// What the accept or store under way is for: the riders' proposal, or another's.
     carried: Option<Successor>,
     proposer: Proposer,
+    /// The links' era when its last prepare ended.
+    prepared_in: u64,
 }
 
 impl Updates {
     pub(crate) fn new(id: Id, admission: Admission) -> Self {
         let (queue, riders) = (Vec::new(), Vec::new());
-        Self { id, admission, queue, riders, own: None, carried: None, proposer: Proposer::new(id) }
+        let proposer = Proposer::new(id);
+        Self { id, admission, queue, riders, own: None, carried: None, proposer, prepared_in: 0 }
     }
 
     pub(crate) fn push(&mut self, job: JobId, function: UpdateFn) {
@@ -202,12 +205,16 @@ impl Updates {
             own.is_chosen = bid.is_none();
         }
         let step = self.proposer.begin_step(cx);
+        if version.step > 0 && self.only_carries(cx) {
+            cx.jobs.confine(step, self.prepared_in);
+        }
         cx.post(step, Item { id: self.id, version, bid, ciphertext });
         Next::Wait
     }
 
     fn prepared(&mut self, cx: &mut Context<impl Cipher>, prepared: Prepared) -> Next {
         self.proposer.promised();
+        self.prepared_in = cx.links.era();
         match (prepared, &self.own) {
             // The put's deadline may have passed before the riders began, and been noticed since.
             (Prepared::Base(_), _) if self.put_to_store(cx).is_some() => self.prepare(cx, 0),

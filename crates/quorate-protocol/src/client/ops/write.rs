@@ -43,6 +43,9 @@ pub(crate) struct Write {
     /// When 2f+1 had first replied. Past a grace after that, it stops hoping for the others.
     quorate_at: Option<Micros>,
     impatient: bool,
+    /// The latest era of a link that the batch may go to, and when it first passed over a later one.
+    last_era: Option<u64>,
+    withheld_at: Option<Micros>,
 }
 
 /// The proposals of the adoptions that are still under way, each with its reserve.
@@ -75,7 +78,19 @@ impl Write {
         }
         round.wake += Rebuff::grace(cx, round.group);
         let replies = round.seats.iter().map(|_| None).collect();
-        Self { batch, stamps, tree, jobs, replies, quorate_at: None, impatient: false }
+        let last_era = jobs.iter().flatten().filter_map(|&job| cx.jobs.last_era(job)).min();
+        let (quorate_at, withheld_at) = (None, None);
+        Self {
+            batch,
+            stamps,
+            tree,
+            jobs,
+            replies,
+            quorate_at,
+            impatient: false,
+            last_era,
+            withheld_at,
+        }
     }
 
     pub(crate) fn jobs(&self) -> impl Iterator<Item = JobId> {
@@ -227,8 +242,33 @@ impl Write {
         }
     }
 
+    /// Once the members that it may ask have had their time, the confined items prepare again, and
+    /// the others wait for another batch.
+    fn give_up_if_withheld(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) {
+        let Some(since) = self.withheld_at else { return };
+        let grace = Rebuff::grace(cx, round.group);
+        let until = since + self.jobs().map(|job| cx.jobs.stretch(job, grace)).max().unwrap_or(0);
+        if cx.now.steady < until {
+            round.wake = round.wake.min(until);
+            return;
+        }
+        for (item, job) in self.batch.items.iter().zip(&mut self.jobs) {
+            match job.take().filter(|&job| cx.jobs.is_open(job)) {
+                Some(job) if cx.jobs.last_era(job).is_some() => {
+                    cx.jobs.report(job, News::Outbid(Rebuff::default()));
+                }
+                Some(job) => cx.post(job, item.clone()),
+                None => {}
+            }
+        }
+    }
+
     pub(crate) fn advance(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Progress {
         for place in round.recruits(cx) {
+            if self.last_era.is_some_and(|last| cx.link(round.group, place).era > last) {
+                self.withheld_at.get_or_insert(cx.now.steady);
+                continue;
+            }
             // An offer may have lapsed since the batch was first sent.
             if !self.batch.adopted.is_empty() {
                 let adopted = adopted(cx, &self.batch.items, &self.jobs);
@@ -251,6 +291,7 @@ impl Write {
             self.count_accepts(cx, round, replied);
             self.certify(cx);
         }
+        self.give_up_if_withheld(cx, round);
         match self.jobs().next() {
             None => Progress::Finished,
             Some(_) if replied >= cx.quorum() => Progress::HasVotes,

@@ -89,7 +89,11 @@ fn disks_from_before_a_rotation_lose_no_key() {
     for node in dev.manifest().nodes.iter().take(3) {
         dev.run(&format!("dev replace {} --dir cluster", node.name)).ok();
     }
-    dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
+    let rotate = |answer: &str| dev.run(&format!("namespace rotate {OWNER} {KEEP} {answer}"));
+    rotate("").fails(2, "--disks-restored");
+    rotate("--disks-restored --disks-not-restored").fails(2, "cannot be used with");
+    assert_eq!(unreadable(&client, &names), names.len());
+    rotate("--disks-restored").ok();
     assert_eq!(unreadable(&client, &names), 0);
     assert_eq!(dev.run("--config kept.toml get since").ok(), "saved");
     assert_eq!(dev.run("--config kept.toml get later").ok(), "saved too");
@@ -114,7 +118,7 @@ fn a_group_that_is_restored_alone_loses_no_key_even_where_its_slots_move() {
     dev.run("dev grow --dir cluster").ok();
     assert_eq!(unreadable(&gateway, &names), affected);
 
-    dev.run(&format!("namespace rotate {OWNER}")).ok();
+    dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
     assert_eq!(unreadable(&gateway, &names), 0);
 }
 
@@ -139,4 +143,55 @@ fn a_rotation_does_not_resume_past_what_a_restore_undid() {
         dev.run(&line).ok();
     }
     assert_eq!(unreadable(&gateway, &names), 0);
+}
+
+#[test]
+fn a_rotation_that_outlives_a_restore_overwrites_no_later_write() {
+    let mut dev = Dev::start("");
+    let ((_, gateway), (_, dropped)) =
+        (issue(&dev, "kept", "writer"), issue(&dev, "old", "reader"));
+    let names = fill(&gateway, 10_000);
+    drop(gateway);
+    with_each_disk(&mut dev, copy);
+    let line = format!("namespace rotate {OWNER} {KEEP}");
+    let mut running = Background::start(&mut dev.command(&line), &dev.path("rotate.log"));
+    let carried = || dropped.multi_get(&names[..30]).wait().into_iter().filter(Result::is_err);
+    eventually("a third of the keys are carried", || carried().count() >= 10);
+    signal(running.0.id(), Signal::STOP);
+    drop(dropped);
+
+    // No running client knows of the rotation, so these writes are in the old generation.
+    with_each_disk(&mut dev, restore);
+    let client = Client::open(dev.path("kept.toml")).unwrap();
+    let puts: Vec<_> = names.iter().map(|name| client.put(name, "later")).collect();
+    puts.into_iter().for_each(|put| drop(put.wait().unwrap()));
+
+    signal(running.0.id(), Signal::CONT);
+    if !running.0.wait().unwrap().success() {
+        dev.run(&line).ok();
+    }
+    let values = client.multi_get(&names).wait().into_iter().map(Result::unwrap);
+    assert_eq!(values.filter(|value| value.as_deref() != Some(b"later")).count(), 0);
+}
+
+/// To the servers this looks like lost checkpoints, beside a record that was never saved.
+#[test]
+fn the_owner_can_say_that_no_disks_were_restored() {
+    let mut dev = Dev::start("");
+    let ((_, gateway), (_, thief)) = (issue(&dev, "kept", "writer"), issue(&dev, "old", "writer"));
+    thief.put("stolen", "stolen").wait().unwrap();
+    drop(thief);
+    with_each_disk(&mut dev, copy);
+    dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
+    with_each_disk(&mut dev, restore);
+
+    dev.run(&format!("namespace rotate {OWNER}")).fails(2, "--disks-not-restored");
+    assert_eq!(unreadable(&gateway, &["stolen".into()]), 1);
+    let names = fill(&gateway, 10);
+    assert!(
+        dev.run(&format!("namespace rotate {OWNER} --disks-not-restored")).ok().contains("stands")
+    );
+    assert_eq!(gateway.get("stolen").wait(), Ok(None));
+    assert_eq!(unreadable(&gateway, &names), 0);
+    dev.run(&format!("namespace rotate {OWNER}")).fails(2, "no rotation is under way");
 }

@@ -37,6 +37,15 @@ impl Updates {
         self.prepare(cx, 0)
     }
 
+    /// Whether what it sends now may be a carried value, and is no rider's write.
+    ///
+    /// Such a record outranks every old one, which is right only while the old generation stays
+    /// closed. A restore opens it again, and no session outlives a restore.
+    pub(super) fn only_carries(&self, cx: &Context<impl Cipher>) -> bool {
+        (cx.generations.is_under_way() || cx.assumes_restored)
+            && (self.own.is_none() || self.riders.iter().all(|rider| !rider.wrote))
+    }
+
     /// Acts on the fates of the stranded riders. If any is covered, only those stay aboard.
     fn settle(&mut self, cx: &mut Context<impl Cipher>, fate: impl Fn(&Stranded) -> Fate) -> bool {
         for rider in &mut self.riders {
