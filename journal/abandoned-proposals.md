@@ -122,3 +122,16 @@ A sweep of 30,000 seeds then had seven failures, with three causes.
 - Five were the simulator's own. With no room for superseded proposals a replica forgets at once, and the check did not allow for that.
 
 Seeds caught `adopter-carries` on one build and not within 2,679 on the next, so it has a schedule. Two mutants first escaped their schedules, because the silent liar in them still made honest offers. Those drained the other replicas through its share of the reserve.
+
+## The cluster test's set-up
+
+The test lets 64 writers each send a proposal of 1 MiB to four replicas, through relays that hold back every reply, and waits until two replicas have logged them all.
+On a loaded machine that wait failed in two of four runs. The logs of those runs had stopped growing about ten seconds after the burst, with 16 to 64 proposals each, and the
+replicas were idle from then on. Each log lacked different proposals, so single sessions had been lost, and not writers or replicas.
+
+A client drops a session whose bytes nobody reads for five seconds (`TCP_USER_TIMEOUT`), dials again, and sends its accept again. Behind the cut the new handshake gets no
+answer, so the accept is never sent. The burst of 256 MiB kept about a thousand sockets at a zero window for six seconds even in runs that passed. Eight copies of the test on two
+cores, beside eight busy loops, did not fail. Stopping the relays for 6.5 s in mid-burst did: the kernel counted 217 timed-out connections, and the logs lacked 217 of 256 proposals.
+
+The product did what it should, so the set-up changed. The writers now send four at a time, and each first hears from all four replicas. Cutting the replies of only two replicas
+would need no session to survive, but the other two would offer the proposals for adoption, and an adopter's prepare could outbid an accept that is still on its way.

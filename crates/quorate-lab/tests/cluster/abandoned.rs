@@ -18,29 +18,42 @@ fn capacity() -> usize {
     Limits::default().open_proposal_bytes / MAX_VALUE
 }
 
-/// Takes each update as far as its function, says so, and lets them go on at a line of input.
+/// How many writers send their proposals at once. A session whose bytes nobody reads for five
+/// seconds is dropped, and can't be dialled again while replies are cut. So the relays must never
+/// have much to read.
+const WAVE: usize = 4;
+
+/// Takes each update as far as its function, says so, and lets one go on at each line of input.
 #[test]
 #[ignore = "the tests below run it, and kill it"]
 fn doomed_writers() {
     let Some(config) = env::var_os("DOOMED_CONFIG") else { return };
-    let barrier = Arc::new(Barrier::new(capacity() + 1));
+    let prepared = Arc::new(Barrier::new(capacity() + 1));
     // A client would wait for the answers to its first few proposals before it sent more.
     let open = |_| Client::open(&config).unwrap().with_timeout(10 * PATIENCE);
     let clients: Vec<Client> = (0..capacity()).map(open).collect();
     let puts: Vec<_> = clients.iter().map(|client| client.put("sessions are open", "")).collect();
     puts.into_iter().for_each(|put| drop(put.wait().unwrap()));
+    // Three sessions are enough for a put, and the fourth could not be opened behind the cut.
+    let has_heard_all = |client: &Client| {
+        client.reputations().iter().filter(|(_, replica)| replica.latency > 0).count() == 4
+    };
+    while let Some(client) = clients.iter().find(|client| !has_heard_all(client)) {
+        client.get("sessions are open").wait().unwrap();
+    }
     let begin = |(key, client): (u32, &Client)| {
-        let (barrier, once) = (barrier.clone(), Once::new());
+        let (prepared, once) = (prepared.clone(), Once::new());
         client.update(name(key), move |_| {
-            once.call_once(|| (0..2).for_each(|_| _ = barrier.wait()));
+            once.call_once(|| {
+                prepared.wait();
+                io::stdin().read_line(&mut String::new()).unwrap();
+            });
             Change::Set(vec![7; MAX_VALUE])
         })
     };
     let updates: Vec<_> = (0..).zip(&clients).map(begin).collect();
-    barrier.wait();
+    prepared.wait();
     println!("\nprepared");
-    io::stdin().read_line(&mut String::new()).unwrap();
-    barrier.wait();
     updates.into_iter().for_each(|update| drop(update.wait()));
 }
 
@@ -74,11 +87,13 @@ fn jammed(gateways: u16) -> Fixture {
         cluster.nodes().iter().for_each(|node| cluster.relay(&node.name, |r| r.cut(cut)).unwrap());
     };
     cut(&cluster, Cut { outbound: 1.0, ..Cut::default() });
-    writeln!(writers.stdin.as_ref().unwrap()).unwrap();
-    cluster.eventually("more than f replicas have accepted them all", |cluster| {
-        let is_full = |node: &&NodeEntry| logged_bytes(node) >= capacity() * MAX_VALUE;
-        cluster.nodes().iter().filter(is_full).count() >= 2
-    });
+    for sent in (WAVE..=capacity()).step_by(WAVE) {
+        write!(writers.stdin.as_ref().unwrap(), "{}", "\n".repeat(WAVE)).unwrap();
+        cluster.eventually("more than f replicas have accepted them all", |cluster| {
+            let has_all = |node: &&NodeEntry| logged_bytes(node) >= sent * MAX_VALUE;
+            cluster.nodes().iter().filter(has_all).count() >= 2
+        });
+    }
     writers.kill().unwrap();
     writers.wait().unwrap();
     cut(&cluster, Cut::default());
