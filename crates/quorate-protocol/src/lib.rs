@@ -28,4 +28,5 @@ pub mod time;
 pub mod verifier;
 pub mod wire;
 
+mod rules;
 mod table;

@@ -2,8 +2,7 @@
 //!
 //! | Part | Its job |
 //! |---|---|
-//! | `rules` | What makes an answer right |
-//! | `ops` | The rounds of gets, puts and updates |
+//! | `ops` | The rounds of gets, puts and updates, which apply the crate's `rules` |
 //! | `policy` | Flow control, and the choice of replicas |
 //! | `links` | Sessions, and whose answers count |
 //! | `jobs`, `context` | Who waits for each round, and what all rounds share |
@@ -14,7 +13,6 @@ mod jobs;
 mod links;
 mod ops;
 mod policy;
-mod rules;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -364,8 +362,8 @@ impl<C: Cipher> Client<C> {
     }
 
     fn start_prepare(&mut self, Attempt { job, request, retreat }: Attempt) {
-        self.start(self.cx.group_of(&request.id), |cx, round| {
-            Question::Prepare(Box::new(Prepare::new(cx, job, request, retreat, round)))
+        self.start(self.cx.group_of(&request.id), |cx, _| {
+            Question::Prepare(Box::new(Prepare::new(cx, job, request, retreat)))
         });
     }
 
@@ -576,7 +574,7 @@ impl<C: Cipher> Client<C> {
                     }
                 }
                 Question::Read(read) => {
-                    let id = read.sightings.key.id;
+                    let id = read.responses.key.id;
                     read.jobs.into_iter().for_each(|job| self.repeat(job, id, Work::Get));
                 }
                 Question::Probe(probe) => {

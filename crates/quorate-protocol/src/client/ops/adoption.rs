@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use super::prepare::{Prepared, Successor};
+use super::prepare::Prepared;
 use super::proposer::{Attempt, Proposer};
 use crate::batch::Item;
 use crate::client::context::Context;
@@ -19,6 +19,7 @@ use crate::credential::Role;
 use crate::map::NodeId;
 use crate::proposal::{Bid, Proposal, Reserve, first_bytes};
 use crate::record::Id;
+use crate::rules::proposer::{Pursued, Successor};
 use crate::time::{Micros, SECOND};
 use crate::wire::Pursuit;
 
@@ -62,12 +63,12 @@ impl Adoption {
         let Proposal { bid: Bid { base, .. }, version, ref ciphertext, .. } = self.offered;
         let (offered, accepting) = ((version, ciphertext.clone()), self.accepting.take());
         match (news, self.proposer.ballot(), accepting) {
-            (News::Prepared(Prepared::Open(later)), Some(ballot), _) => {
+            (News::Prepared(Prepared::Pursued(Pursued::Open(later))), Some(ballot), _) => {
                 self.proposer.promised();
                 self.send(cx, Some(Bid { base, ballot }), later.unwrap_or(offered))
             }
             // Only a liar may hold the record that it was shown, and then repair would not spread it.
-            (News::Prepared(Prepared::Found(stamp, ciphertext)), ..) => {
+            (News::Prepared(Prepared::Pursued(Pursued::Found(stamp, ciphertext))), ..) => {
                 self.proposer.release(cx);
                 self.send(cx, None, (stamp.version, ciphertext))
             }

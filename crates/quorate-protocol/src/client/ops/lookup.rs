@@ -14,9 +14,9 @@ use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::policy::ranking::source_of;
 use crate::client::policy::retention::weight_of_cell;
-use crate::client::rules::columns::{self, Tally};
 use crate::client::{Cipher, Progress};
 use crate::record::{Fingerprint, Id};
+use crate::rules::columns::{self, Tally};
 use crate::time::Micros;
 use crate::wire::{self, Answer, Cell, Found, Reply, Request};
 
@@ -44,11 +44,16 @@ struct Column {
 
 /// What a pass over the open keys needs to know of the members.
 struct View<'a> {
-    places: SmallVec<[usize; 10]>,
-    columns: SmallVec<[&'a [Fingerprint]; 10]>,
+    columns: SmallVec<[(usize, &'a [Fingerprint]); 10]>,
     /// The members that are still worth waiting for.
     awaited: SmallVec<[usize; 10]>,
     awaits_deferred: bool,
+}
+
+impl View<'_> {
+    fn places(&self) -> impl Iterator<Item = usize> {
+        self.columns.iter().map(|(place, _)| *place)
+    }
 }
 
 enum Verdict {
@@ -207,13 +212,13 @@ impl Lookup {
 
     fn settle_read(&self, cx: &mut Context<impl Cipher>, view: &View, number: usize) -> Verdict {
         let key = cx.key_of(self.asked.reads[number]);
-        let agreed = match columns::tally(&view.columns, number, cx.quorum()) {
+        let agreed = match columns::tally(cx.threshold(), &view.columns, number) {
             Tally::Agreed(fingerprint) => fingerprint,
             Tally::Short(by) if by <= view.awaited.len() => return Verdict::Wait,
             Tally::Short(_) => return Verdict::Leave,
         };
         let source = self.source(number);
-        let others = view.places.iter().copied().filter(|&place| Some(place) != source);
+        let others = view.places().filter(|&place| Some(place) != source);
         let shown = |place| match self.cell(place, number)? {
             Cell::Value { version, ciphertext } => Some((*version, &ciphertext[..])),
             Cell::Record(record) => Some((record.version, &record.ciphertext[..])),
@@ -247,12 +252,13 @@ impl Lookup {
     }
 
     fn settle_probe(&self, cx: &mut Context<impl Cipher>, view: &View, number: usize) -> Verdict {
-        let lower = view.places.iter().filter(|&&place| self.cell(place, number).is_none()).count();
-        if lower >= cx.quorum() {
+        let lower = view.places().filter(|&place| self.cell(place, number).is_none());
+        let shortfall = cx.threshold().shortfall(lower);
+        if shortfall == 0 {
             let probe = self.probes[number - self.readers.len()].as_ref();
             probe.into_iter().for_each(|probe| probe.store_as_proposed(cx));
             Verdict::Settled
-        } else if lower + view.awaited.len() >= cx.quorum() {
+        } else if shortfall <= view.awaited.len() {
             Verdict::Wait
         } else {
             Verdict::Leave
@@ -278,10 +284,10 @@ impl Lookup {
         awaits_deferred: bool,
     ) -> Vec<(usize, Verdict)> {
         let answered = self.columns.iter().enumerate();
-        let (places, columns) = answered
+        let columns = answered
             .filter_map(|(place, column)| Some((place, &column.as_ref()?.found.fingerprints[..])))
-            .unzip();
-        let view = View { places, columns, awaited, awaits_deferred };
+            .collect();
+        let view = View { columns, awaited, awaits_deferred };
         let verdict = |number: usize| match number.checked_sub(self.readers.len()) {
             None if self.readers[number].is_empty() => None,
             None => Some((number, self.settle_read(cx, &view, number))),

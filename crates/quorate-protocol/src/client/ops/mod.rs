@@ -1,9 +1,10 @@
-//! The operations. Each runs the [rules](super::rules) over its replies, and sends its requests.
+//! The operations. Each runs the [rules](crate::rules) over its replies, and sends its requests.
 
 pub(super) mod adoption;
 pub(super) mod ballots;
 pub(super) mod carry;
 pub(super) mod checkpoints;
+pub(super) mod evidence;
 pub(super) mod in_doubt;
 pub(super) mod lookup;
 pub(super) mod outbox;
@@ -12,7 +13,6 @@ pub(super) mod probe;
 pub(super) mod proposer;
 pub(super) mod read;
 pub(super) mod round;
-pub(super) mod sightings;
 pub(super) mod task;
 pub(super) mod update;
 pub(super) mod write;

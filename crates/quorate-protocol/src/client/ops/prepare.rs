@@ -2,10 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
-
 use super::round::Round;
-use super::sightings::Sightings;
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::links::Link;
@@ -13,38 +10,16 @@ use crate::client::{Cause, Cipher, Progress};
 use crate::fact::Fact;
 use crate::map::GroupId;
 use crate::proposal::{Ballot, Bid, Proposal};
-use crate::record::{Stamp, Version};
+use crate::rules::proposer::{Base, Promises, Pursued};
+use crate::rules::responses::Responses;
 use crate::time::{MILLISECOND, Micros};
-use crate::wire::{self, Answer, Notice, Pursuit, Request, Want};
-
-/// A version and ciphertext that could follow a base.
-pub(crate) type Successor = (Version, Bytes);
-
-/// The record to build on.
-pub(crate) struct Base {
-    pub(crate) stamp: Stamp,
-    pub(crate) ciphertext: Bytes,
-    pub(crate) plaintext: Option<Vec<u8>>,
-    /// The base that proposals name: its version, or the generation's origin if that is later.
-    pub(crate) instance: Version,
-    /// Whether 2f+1 hold it or higher, so that it may be returned as read.
-    pub(crate) is_saved: bool,
-    /// Whether it is a chosen proposal, which may be stored nowhere yet.
-    pub(crate) is_proposal: bool,
-    /// The proposal that must be finished first.
-    pub(crate) unfinished: Option<Successor>,
-}
+use crate::wire::{self, Answer, Notice, Request, Want};
 
 /// What a prepare found.
 pub(crate) enum Prepared {
-    Base(Box<Base>),
-    /// The pursued instance chose this, as f+1 members say that have stored it.
-    Decided(Stamp),
-    /// The pursued instance chose this record, which may be stored by liars only.
-    Found(Stamp, Bytes),
-    /// The pursued instance may still be open. This is the highest proposal in it, if one is later
-    /// than the pursuer's own.
-    Open(Option<Successor>),
+    /// The record to build on, and its plaintext unless the key is absent.
+    Base(Box<Base>, Option<Vec<u8>>),
+    Pursued(Pursued),
 }
 
 /// Why a ballot failed.
@@ -95,24 +70,13 @@ pub(crate) struct Retreat {
     pub(crate) not_before: Micros,
 }
 
-enum Stance {
-    Unknown,
-    Promised {
-        proposals: Vec<Proposal>,
-        accepted: Option<Bid>,
-        asked_for_record: bool,
-    },
-    Forgotten,
-    /// With the ceiling that it showed.
-    Outbid(Ballot, Option<Box<Fact>>),
-    Lied,
-}
-
 pub(crate) struct Prepare {
     pub(crate) job: JobId,
     pub(crate) request: wire::Prepare,
-    pub(crate) sightings: Sightings,
-    stances: Vec<Stance>,
+    pub(crate) promises: Promises,
+    /// The members that have promised a higher ballot, each with the ceiling that it showed.
+    outbid: BTreeMap<usize, (Ballot, Option<Box<Fact>>)>,
+    asked_for_record: BTreeSet<usize>,
     asked_for_value: bool,
     /// Who was asked for it, until that is found not to have been enough.
     source: Option<usize>,
@@ -127,8 +91,6 @@ pub(crate) struct Prepare {
     lead: Micros,
     /// The members that have said that the line moves, since that was last believed.
     moving: BTreeSet<usize>,
-    /// The successor that each member says the pursued base has.
-    decided: BTreeMap<usize, Stamp>,
 }
 
 impl Prepare {
@@ -137,15 +99,13 @@ impl Prepare {
         job: JobId,
         request: wire::Prepare,
         retreat: Retreat,
-        round: &Round,
     ) -> Self {
-        let stances = round.seats.iter().map(|_| Stance::Unknown).collect();
-        let sightings = Sightings::new(cx, request.id, round.group);
         Self {
             job,
             request,
-            sightings,
-            stances,
+            promises: Promises::new(Responses::new(cx.key_of(request.id), cx.generations)),
+            outbid: BTreeMap::new(),
+            asked_for_record: BTreeSet::new(),
             asked_for_value: false,
             source: None,
             quorate_at: None,
@@ -154,13 +114,17 @@ impl Prepare {
             passed_at: None,
             lead: request.ballot.time.saturating_sub(cx.now.wall),
             moving: BTreeSet::new(),
-            decided: BTreeMap::new(),
         }
     }
 
     pub(crate) fn forget(&mut self, place: usize) {
-        self.stances[place] = Stance::Unknown;
-        self.sightings.forget(place);
+        self.promises.forget(place);
+        self.outbid.remove(&place);
+        self.asked_for_record.remove(&place);
+    }
+
+    fn has_answered(&self, place: usize) -> bool {
+        self.promises.has_answered(place) || self.outbid.contains_key(&place)
     }
 
     pub(crate) fn promised(
@@ -171,18 +135,14 @@ impl Prepare {
         forgotten: bool,
         accepted: Option<Bid>,
     ) -> bool {
-        if !matches!(self.stances[place], Stance::Unknown) {
+        if self.has_answered(place) {
             return true;
         }
-        let is_sound = (!forgotten || self.request.pursuit.is_some())
-            && proposals.iter().all(|proposal| proposal.key == self.sightings.key)
-            && self.sightings.add(place, answer);
-        self.stances[place] = match (is_sound, forgotten) {
-            (false, _) => Stance::Lied,
-            (true, true) => Stance::Forgotten,
-            (true, false) => Stance::Promised { proposals, accepted, asked_for_record: false },
-        };
-        is_sound
+        if forgotten && self.request.pursuit.is_none() {
+            self.promises.reject(place);
+            return false;
+        }
+        self.promises.add(place, (answer, proposals, accepted), forgotten)
     }
 
     pub(crate) fn outbid(
@@ -193,9 +153,10 @@ impl Prepare {
     ) -> bool {
         let is_sound = promised >= self.request.ballot
             && ceiling.as_ref().is_none_or(|fact| fact.ceiling().is_some());
-        if matches!(self.stances[place], Stance::Unknown) {
-            self.stances[place] =
-                if is_sound { Stance::Outbid(promised, ceiling) } else { Stance::Lied };
+        match (self.has_answered(place), is_sound) {
+            (true, _) => {}
+            (false, true) => drop(self.outbid.insert(place, (promised, ceiling))),
+            (false, false) => self.promises.reject(place),
         }
         is_sound
     }
@@ -203,169 +164,49 @@ impl Prepare {
     /// A notice is believed once f+1 have given it, since one of those is honest.
     pub(crate) fn notice(&mut self, cx: &mut Context<impl Cipher>, place: usize, notice: Notice) {
         match notice {
-            Notice::Decided(stamp) => drop(self.decided.insert(place, stamp)),
+            Notice::Decided(stamp) => self.promises.add_decision(place, stamp),
             Notice::Moving => drop(self.moving.insert(place)),
         }
-        if self.moving.len() > cx.faults() {
+        if cx.threshold().include_honest(self.moving.iter().copied()) {
             self.moving.clear();
             cx.jobs.advancing.push(self.request.id);
         }
-    }
-
-    /// Takes the answer to a later read, which counts only from a member that has promised.
-    pub(crate) fn answer(&mut self, place: usize, answer: Answer) -> bool {
-        !self.has_promised(place) || self.sightings.add(place, answer)
-    }
-
-    fn has_promised(&self, place: usize) -> bool {
-        matches!(self.stances[place], Stance::Promised { .. })
-    }
-
-    fn promises(&self) -> usize {
-        (0..self.stances.len()).filter(|&place| self.has_promised(place)).count()
-    }
-
-    /// The valid proposal on `base` with the highest ballot. Whoever shows a forged one is dropped.
-    fn highest_on(
-        &mut self,
-        cx: &mut Context<impl Cipher>,
-        group: GroupId,
-        base: Version,
-    ) -> Option<Proposal> {
-        loop {
-            let shown = self.stances.iter().enumerate().flat_map(|(place, stance)| {
-                let proposals = match stance {
-                    Stance::Promised { proposals, .. } => proposals.as_slice(),
-                    _ => &[],
-                };
-                proposals
-                    .iter()
-                    .filter(|p| p.bid.base == base)
-                    .map(move |proposal| (place, proposal))
-            });
-            let (place, highest) = shown.max_by_key(|(_, proposal)| proposal.bid.ballot)?;
-            if cx.verifier.proposal(highest) {
-                return Some(highest.clone());
-            }
-            if cx.verifier.admits(&highest.key, highest.proof.signer, &highest.version) {
-                cx.link(group, place).repute.lied();
-            }
-            self.stances[place] = Stance::Lied;
-            self.sightings.forget(place);
-        }
-    }
-
-    /// The proposals that members say they have accepted, with those members' places.
-    fn accepts(&self) -> impl Iterator<Item = (usize, &Proposal)> {
-        self.stances.iter().enumerate().filter_map(|(place, stance)| {
-            let Stance::Promised { proposals, accepted: Some(bid), .. } = stance else {
-                return None;
-            };
-            Some((place, proposals.iter().find(|proposal| proposal.bid == *bid)?))
-        })
-    }
-
-    /// The latest proposal of this generation that so many members say they have accepted.
-    fn accepted_by(&self, cx: &Context<impl Cipher>, members: usize) -> Option<&Proposal> {
-        let each = || self.accepts().map(|(_, proposal)| proposal);
-        each()
-            .filter(|proposal| !cx.generations.is_old(&proposal.version))
-            .filter(|proposal| each().filter(|other| other == proposal).count() >= members)
-            .max_by_key(|proposal| proposal.version)
-    }
-
-    /// How many that promised are known to have held `stamp` or a lower record.
-    fn at_most(&self, stamp: &Stamp) -> usize {
-        let below = self.accepts().filter(|(_, proposal)| proposal.bid.base < stamp.version);
-        let places = below.map(|(place, _)| place).chain(self.sightings.at_most(stamp));
-        places.collect::<BTreeSet<_>>().len()
     }
 
     /// Whether the group counts as full only by the earlier word of members that have yet to answer.
     /// A member says that it has room again just before it answers a prepare.
     fn may_have_room_again(&self, cx: &mut Context<impl Cipher>, group: GroupId) -> bool {
         let shortage = |link: &Link| link.session.as_ref()?.shortage;
-        let has_answered = |place: usize| !matches!(self.stances[place], Stance::Unknown);
         cx.check_room(group, |_, link| shortage(link)).is_err()
             && cx
-                .check_room(group, |place, link| shortage(link).filter(|_| has_answered(place)))
+                .check_room(group, |place, link| {
+                    shortage(link).filter(|_| self.has_answered(place))
+                })
                 .is_ok()
     }
 
-    /// The base is the highest authentic record or chosen proposal, once 2f+1 that promised are
-    /// known not to exceed it. Those have shown every proposal that they accepted on it.
     fn find_base(&mut self, cx: &mut Context<impl Cipher>, group: GroupId) -> Option<News> {
-        let quorum = cx.quorum();
-        self.sightings.drop_void(cx);
-        let chosen = self.accepted_by(cx, quorum).map(|p| (p.version, p.ciphertext.clone()));
-        let chosen = chosen.map(|(version, ciphertext)| self.sightings.shown(version, ciphertext));
-        let (stamp, index) =
-            self.sightings.in_order().into_iter().rev().find(|(stamp, index)| {
-                self.at_most(stamp) >= quorum
-                    && !self.sightings.is_in_doubt(cx, stamp)
-                    && (chosen == Some(*index) || self.sightings.is_authentic(cx, *index))
-            })?;
-        if let (true, Err(cause)) = (self.sightings.is_void(&stamp), cx.check_may_repair()) {
+        let candidate = self.promises.find_base(&mut cx.evidence(group))?;
+        let is_void = self.promises.records.is_void(&candidate.stamp);
+        if let (true, Err(cause)) = (is_void, cx.check_may_repair()) {
             return Some(News::Failed(cause));
         }
         // The last turn's proposal is probably chosen. Learning so is cheaper than finishing it.
-        let is_behind = self
-            .accepted_by(cx, cx.faults() + 1)
-            .is_some_and(|later| later.version > stamp.version);
+        let is_behind = self.promises.is_behind(&cx.evidence(group), &candidate);
         if (is_behind || self.may_have_room_again(cx, group))
             && self.quorate_at.is_none_or(|since| cx.now.steady < since + Rebuff::grace(cx, group))
         {
             return None;
         }
-        let instance = stamp.version.max(cx.generations.origin());
-        let unfinished = self.highest_on(cx, group, instance).map(|p| (p.version, p.ciphertext));
-        if self.at_most(&stamp) < quorum {
-            return None;
-        }
-        let is_saved = self.sightings.at_least(&stamp).count() >= quorum;
-        let is_proposal = chosen == Some(index);
-        let plaintext = match self.sightings.open(cx, index) {
+        let base = self.promises.confirm(&mut cx.evidence(group), candidate)?;
+        let records = &self.promises.records;
+        let plaintext = match cx.open_stamped(&records.key, &base.stamp, &base.ciphertext) {
             Ok(plaintext) => plaintext,
             // A thief's rubbish must not stop a rotation. It stays unreadable.
-            Err(_) if self.sightings.is_old(&stamp) => Some(Vec::new()),
+            Err(_) if records.is_old(&base.stamp) => Some(Vec::new()),
             Err(cause) => return Some(News::Failed(cause)),
         };
-        let ciphertext = self.sightings.ciphertext(index);
-        let base =
-            Base { stamp, ciphertext, plaintext, instance, is_saved, is_proposal, unfinished };
-        Some(News::Prepared(Prepared::Base(Box::new(base))))
-    }
-
-    /// Seeing no proposal, or a rival's, does not mean that the pursuer lost. Only the exact
-    /// successor or another accept decides that.
-    fn pursue(
-        &mut self,
-        cx: &mut Context<impl Cipher>,
-        group: GroupId,
-        pursuit: Pursuit,
-    ) -> Option<News> {
-        let tellers = |stamp: &Stamp| self.decided.values().filter(|told| *told == stamp).count();
-        if let Some(&stamp) = self.decided.values().find(|stamp| tellers(stamp) > cx.faults()) {
-            return Some(News::Prepared(Prepared::Decided(stamp)));
-        }
-        for (stamp, index) in self.sightings.in_order() {
-            if stamp.version.follows(&pursuit.base) && self.sightings.is_authentic(cx, index) {
-                let ciphertext = self.sightings.ciphertext(index);
-                return Some(News::Prepared(Prepared::Found(stamp, ciphertext)));
-            }
-        }
-        if self.stances.iter().filter(|stance| matches!(stance, Stance::Forgotten)).count()
-            > cx.faults()
-        {
-            return Some(News::Failed(Cause::Forgotten));
-        }
-        if self.promises() < cx.quorum() {
-            return None;
-        }
-        let later =
-            self.highest_on(cx, group, pursuit.base).filter(|p| p.bid.ballot > pursuit.since);
-        let open = Prepared::Open(later.map(|proposal| (proposal.version, proposal.ciphertext)));
-        (self.promises() >= cx.quorum()).then_some(News::Prepared(open))
+        Some(News::Prepared(Prepared::Base(Box::new(base), plaintext)))
     }
 
     fn recruit(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) {
@@ -385,10 +226,8 @@ impl Prepare {
         if let Some(place) = self.source.take() {
             cx.link(round.group, place).repute.was_no_help();
         }
-        for (place, stance) in self.stances.iter_mut().enumerate() {
-            if let Stance::Promised { asked_for_record, .. } = stance
-                && !std::mem::replace(asked_for_record, true)
-            {
+        for place in self.promises.promisers() {
+            if self.asked_for_record.insert(place) {
                 let (request, id) = (round.request, self.request.id);
                 round.ask(cx, place, Request::Read { request, id, want: Want::Record });
             }
@@ -415,18 +254,17 @@ impl Prepare {
 
     fn decide(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Option<News> {
         let found = match self.request.pursuit {
-            Some(pursuit) => self.pursue(cx, round.group, pursuit),
-            None if self.promises() >= cx.quorum() => self.find_base(cx, round.group),
-            None => None,
+            Some(pursuit) => match self.promises.pursue(&mut cx.evidence(round.group), pursuit) {
+                Some(Pursued::Forgotten) => Some(News::Failed(Cause::Forgotten)),
+                pursued => pursued.map(|pursued| News::Prepared(Prepared::Pursued(pursued))),
+            },
+            None => self.find_base(cx, round.group),
         };
         if found.is_some() {
             return found;
         }
-        let outbid = self.stances.iter().filter_map(|stance| match stance {
-            Stance::Outbid(promised, _) => Some(*promised),
-            _ => None,
-        });
-        let (outbid, promises): (Vec<Ballot>, _) = (outbid.collect(), self.promises());
+        let outbid: Vec<Ballot> = self.outbid.values().map(|(promised, _)| *promised).collect();
+        let promises = self.promises.promisers().count();
         if promises + outbid.len() < cx.quorum() {
             // It is waiting in line, or for the network.
             self.quorate_at = None;
@@ -468,10 +306,7 @@ impl Prepare {
         self.recruit(cx, round);
         let Some(mut news) = self.decide(cx, round) else { return Progress::Waiting };
         if let News::Outbid(rebuff @ Rebuff { proven: 0, claimed: 1.., .. }) = &mut news {
-            let ceilings = self.stances.iter().filter_map(|stance| match stance {
-                Stance::Outbid(_, ceiling) => ceiling.as_deref(),
-                _ => None,
-            });
+            let ceilings = self.outbid.values().filter_map(|(_, ceiling)| ceiling.as_deref());
             rebuff.credible = cx.credible(rebuff.claimed, ceilings.collect());
         }
         if let (News::Outbid(rebuff), pause @ 1..) = (&news, self.retreat.pause) {

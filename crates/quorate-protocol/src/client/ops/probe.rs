@@ -1,66 +1,51 @@
 //! The first round of a put, which finds a version above everything saved.
 
 use rand::Rng;
-use smallvec::SmallVec;
 
 use super::round::Round;
 use crate::batch::Item;
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::{Cause, Cipher, Progress};
-use crate::record::{Height, Key, Proof, Stamp, Version};
+use crate::record::{Height, Key, Version};
+use crate::rules::write::{Bound, Timestamps};
 use crate::wire::{self, Request};
-
-pub(crate) type Header = Box<(Stamp, Proof)>;
 
 pub(crate) struct Probe {
     pub(crate) job: JobId,
     pub(crate) key: Key,
     pub(crate) plaintext: Vec<u8>,
-    proposed: Height,
-    /// A member's place, and its header unless that is lower than proposed.
-    answers: SmallVec<[(usize, Option<Header>); 7]>,
+    pub(crate) answers: Timestamps,
 }
 
 impl Probe {
     pub(crate) fn new(cx: &Context<impl Cipher>, job: JobId, key: Key, plaintext: Vec<u8>) -> Self {
         let clock = Height { generation: cx.cipher.generation(), counter: cx.now.wall.max(1) };
         let proposed = clock.max(cx.in_doubt.above(&key.id).unwrap_or_default());
-        Self { job, key, plaintext, proposed, answers: SmallVec::new() }
+        Self { job, key, plaintext, answers: Timestamps::new(proposed) }
     }
 
     pub(crate) fn question(&self, cx: &Context<impl Cipher>) -> wire::Probe {
         let length = (self.plaintext.len() + cx.cipher.overhead()) as u32;
-        wire::Probe { id: self.key.id, height: self.proposed, length }
+        wire::Probe { id: self.key.id, height: self.answers.proposed, length }
     }
 
     /// Goes on, now that 2f+1 members have said that their records are strictly lower.
     pub(crate) fn store_as_proposed(&self, cx: &mut Context<impl Cipher>) {
-        match self.proposed.counter {
+        match self.answers.proposed.counter {
             u64::MAX => cx.jobs.report(self.job, News::Failed(Cause::VersionExhausted)),
-            _ => self.store(cx, self.proposed),
+            _ => self.store(cx, self.answers.proposed),
         }
     }
 
-    pub(crate) fn forget(&mut self, place: usize) {
-        self.answers.retain(|(other, _)| *other != place);
-    }
-
-    pub(crate) fn answer(&mut self, place: usize, header: Option<Header>) {
-        self.forget(place);
-        self.answers
-            .push((place, header.filter(|shown| shown.0.version.height() >= self.proposed)));
-    }
-
-    /// The least height above the answers of 2f+1 members. Only the highest of those needs a valid
-    /// signature, since it alone raises the counter.
+    /// The height to store at, once there is one.
     fn decide(
         &mut self,
         cx: &mut Context<impl Cipher>,
         round: &Round,
         late: bool,
     ) -> Option<Result<Height, Cause>> {
-        if self.proposed.counter == u64::MAX {
+        if self.answers.proposed.counter == u64::MAX {
             return Some(Err(Cause::VersionExhausted));
         }
         if (0..round.seats.len()).any(|place| round.has_refused(place))
@@ -68,30 +53,24 @@ impl Probe {
         {
             return Some(Err(cause));
         }
-        let quorum = cx.quorum();
-        while self.answers.len() >= quorum {
-            self.answers.sort_by_key(|(_, header)| header.as_ref().map(|shown| shown.0.version));
-            let (place, Some(shown)) = &self.answers[quorum - 1] else {
-                return Some(Ok(self.proposed));
-            };
-            let (stamp, proof) = &**shown;
-            if cx.link(round.group, *place).repute.is_suspect() && !late && round.is_hopeful(cx) {
-                return None;
-            }
-            if cx.verifier.record(&self.key, stamp, proof) {
-                let Height { generation, counter } = stamp.version.height();
-                if generation > self.proposed.generation {
-                    return Some(Err(Cause::Undecryptable(generation)));
-                }
-                let raised = counter.checked_add(1).map(|counter| Height { generation, counter });
-                return Some(raised.ok_or(Cause::VersionExhausted));
-            }
-            if cx.verifier.admits(&self.key, proof.signer, &stamp.version) {
-                cx.link(round.group, *place).repute.lied();
-            }
-            self.answers.remove(quorum - 1);
+        if let Some(place) = self.answers.raiser(cx.threshold())
+            && cx.link(round.group, place).repute.is_suspect()
+            && !late
+            && round.is_hopeful(cx)
+        {
+            return None;
         }
-        None
+        Some(match self.answers.decide(&self.key, &mut cx.evidence(round.group))? {
+            Bound::Proposed => Ok(self.answers.proposed),
+            Bound::Above(Height { generation, .. })
+                if generation > self.answers.proposed.generation =>
+            {
+                Err(Cause::Undecryptable(generation))
+            }
+            Bound::Above(Height { generation, counter }) => (counter.checked_add(1))
+                .map(|counter| Height { generation, counter })
+                .ok_or(Cause::VersionExhausted),
+        })
     }
 
     pub(crate) fn advance(

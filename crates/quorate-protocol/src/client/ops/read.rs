@@ -4,13 +4,14 @@
 use smallvec::{SmallVec, smallvec};
 
 use super::round::Round;
-use super::sightings::Sightings;
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::policy::contended;
 use crate::client::{Cipher, Progress};
 use crate::credential::Role;
 use crate::record::{Id, Record, Stamp};
+use crate::rules::read;
+use crate::rules::responses::Responses;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Answer, Request, Want};
 
@@ -23,7 +24,7 @@ const THOROUGH_FOR: Micros = 250 * MILLISECOND;
 pub(crate) struct Read {
     /// All began before the first request was sent.
     pub(crate) jobs: Vec<JobId>,
-    pub(crate) sightings: Sightings,
+    pub(crate) responses: Responses,
     /// The most that each member has been asked for or has shown.
     asked: SmallVec<[Want; 16]>,
     /// The places that records have been written back to, and their stamps.
@@ -49,7 +50,7 @@ impl Read {
     ) -> Self {
         Self {
             jobs,
-            sightings: Sightings::new(cx, id, round.group),
+            responses: Responses::new(cx.key_of(id), cx.generations),
             asked: smallvec![Want::Fingerprint; round.seats.len()],
             written: Vec::new(),
             volunteered: 0,
@@ -64,10 +65,10 @@ impl Read {
     /// Forgets what a member said and what it was asked, so that it can be asked again.
     pub(crate) fn forget(&mut self, place: usize) {
         self.asked[place] = Want::Fingerprint;
-        self.sightings.forget(place);
-        self.sightings.prune();
+        self.responses.forget(place);
+        self.responses.prune();
         // The answers to a write-back end the read only while the record itself is at hand.
-        let known = self.sightings.in_order();
+        let known = self.responses.in_order();
         let is_known = |stamp: &Stamp| known.iter().any(|(other, _)| other == stamp);
         self.written.retain(|(other, stamp)| *other != place && is_known(stamp));
     }
@@ -77,7 +78,7 @@ impl Read {
             self.asked[place] = Want::Record;
             self.volunteered += 1;
         }
-        self.sightings.add(place, answer)
+        self.responses.add(place, answer)
     }
 
     fn ask(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round, place: usize, want: Want) {
@@ -85,7 +86,7 @@ impl Read {
         round.ask(
             cx,
             place,
-            Request::Read { request: round.request, id: self.sightings.key.id, want },
+            Request::Read { request: round.request, id: self.responses.key.id, want },
         );
     }
 
@@ -102,44 +103,26 @@ impl Read {
         !recruits.is_empty()
     }
 
-    fn decide(&mut self, cx: &mut Context<impl Cipher>) -> Option<usize> {
-        let (sightings, quorum) = (&mut self.sightings, cx.quorum());
-        if sightings.answered() < quorum {
-            return None;
-        }
-        sightings.drop_void(cx);
-        let safe = sightings.in_order().into_iter().find(|(stamp, index)| {
-            sightings.at_most(stamp).count() >= quorum
-                && (*stamp == Stamp::ABSENT || sightings.at_least(stamp).count() >= quorum)
-                && !sightings.is_void(stamp)
-                && sightings.is_authentic(cx, *index)
-        });
-        safe.map(|(_, index)| index)
-    }
-
-    /// The lowest proven record that 2f+1 are known not to exceed. Failing that, the highest, in
-    /// the hope that the answers to its write-back will show as much.
-    fn write_back_target(&mut self, cx: &mut Context<impl Cipher>) -> Option<(Record, Stamp)> {
-        let (sightings, quorum) = (&mut self.sightings, cx.quorum());
-        let (high, low): (Vec<_>, Vec<_>) = (sightings.in_order().into_iter())
-            .filter(|(stamp, _)| !sightings.is_old(stamp))
-            .partition(|(stamp, _)| sightings.at_most(stamp).count() >= quorum);
-        let is_first = self.written.is_empty();
-        let hopeful = low.into_iter().rev().filter(|_| is_first);
-        high.into_iter()
-            .chain(hopeful)
-            .find_map(|(stamp, index)| Some((sightings.proven(cx, index)?, stamp)))
+    fn write_back_target(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        round: &Round,
+    ) -> Option<(Record, Stamp)> {
+        read::write_back(
+            &mut self.responses,
+            &mut cx.evidence(round.group),
+            self.written.is_empty(),
+        )
     }
 
     /// Whether it has a proven record that 2f+1 are known not to exceed.
-    fn has_target(&mut self, cx: &mut Context<impl Cipher>) -> bool {
-        let target = self.write_back_target(cx);
-        target.is_some_and(|(_, stamp)| self.sightings.at_most(&stamp).count() >= cx.quorum())
+    fn has_target(&mut self, cx: &mut Context<impl Cipher>, round: &Round) -> bool {
+        read::write_back(&mut self.responses, &mut cx.evidence(round.group), false).is_some()
     }
 
     fn write_back(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> bool {
-        let Some((record, stamp)) = self.write_back_target(cx) else { return false };
-        let holders: Vec<usize> = self.sightings.at_least(&stamp).collect();
+        let Some((record, stamp)) = self.write_back_target(cx, round) else { return false };
+        let holders: Vec<usize> = self.responses.at_least(&stamp).collect();
         let mut places = cx.group(round.group).ranking.places.clone();
         places.retain(|place| {
             let was_sent =
@@ -162,7 +145,7 @@ impl Read {
         if std::mem::replace(&mut self.has_widened, true) {
             return false;
         }
-        let mut holders = self.sightings.holders_of_unshown();
+        let mut holders = self.responses.holders_of_unshown();
         // One that was asked for the value, and only named it, is not asked again.
         for place in holders.extract_if(.., |place| self.asked[*place] >= Want::Value) {
             cx.link(round.group, place).repute.was_no_help();
@@ -188,7 +171,8 @@ impl Read {
         round: &mut Round,
         late: bool,
     ) -> Progress {
-        if let Some(index) = self.decide(cx) {
+        let decided = read::decide(&mut self.responses, &mut cx.evidence(round.group));
+        if let Some(index) = decided {
             self.finish(cx, round, index);
             return Progress::Finished;
         }
@@ -198,7 +182,7 @@ impl Read {
             }
             return self.unpark(cx, round);
         }
-        let has_quorum = self.sightings.answered() >= cx.quorum();
+        let has_quorum = cx.threshold().is_quorum(self.responses.answered());
         if !has_quorum || self.has_widened {
             self.recruit(cx, round);
         }
@@ -206,7 +190,7 @@ impl Read {
             return Progress::Waiting;
         }
         let written = self.written.iter().map(|(_, stamp)| *stamp).max();
-        if written.is_some_and(|stamp| self.sightings.at_most(&stamp).count() >= cx.quorum()) {
+        if written.is_some_and(|stamp| cx.threshold().is_quorum(self.responses.at_most(&stamp))) {
             // The honest members' answers to that write-back will end the read, however slow. They
             // fetch a revoked writer's record from their peers instead, and so are asked again.
             self.written.retain(|&(place, _)| !late || round.seats[place].outstanding > 0);
@@ -217,7 +201,7 @@ impl Read {
         if self.is_contended
             && round.is_waiting()
             && cx.now.steady < self.began + THOROUGH_FOR
-            && !self.has_target(cx)
+            && !self.has_target(cx, round)
         {
             return Progress::Waiting;
         }
@@ -227,8 +211,11 @@ impl Read {
         if asked_more {
             self.rounds += 1;
             round.followed_up(cx);
-        } else if let Some(stamp) = self.stuck_on_old(cx) {
-            if let (true, Err(cause)) = (self.sightings.is_void(&stamp), cx.check_may_repair()) {
+            return Progress::Waiting;
+        }
+        let old = read::to_carry(&mut self.responses, &mut cx.evidence(round.group));
+        if let Some(stamp) = old {
+            if let (true, Err(cause)) = (self.responses.is_void(&stamp), cx.check_may_repair()) {
                 self.jobs.iter().for_each(|&job| cx.jobs.report(job, News::Failed(cause.clone())));
                 return Progress::Finished;
             }
@@ -242,22 +229,10 @@ impl Read {
         Progress::Waiting
     }
 
-    /// The record that it would return, if that is one that replicas no longer take back.
-    fn stuck_on_old(&mut self, cx: &mut Context<impl Cipher>) -> Option<Stamp> {
-        let sightings = &mut self.sightings;
-        let stuck = sightings.in_order().into_iter().find(|(stamp, index)| {
-            sightings.is_old(stamp)
-                && sightings.at_most(stamp).count() >= cx.quorum()
-                && !sightings.is_in_doubt(cx, stamp)
-                && sightings.is_authentic(cx, *index)
-        });
-        stuck.map(|(stamp, _)| stamp)
-    }
-
     /// Leaves a job to the key's updates, which carry it over and then read it.
     fn hand_over(&self, cx: &mut Context<impl Cipher>, job: JobId) {
         if cx.jobs.is_operation(job) {
-            cx.uncarried.push((job, self.sightings.key.id));
+            cx.uncarried.push((job, self.responses.key.id));
         } else {
             cx.jobs.report(job, News::Uncarried);
         }
@@ -265,7 +240,7 @@ impl Read {
 
     fn unpark(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Progress {
         let fresh =
-            Self::new(cx, std::mem::take(&mut self.jobs), self.sightings.key.id, false, round);
+            Self::new(cx, std::mem::take(&mut self.jobs), self.responses.key.id, false, round);
         *self = Self { rounds: self.rounds, ..fresh };
         round.seats.iter_mut().for_each(|seat| seat.asked = false);
         self.ask_for_records(cx, round);
@@ -275,20 +250,21 @@ impl Read {
     /// Its key, if it had to write back, and was shown more than one record.
     pub(crate) fn raced(&self) -> Option<Id> {
         let raced =
-            !self.written.is_empty() && self.sightings.shown_whole(contended::LONGEST_VALUE) > 1;
-        raced.then_some(self.sightings.key.id)
+            !self.written.is_empty() && self.responses.shown_whole(contended::LONGEST_VALUE) > 1;
+        raced.then_some(self.responses.key.id)
     }
 
     fn finish(&mut self, cx: &mut Context<impl Cipher>, round: &Round, index: usize) {
         cx.counters.read_rounds[self.rounds.min(3) - 1] += 1;
         // Honest replicas differ while a write is under way. That is a fault only if it costs time.
         let is_harmless = self.is_contended
-            || self.rounds == 1 && self.volunteered > 0 && self.sightings.was_shown_whole(index);
-        for place in self.sightings.dissenters(index).filter(|_| !is_harmless) {
+            || self.rounds == 1 && self.volunteered > 0 && self.responses.was_shown_whole(index);
+        for place in self.responses.dissenters(index).filter(|_| !is_harmless) {
             cx.link(round.group, place).repute.dissented();
         }
-        let result = self.sightings.open(cx, index);
-        let is_old = self.sightings.stamp(index).is_some_and(|stamp| self.sightings.is_old(stamp));
+        let stamp = self.responses.stamp(index).expect("a decided record has been shown");
+        let result = cx.open_stamped(&self.responses.key, stamp, &self.responses.ciphertext(index));
+        let is_old = self.responses.is_old(stamp);
         for (result, &job) in std::iter::repeat_n(result, self.jobs.len()).zip(&self.jobs) {
             // An update leaves its key carried over, even if it writes nothing.
             if is_old && !cx.jobs.is_operation(job) {

@@ -40,10 +40,10 @@ impl Task {
         match &mut self.question {
             Question::Lookup(lookup) => lookup.forget(place),
             Question::Read(read) => read.forget(place),
-            Question::Probe(probe) => probe.forget(place),
+            Question::Probe(probe) => probe.answers.forget(place),
             Question::Prepare(prepare) => {
                 prepare.forget(place);
-                prepare.sightings.prune();
+                prepare.promises.records.prune();
             }
             Question::Write(write) => write.forget(place),
         }
@@ -86,8 +86,9 @@ impl Task {
         }
         self.round.seats[place].bytes += crate::client::policy::retention::weight(&reply) as u32;
         match &mut self.question {
-            Question::Read(read) => read.sightings.note_thaw(cx, place),
-            Question::Prepare(prepare) => prepare.sightings.note_thaw(cx, place),
+            _ if cx.is_frozen(self.round.group, place) => {}
+            Question::Read(read) => read.responses.note_thaw(place),
+            Question::Prepare(prepare) => prepare.promises.records.note_thaw(place),
             _ => {}
         }
         let is_sound = match (&mut self.question, reply) {
@@ -102,7 +103,7 @@ impl Task {
             }
             (Question::Read(read), Reply::Holds { answer, .. }) => read.answer(place, answer),
             (Question::Probe(probe), Reply::Probed { header, .. }) => {
-                probe.answer(place, header);
+                probe.answers.add(place, header);
                 true
             }
             (
@@ -113,7 +114,7 @@ impl Task {
                 prepare.outbid(place, promised, ceiling)
             }
             (Question::Prepare(prepare), Reply::Holds { answer, .. }) => {
-                prepare.answer(place, answer)
+                prepare.promises.add_record(place, answer)
             }
             (Question::Write(write), Reply::Written { path, signature, outbid, .. }) => {
                 write.answer(cx, &self.round, place, (path, signature), outbid)

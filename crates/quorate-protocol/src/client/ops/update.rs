@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::carry::Stranded;
-use super::prepare::{Base, Prepared, Rebuff, Successor};
+use super::prepare::{Prepared, Rebuff};
 use super::proposer::{Attempt, Proposer};
 use crate::batch::Item;
 use crate::certificate::Certificate;
@@ -20,6 +20,7 @@ use crate::client::{Cause, Cipher, Success, UpdateFn};
 use crate::map::GroupId;
 use crate::proposal::Bid;
 use crate::record::{Id, Stamp, Version};
+use crate::rules::proposer::{Base, Pursued, Successor};
 use crate::storage::size;
 use crate::time::Micros;
 use crate::wire::{self, Pursuit};
@@ -217,21 +218,13 @@ impl Updates {
         self.prepared_in = cx.links.era();
         match (prepared, &self.own) {
             // The put's deadline may have passed before the riders began, and been noticed since.
-            (Prepared::Base(_), _) if self.put_to_store(cx).is_some() => self.prepare(cx, 0),
-            (Prepared::Base(mut base), _) => {
-                if let Some(next) = self.cross(cx, &mut base) {
+            (Prepared::Base(..), _) if self.put_to_store(cx).is_some() => self.prepare(cx, 0),
+            (Prepared::Base(mut base, plaintext), _) => {
+                if let Some(next) = self.cross(cx, &mut base, plaintext.as_ref()) {
                     return next;
                 }
                 let record = (base.stamp.version, base.ciphertext.clone());
-                let Base {
-                    stamp,
-                    instance: base,
-                    plaintext,
-                    is_saved,
-                    is_proposal,
-                    unfinished,
-                    ..
-                } = *base;
+                let Base { stamp, instance: base, is_saved, is_proposal, unfinished, .. } = *base;
                 let written = self.evaluate(cx, plaintext);
                 if let Some(plaintext) = &written
                     && let Err(cause) = self.check_growth(cx, &record.1, plaintext)
@@ -253,14 +246,15 @@ impl Updates {
                     (Some(plaintext), None) => self.propose(cx, base, &plaintext),
                 }
             }
-            (Prepared::Decided(stamp) | Prepared::Found(stamp, _), Some(Own { successor, .. }))
-                if stamp == Stamp::of(successor.0, &successor.1) =>
-            {
+            (
+                Prepared::Pursued(Pursued::Decided(stamp) | Pursued::Found(stamp, _)),
+                Some(Own { successor, .. }),
+            ) if stamp == Stamp::of(successor.0, &successor.1) => {
                 let successor = successor.clone();
                 self.proposer.release(cx);
                 self.send(cx, None, successor)
             }
-            (Prepared::Open(later), Some(own)) => {
+            (Prepared::Pursued(Pursued::Open(later)), Some(own)) => {
                 let (base, successor) = (own.pursuit.base, later.unwrap_or(own.successor.clone()));
                 self.send(cx, Some(base), successor)
             }

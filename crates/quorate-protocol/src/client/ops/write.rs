@@ -13,6 +13,7 @@ use crate::crypto::{Digest, Signature};
 use crate::merkle::{Path, Tree};
 use crate::proposal::{Ballot, Reserve};
 use crate::record::Stamp;
+use crate::rules::write as rules;
 use crate::time::Micros;
 use crate::verifier::SignedStatement;
 use crate::wire::Request;
@@ -135,6 +136,10 @@ impl Write {
         root.is_some()
     }
 
+    fn replied(&self) -> impl Iterator<Item = (usize, &Written)> + Clone {
+        self.replies.iter().enumerate().filter_map(|(place, reply)| Some((place, reply.as_ref()?)))
+    }
+
     fn places(&self, check: Check) -> impl Iterator<Item = usize> {
         let is_so =
             move |place: &usize| self.replies[*place].as_ref().is_some_and(|r| r.check == check);
@@ -191,11 +196,9 @@ impl Write {
     }
 
     fn certify(&mut self, cx: &mut Context<impl Cipher>) {
-        if self.places(Check::Passed).count() < cx.quorum() {
-            return;
-        }
-        let passed = self.replies.iter().flatten().filter(|reply| reply.check == Check::Passed);
-        let votes: Arc<[Vote]> = passed.map(|reply| reply.vote.clone()).collect();
+        let verified = self.replied().filter(|(_, reply)| reply.check == Check::Passed);
+        let verified = verified.map(|(place, reply)| (place, &reply.vote));
+        let Some(votes) = rules::certify(cx.threshold(), verified) else { return };
         for (index, item) in
             self.batch.items.iter().enumerate().filter(|(_, item)| item.bid.is_none())
         {
@@ -216,26 +219,23 @@ impl Write {
         for (index, _) in self.batch.items.iter().enumerate().filter(|(_, item)| item.bid.is_some())
         {
             let Some(job) = self.jobs[index] else { continue };
-            let outbid = self.replies.iter().flatten().filter_map(|reply| {
-                reply
-                    .outbid
-                    .iter()
-                    .find(|(item, _)| usize::from(*item) == index)
-                    .map(|found| found.1)
-            });
-            let outbid: Vec<Ballot> = outbid.collect();
-            let accepted = replied - outbid.len();
-            let grace = Rebuff::grace(cx, round.group);
-            let until = self.quorate_at.map(|since| since + cx.jobs.stretch(job, grace));
-            let impatient = until.is_some_and(|until| until <= cx.now.steady);
-            let news = if accepted >= cx.quorum() {
+            let outbid = |reply: &Written| {
+                reply.outbid.iter().find(|(item, _)| usize::from(*item) == index).map(|at| at.1)
+            };
+            let acceptors = self.replied().filter(|(_, reply)| outbid(reply).is_none());
+            let news = if rules::is_chosen(cx.threshold(), acceptors.map(|(place, _)| place)) {
                 News::Chosen
-            } else if let Some(rebuff) =
-                Rebuff::weigh(cx, accepted, outbid, impatient || !round.is_waiting())
-            {
-                News::Outbid(rebuff)
             } else {
-                continue;
+                let outbid: Vec<_> =
+                    self.replied().filter_map(|(_, reply)| outbid(reply)).collect();
+                let grace = Rebuff::grace(cx, round.group);
+                let until = self.quorate_at.map(|since| since + cx.jobs.stretch(job, grace));
+                let impatient =
+                    until.is_some_and(|until| until <= cx.now.steady) || !round.is_waiting();
+                match Rebuff::weigh(cx, replied - outbid.len(), outbid, impatient) {
+                    Some(rebuff) => News::Outbid(rebuff),
+                    None => continue,
+                }
             };
             self.jobs[index] = None;
             cx.jobs.report(job, news);

@@ -6,8 +6,8 @@ use super::{Next, Own, Rider, Updates};
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::ops::carry::{Fate, Stranded};
-use crate::client::ops::prepare::Base;
 use crate::client::{Cause, Cipher};
+use crate::rules::proposer::Base;
 
 impl Updates {
     /// Takes on a put that a rotation caught. If that turns out to be lost, it begins again.
@@ -72,7 +72,12 @@ impl Updates {
     }
 
     /// Takes the step that a rotation calls for before the riders can build on `base`, if any.
-    pub(super) fn cross(&mut self, cx: &mut Context<impl Cipher>, base: &mut Base) -> Option<Next> {
+    pub(super) fn cross(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        base: &mut Base,
+        plaintext: Option<&Vec<u8>>,
+    ) -> Option<Next> {
         let (generations, instance) = (cx.generations, base.instance);
         if !generations.is_old(&base.stamp.version) {
             if !self.settle(cx, |stranded| stranded.after(&base.stamp.version)) {
@@ -90,7 +95,7 @@ impl Updates {
         let stranded = self.riders.iter().filter_map(|rider| rider.stranded.as_deref());
         let (highest, plaintext) =
             (stranded.chain(&in_doubt).map(|own| (own.stamp, &own.plaintext)))
-                .chain(base.plaintext.as_ref().map(|plaintext| (base.stamp, plaintext)))
+                .chain(plaintext.map(|plaintext| (base.stamp, plaintext)))
                 .max_by_key(|(stamp, _)| *stamp)?;
         let version = generations.carried(&highest.version);
         let first = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));

@@ -1,9 +1,9 @@
-//! The rule that settles a get from the columns of a lookup. It has no clock, and no view of who is
-//! trusted.
+//! The rules that settle a key from the columns of a lookup.
 //!
-//! If 2f+1 members give the same fingerprint, that record meets all three conditions in
-//! [`crate::client::ops::sightings`]. So it may be returned, once anybody has shown contents that hash to it.
+//! If 2f+1 members give the same fingerprint, that record meets all three conditions of a
+//! [read](super::read). So it may be returned, once anybody has shown contents that hash to it.
 
+use super::quorum::Faults;
 use crate::record::{Fingerprint, Key, MAX_CIPHERTEXT, Stamp, Version};
 
 /// What the members' fingerprints of one key come to.
@@ -15,22 +15,20 @@ pub(crate) enum Tally {
     Short(usize),
 }
 
-/// `columns` holds one for each member that has answered, and `number` picks the key.
-pub(crate) fn tally(columns: &[&[Fingerprint]], number: usize, quorum: usize) -> Tally {
-    let mut most = 0;
-    for (first, column) in columns.iter().enumerate() {
-        let (candidate, rest) = (&column[number], &columns[first..]);
-        if rest.len() <= most {
-            break;
-        }
+/// `columns` holds each member that has answered with its column, and `number` picks the key.
+pub(crate) fn tally(faults: Faults, columns: &[(usize, &[Fingerprint])], number: usize) -> Tally {
+    let mut least = faults.shortfall([]);
+    for (first, (_, column)) in columns.iter().enumerate() {
+        let candidate = &column[number];
         if *candidate != Fingerprint::NO_ANSWER {
-            most = most.max(rest.iter().filter(|other| other[number] == *candidate).count());
+            let givers = columns[first..].iter().filter(|(_, other)| other[number] == *candidate);
+            least = least.min(faults.shortfall(givers.map(|(member, _)| *member)));
         }
-        if most >= quorum {
+        if least == 0 {
             return Tally::Agreed(*candidate);
         }
     }
-    Tally::Short(quorum - most)
+    Tally::Short(least)
 }
 
 /// Whether this is the record of `key` that has the `agreed` fingerprint.
@@ -66,8 +64,8 @@ mod tests {
         ] {
             let cells: Vec<_> =
                 answers.bytes().map(|c| [fingerprint(b'z'), fingerprint(c)]).collect();
-            let columns: Vec<&[Fingerprint]> = cells.iter().map(|column| &column[..]).collect();
-            assert_eq!(tally(&columns, 1, 3), expected, "{answers}");
+            let columns: Vec<_> = cells.iter().map(|column| &column[..]).enumerate().collect();
+            assert_eq!(tally(Faults(1), &columns, 1), expected, "{answers}");
         }
     }
 

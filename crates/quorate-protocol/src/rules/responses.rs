@@ -1,24 +1,11 @@
 //! What the members of a group have said that they hold for one key.
-//!
-//! Three things make a record safe to return:
-//!
-//! - 2f+1 members said that they hold it or a *lower* one. Then nothing newer was saved or read
-//!   before the operation began.
-//! - 2f+1 said that they hold it or a *higher* one. Then no later read goes below it.
-//! - It is authentic: f+1 gave it, or its writer's signature checks.
-//!
-//! The first two hold whatever f of those members made up, so only the record returned is checked.
-
-use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::checkpoints::Verdict;
-use crate::client::context::Context;
-use crate::client::{Cause, Cipher};
-use crate::map::GroupId;
-use crate::record::{Fingerprint, Id, Key, MAX_CIPHERTEXT, Proof, Record, Stamp, Version};
+use super::Evidence;
+use super::void::Verdict;
+use crate::record::{Fingerprint, Key, MAX_CIPHERTEXT, Proof, Record, Stamp, Version};
 use crate::rotation::Generations;
 use crate::wire::Answer;
 
@@ -33,35 +20,33 @@ struct Candidate {
 
 /// One member's answer.
 #[derive(Clone, Copy)]
-struct Sighting {
-    place: u16,
+struct Response {
+    member: u16,
     candidate: u16,
     /// Whether it gave the candidate's contents.
     is_shown: bool,
 }
 
-pub(crate) struct Sightings {
+pub(crate) struct Responses {
     pub(crate) key: Key,
-    group: GroupId,
+    pub(crate) generations: Generations,
     candidates: SmallVec<[Candidate; 1]>,
-    /// Sorted by place and then by arrival.
-    answers: SmallVec<[Sighting; 7]>,
-    generations: Generations,
+    /// Sorted by member and then by arrival.
+    answers: SmallVec<[Response; 7]>,
     /// The members that may have taken an old record after they had denied holding it.
     thawed: Vec<usize>,
 }
 
-impl Sightings {
-    pub(crate) fn new(cx: &Context<impl Cipher>, id: Id, group: GroupId) -> Self {
-        let (key, generations) = (cx.key_of(id), cx.generations);
+impl Responses {
+    pub(crate) fn new(key: Key, generations: Generations) -> Self {
         let (candidates, answers, thawed) = Default::default();
-        Self { key, group, candidates, answers, generations, thawed }
+        Self { key, generations, candidates, answers, thawed }
     }
 
-    /// Call it before taking in a member's answer.
-    pub(crate) fn note_thaw(&mut self, cx: &mut Context<impl Cipher>, place: usize) {
-        if !self.thawed.contains(&place) && !cx.is_frozen(self.group, place) {
-            self.thawed.push(place);
+    /// Call it before taking in the answer of a member that has not closed the old generation.
+    pub(crate) fn note_thaw(&mut self, member: usize) {
+        if !self.thawed.contains(&member) {
+            self.thawed.push(member);
         }
     }
 
@@ -76,10 +61,10 @@ impl Sightings {
     }
 
     /// Has void records count as absent where the carry still stands. Call it before deciding.
-    pub(crate) fn drop_void(&mut self, cx: &mut Context<impl Cipher>) {
+    pub(crate) fn drop_void(&mut self, evidence: &mut impl Evidence) {
         for index in 0..self.candidates.len() {
             if let Some(stamp) = self.stamp(index).filter(|stamp| self.is_void(stamp))
-                && cx.verdict(self.group, &self.key.id, &stamp.version) == Verdict::Carried
+                && evidence.verdict(&self.key.id, &stamp.version) == Verdict::Carried
             {
                 let Candidate { contents, unchecked, checked, .. } = &mut self.candidates[index];
                 (*contents, *checked) = (Some((Stamp::ABSENT, Bytes::new())), None);
@@ -92,12 +77,12 @@ impl Sightings {
     ///
     /// Nobody acts on one unless f+1 members show it or a higher void one, since fewer may all be a
     /// thief's liars. That many honest members hold a saved one, or a higher.
-    pub(crate) fn is_in_doubt(&self, cx: &mut Context<impl Cipher>, stamp: &Stamp) -> bool {
+    pub(crate) fn is_in_doubt(&self, evidence: &mut impl Evidence, stamp: &Stamp) -> bool {
         let reaches = |other: &Stamp| self.is_void(other) && other >= stamp;
         let holders = || self.members(|index| self.stamp(index).is_some_and(reaches));
         self.is_void(stamp)
-            && (cx.verdict(self.group, &self.key.id, &stamp.version) != Verdict::Undone
-                || holders().count() <= cx.faults())
+            && (evidence.verdict(&self.key.id, &stamp.version) != Verdict::Undone
+                || !evidence.faults().include_honest(holders()))
     }
 
     fn candidate(&mut self, fingerprint: Option<Fingerprint>) -> usize {
@@ -128,7 +113,7 @@ impl Sightings {
     }
 
     /// Takes in an answer. Returns false if it can't be an honest one.
-    pub(crate) fn add(&mut self, place: usize, answer: Answer) -> bool {
+    pub(crate) fn add(&mut self, member: usize, answer: Answer) -> bool {
         let is_possible = |version: Version, ciphertext: &Bytes| {
             version > Version::ABSENT && ciphertext.len() <= MAX_CIPHERTEXT
         };
@@ -143,19 +128,21 @@ impl Sightings {
                 if record.key == self.key && is_possible(record.version, &record.ciphertext) =>
             {
                 let index = self.shown(record.version, record.ciphertext);
-                self.candidates[index].unchecked.push((place, record.proof));
+                self.candidates[index].unchecked.push((member, record.proof));
                 index
             }
             _ => return false,
         };
-        let (Ok(place), Ok(candidate)) = (place.try_into(), index.try_into()) else { return false };
-        let at = self.answers.partition_point(|other| other.place <= place);
-        self.answers.insert(at, Sighting { place, candidate, is_shown });
+        let (Ok(member), Ok(candidate)) = (member.try_into(), index.try_into()) else {
+            return false;
+        };
+        let at = self.answers.partition_point(|other| other.member <= member);
+        self.answers.insert(at, Response { member, candidate, is_shown });
         true
     }
 
-    pub(crate) fn forget(&mut self, place: usize) {
-        self.answers.retain(|other| usize::from(other.place) != place);
+    pub(crate) fn forget(&mut self, member: usize) {
+        self.answers.retain(|other| usize::from(other.member) != member);
     }
 
     /// Frees whatever only forgotten members had shown. This changes the candidates' indices.
@@ -168,8 +155,8 @@ impl Sightings {
             if !givers().any(|answer| answer.is_shown) {
                 (candidate.contents, candidate.checked) = (None, None);
             }
-            let is_giver = |place| givers().any(|answer| usize::from(answer.place) == place);
-            candidate.unchecked.retain(|(place, _)| is_giver(*place));
+            let is_giver = |member| givers().any(|answer| usize::from(answer.member) == member);
+            candidate.unchecked.retain(|(member, _)| is_giver(*member));
             for answer in self.answers.iter_mut().filter(|answer| answer.candidate == index) {
                 answer.candidate = self.candidates.len() as u16;
             }
@@ -183,13 +170,13 @@ impl Sightings {
     }
 
     /// The members whose answers, in the order that they came, pass `test`.
-    fn members_whose(&self, test: impl Fn(&[Sighting]) -> bool) -> impl Iterator<Item = usize> {
-        let each = self.answers.chunk_by(|a, b| a.place == b.place);
-        each.filter(move |answers| test(answers)).map(|answers| answers[0].place.into())
+    fn members_whose(&self, test: impl Fn(&[Response]) -> bool) -> impl Iterator<Item = usize> {
+        let each = self.answers.chunk_by(|a, b| a.member == b.member);
+        each.filter(move |answers| test(answers)).map(|answers| answers[0].member.into())
     }
 
-    pub(crate) fn answered(&self) -> usize {
-        self.members(|_| true).count()
+    pub(crate) fn answered(&self) -> impl Iterator<Item = usize> {
+        self.members(|_| true)
     }
 
     pub(crate) fn stamp(&self, index: usize) -> Option<&Stamp> {
@@ -207,7 +194,7 @@ impl Sightings {
         let is_old = self.is_old(stamp);
         let binds = move |held: &Stamp| held >= stamp && (!is_old || self.is_old(held));
         self.members(move |index| self.stamp(index).is_some_and(binds))
-            .filter(move |place| !is_old || !self.thawed.contains(place))
+            .filter(move |member| !is_old || !self.thawed.contains(member))
     }
 
     /// The candidates whose contents are known, lowest first.
@@ -245,18 +232,17 @@ impl Sightings {
     }
 
     /// The whole record, if somebody has shown it with a valid signature.
-    pub(crate) fn proven(&mut self, cx: &mut Context<impl Cipher>, index: usize) -> Option<Record> {
+    pub(crate) fn proven(&mut self, evidence: &mut impl Evidence, index: usize) -> Option<Record> {
         let Candidate { contents, unchecked, checked, .. } = &mut self.candidates[index];
         let (stamp, ciphertext) = contents.as_ref()?;
-        while let Some((place, proof)) = unchecked.pop_if(|_| checked.is_none()) {
+        while let Some((member, proof)) = unchecked.pop_if(|_| checked.is_none()) {
             // An honest replica has verified whatever proof it shows.
-            let others = unchecked.iter().filter(|(other, same)| *other != place && *same == proof);
-            let is_vouched =
-                others.map(|(other, _)| other).collect::<BTreeSet<_>>().len() >= cx.faults();
-            if is_vouched || cx.verifier.record(&self.key, stamp, &proof) {
+            let givers =
+                unchecked.iter().filter(|(_, same)| *same == proof).map(|(other, _)| *other);
+            if evidence.faults().include_honest(givers.chain([member]))
+                || evidence.is_signed(member, &self.key, stamp, &proof)
+            {
                 *checked = Some(Box::new(proof));
-            } else if cx.verifier.admits(&self.key, proof.signer, &stamp.version) {
-                cx.link(self.group, place).repute.lied();
             }
         }
         let proof = checked.as_deref()?.clone();
@@ -268,21 +254,10 @@ impl Sightings {
         })
     }
 
-    pub(crate) fn is_authentic(&mut self, cx: &mut Context<impl Cipher>, index: usize) -> bool {
+    pub(crate) fn is_authentic(&mut self, evidence: &mut impl Evidence, index: usize) -> bool {
         self.stamp(index) == Some(&Stamp::ABSENT)
-            || self.members(|other| other == index).count() > cx.faults()
-            || self.proven(cx, index).is_some()
-    }
-
-    /// The plaintext of an authentic candidate.
-    pub(crate) fn open(
-        &self,
-        cx: &mut Context<impl Cipher>,
-        index: usize,
-    ) -> Result<Option<Vec<u8>>, Cause> {
-        let contents = self.candidates[index].contents.as_ref();
-        let record = contents.filter(|(stamp, _)| *stamp != Stamp::ABSENT);
-        cx.open(&self.key, record.map(|(stamp, ciphertext)| (stamp.version, &ciphertext[..])))
+            || evidence.faults().include_honest(self.members(|other| other == index))
+            || self.proven(evidence, index).is_some()
     }
 
     pub(crate) fn ciphertext(&self, index: usize) -> Bytes {
