@@ -17,6 +17,7 @@ use crate::config::{ClientConfig, Options};
 use crate::driver;
 use crate::envelope::{self, Envelope};
 use crate::error::{OpenError, Reason};
+use crate::health::Health;
 use crate::keys::Access;
 use crate::link::Link;
 use crate::multi_get::MultiGet;
@@ -264,6 +265,12 @@ impl Client {
     /// What it thinks of each replica that it has dialled, as of a fraction of a second ago.
     pub fn reputations(&self) -> Vec<(NodeId, Reputation)> {
         self.shared.link.report().reputations.clone()
+    }
+
+    /// Whether each replica that it has dialled answers, as of a fraction of a second after its
+    /// latest operation.
+    pub fn health(&self) -> Vec<(NodeId, Health)> {
+        self.shared.link.report().health.clone()
     }
 
     /// Its totals.

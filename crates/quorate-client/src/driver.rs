@@ -17,6 +17,7 @@ use slab::Slab;
 
 use crate::certificate_log::CertificateLog;
 use crate::config::Options;
+use crate::health::Monitor;
 use crate::keys::{Access, system_rng};
 use crate::link::{self, Inbox, Link, Submission};
 use crate::pending::Completion;
@@ -63,6 +64,7 @@ pub(crate) fn spawn(
         ended: Vec::new(),
         review_at: None,
         liars: BTreeSet::new(),
+        monitor: Monitor::default(),
     };
     std::thread::Builder::new().name("quorate-client".into()).spawn(|| {
         if let Err(error) = driver.run() {
@@ -102,6 +104,7 @@ struct Driver {
     review_at: Option<Micros>,
     /// Those already logged.
     liars: BTreeSet<NodeId>,
+    monitor: Monitor,
 }
 
 impl Driver {
@@ -112,7 +115,7 @@ impl Driver {
             let abandoned = self.inbox.take(&mut submissions);
             submissions.drain(..).for_each(|submission| self.begin(now, submission));
             self.machine.poll(now, &mut outputs);
-            self.carry_out(&mut outputs);
+            self.carry_out(now, &mut outputs);
             self.endpoint.flush();
             self.deliver(now);
             if abandoned && self.in_flight.is_empty() {
@@ -148,7 +151,9 @@ impl Driver {
         let mut woke = None;
         self.endpoint.poll(timeout, |event| {
             let Some(event) = client_event(event) else { return };
-            self.machine.handle(*woke.get_or_insert_with(Now::read), event);
+            let now = *woke.get_or_insert_with(Now::read);
+            self.monitor.saw(now.steady, &event);
+            self.machine.handle(now, event);
         })?;
         Ok(Now::read())
     }
@@ -161,14 +166,20 @@ impl Driver {
         self.machine.submit_patiently(now, token, id, operation, deadlines);
     }
 
-    fn carry_out(&mut self, outputs: &mut Vec<Output>) {
+    fn carry_out(&mut self, now: Now, outputs: &mut Vec<Output>) {
         let mut released = 0;
         let mut new_map = None;
         for output in outputs.drain(..) {
             match output {
-                Output::Send(node, request) => self.endpoint.send(node, &request),
+                Output::Send(node, request) => {
+                    self.monitor.sent(now.steady, node, &request);
+                    self.endpoint.send(node, &request);
+                }
                 Output::Connect(id, node) => self.endpoint.connect(id, &node),
-                Output::Disconnect(node) => self.endpoint.disconnect(node),
+                Output::Disconnect(node) => {
+                    self.monitor.forget(node);
+                    self.endpoint.disconnect(node);
+                }
                 Output::NewMap(map) => new_map = Some(map),
                 Output::InDoubt(id, is_in_doubt) => self.inbox.set_in_doubt(id, is_in_doubt),
                 Output::Done(token, result) => {
@@ -223,6 +234,7 @@ impl Driver {
             return;
         }
         let reputations = self.machine.reputations();
+        report.health = self.monitor.report(now.steady);
         report.reputations.clone_from(&reputations);
         report.cpu_time = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
         drop(report);

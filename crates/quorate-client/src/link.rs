@@ -14,6 +14,7 @@ use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::{Micros, Now};
 
 use crate::error::Reason;
+use crate::health::Health;
 use crate::pending::Completion;
 
 /// Counted for each operation beyond its name and values, so that reads fill the budget too.
@@ -38,6 +39,7 @@ pub(crate) struct Report {
     maps: VecDeque<Map>,
     pub(crate) rotation: Option<Decree>,
     pub(crate) reputations: Vec<(NodeId, Reputation)>,
+    pub(crate) health: Vec<(NodeId, Health)>,
     pub(crate) counters: Counters,
     pub(crate) traffic: Traffic,
     pub(crate) cpu_time: Duration,
@@ -88,6 +90,7 @@ pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
         maps: VecDeque::new(),
         rotation: None,
         reputations: Vec::new(),
+        health: Vec::new(),
         counters,
         traffic,
         cpu_time,

@@ -14,6 +14,9 @@ pub struct Args {
     /// Where to listen: IP:PORT or unix:PATH. Anything but loopback needs a password and TLS
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:6380")]
     pub listen: Listen,
+    /// Let this group's members use the Unix socket. The gateway's user must be one of them
+    #[arg(long, value_name = "GROUP", value_parser = group_id)]
+    pub socket_group: Option<u32>,
     /// A file whose one line is the password that clients must give
     #[arg(long, value_name = "PATH")]
     pub password_file: Option<PathBuf>,
@@ -34,12 +37,19 @@ pub struct Args {
     pub client_threads: NonZeroUsize,
 }
 
+fn group_id(name: &str) -> Result<u32, String> {
+    match nix::unistd::Group::from_name(name) {
+        Ok(Some(group)) => Ok(group.gid.as_raw()),
+        _ => name.parse().map_err(|_| "there is no such group".into()),
+    }
+}
+
 /// An address to listen on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Listen {
     /// A TCP port.
     Tcp(SocketAddr),
-    /// A Unix socket, which only its owner may use.
+    /// A Unix socket.
     Unix(PathBuf),
 }
 

@@ -2,11 +2,15 @@
 //!
 //! Each client batches and signs by itself, so the fewest that keep up cost the least.
 
-use std::num::NonZeroUsize;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_client::{Client, ClientConfig, Counters, OpenError};
+use quorate_client::keys::Access;
+use quorate_client::{Client, Counters, Health, OpenError, Options, Reputation};
+use quorate_protocol::credential::Credential;
 use quorate_protocol::map::Map;
+use tokio::sync::watch;
 
 /// Another client is tried once those at work have been this busy, for [`STRAINED_REVIEWS`] in a row.
 const STRAINED: f64 = 0.85;
@@ -18,14 +22,54 @@ const GAINLESS_REVIEWS: u32 = 2;
 /// After one has left, none is tried for this many reviews.
 const REST: u32 = 60;
 
-/// A client at rest has a sleeping thread, and dials nobody until it is first used.
-pub(crate) fn open(config: &ClientConfig, most: NonZeroUsize) -> Result<Vec<Client>, OpenError> {
-    (0..most.get()).map(|_| Client::from_config(config)).collect()
+/// The clients of one credential.
+pub(crate) struct Clients {
+    pub(crate) all: Vec<Client>,
+    pub(crate) credential: Credential,
 }
 
-pub(crate) fn newest_map(clients: &[Client]) -> Map {
-    clients.iter().map(Client::map).max_by_key(|map| map.epoch()).expect("there is a client")
+impl Clients {
+    /// A client at rest has a sleeping thread, and dials nobody until it is first used.
+    pub(crate) fn open(
+        map: &Map,
+        access: &Access,
+        options: &Options,
+        count: usize,
+    ) -> Result<Self, OpenError> {
+        let all = (0..count).map(|_| Client::new(map.clone(), access, options.clone()));
+        Ok(Self { all: all.collect::<Result<_, _>>()?, credential: access.credential.clone() })
+    }
+
+    pub(crate) fn newest_map(&self) -> Map {
+        self.all.iter().map(Client::map).max_by_key(|map| map.epoch()).expect("there is a client")
+    }
+
+    /// How each replica answers the first client, by its name.
+    pub(crate) fn health(&self) -> BTreeMap<String, Health> {
+        let map = self.newest_map();
+        let named = |(id, health)| Some((map.nodes.get(&id)?.name.clone(), health));
+        self.all[0].health().into_iter().filter_map(named).collect()
+    }
+
+    /// What the clients think of each replica, by its name. Counts are added up, and a latency is
+    /// that of the first client, which never rests.
+    pub(crate) fn reputations(&self) -> BTreeMap<String, Reputation> {
+        let (map, mut all) = (self.newest_map(), BTreeMap::new());
+        for (id, more) in self.all.iter().flat_map(Client::reputations) {
+            let Some(node) = map.nodes.get(&id) else { continue };
+            let add = |total: &mut Reputation| {
+                total.lies += more.lies;
+                total.dissents += more.dissents;
+                total.delays += more.delays;
+            };
+            all.entry(node.name.clone()).and_modify(add).or_insert(more);
+        }
+        all
+    }
 }
+
+/// The clients of the newest credential.
+pub(crate) type Current = watch::Receiver<Arc<Clients>>;
 
 /// The CPU time and the rounds of all clients so far.
 #[derive(Clone, Copy, Default)]

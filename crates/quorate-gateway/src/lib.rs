@@ -34,6 +34,7 @@ mod output;
 mod overdue;
 mod pipeline;
 mod probe;
+mod reload;
 mod resp;
 mod router;
 mod security;

@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::io;
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -28,7 +28,8 @@ pub(crate) enum Listener {
 }
 
 impl Listener {
-    pub(crate) async fn bind(listen: &Listen) -> io::Result<Self> {
+    /// Only its owner may use a Unix socket, and the members of `group` if that is given.
+    pub(crate) async fn bind(listen: &Listen, group: Option<u32>) -> io::Result<Self> {
         match listen {
             Listen::Tcp(address) => {
                 let socket =
@@ -50,7 +51,9 @@ impl Listener {
                 // Nobody can connect before `listen`, so the mode is in place in time.
                 let socket = UnixSocket::new_stream()?;
                 socket.bind(path)?;
-                fs::set_permissions(path, Permissions::from_mode(0o600))?;
+                let mode = if group.is_some() { 0o660 } else { 0o600 };
+                chown(path, None, group)?;
+                fs::set_permissions(path, Permissions::from_mode(mode))?;
                 Ok(Self::Unix(socket.listen(BACKLOG)?, path.clone()))
             }
         }
@@ -127,10 +130,10 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("socket");
         let listen = Listen::Unix(path.clone());
-        let in_use = async || Listener::bind(&listen).await.err().unwrap().kind();
+        let in_use = async || Listener::bind(&listen, None).await.err().unwrap().kind();
 
         drop(UnixListener::bind(&path).unwrap());
-        let listener = Listener::bind(&listen).await.unwrap();
+        let listener = Listener::bind(&listen, None).await.unwrap();
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
         assert_eq!(in_use().await, io::ErrorKind::AddrInUse);
         drop(listener);
@@ -143,7 +146,7 @@ mod tests {
 
     #[tokio::test]
     async fn accepted_connections_send_small_replies_at_once_and_probe_a_silent_peer() {
-        let listener = Listener::bind(&"127.0.0.1:0".parse().unwrap()).await.unwrap();
+        let listener = Listener::bind(&"127.0.0.1:0".parse().unwrap(), None).await.unwrap();
         let _peer = TcpStream::connect(listener.address().unwrap().to_string()).await.unwrap();
         let Either::Left(accepted) = listener.accept().await.unwrap() else { panic!("not TCP") };
         assert!(accepted.nodelay().unwrap() && sockopt::socket_keepalive(&accepted).unwrap());

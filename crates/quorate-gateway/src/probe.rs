@@ -12,16 +12,37 @@ use prometheus_client::metrics::TypedMetric;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use quorate_client::{Client, Counters, Reason, Reputation};
-use quorate_protocol::map::NodeId;
+use quorate_client::{Client, Counters, Health, Reason, Reputation};
 use tokio_util::sync::CancellationToken;
 
 use crate::budget::Budget;
-use crate::clients;
+use crate::clients::Current;
 
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_KEYS: usize = 8;
+
+/// Reads a few keys. One answer makes the gateway ready: if a single stalled group made it unready,
+/// a load balancer would drop every gateway, and the healthy groups with them.
+pub(crate) async fn probe(client: &Client) -> Result<(), Reason> {
+    let client = client.with_timeout(PROBE_TIMEOUT);
+    let reads = (0..PROBE_KEYS).map(|key| client.get(format!("quorate:probe:{key}")));
+    select_ok(reads).await.map(drop).map_err(|error| error.reason().clone())
+}
+
+type Healths = BTreeMap<String, Health>;
+
+fn log_changes(before: &Healths, now: Healths) -> Healths {
+    for (replica, health) in &now {
+        match health {
+            _ if health == before.get(replica).unwrap_or(&Health::Answering) => {}
+            Health::Answering => tracing::info!(replica, "a replica answers again"),
+            Health::Silent => tracing::warn!(replica, "a replica is connected, but silent"),
+            _ => tracing::warn!(replica, "a replica can't be reached"),
+        }
+    }
+    now
+}
 
 pub(crate) struct Probe {
     registry: Registry,
@@ -36,13 +57,13 @@ impl Probe {
         Arc::new(Self { registry, reachable, stopping })
     }
 
-    /// Keeps reading a few keys. One answer makes the gateway ready: if a single stalled group
-    /// made it unready, a load balancer would drop every gateway, and the healthy groups with them.
-    pub(crate) async fn watch(self: Arc<Self>, client: Client) {
-        let client = client.with_timeout(PROBE_TIMEOUT);
+    /// Keeps probing, and logs each change in its readiness and in the replicas' health.
+    pub(crate) async fn watch(self: Arc<Self>, current: Current) {
+        let mut health = BTreeMap::new();
         loop {
-            let reads = (0..PROBE_KEYS).map(|key| client.get(format!("quorate:probe:{key}")));
-            let now = select_ok(reads).await.map(drop).map_err(|error| error.reason().clone());
+            let clients = current.borrow().clone();
+            let now = probe(&clients.all[0]).await;
+            health = log_changes(&health, clients.health());
             let before = self.reachable.lock().unwrap().replace(now.clone());
             match now {
                 _ if before.is_some_and(|before| before.is_ok() == now.is_ok()) => {}
@@ -79,7 +100,7 @@ impl quorate_net::http::Probe for Probe {
 
 /// The figures that are read when they are scraped.
 pub(crate) struct Readings {
-    pub(crate) clients: Vec<Client>,
+    pub(crate) clients: Current,
     pub(crate) budget: Arc<Budget>,
 }
 
@@ -89,26 +110,11 @@ impl fmt::Debug for Readings {
     }
 }
 
-impl Readings {
-    /// The clients' counts together. A latency is that of the first, which never rests.
-    fn reputations(&self) -> BTreeMap<NodeId, Reputation> {
-        let mut all = BTreeMap::new();
-        for (node, more) in self.clients.iter().flat_map(Client::reputations) {
-            let add = |total: &mut Reputation| {
-                total.lies += more.lies;
-                total.dissents += more.dissents;
-                total.delays += more.delays;
-            };
-            all.entry(node).and_modify(add).or_insert(more);
-        }
-        all
-    }
-}
-
 impl Collector for Readings {
     fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
-        let map = clients::newest_map(&self.clients);
-        let counters: Vec<Counters> = self.clients.iter().map(Client::counters).collect();
+        let clients = self.clients.borrow().clone();
+        let map = clients.newest_map();
+        let counters: Vec<Counters> = clients.all.iter().map(Client::counters).collect();
         let sum = |count: &dyn Fn(&Counters) -> u64| {
             ConstCounter::new(counters.iter().map(count).sum::<u64>())
         };
@@ -116,6 +122,11 @@ impl Collector for Readings {
         let help = "Bytes of requests and replies charged to the shared budget";
         single(&mut out, "buffered_bytes", help, gauge(self.budget.used() as u64))?;
         single(&mut out, "map_epoch", "The newest map known", gauge(map.epoch()))?;
+        if let Some(expires) = clients.credential.grant.body.expires {
+            let (name, help) =
+                ("credential_expiry_timestamp_seconds", "When the credential expires");
+            single(&mut out, name, help, gauge(expires / 1_000_000))?;
+        }
         for (name, help, total) in [
             ("signed_batches", "Batches signed", sum(&|of| of.batches)),
             ("signed_items", "Records and proposals signed", sum(&|of| of.items)),
@@ -126,13 +137,16 @@ impl Collector for Readings {
         let rounds = ["1", "2", "3+"].into_iter().zip((0..3).map(|n| sum(&|of| of.read_rounds[n])));
         labelled(&mut out, "reads", "Quorum reads", "rounds", rounds)?;
 
-        let reputations = self.reputations();
-        let replicas = || {
-            let named = |(id, reputation): (&NodeId, &Reputation)| {
-                Some((map.nodes.get(id)?.name.as_str(), *reputation))
-            };
-            reputations.iter().filter_map(named)
+        let reputations = clients.reputations();
+        let replicas = || reputations.iter().map(|(name, of)| (name.as_str(), *of));
+        let health = clients.health();
+        let flags = |holds: fn(Health) -> bool| {
+            health.iter().map(move |(name, health)| (name.as_str(), gauge(holds(*health).into())))
         };
+        let help = "Whether the replica can be reached";
+        labelled(&mut out, "replica_up", help, "replica", flags(|it| it != Health::Unreachable))?;
+        let help = "Whether the replica is connected, and has left requests unanswered for 2 s";
+        labelled(&mut out, "replica_silent", help, "replica", flags(|it| it == Health::Silent))?;
         let counts = |count: fn(Reputation) -> u64| {
             replicas().map(move |(name, reputation)| (name, ConstCounter::new(count(reputation))))
         };

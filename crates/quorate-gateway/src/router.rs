@@ -12,7 +12,7 @@ use quorate_client::Client;
 use quorate_protocol::map::{Layout, SLOTS, slot};
 use tokio::time::Instant;
 
-use crate::clients::{self, Roster, Totals};
+use crate::clients::{Current, Roster, Totals};
 use crate::store::{Call, Operation, Store};
 
 /// The threads report their CPU time ten times a second, so their load is judged more seldom.
@@ -23,7 +23,7 @@ const REVIEW_EVERY: Duration = Duration::from_secs(1);
 pub(crate) struct Router(Arc<Routes>);
 
 struct Routes {
-    clients: Vec<Client>,
+    clients: Current,
     /// Each slot's client.
     slots: Box<[AtomicU16]>,
     /// Whether the first client is the only one at work.
@@ -34,9 +34,9 @@ struct Routes {
 
 impl Router {
     /// Starts following the map and the clients' load.
-    pub(crate) fn start(clients: Vec<Client>, registry: &mut Registry) -> Self {
+    pub(crate) fn start(clients: Current, registry: &mut Registry) -> Self {
         let slots = (0..SLOTS).map(|_| 0.into()).collect();
-        let replicas = clients::newest_map(&clients).nodes.len().into();
+        let replicas = clients.borrow().newest_map().nodes.len().into();
         let routes = Arc::new(Routes { clients, slots, is_single: true.into(), replicas });
         let working = Gauge::default();
         registry.register("client_threads", "Threads at work with the replicas", working.clone());
@@ -46,7 +46,7 @@ impl Router {
 
     /// How many connections to replicas the clients may need.
     pub(crate) fn links(&self) -> usize {
-        self.0.clients.len() * self.0.replicas.load(Relaxed)
+        self.0.clients.borrow().all.len() * self.0.replicas.load(Relaxed)
     }
 }
 
@@ -54,35 +54,36 @@ impl Store for Router {
     type Call = Call;
 
     fn start(&self, key: &Bytes, operation: Operation, deadline: Instant) -> Call {
+        let clients = self.0.clients.borrow();
         let client = match operation {
-            Operation::Get => self.0.client(key),
-            _ => self.0.writer(key),
+            Operation::Get => self.0.client(&clients.all, key),
+            _ => self.0.writer(&clients.all, key),
         };
         operation.start(&client.with_timeout(deadline - Instant::now()), key)
     }
 }
 
 impl Routes {
-    fn client(&self, key: &[u8]) -> &Client {
-        let first = &self.clients[0];
+    fn client<'a>(&self, clients: &'a [Client], key: &[u8]) -> &'a Client {
+        let first = &clients[0];
         // An id costs a hash, so it is computed only if there is a choice.
         if self.is_single.load(Relaxed) {
             return first;
         }
-        &self.clients[usize::from(self.slots[slot(&first.id(key))].load(Relaxed))]
+        &clients[usize::from(self.slots[slot(&first.id(key))].load(Relaxed))]
     }
 
     /// Only the client whose put ended as unknown orders later writes after it, and the key's slot
     /// may have moved to another since.
-    fn writer(&self, key: &[u8]) -> &Client {
-        let in_doubt = self.clients.iter().find(|client| client.has_put_in_doubt(key));
-        in_doubt.unwrap_or_else(|| self.client(key))
+    fn writer<'a>(&self, clients: &'a [Client], key: &[u8]) -> &'a Client {
+        let in_doubt = clients.iter().find(|client| client.has_put_in_doubt(key));
+        in_doubt.unwrap_or_else(|| self.client(clients, key))
     }
 
     async fn keep_current(self: Arc<Self>, working: Gauge) {
-        let (mut roster, mut basis) = (Roster::new(self.clients.len()), None);
+        let (mut roster, mut basis) = (Roster::new(self.clients.borrow().all.len()), None);
         loop {
-            let map = clients::newest_map(&self.clients);
+            let map = self.clients.borrow().newest_map();
             let now = Some((map.epoch(), roster.working()));
             if std::mem::replace(&mut basis, now) != now {
                 for (slot, client) in shares(&map.layout, roster.working()) {
@@ -94,7 +95,7 @@ impl Routes {
             }
             let began = Instant::now();
             tokio::time::sleep(REVIEW_EVERY).await;
-            roster.review(Totals::of(&self.clients), began.elapsed());
+            roster.review(Totals::of(&self.clients.borrow().all), began.elapsed());
         }
     }
 }

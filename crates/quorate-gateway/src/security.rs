@@ -1,7 +1,7 @@
 //! Who may reach the gateway, which holds the keys to a whole namespace.
 
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, anyhow, ensure};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
@@ -17,13 +17,14 @@ const MAX_PASSWORD: usize = 1024;
 
 pub(crate) struct Security {
     pub(crate) password: Option<Password>,
-    pub(crate) tls: Option<TlsAcceptor>,
+    pub(crate) tls: Option<Tls>,
 }
 
 impl Security {
     pub(crate) fn load(args: &Args) -> anyhow::Result<Self> {
         let tls_files = args.tls_cert.as_deref().zip(args.tls_key.as_deref());
         if let Listen::Tcp(address) = args.listen {
+            ensure!(args.socket_group.is_none(), "--socket-group needs --listen unix:PATH");
             let protected = args.password_file.is_some() && tls_files.is_some();
             ensure!(
                 protected || address.ip().to_canonical().is_loopback(),
@@ -33,7 +34,7 @@ impl Security {
         }
         Ok(Self {
             password: args.password_file.as_deref().map(Password::load).transpose()?,
-            tls: tls_files.map(|(chain, key)| acceptor(chain, key)).transpose()?,
+            tls: tls_files.map(|(chain, key)| Tls::load(chain, key)).transpose()?,
         })
     }
 }
@@ -62,6 +63,29 @@ impl Password {
 
     pub(crate) fn matches(&self, given: &[u8]) -> bool {
         verify_slices_are_equal(self.0.as_ref(), digest(&SHA256, given).as_ref()).is_ok()
+    }
+}
+
+/// The certificate that new connections are served with.
+pub(crate) struct Tls {
+    chain: PathBuf,
+    key: PathBuf,
+    acceptor: Mutex<TlsAcceptor>,
+}
+
+impl Tls {
+    fn load(chain: &Path, key: &Path) -> anyhow::Result<Self> {
+        Ok(Self { chain: chain.into(), key: key.into(), acceptor: acceptor(chain, key)?.into() })
+    }
+
+    /// Reads the files again. After an error, the old certificate stays.
+    pub(crate) fn reload(&self) -> anyhow::Result<()> {
+        *self.acceptor.lock().expect("never poisoned") = acceptor(&self.chain, &self.key)?;
+        Ok(())
+    }
+
+    pub(crate) fn acceptor(&self) -> TlsAcceptor {
+        self.acceptor.lock().expect("never poisoned").clone()
     }
 }
 
@@ -115,6 +139,7 @@ mod tests {
     fn args(listen: &str, password_file: Option<&Path>) -> Args {
         Args {
             listen: listen.parse().unwrap(),
+            socket_group: None,
             password_file: password_file.map(Into::into),
             tls_cert: None,
             tls_key: None,

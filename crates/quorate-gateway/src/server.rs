@@ -10,8 +10,10 @@ use anyhow::Context;
 use futures_util::FutureExt;
 use prometheus_client::registry::Registry;
 use quorate_client::ClientConfig;
+use quorate_client::keys::Access;
 use tokio::io::AsyncWriteExt;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use tokio::task::coop::{consume_budget, unconstrained};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -20,20 +22,22 @@ use tokio_util::task::TaskTracker;
 
 use crate::admission::{Strangers, max_connections};
 use crate::budget::Budget;
+use crate::clients::Clients;
 use crate::connection::{self, Accepted, Shared};
 use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES, STOCK_TIMEOUT};
 use crate::listener::{Listener, Stream, detach, has_input};
 use crate::metrics::Metrics;
 use crate::probe::{Probe, Readings};
 use crate::router::Router;
-use crate::security::Security;
+use crate::security::{Security, Tls};
 use crate::threads::Threads;
-use crate::{Args, clients};
+use crate::{Args, reload};
 
 const TLS_HANDSHAKE: Duration = Duration::from_secs(10);
 const REFUSAL_TIME: Duration = Duration::from_millis(100);
 
-/// Serves until SIGINT or SIGTERM, then finishes the commands in flight and returns.
+/// Serves until SIGINT or SIGTERM, then finishes the commands in flight and returns. On SIGHUP it
+/// reads its credential and TLS certificate again.
 ///
 /// It starts its own runtime, so call it from outside one. It logs through `tracing`, and leaves
 /// the choice of a subscriber to the caller.
@@ -66,8 +70,11 @@ async fn serve(
         tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
     };
 
-    let clients = clients::open(config, args.client_threads)?;
-    let client = clients[0].clone();
+    let hangups = signal(SignalKind::hangup())?;
+
+    let (map, access) = (config.newest_map()?, Access::load(&config.credential_file)?);
+    let first = Clients::open(&map, &access, &config.options(), args.client_threads.get())?;
+    let (renewals, clients) = watch::channel(Arc::new(first));
     let stopping = CancellationToken::new();
     let mut registry = Registry::with_prefix("quorate_gateway");
     let shared = Arc::new(Shared {
@@ -81,28 +88,28 @@ async fn serve(
         metrics: Metrics::new(&mut registry),
         stopping,
     });
-    let readings = Readings { clients, budget: shared.budget.clone() };
+    let readings = Readings { clients: clients.clone(), budget: shared.budget.clone() };
     registry.register_collector(Box::new(readings));
 
-    let listener = Listener::bind(&args.listen)
+    let listener = Listener::bind(&args.listen, args.socket_group)
         .await
         .with_context(|| format!("can't listen on {}", args.listen))?;
-    let mut http = None;
+    let (probe, mut http) = (Probe::new(registry, shared.stopping.clone()), None);
     if let Some(address) = args.metrics {
-        let probe = Probe::new(registry, shared.stopping.clone());
         let server = quorate_net::http::Server::start(address, probe.clone())
             .with_context(|| format!("can't serve metrics on {address}"))?;
         tracing::info!(address = %server.address(), "serving metrics");
-        tokio::spawn(probe.watch(client));
         http = Some(server);
     }
+    tokio::spawn(probe.watch(clients));
     let (tls, password) = (security.tls.is_some(), shared.password.is_some());
     let max_connections = max_connections(descriptors, shared.store.links());
     tracing::info!(address = %listener.address()?, tls, password, max_connections, "gateway listening");
 
     let connections = TaskTracker::new();
     tokio::select! {
-        () = accept(listener, threads, security.tls, descriptors, &shared, &connections) => {}
+        () = accept(listener, threads, security.tls.as_ref(), descriptors, &shared, &connections) => {}
+        () = reload::on_each(hangups, config, security.tls.as_ref(), &renewals) => {}
         () = signalled() => {}
     }
 
@@ -123,7 +130,7 @@ async fn serve(
 async fn accept(
     listener: Listener,
     threads: &mut Threads,
-    tls: Option<TlsAcceptor>,
+    tls: Option<&Tls>,
     descriptors: usize,
     shared: &Arc<Shared<Router>>,
     connections: &TaskTracker,
@@ -152,7 +159,7 @@ async fn accept(
         // Under TLS, a peer sends commands only after the gateway has answered it.
         let has_waited = !pause.is_zero() && tls.is_none() && has_input(&stream);
         let delay = if has_waited { pause } else { Duration::ZERO };
-        let (stream, tls, shared) = (detach(stream), tls.clone(), shared.clone());
+        let (stream, tls, shared) = (detach(stream), tls.map(Tls::acceptor), shared.clone());
         threads.spawn(connections, |heartbeat| {
             let (accepted, own) = (Accepted { id, heartbeat, delay }, shared.clone());
             let may_be_stranger = tls.is_some() || shared.password.is_some();

@@ -3,13 +3,16 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
+use quorate_client::ClientConfig;
 use rustix::process::Signal;
 
-use crate::harness::{Background, Dev, QUORATE, eventually, kill, signal};
+use crate::harness::{Background, Dev, QUORATE, command, eventually, finish, kill, signal};
 
 struct Peer(BufReader<TcpStream>);
 
@@ -76,7 +79,19 @@ impl Gateway {
 
     fn metric(&self, name: &str) -> u64 {
         let (page, start) = (self.get("/metrics"), format!("quorate_gateway_{name} "));
-        page.lines().find_map(|line| line.strip_prefix(&start)?.parse().ok()).unwrap()
+        page.lines().find_map(|line| line.strip_prefix(&start)?.parse::<f64>().ok()).unwrap() as u64
+    }
+
+    fn await_metric(&self, line: &str) {
+        eventually(line, || self.get("/metrics").contains(&format!("\nquorate_gateway_{line}")));
+    }
+
+    /// Sends SIGHUP, and waits for `text` to be logged after that.
+    fn reload(&self, dev: &Dev, text: &str) {
+        let log = || fs::read_to_string(dev.path("gateway.log")).unwrap();
+        let before = log().len();
+        signal(self.process.0.id(), Signal::HUP);
+        eventually(text, || log()[before..].contains(text));
     }
 
     fn get(&self, path: &str) -> String {
@@ -227,6 +242,129 @@ fn a_gateway_that_was_left_out_of_a_rotation_is_not_ready() {
 }
 
 #[test]
+fn a_renewed_credential_is_taken_without_losing_a_connection_or_a_command() {
+    let dev = Dev::start("--gateways 0");
+    let owner = "--owner cluster/client/dev.owner";
+    for (name, flags) in [
+        ("first", "--role writer --expires-in 1d"),
+        ("second", "--role writer --expires-in 90d"),
+        ("revoked", "--role writer"),
+        ("reader", "--role reader"),
+    ] {
+        dev.run(&format!("namespace issue {name} {owner} {flags}")).ok();
+    }
+    dev.run(&format!("namespace revoke revoked {owner}")).ok();
+    let install = |name| _ = fs::copy(dev.path(name), dev.path("current")).unwrap();
+    install("first");
+    let config = ClientConfig::load(&dev.path("cluster/client/client.toml")).unwrap();
+    let text = format!(
+        "map_file = {:?}\ncredential_file = 'current'\ntimeout_ms = 30000",
+        config.map_file
+    );
+    fs::write(dev.path("own.toml"), text).unwrap();
+    let line = "--config own.toml gateway --listen 127.0.0.1:0 --metrics 127.0.0.1:0";
+    let gateway = Gateway::run(&dev, "gateway.log", &mut command(dev.dir(), line));
+    let expiry = || gateway.metric("credential_expiry_timestamp_seconds");
+    let first_expiry = expiry();
+
+    let mut peer = Peer::connect(gateway.address);
+    thread::scope(|scope| {
+        let renewal = scope.spawn(|| {
+            for (file, cause) in [
+                ("own.toml", "keeping the old credential"),
+                ("revoked", "has been revoked"),
+                ("reader", "another role"),
+                ("first", "has not changed"),
+            ] {
+                install(file);
+                gateway.reload(&dev, cause);
+                assert_eq!(expiry(), first_expiry);
+            }
+            install("second");
+            gateway.reload(&dev, "using the new credential");
+            assert_eq!((expiry() - first_expiry) / 86_400, 89);
+            // What the old credential began has ended once this is answered.
+            assert!(Peer::connect(gateway.address).ask("INCRBY n 0").starts_with(':'));
+            dev.run(&format!("namespace revoke first {owner}")).ok();
+        });
+        for count in 1.. {
+            let was_renewed = renewal.is_finished();
+            assert_eq!(peer.ask("INCR n"), format!(":{count}"));
+            if was_renewed {
+                break;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_renewed_certificate_is_served_to_new_connections() {
+    let dev = Dev::start("--gateways 0");
+    let openssl = |line: &str, input: &str| {
+        let mut openssl = Command::new("openssl");
+        finish(openssl.args(line.split(' ')).current_dir(dev.dir()), input.as_bytes()).stdout
+    };
+    let issue = |name: &str| {
+        let key =
+            "-newkey ed25519 -nodes -keyout key -out cert -addext subjectAltName=IP:127.0.0.1";
+        openssl(&format!("req -x509 -subj /CN={name} {key}"), "");
+    };
+    issue("first-name");
+    let gateway = Gateway::with(&dev, "gateway.log", "--tls-cert cert --tls-key key");
+    let serves = |name: &str| {
+        let shown = openssl(&format!("s_client -connect {}", gateway.address), "");
+        String::from_utf8_lossy(&shown).contains(name)
+    };
+    issue("second-name");
+    assert!(serves("first-name"));
+    gateway.reload(&dev, "read the TLS certificate again");
+    assert!(serves("second-name"));
+    fs::write(dev.path("key"), "cut short").unwrap();
+    gateway.reload(&dev, "keeping the old TLS certificate");
+    assert!(serves("second-name"));
+}
+
+#[test]
+fn a_unix_socket_is_shared_with_the_group_that_is_named() {
+    let dev = Dev::start("--gateways 0");
+    // Root may give a file to any group, and others only to their own.
+    let own = fs::metadata(dev.dir()).unwrap();
+    let group = if own.uid() == 0 { 4242 } else { own.gid() };
+    let mut command = dev.command(&format!("gateway --listen unix:socket --socket-group {group}"));
+    let _gateway = Background::start(&mut command, &dev.path("gateway.log"));
+    eventually("it listens", || UnixStream::connect(dev.path("socket")).is_ok());
+    let socket = fs::metadata(dev.path("socket")).unwrap();
+    assert_eq!((socket.gid(), socket.mode() & 0o777), (group, 0o660));
+}
+
+#[test]
+fn dead_and_silent_replicas_are_logged_and_counted_until_they_answer() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = Gateway::start(&dev);
+    let mut peer = Peer::connect(gateway.address);
+    let logs = |text: &str| {
+        eventually(text, || fs::read_to_string(dev.path("gateway.log")).unwrap().contains(text));
+    };
+    let (frozen, dead) = (dev.node("node-0"), dev.node("node-1"));
+    assert_eq!(peer.ask("SET key value"), "+OK");
+    signal(frozen.pid, Signal::STOP);
+    assert_eq!(peer.ask("SET key value"), "+OK");
+    gateway.await_metric(r#"replica_silent{replica="node-0"} 1"#);
+    logs(r#"connected, but silent replica="node-0""#);
+    signal(frozen.pid, Signal::CONT);
+    logs(r#"answers again replica="node-0""#);
+
+    kill(dead.pid);
+    gateway.await_metric(r#"replica_up{replica="node-1"} 0"#);
+    logs(r#"can't be reached replica="node-1""#);
+    let _restarted = dev.restart(&dead);
+    gateway.await_metric(r#"replica_up{replica="node-1"} 1"#);
+    gateway.await_metric(r#"replica_silent{replica="node-0"} 0"#);
+    let log = fs::read_to_string(dev.path("gateway.log")).unwrap();
+    assert!(!log.contains(r#"replica="node-2""#), "{log}");
+}
+
+#[test]
 fn a_crowd_of_connections_leaves_descriptors_for_the_replicas() {
     let dev = Dev::start("");
     let gateway = Gateway::short_of_descriptors(&dev, "");
@@ -278,6 +416,8 @@ fn a_gateway_that_cannot_start_says_why() {
     for (flags, cause) in [
         (format!("--listen {taken}"), "Address already in use"),
         ("--password-file absent".into(), "--password-file: No such file"),
+        ("--socket-group 0".into(), "needs --listen unix:PATH"),
+        ("--listen unix:socket --socket-group no-such".into(), "there is no such group"),
         ("--listen localhost:6380".into(), "a host name can't be listened on"),
         ("--metrics localhost:9381".into(), "a host name can't be listened on"),
         ("--tls-cert dev.log --tls-key dev.log".into(), "dev.log: expected certificates in PEM"),
