@@ -114,10 +114,17 @@ the delay made them unknown. The test in virtual time has a steady capacity, so 
 
 The last was chosen. Refusing early pays only when a fresher operation can take the place.
 
+### A limit that gets had raised
+
+At ten times capacity, four runs of swaps on the Third build had 69,021, 1, 13 and 6 unknown, and three on the Second had 32, 21,108 and 3,315.
+The limit on writes rose whenever writes waited, even if the limit on all operations was what held them back, so it soon bounded nothing. A wave of cheap
+gets then raised the other limit, and the wave of swaps that followed filled it.
+
+Now a limit rises only if it was filled. And while the limit on operations is full, the one on writes stays within a quarter of the writes that were
+really under way. `a_limit_that_cheap_gets_have_raised_does_not_fill_with_updates` had 3,369 unknown before, and has none. Two runs on separate machines had none.
+
 ### What is left
 
-- **Swaps at ten times capacity sometimes run out of time in bulk.** Four runs of the Third build had 69,021, 1, 13 and 6 unknown, and three of the Second had 32, 21,108 and 3,315. So the margin
-  does not cure it. In the two worst runs a replica took about 600 MiB, not 400. An untested guess is that cheap gets raise the limit, which then fills with updates.
 - **Puts end in waves**, so a single second can fall to 57% of capacity in the Third build, and to 8% in a trial with a margin of two. The closed loop swings too, once from 81 to 17. A target of 100 ms of queueing, not 250,
   gave 50 to 88 in one run and 8 to 89 in another.
 - Not measured: recovery after the load falls, overload of more than 8 s, gateways, and 64 separate client machines.

@@ -8,7 +8,8 @@ use quorate_protocol::wire::Request;
 
 use crate::group::{self, Caller, Group, Plain, id};
 
-/// The keys that each replica takes in a second. A put counts twice, and an update three times.
+/// The keys that each replica takes in a second. A put counts twice, an update three times, and a
+/// get a tenth.
 const CAPACITY: u64 = 1500;
 const TIMEOUT: Micros = 5 * SECOND;
 
@@ -44,7 +45,9 @@ impl Scene {
 
     fn send(&mut self, member: usize, request: Request) {
         let keys = match &request {
-            Request::Lookup { lookup, .. } => lookup.len(),
+            Request::Lookup { lookup, .. } => {
+                lookup.len() - lookup.reads.len() + lookup.reads.len().div_ceil(10)
+            }
             Request::Write { batch, .. } => batch.items.len(),
             other => usize::from(other.id().is_some()),
         };
@@ -131,4 +134,16 @@ fn a_burst_that_fits_its_deadline_sees_no_error() {
     (0..burst).for_each(|_| scene.submit(put()));
     scene.run(TIMEOUT, 0, put);
     assert_eq!(scene.successes(0, Micros::MAX), burst);
+}
+
+#[test]
+fn a_limit_that_cheap_gets_have_raised_does_not_fill_with_updates() {
+    let mut scene = Scene::new();
+    scene.run(3 * SECOND, 2 * CAPACITY, update);
+    scene.run(6 * SECOND, 15 * CAPACITY, || Operation::Get);
+    scene.run(3 * SECOND, 10 * CAPACITY, update);
+    scene.run(TIMEOUT, 0, update);
+    let failures = scene.ended.iter().filter_map(|(.., failure)| failure.as_ref());
+    assert_eq!(failures.filter(|failure| failure.outcome_unknown).count(), 0);
+    assert_eq!(scene.ended.len(), scene.began.len());
 }

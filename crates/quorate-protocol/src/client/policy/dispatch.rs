@@ -91,8 +91,7 @@ impl Queue {
     }
 
     /// How many operations the next batch could take.
-    fn ready(&mut self) -> usize {
-        self.flow.note_waiting(self.reads.len(), self.writes.len());
+    fn ready(&self) -> usize {
         let (room, write_room) = self.flow.room();
         self.repeats.len() + room.min(self.reads.len() + self.writes.len().min(write_room))
     }

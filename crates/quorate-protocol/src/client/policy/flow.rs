@@ -119,24 +119,35 @@ impl Signal {
 struct Limit {
     begun: usize,
     most: usize,
-    was_reached: bool,
+    /// The most that have been under way together since the last adjustment.
+    peak: usize,
 }
 
 impl Limit {
     fn new() -> Self {
-        Self { begun: 0, most: FULL_BATCH, was_reached: false }
+        Self { begun: 0, most: FULL_BATCH, peak: 0 }
     }
 
     fn room(&self) -> usize {
         self.most.saturating_sub(self.begun)
     }
 
+    fn begin(&mut self) {
+        self.begun += 1;
+        self.peak = self.peak.max(self.begun);
+    }
+
+    fn was_reached(&self) -> bool {
+        self.peak >= self.most
+    }
+
     /// The added root keeps the limit above zero, and evens out the clients' shares.
     fn adjust(&mut self, queueing: Micros, target: Micros) {
-        if std::mem::take(&mut self.was_reached) {
+        if self.was_reached() {
             let factor = (target as f64 / queueing.max(1) as f64).clamp(0.5, 1.25);
             self.most = (self.most as f64 * factor) as usize + self.most.isqrt();
         }
+        self.peak = self.begun;
     }
 }
 
@@ -190,15 +201,8 @@ impl Flow {
         (room.max(has_no_read.into()), self.writes.room().min(room))
     }
 
-    /// Notes how many reads and writes wait, since only a limit that holds some back is adjusted.
-    pub(crate) fn note_waiting(&mut self, reads: usize, writes: usize) {
-        self.writes.was_reached |= writes > self.writes.room();
-        self.operations.was_reached |=
-            reads + writes.min(self.writes.room()) > self.operations.room();
-    }
-
     pub(crate) fn begin_read(&mut self) {
-        self.operations.begun += 1;
+        self.operations.begin();
     }
 
     pub(crate) fn end_reads(&mut self, count: usize) {
@@ -206,8 +210,8 @@ impl Flow {
     }
 
     pub(crate) fn begin_write(&mut self) {
-        self.operations.begun += 1;
-        self.writes.begun += 1;
+        self.operations.begin();
+        self.writes.begin();
     }
 
     pub(crate) fn end_write(&mut self) {
@@ -267,6 +271,12 @@ impl Flow {
         self.end_reads(reads);
         if sent >= self.adjusted {
             self.adjusted = now;
+            // A write costs many reads, so a limit that reads have raised must not fill with writes
+            // at once. Their number may grow only as fast as its effect on the queues shows.
+            if self.operations.was_reached() {
+                let proven = (self.writes.peak + self.writes.peak / 4).max(FULL_BATCH);
+                self.writes.most = self.writes.most.min(proven);
+            }
             self.operations.adjust(signal.queueing, self.target);
             self.writes.adjust(signal.vote_queueing.saturating_sub(signal.queueing), self.target);
             // Batches are spaced by twice the queueing delay.
@@ -286,12 +296,16 @@ mod tests {
         Signal { round_trip, queueing, vote_trip: round_trip + vote_queueing, vote_queueing }
     }
 
-    /// The controller after 40 round trips with this signal, and more work waiting than it allows.
+    /// The controller after 20 round trips with this signal, and more work waiting than it allows.
     fn settled(signal: Signal) -> Flow {
         let mut flow = Flow::new();
-        for trip in 0..40 {
+        for trip in 0..20 {
             let now = trip * signal.round_trip;
-            flow.note_waiting(1 << 30, 1 << 30);
+            let (operations, writes) = flow.room();
+            (0..writes).for_each(|_| flow.begin_write());
+            (writes..operations).for_each(|_| flow.begin_read());
+            (0..writes).for_each(|_| flow.end_write());
+            flow.end_reads(operations - writes);
             flow.sent((trip, 0), (now, Micros::MAX), 1, signal);
             flow.replied(now + signal.round_trip, trip, signal);
         }
