@@ -9,7 +9,7 @@ under one key: about 30 hours at 40,000 writes a second.
 
 ## Choice
 
-XAES-256-GCM, from RustCrypto's `xaes-256-gcm`, with a random 192-bit nonce. It is specified, it runs on the AES
+XAES-256-GCM, with a random 192-bit nonce. It is specified, it runs on the AES
 instructions, and nothing has to be counted or rotated for its sake.
 
 | Sealing 324 bytes, with 106 of associated data | µs |
@@ -22,6 +22,26 @@ Each is the best of 20 loops of 20,000 calls, on a busy AMD EPYC machine. The id
 
 Deriving one subkey for each process and caching it would save at most the 0.4 µs between the first two rows. We left that: readers would need
 a cache of other processes' subkeys, and the construction would be ours instead of a library's.
+
+## AWS-LC in place of RustCrypto
+
+RustCrypto's `xaes-256-gcm` took 3.5% of all the CPU of a get. Its AES copies the round keys into wide registers at each call, and XAES makes
+a new key for each value. XAES is defined as AES-CMAC in counter mode followed by AES-GCM, and AWS-LC, which TLS already needs, has both.
+`seal/xaes.rs` joins them, and a test compares its bytes with RustCrypto's at 602 lengths.
+
+| µs to seal, best of 20 loops on a busy machine | 324 B | 16 KiB | 1 MiB |
+|---|---|---|---|
+| `xaes-256-gcm` | 0.68 | 7.0 | 391 |
+| AWS-LC: two CMACs (0.20), a GCM key (0.19) and the encryption | 0.50 | 1.4 | 60 |
+
+| Clients' CPU µs for a get, with no liars | 300 B | 16 KiB | 1 MiB |
+|---|---|---|---|
+| Before | 6.0, 5.9 | 39 | 2,450 |
+| After | 5.9, 5.7 | 35 | 1,890 |
+
+One ECB call would do the two CMACs' work in 0.02 µs. We left that, because we would then be writing CMAC's subkey step ourselves.
+SHA-256 is now over half of the client thread's work on a large value, at 0.69 ms a MiB. The tag can't replace that hash: rival proposals
+share a version, so a loser's ciphertext opens just as well.
 
 ## Smaller decisions
 

@@ -1,5 +1,7 @@
 //! Hides names and values from the servers.
 
+mod xaes;
+
 use bytes::Bytes;
 use hmac::{Hmac, KeyInit, Mac};
 use quorate_protocol::client::Cipher;
@@ -7,14 +9,11 @@ use quorate_protocol::crypto::{Cluster, SecretKey};
 use quorate_protocol::record::{Id, Key, Version};
 use rand::RngExt;
 use sha2::Sha256;
-use xaes_256_gcm::Xaes256Gcm;
-use xaes_256_gcm::aead::AeadInOut;
 
 use crate::keys::NamespaceSecrets;
 use crate::share;
+use xaes::{NONCE, TAG, Xaes};
 
-const NONCE: usize = 24;
-const TAG: usize = 16;
 const DOMAIN: [u8; 14] = *b"quorate/1/seal";
 /// The domain, the cluster, the key and the version.
 const CONTEXT: usize = DOMAIN.len() + 40 + 24 + 28;
@@ -33,22 +32,22 @@ impl Namer {
     }
 }
 
-/// XAES-256-GCM. A ciphertext is a random nonce, the encrypted plaintext and the tag.
+/// Encrypts records with XAES-256-GCM, under random nonces.
 pub(crate) struct Sealer {
     cluster: Cluster,
     /// Opens its shares of later keys.
     holder: SecretKey,
     /// Each with its generation, oldest first.
-    keys: Vec<(u32, Xaes256Gcm)>,
+    keys: Vec<(u32, Xaes)>,
 }
 
 impl Sealer {
     pub(crate) fn new(cluster: Cluster, secrets: &NamespaceSecrets, holder: SecretKey) -> Self {
-        let keys = (1..).zip(secrets.data_keys().map(|key| Xaes256Gcm::new(key.into()))).collect();
+        let keys = (1..).zip(secrets.data_keys().map(Xaes::new)).collect();
         Self { cluster, holder, keys }
     }
 
-    fn key(&self, version: &Version) -> Option<&Xaes256Gcm> {
+    fn key(&self, version: &Version) -> Option<&Xaes> {
         self.keys.iter().rfind(|key| key.0 == version.generation).map(|key| &key.1)
     }
 
@@ -75,39 +74,25 @@ impl Cipher for Sealer {
         for (generation, key) in [generation.saturating_sub(1), generation].into_iter().zip(&*keys)
         {
             if generation > self.generation() {
-                self.keys.push((generation, Xaes256Gcm::new(key.into())));
+                self.keys.push((generation, Xaes::new(key)));
             }
         }
     }
 
     fn seal(&mut self, key: &Key, version: &Version, plaintext: &[u8]) -> Bytes {
         let nonce: [u8; NONCE] = rand::rng().random();
-        let mut sealed = [&nonce, plaintext, &[0; TAG]].concat();
-        let (body, tag) = sealed[NONCE..].split_at_mut(plaintext.len());
         let cipher = self.key(version).expect("records are sealed under `generation`");
-        let computed = cipher
-            .encrypt_inout_detached(&nonce.into(), &self.context(key, version), body.into())
-            .expect("a value is far shorter than GCM's limit");
-        tag.copy_from_slice(&computed);
-        sealed.into()
+        cipher.seal(&nonce, &self.context(key, version), plaintext).into()
     }
 
     fn open(&mut self, key: &Key, version: &Version, ciphertext: &[u8]) -> Option<Vec<u8>> {
-        let (nonce, rest) = ciphertext.split_first_chunk::<NONCE>()?;
-        let (body, tag) = rest.split_last_chunk::<TAG>()?;
-        let context = self.context(key, version);
-        let mut plaintext = body.to_vec();
-        let buffer = plaintext.as_mut_slice().into();
         // The owner can derive the older keys that no share holds. For others this opens nothing.
         let derived = self.key(version).is_none().then(|| {
             let Self { holder, cluster, .. } = self;
             let older = share::later_data_key(holder, cluster, key.namespace, version.generation);
-            Xaes256Gcm::new((&older).into())
+            Xaes::new(&older)
         });
-        (self.key(version).or(derived.as_ref())?)
-            .decrypt_inout_detached(nonce.into(), &context, buffer, tag.into())
-            .ok()?;
-        Some(plaintext)
+        self.key(version).or(derived.as_ref())?.open(&self.context(key, version), ciphertext)
     }
 }
 
