@@ -124,8 +124,12 @@ fn a_crowd_of_cold_reads_leaves_room_and_a_turn_for_another_namespace() {
     let limits = Limits { cold_bytes: SMALL_BUDGET / 8, cold_reads: 1, ..Limits::default() };
     let mut group = Group::tuned(Tuning { limits, ..Tuning::default() });
     let (crowd, other) = crowd_and_neighbour(&mut group, 10);
+    // Reads of one record would share a wait, and make no queue.
+    let writer = group.writer(1);
+    (1..SESSIONS).for_each(|key| group.send(crowd[0], put(&writer, key, 10)));
+    group.run(2 * SECOND);
     group.disks[0].stall(true);
-    crowd.iter().for_each(|&caller| group.send(caller, get(0)));
+    crowd.iter().enumerate().for_each(|(key, &caller)| group.send(caller, get(key)));
     group.send(other, get(0));
     group.run(MILLISECOND);
     group.disks[0].stall(false);
