@@ -11,7 +11,7 @@ use quorate_protocol::client::{Counters, Operation, Reputation};
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
 use quorate_protocol::rotation::Decree;
-use quorate_protocol::time::Micros;
+use quorate_protocol::time::{Micros, Now};
 
 use crate::config::{ClientConfig, Options};
 use crate::driver;
@@ -19,9 +19,10 @@ use crate::envelope::{self, Envelope};
 use crate::error::{OpenError, Reason};
 use crate::health::Health;
 use crate::keys::Access;
-use crate::link::Link;
+use crate::link::{Link, Submission};
 use crate::multi_get::MultiGet;
 use crate::pending::{Finish, Name, Pending, Updated, Veto};
+use crate::queue::Queue;
 use crate::room::Room;
 use crate::scan::{Scan, ScanPosition};
 use crate::seal::Namer;
@@ -184,19 +185,12 @@ impl Client {
     pub fn update(
         &self,
         name: impl AsRef<[u8]>,
-        mut function: impl FnMut(Option<&[u8]>) -> Change + Send + 'static,
+        function: impl FnMut(Option<&[u8]>) -> Change + Send + 'static,
     ) -> Pending<Updated> {
         let name = name.as_ref();
         self.start(name, [], || {
-            let veto = Veto::default();
-            let finish = Finish::update(name, Some(veto.clone()));
-            let name = Name::from_slice(name);
-            let update = move |found: Option<&[u8]>| {
-                let decision = decide(&name, found, &mut function);
-                *veto.lock().expect("never poisoned") = decision.as_ref().err().cloned();
-                decision.ok().flatten()
-            };
-            (Operation::Update(Box::new(update)), finish)
+            let (update, veto) = update_operation(name, function);
+            (update, Finish::update(name, Some(veto)))
         })
     }
 
@@ -226,6 +220,11 @@ impl Client {
     /// only this one orders them after that put.
     pub fn has_put_in_doubt(&self, name: impl AsRef<[u8]>) -> bool {
         self.shared.link.is_in_doubt(|| self.id(name))
+    }
+
+    /// A queue, which is cheaper than a future for each of many operations.
+    pub fn queue(&self) -> Queue {
+        Queue::new(self.clone())
     }
 
     /// Streams the namespace's keys and values, each at most once, in no useful order.
@@ -292,6 +291,10 @@ impl Client {
         self.shared.link.report().rotation.clone()
     }
 
+    pub(crate) fn link(&self) -> &Link {
+        &self.shared.link
+    }
+
     pub(crate) fn access(&self) -> &Access {
         &self.shared.access
     }
@@ -313,15 +316,13 @@ impl Client {
         values: [Option<&[u8]>; N],
         prepare: impl FnOnce() -> (Operation, Finish<T>),
     ) -> Pending<T> {
-        let lengths = values.map(|value| value.map_or(0, <[u8]>::len));
-        if name.len() > MAX_NAME {
-            return Pending::refused(Reason::NameTooLong(name.len()));
+        match check_limits(name, values) {
+            Ok(bytes) => {
+                let (operation, finish) = prepare();
+                self.submit(self.id(name), operation, bytes, finish)
+            }
+            Err(reason) => Pending::refused(reason),
         }
-        if let Some(&length) = lengths.iter().find(|&&length| length > MAX_VALUE) {
-            return Pending::refused(Reason::ValueTooLong(length));
-        }
-        let (operation, finish) = prepare();
-        self.submit(self.id(name), operation, name.len() + lengths.iter().sum::<usize>(), finish)
     }
 
     pub(crate) fn submit<T>(
@@ -332,8 +333,9 @@ impl Client {
         finish: Finish<T>,
     ) -> Pending<T> {
         let (completion, pending) = Pending::new(finish);
-        let timeouts = self.timeout_micros()..=micros(self.longest);
-        match self.shared.link.submit(id, operation, bytes, timeouts, completion) {
+        let now = Now::read().steady;
+        let deadlines = now + self.timeout_micros()..=now + micros(self.longest);
+        match self.shared.link.submit(Submission { id, operation, deadlines, bytes, completion }) {
             Ok(()) => pending,
             Err(reason) => Pending::refused(reason),
         }
@@ -346,8 +348,37 @@ impl std::fmt::Debug for Client {
     }
 }
 
-fn micros(timeout: Duration) -> Micros {
+pub(crate) fn micros(timeout: Duration) -> Micros {
     timeout.min(LONGEST_TIMEOUT).as_micros() as Micros
+}
+
+/// Returns the bytes of a call's arguments.
+pub(crate) fn check_limits<const N: usize>(
+    name: &[u8],
+    values: [Option<&[u8]>; N],
+) -> Result<usize, Reason> {
+    let lengths = values.map(|value| value.map_or(0, <[u8]>::len));
+    if name.len() > MAX_NAME {
+        return Err(Reason::NameTooLong(name.len()));
+    }
+    match lengths.iter().find(|&&length| length > MAX_VALUE) {
+        Some(&length) => Err(Reason::ValueTooLong(length)),
+        None => Ok(name.len() + lengths.iter().sum::<usize>()),
+    }
+}
+
+pub(crate) fn update_operation(
+    name: &[u8],
+    mut function: impl FnMut(Option<&[u8]>) -> Change + Send + 'static,
+) -> (Operation, Veto) {
+    let (name, veto) = (Name::from_slice(name), Veto::default());
+    let own_veto = veto.clone();
+    let update = move |found: Option<&[u8]>| {
+        let decision = decide(&name, found, &mut function);
+        *own_veto.lock().expect("never poisoned") = decision.as_ref().err().cloned();
+        decision.ok().flatten()
+    };
+    (Operation::Update(Box::new(update)), veto)
 }
 
 /// The plaintext that `function` wants written after `found`, if any.

@@ -19,8 +19,7 @@ use crate::certificate_log::CertificateLog;
 use crate::config::Options;
 use crate::health::Monitor;
 use crate::keys::{Access, system_rng};
-use crate::link::{self, Inbox, Link, Submission};
-use crate::pending::Completion;
+use crate::link::{self, Completion, Inbox, Link, Submission};
 use crate::seal::Sealer;
 
 /// How stale the published reputations may get.
@@ -94,11 +93,11 @@ struct Driver {
     inbox: Inbox,
     map_cache_file: Option<PathBuf>,
     certificate_log: Option<CertificateLog>,
-    /// Indexed by a token's low half, with each operation's share of the budget.
+    /// Indexed by a token's low half, with the size of each operation's arguments.
     in_flight: Slab<(Completion, usize)>,
     /// A token's high half, so that a reused index makes a new token.
     submitted: u32,
-    ended: Vec<(Completion, Result<Success, Failure>)>,
+    ended: Vec<(Completion, usize, Result<Success, Failure>)>,
     /// Set by any activity, so that an idle client has no timer. A busy one needs none either,
     /// since its rounds wake it.
     review_at: Option<Micros>,
@@ -128,9 +127,7 @@ impl Driver {
         self.publish(now);
         self.log_certificates(now);
         // Last, so that a caller who wakes finds the budget and the report up to date.
-        for (completion, result) in self.ended.drain(..) {
-            _ = completion.send(result);
-        }
+        self.inbox.deliver(&mut self.ended);
     }
 
     /// Waits for the network, a submission or a timer. Returns when the wait ended.
@@ -167,7 +164,6 @@ impl Driver {
     }
 
     fn carry_out(&mut self, now: Now, outputs: &mut Vec<Output>) {
-        let mut released = 0;
         let mut new_map = None;
         for output in outputs.drain(..) {
             match output {
@@ -184,13 +180,9 @@ impl Driver {
                 Output::InDoubt(id, is_in_doubt) => self.inbox.set_in_doubt(id, is_in_doubt),
                 Output::Done(token, result) => {
                     let (completion, bytes) = self.in_flight.remove(token as u32 as usize);
-                    released += bytes;
-                    self.ended.push((completion, result));
+                    self.ended.push((completion, bytes, result));
                 }
             }
-        }
-        if released > 0 {
-            self.inbox.release(released);
         }
         if let Some(map) = new_map {
             self.remember(map);
@@ -200,7 +192,7 @@ impl Driver {
     fn log_certificates(&mut self, now: Now) {
         let Some(log) = &mut self.certificate_log else { return };
         for certificate in
-            self.ended.iter().filter_map(|(_, r)| r.as_ref().ok()?.certificate.as_ref())
+            self.ended.iter().filter_map(|(.., r)| r.as_ref().ok()?.certificate.as_ref())
         {
             log.add(now.steady, certificate, self.machine.map());
         }

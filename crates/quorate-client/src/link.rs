@@ -1,21 +1,24 @@
-//! What a client's handles share with its thread: a queue one way, and a report the other.
+//! What a client's handles share with its thread: submissions one way, and results and a
+//! report the other.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task;
 use std::time::Duration;
 
+use futures_channel::oneshot;
 use quorate_net::{Traffic, Waker};
-use quorate_protocol::client::{Cause, Counters, Operation, Reputation};
+use quorate_protocol::client::{Cause, Counters, Failure, Operation, Reputation, Success};
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::Id;
 use quorate_protocol::rotation::Decree;
-use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::time::Micros;
+use slab::Slab;
 
-use crate::error::Reason;
+use crate::error::{Error, Reason};
 use crate::health::Health;
-use crate::pending::Completion;
 
 /// Counted for each operation beyond its name and values, so that reads fill the budget too.
 pub(crate) const OVERHEAD: usize = 256;
@@ -28,9 +31,28 @@ pub(crate) struct Submission {
     /// From its deadline to the latest that a moving line may make that. They count from the call,
     /// so that a process that is paused with a write queued does not send it long afterwards.
     pub(crate) deadlines: RangeInclusive<Micros>,
-    /// Its share of the budget.
+    /// The size of its arguments.
     pub(crate) bytes: usize,
     pub(crate) completion: Completion,
+}
+
+/// Where an operation's result goes.
+pub(crate) enum Completion {
+    Pending(oneshot::Sender<Result<Success, Failure>>),
+    Queue { mailbox: usize, slot: usize },
+}
+
+/// A [`Queue`](crate::Queue)'s slot for an operation, and the plaintext that the operation found.
+pub(crate) type Ended = (usize, Result<Option<Vec<u8>>, Error>);
+
+/// The results that wait for one [`Queue`](crate::Queue).
+#[derive(Default)]
+struct Mailbox {
+    ended: Vec<Ended>,
+    waker: Option<task::Waker>,
+    /// A closed mailbox keeps its number until this is zero.
+    running: usize,
+    is_closed: bool,
 }
 
 pub(crate) struct Report {
@@ -67,11 +89,26 @@ struct Queue {
     wake_at: Option<usize>,
     /// One side has gone.
     closed: bool,
+    mailboxes: Slab<Mailbox>,
+    bytes_in_flight: usize,
+}
+
+impl Queue {
+    fn push(&mut self, submission: Submission, budget: usize) -> Result<(), Reason> {
+        if self.closed {
+            return Err(Reason::Stopped);
+        }
+        if self.bytes_in_flight >= budget {
+            return Err(Reason::Protocol(Cause::Overloaded));
+        }
+        self.bytes_in_flight += submission.bytes + OVERHEAD;
+        self.submissions.push(submission);
+        Ok(())
+    }
 }
 
 struct Shared {
     queue: Mutex<Queue>,
-    bytes_in_flight: AtomicUsize,
     report: Mutex<Report>,
     /// The keys that have a put in doubt, and whether there is any, which needs no lock.
     in_doubt: Mutex<BTreeSet<Id>>,
@@ -95,8 +132,8 @@ pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
         traffic,
         cpu_time,
     });
-    let (queue, bytes_in_flight, in_doubt, has_doubts) = Default::default();
-    let shared = Arc::new(Shared { queue, bytes_in_flight, report, in_doubt, has_doubts });
+    let (queue, in_doubt, has_doubts) = Default::default();
+    let shared = Arc::new(Shared { queue, report, in_doubt, has_doubts });
     (Link { shared: shared.clone(), waker, budget }, Inbox(shared))
 }
 
@@ -108,32 +145,59 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(crate) fn submit(
-        &self,
-        id: Id,
-        operation: Operation,
-        bytes: usize,
-        timeouts: RangeInclusive<Micros>,
-        completion: Completion,
-    ) -> Result<(), Reason> {
-        let (bytes, now) = (bytes + OVERHEAD, Now::read().steady);
-        let deadlines = now + timeouts.start()..=now + timeouts.end();
+    pub(crate) fn submit(&self, submission: Submission) -> Result<(), Reason> {
         let mut queue = lock(&self.shared.queue);
-        if queue.closed {
-            return Err(Reason::Stopped);
+        queue.push(submission, self.budget)?;
+        self.wake_if_wanted(queue);
+        Ok(())
+    }
+
+    pub(crate) fn open_mailbox(&self) -> usize {
+        lock(&self.shared.queue).mailboxes.insert(Mailbox::default())
+    }
+
+    pub(crate) fn close_mailbox(&self, number: usize) {
+        let mailboxes = &mut lock(&self.shared.queue).mailboxes;
+        let running = mailboxes[number].running;
+        mailboxes[number] = Mailbox { running, is_closed: true, ..Mailbox::default() };
+        if running == 0 {
+            mailboxes.remove(number);
         }
-        if self.shared.bytes_in_flight.load(Ordering::Relaxed) >= self.budget {
-            return Err(Reason::Protocol(Cause::Overloaded));
+    }
+
+    /// Submits a mailbox's operations, and adds its results to `ended`. Returns false if the thread has
+    /// stopped, so that no more will come.
+    pub(crate) fn exchange(
+        &self,
+        mailbox: usize,
+        submissions: &mut Vec<Submission>,
+        ended: &mut Vec<Ended>,
+        waker: &task::Waker,
+    ) -> bool {
+        let (mut queue, mut started) = (lock(&self.shared.queue), 0);
+        for submission in submissions.drain(..) {
+            let Completion::Queue { slot, .. } = submission.completion else { unreachable!() };
+            match queue.push(submission, self.budget) {
+                Ok(()) => started += 1,
+                Err(reason) => ended.push((slot, Err(Error::NotApplied(reason)))),
+            }
         }
-        self.shared.bytes_in_flight.fetch_add(bytes, Ordering::Relaxed);
-        queue.submissions.push(Submission { id, operation, deadlines, bytes, completion });
+        let (is_running, mailbox) = (!queue.closed, &mut queue.mailboxes[mailbox]);
+        mailbox.running += started;
+        mailbox.waker = Some(waker.clone());
+        std::mem::swap(ended, &mut mailbox.ended);
+        ended.append(&mut mailbox.ended);
+        self.wake_if_wanted(queue);
+        is_running
+    }
+
+    fn wake_if_wanted(&self, mut queue: MutexGuard<'_, Queue>) {
         let waiting = queue.submissions.len();
         let asleep = queue.wake_at.take_if(|count| waiting >= *count).is_some();
         drop(queue);
         if asleep {
             self.waker.wake();
         }
-        Ok(())
     }
 
     pub(crate) fn report(&self) -> MutexGuard<'_, Report> {
@@ -172,9 +236,33 @@ impl Inbox {
         queue.closed
     }
 
-    /// Gives back the budget of operations that have ended.
-    pub(crate) fn release(&self, bytes: usize) {
-        self.0.bytes_in_flight.fetch_sub(bytes, Ordering::Relaxed);
+    /// Hands over the results of operations, each with the size of its arguments, and gives back their
+    /// budget. Each queue is woken once.
+    pub(crate) fn deliver(&self, ended: &mut Vec<(Completion, usize, Result<Success, Failure>)>) {
+        if ended.is_empty() {
+            return;
+        }
+        let (mut queue, mut wakers) = (lock(&self.0.queue), Vec::new());
+        for (completion, bytes, result) in ended.iter_mut() {
+            queue.bytes_in_flight -= *bytes + OVERHEAD;
+            let Completion::Queue { mailbox: number, slot } = *completion else { continue };
+            let mailbox = &mut queue.mailboxes[number];
+            mailbox.running -= 1;
+            if !mailbox.is_closed {
+                let found = result.as_mut().map(|success| success.found.take());
+                mailbox.ended.push((slot, found.map_err(|failure| failure.clone().into())));
+                wakers.extend(mailbox.waker.take());
+            } else if mailbox.running == 0 {
+                queue.mailboxes.remove(number);
+            }
+        }
+        drop(queue);
+        wakers.into_iter().for_each(task::Waker::wake);
+        for (completion, _, result) in ended.drain(..) {
+            if let Completion::Pending(sender) = completion {
+                _ = sender.send(result);
+            }
+        }
     }
 
     pub(crate) fn set_in_doubt(&self, id: Id, is_in_doubt: bool) {
@@ -195,5 +283,11 @@ impl Drop for Inbox {
     fn drop(&mut self) {
         lock(&self.0.queue).closed = true;
         self.take(&mut Vec::new());
+        let wakers: Vec<_> = lock(&self.0.queue)
+            .mailboxes
+            .iter_mut()
+            .filter_map(|(_, it)| it.waker.take())
+            .collect();
+        wakers.into_iter().for_each(task::Waker::wake);
     }
 }

@@ -1,11 +1,11 @@
 //! Reads many keys through a sliding window.
 
-use std::collections::VecDeque;
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
 
-use crate::pending::{Name, Pending};
-use crate::{Client, Error};
+use crate::pending::Name;
+use crate::{Client, Error, Queue};
 
 const WINDOW: usize = 1024;
 
@@ -13,20 +13,45 @@ const WINDOW: usize = 1024;
 /// start as it is polled. Dropping it starts no more.
 #[must_use = "the values are its output"]
 pub struct MultiGet {
-    client: Client,
+    queue: Queue,
+    timeout: Duration,
     waiting: std::vec::IntoIter<Name>,
-    running: VecDeque<Pending<Option<Vec<u8>>>>,
+    /// How many more reads may start.
+    room: usize,
+    /// One for each read that has started.
     results: Vec<Result<Option<Vec<u8>>, Error>>,
 }
 
 impl MultiGet {
     pub(crate) fn new(client: Client, names: Vec<Name>) -> Self {
-        let results = Vec::with_capacity(names.len());
         let longest = names.iter().map(|name| name.len()).max().unwrap_or(0);
-        let window = WINDOW.min(client.room().count(longest));
-        let mut waiting = names.into_iter();
-        let running = waiting.by_ref().take(window).map(|name| client.get(name)).collect();
-        Self { client, waiting, running, results }
+        let mut reads = Self {
+            queue: client.queue(),
+            timeout: Duration::from_micros(client.timeout_micros()),
+            room: WINDOW.min(client.room().count(longest)),
+            results: Vec::with_capacity(names.len()),
+            waiting: names.into_iter(),
+        };
+        reads.advance(Waker::noop());
+        reads
+    }
+
+    fn advance(&mut self, waker: &Waker) {
+        loop {
+            let deadline = Instant::now() + self.timeout;
+            for name in self.waiting.by_ref().take(self.room) {
+                self.queue.get(self.results.len() as u64, deadline, &name);
+                self.results.push(Ok(None));
+                self.room -= 1;
+            }
+            self.queue.poll(waker, |index, result| {
+                self.results[index as usize] = result;
+                self.room += 1;
+            });
+            if self.room == 0 || self.waiting.len() == 0 {
+                return;
+            }
+        }
     }
 
     /// Blocks this thread until every read has ended.
@@ -39,12 +64,12 @@ impl Future for MultiGet {
     type Output = Vec<Result<Option<Vec<u8>>, Error>>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let Self { client, waiting, running, results } = self.get_mut();
-        while let Some(oldest) = running.front_mut() {
-            results.push(ready!(Pin::new(oldest).poll(context)));
-            running.pop_front();
-            running.extend(waiting.next().map(|name| client.get(name)));
+        let reads = self.get_mut();
+        reads.advance(context.waker());
+        if reads.queue.is_empty() {
+            Poll::Ready(std::mem::take(&mut reads.results))
+        } else {
+            Poll::Pending
         }
-        Poll::Ready(std::mem::take(results))
     }
 }

@@ -11,12 +11,10 @@ use smallvec::SmallVec;
 
 use crate::envelope;
 use crate::error::{Error, Reason};
+use crate::link::Completion;
 
 /// A key's name. Most need no allocation.
 pub(crate) type Name = SmallVec<[u8; 32]>;
-
-/// Where the driver sends an operation's result.
-pub(crate) type Completion = oneshot::Sender<Result<Success, Failure>>;
 
 /// Why the last call of an update's function was not followed, if it was not.
 pub(crate) type Veto = Arc<Mutex<Option<Reason>>>;
@@ -53,12 +51,31 @@ impl<T> Finish<T> {
     fn write(name: &[u8], veto: Option<Veto>, convert: Convert<T>) -> Self {
         Self { name: Name::from_slice(name), veto, uncertain: Error::OutcomeUnknown, convert }
     }
+
+    pub(crate) fn output(&self, ended: Result<Success, Error>) -> Result<T, Error> {
+        let success = ended.map_err(|error| match error {
+            Error::OutcomeUnknown(reason) => (self.uncertain)(reason),
+            not_applied => not_applied,
+        })?;
+        let veto = self.veto.as_ref().and_then(|veto| veto.lock().expect("never poisoned").take());
+        veto.map_or_else(|| (self.convert)(&self.name, success), Err).map_err(Error::NotApplied)
+    }
+
+    /// The error if the client's thread has died.
+    pub(crate) fn stopped(&self) -> Error {
+        (self.uncertain)(Reason::Stopped)
+    }
 }
 
 impl Finish<Option<Vec<u8>>> {
     pub(crate) fn get(name: &[u8]) -> Self {
         let convert = |name: &[u8], success: Success| envelope::into_value(name, success.found);
         Self { name: Name::from_slice(name), veto: None, uncertain: Error::NotApplied, convert }
+    }
+
+    /// For a write whose caller wants only the value that it found.
+    pub(crate) fn previous(name: &[u8], veto: Option<Veto>) -> Self {
+        Self { veto, uncertain: Error::OutcomeUnknown, ..Self::get(name) }
     }
 
     /// Leaves the envelope on, for a reader that knows no name.
@@ -100,7 +117,7 @@ enum State<T> {
 impl<T> Pending<T> {
     pub(crate) fn new(finish: Finish<T>) -> (Completion, Self) {
         let (completion, receiver) = oneshot::channel();
-        (completion, Self(State::Running(receiver, finish)))
+        (Completion::Pending(completion), Self(State::Running(receiver, finish)))
     }
 
     pub(crate) fn refused(reason: Reason) -> Self {
@@ -121,16 +138,8 @@ impl<T> Future for Pending<T> {
             State::Refused(reason) => return Poll::Ready(Err(Error::NotApplied(reason.clone()))),
             State::Running(receiver, finish) => (receiver, finish),
         };
-        let ended = ready!(Pin::new(receiver).poll(context));
-        let success = match ended.map_err(|_| (finish.uncertain)(Reason::Stopped))? {
-            Err(Failure { outcome_unknown: true, cause }) => {
-                return Poll::Ready(Err((finish.uncertain)(Reason::Protocol(cause))));
-            }
-            result => result?,
-        };
-        let veto = finish.veto.take().and_then(|veto| veto.lock().expect("never poisoned").take());
-        let output = veto.map_or_else(|| (finish.convert)(&finish.name, success), Err);
-        Poll::Ready(output.map_err(Error::NotApplied))
+        let ended = ready!(Pin::new(receiver).poll(context)).map_err(|_| finish.stopped())?;
+        Poll::Ready(finish.output(ended.map_err(Error::from)))
     }
 }
 

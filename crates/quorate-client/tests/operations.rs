@@ -2,15 +2,18 @@
 
 mod support;
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::mpsc;
+use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use quorate_client::keys::Role;
 use quorate_client::rotation::Rotator;
 use quorate_client::{
-    Cause, Change, Client, Entry, Error, Loader, MAX_NAME, MAX_VALUE, Options, Reason, Tuning,
+    Cause, Change, Client, Entry, Error, Loader, MAX_NAME, MAX_VALUE, Options, Queue, Reason,
+    Tuning,
 };
 use quorate_protocol::certificate::CertificateError;
 use support::{PATIENCE, TestCluster};
@@ -22,6 +25,44 @@ fn some(text: &str) -> Option<Vec<u8>> {
 fn increment(value: Option<&[u8]>) -> Change {
     let count = value.map_or(0, |bytes| u64::from_le_bytes(bytes.try_into().unwrap()));
     Change::Set((count + 1).to_le_bytes().into())
+}
+
+/// Waits for all of the queue's results, and sorts them by tag.
+async fn results(queue: &mut Queue) -> Vec<Result<Option<Vec<u8>>, Error>> {
+    let mut results = BTreeMap::new();
+    std::future::poll_fn(|context| {
+        queue.poll(context.waker(), |tag, result| assert!(results.insert(tag, result).is_none()));
+        if queue.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+    results.into_values().collect()
+}
+
+#[tokio::test]
+async fn a_queue_gives_each_result_once_and_none_of_a_queue_that_was_dropped() {
+    let cluster = TestCluster::start(1);
+    let (client, deadline) = (cluster.client(), Instant::now() + PATIENCE);
+    let mut dropped = client.queue();
+    (0..100).for_each(|tag| dropped.put(tag, deadline, &tag.to_le_bytes(), Some(b"dropped")));
+    dropped.poll(Waker::noop(), |_, _| {});
+    drop(dropped);
+
+    let mut queue = client.queue();
+    for (tag, name) in (0..).zip([b"a", b"b", b"c", b"d"]) {
+        queue.put(tag, deadline, name, Some(name));
+    }
+    assert_eq!(results(&mut queue).await, [Ok(None), Ok(None), Ok(None), Ok(None)]);
+    queue.get(0, deadline, b"a");
+    queue.update(1, deadline, b"b", |_| Change::Set("new".into()));
+    queue.settle(2, deadline, b"c");
+    queue.put(3, deadline, b"d", None);
+    queue.get(4, deadline, &[0; MAX_NAME + 1]);
+    queue.update(5, deadline, b"e", |_| Change::Set(vec![0; MAX_VALUE + 1]));
+    let refusals = [Reason::NameTooLong(MAX_NAME + 1), Reason::ValueTooLong(MAX_VALUE + 1)];
+    let expected = [some("a"), some("b"), some("c"), None].map(Ok).into_iter();
+    let expected: Vec<_> = expected.chain(refusals.map(Error::NotApplied).map(Err)).collect();
+    assert_eq!(results(&mut queue).await, expected);
+    assert_eq!(client.multi_get(["b", "d"]).await, [Ok(some("new")), Ok(None)]);
 }
 
 #[tokio::test]

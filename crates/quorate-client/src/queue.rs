@@ -1,0 +1,127 @@
+//! Many operations under one waker, with no future, lock or wake-up for each.
+
+use std::ops::RangeInclusive;
+use std::task::Waker;
+use std::time::Instant;
+
+use quorate_protocol::client::{Operation, Success};
+use quorate_protocol::time::{Micros, Now};
+use slab::Slab;
+
+use crate::client::{check_limits, micros, update_operation};
+use crate::envelope::Envelope;
+use crate::link::{Completion, Ended, Submission};
+use crate::pending::Finish;
+use crate::{Change, Client, Error};
+
+type Value = Option<Vec<u8>>;
+
+/// A completion queue, for a caller that keeps many operations in flight.
+///
+/// Each method does what the [`Client`]'s method of that name does, but only notes the operation. The
+/// next [`poll`](Self::poll) starts all that were noted together. An operation ends by its
+/// `deadline`, and its result comes with its `tag`. Dropping the queue discards the results, and the
+/// operations that have started run on.
+pub struct Queue {
+    client: Client,
+    /// Where the client's thread leaves the results.
+    mailbox: usize,
+    noted: Vec<Submission>,
+    /// The last deadline that was given, and what that is on the steady clock.
+    deadline: Option<(Instant, Micros)>,
+    unfinished: Slab<(u64, Finish<Value>)>,
+    ended: Vec<Ended>,
+}
+
+impl Queue {
+    pub(crate) fn new(client: Client) -> Self {
+        let (noted, deadline, unfinished, ended) = Default::default();
+        Self { mailbox: client.link().open_mailbox(), client, noted, deadline, unfinished, ended }
+    }
+
+    /// Whether it has given the result of every operation.
+    pub fn is_empty(&self) -> bool {
+        self.unfinished.is_empty()
+    }
+
+    /// Its result is the value.
+    pub fn get(&mut self, tag: u64, deadline: Instant, name: &[u8]) {
+        self.note((tag, Finish::get(name)), deadline, name, None, || Operation::Get);
+    }
+
+    /// Its result is the value.
+    pub fn settle(&mut self, tag: u64, deadline: Instant, name: &[u8]) {
+        let settle = || Operation::Settle(Envelope { name, value: None }.encode());
+        self.note((tag, Finish::get(name)), deadline, name, None, settle);
+    }
+
+    /// Deletes the key if `value` is `None`. Its result is `None`.
+    pub fn put(&mut self, tag: u64, deadline: Instant, name: &[u8], value: Option<&[u8]>) {
+        let operation = if value.is_some() { Operation::Put } else { Operation::Delete };
+        let put = || operation(Envelope { name, value }.encode());
+        self.note((tag, Finish::previous(b"", None)), deadline, name, value, put);
+    }
+
+    /// Its result is the value that it found.
+    pub fn update(
+        &mut self,
+        tag: u64,
+        deadline: Instant,
+        name: &[u8],
+        function: impl FnMut(Option<&[u8]>) -> Change + Send + 'static,
+    ) {
+        let (update, veto) = update_operation(name, function);
+        self.note((tag, Finish::previous(name, Some(veto))), deadline, name, None, || update);
+    }
+
+    /// Starts the operations that were noted, and passes `each` the results that have come, in the
+    /// order in which they came. `waker` is woken when there are more.
+    pub fn poll(&mut self, waker: &Waker, mut each: impl FnMut(u64, Result<Value, Error>)) {
+        if self.is_empty() {
+            return;
+        }
+        let link = self.client.link();
+        let is_running = link.exchange(self.mailbox, &mut self.noted, &mut self.ended, waker);
+        for (slot, result) in self.ended.drain(..) {
+            let (tag, finish) = self.unfinished.remove(slot);
+            each(tag, finish.output(result.map(|found| Success { found, certificate: None })));
+        }
+        if !is_running {
+            self.unfinished.drain().for_each(|(tag, finish)| each(tag, Err(finish.stopped())));
+        }
+    }
+
+    fn note(
+        &mut self,
+        waiter: (u64, Finish<Value>),
+        deadline: Instant,
+        name: &[u8],
+        value: Option<&[u8]>,
+        operation: impl FnOnce() -> Operation,
+    ) {
+        let slot = self.unfinished.insert(waiter);
+        match check_limits(name, [value]) {
+            Ok(bytes) => {
+                let (id, deadlines) = (self.client.id(name), self.on_steady_clock(deadline));
+                let completion = Completion::Queue { mailbox: self.mailbox, slot };
+                let operation = operation();
+                self.noted.push(Submission { id, operation, deadlines, bytes, completion });
+            }
+            Err(reason) => self.ended.push((slot, Err(Error::NotApplied(reason)))),
+        }
+    }
+
+    /// A pause between the two readings can only make the deadline earlier.
+    fn on_steady_clock(&mut self, deadline: Instant) -> RangeInclusive<Micros> {
+        let known = self.deadline.filter(|known| known.0 == deadline);
+        let convert = || (deadline, Now::read().steady + micros(deadline - Instant::now()));
+        let (_, steady) = *self.deadline.insert(known.unwrap_or_else(convert));
+        steady..=steady
+    }
+}
+
+impl Drop for Queue {
+    fn drop(&mut self) {
+        self.client.link().close_mailbox(self.mailbox);
+    }
+}
