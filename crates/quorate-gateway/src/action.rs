@@ -49,6 +49,8 @@ pub(crate) enum Method {
 }
 
 impl Method {
+    pub(crate) const ALL: [Self; 4] = [Self::Get, Self::Put, Self::Update, Self::Settle];
+
     /// Whether it changes no value, so that it can be run again if its replies don't fit.
     pub(crate) fn is_repeatable(self) -> bool {
         matches!(self, Self::Get | Self::Settle)
@@ -103,6 +105,11 @@ impl Action {
 impl Cell {
     pub(crate) fn new(value: Option<Bytes>) -> Self {
         Self { value, written: false }
+    }
+
+    /// The length of the value that `action` would reply with.
+    pub(crate) fn reply_size(&self, action: &Action) -> usize {
+        self.value.as_ref().filter(|_| action.returns_value()).map_or(0, Bytes::len)
     }
 
     pub(crate) fn apply(&mut self, action: &Action) -> Reply {

@@ -32,8 +32,8 @@ pub struct Args {
     /// Spread connections over this many threads [default: one for each 256 connections, up to 8]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
-    /// The most threads that talk to the replicas. It uses another only when those at work are busy
-    #[arg(long, value_name = "N", default_value = "4")]
+    /// Threads that talk to the replicas. Raise it only if one is fully busy, and cores are free
+    #[arg(long, value_name = "N", default_value = "1")]
     pub client_threads: NonZeroUsize,
 }
 

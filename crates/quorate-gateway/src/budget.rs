@@ -55,6 +55,16 @@ impl Ledger {
         }
     }
 
+    /// Adds `bytes` to what is held and to `part`, or returns false if they don't fit.
+    fn take(&self, bytes: usize, is_oldest: bool, part: &mut usize) -> bool {
+        let fits = bytes == 0 || bytes <= self.room(is_oldest);
+        if fits {
+            self.exchange(0, bytes);
+            *part += bytes;
+        }
+        fits
+    }
+
     fn pipeline_limit(&self) -> usize {
         if self.budget.is_scarce() { ALLOWANCE } else { PIPELINE_BYTES }
     }
@@ -112,6 +122,11 @@ impl Account {
         backlog == 0 || (backlog < BACKLOG_BYTES && budget.used() < limit)
     }
 
+    /// Counts a reply of `bytes`, or returns false if it doesn't fit.
+    pub(crate) fn take(&mut self, bytes: usize, is_oldest: bool) -> bool {
+        self.ledger.take(bytes, is_oldest, &mut self.own)
+    }
+
     pub(crate) fn reservation(&self) -> Reservation {
         Reservation { ledger: self.ledger.clone(), bytes: 0 }
     }
@@ -137,12 +152,7 @@ pub(crate) struct Reservation {
 impl Reservation {
     /// Sets `bytes` more aside, or returns false if they don't fit.
     pub(crate) fn grow(&mut self, bytes: usize, is_oldest: bool) -> bool {
-        let fits = bytes == 0 || bytes <= self.ledger.room(is_oldest);
-        if fits {
-            self.ledger.exchange(0, bytes);
-            self.bytes += bytes;
-        }
-        fits
+        self.ledger.take(bytes, is_oldest, &mut self.bytes)
     }
 
     pub(crate) fn clear(&mut self) {

@@ -68,7 +68,7 @@ pub(crate) async fn serve<S: Store>(
 ) -> io::Result<()> {
     let Accepted { id, heartbeat, delay } = accepted;
     let deadlines = Deadlines::new(shared.timeout, Instant::now() - delay);
-    let window = Window::new(shared.in_flight.clone());
+    let window = Window::new(shared.in_flight.clone(), shared.timeout);
     let lanes = Lanes::new(shared.store.clone(), deadlines, window, shared.overdue.clone());
     let mut connection = Connection {
         socket: &mut socket,
@@ -184,13 +184,21 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             self.pipeline.lanes.deadlines.replied(arrival.earliest);
         }
         self.record_memory();
-        self.pipeline.poll(cx, &mut self.account, self.output.len() < ALLOWANCE);
         let before = self.output.len();
-        self.pipeline.answer(&mut self.output, &self.shared.metrics, arrival.read);
-        let encoded = self.output.len();
-        if encoded > before {
-            self.pipeline.lanes.deadlines.replied(arrival.earliest);
+        self.pipeline.lanes.exchange(cx, &mut self.account);
+        // Answering comes first, since a step that was held back counts its time from the last reply.
+        loop {
+            self.pipeline.answer(&mut self.output, &self.shared.metrics, arrival);
+            self.record_memory();
+            self.pipeline.start(&self.account, self.output.len() < ALLOWANCE);
+            if !self.pipeline.lanes.exchange(cx, &mut self.account)
+                && !self.pipeline.poll_alarm(cx, Instant::now())
+            {
+                break;
+            }
         }
+        self.pipeline.answer(&mut self.output, &self.shared.metrics, arrival);
+        let encoded = self.output.len();
         if self.output.poll_send(cx, &mut self.socket)?.is_ready() && self.pipeline.is_empty() {
             self.pipeline.stop_refusing();
             self.output.shrink();

@@ -1,8 +1,8 @@
 //! When a connection's commands must be answered.
 //!
-//! A command's timeout counts from its arrival. The exception is one that is held back in a pipeline
-//! that is long, has large values or only reads, which may need more than one timeout in all. Its time
-//! counts from the last reply before it, so the peer still never waits a timeout in silence. The
+//! A command's timeout counts from its arrival. The exception is one that is held back in a pipeline,
+//! which may need more than one timeout in all. Its time counts from the last reply before it, so the
+//! peer still never waits a timeout in silence. The
 //! exception ends with the first command that times out: in an outage, all that was sent is answered.
 //!
 //! There is no exception for go-redis's pipelines of writes, which have one timeout in all.
@@ -13,8 +13,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::action::{Action, Method};
-use crate::batch::{Step, StepId};
 use crate::library::Library;
+use crate::steps::{Step, StepId};
 
 /// When input came.
 #[derive(Clone, Copy)]
@@ -71,15 +71,11 @@ impl Deadlines {
         }
     }
 
-    /// Whether the peer has sent more than the connection takes at once.
-    pub(crate) fn is_long(&self) -> bool {
-        self.burst.long_since.is_some()
-    }
-
-    /// A library that gives no name may be an old go-redis. So a short pipeline of writes gets errors
-    /// under overload, and is never slowed past its timeout.
+    /// A library that may be an old go-redis gets errors for a short pipeline of writes under overload,
+    /// and is never slowed past its timeout.
     pub(crate) fn may_take_long(&self) -> bool {
-        self.is_long() || !self.burst.has_writes
+        let is_short = self.burst.long_since.is_none();
+        !(self.library == Library::MaybeGoRedis && self.burst.has_writes && is_short)
     }
 
     /// Whether all of the pipeline must be answered within one timeout.
@@ -103,8 +99,7 @@ impl Deadlines {
     /// Makes what the peer has yet to send of a long pipeline as old as its beginning.
     pub(crate) fn cut_short(&mut self) {
         if let Some(since) = self.burst.long_since {
-            self.drained = self.drained.min(since);
-            (self.has_unread, self.lateness) = (true, Lateness::Late);
+            (self.drained, self.has_unread, self.lateness) = (since, true, Lateness::Late);
         }
     }
 
@@ -132,8 +127,8 @@ impl Deadlines {
         self.burst.long_since.filter(|_| self.is_timed_whole()).map_or(start, |at| at.min(start))
     }
 
-    pub(crate) fn of(&self, step: &Step) -> Instant {
-        let is_held_back = self.held_back.contains(&step.id) && !self.is_timed_whole();
+    pub(crate) fn of(&self, id: StepId, step: &Step) -> Instant {
+        let is_held_back = self.held_back.contains(&id) && !self.is_timed_whole();
         let start = if is_held_back { step.arrived.max(self.replied) } else { step.arrived };
         start + self.timeout
     }
@@ -142,11 +137,6 @@ impl Deadlines {
     /// unknown. An operation that has not ended this long after its deadline is given up.
     pub(crate) fn margin(&self) -> Duration {
         self.timeout / 8
-    }
-
-    /// An operation that takes less than this shows that the cluster keeps up.
-    pub(crate) fn quick(&self) -> Duration {
-        self.timeout / 4
     }
 
     pub(crate) fn replied(&mut self, at: Instant) {

@@ -2,8 +2,8 @@
 //!
 //! A `connection` parses requests (`resp`), and its `session` turns each into a reply or into an
 //! `action` on some keys. Its `pipeline` keeps the replies in order, and its `lanes` keep each key's
-//! actions in order and run them on the `store`. That is the `router`, which picks one of the
-//! gateway's `clients`.
+//! actions in order and run them on the `store`. That is a queue of each of the gateway's
+//! `clients`.
 //!
 //! | What is bounded | By |
 //! |---|---|
@@ -36,11 +36,11 @@ mod pipeline;
 mod probe;
 mod reload;
 mod resp;
-mod router;
 mod security;
 mod server;
 mod session;
 mod stall;
+mod steps;
 mod store;
 #[cfg(test)]
 mod tests;

@@ -9,7 +9,10 @@ pub(crate) enum Library {
     GoRedis,
     /// Its asyncio client has one timeout for sending a pipeline, and then one for each reply.
     RedisPy,
+    /// It has given no name, and writes commands in lower case, as every version of go-redis does.
+    MaybeGoRedis,
     #[default]
+    Unnamed,
     Other,
 }
 

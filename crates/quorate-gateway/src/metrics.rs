@@ -9,8 +9,8 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Registry, Unit};
 
 use crate::command::{COMMANDS, Handler};
-use crate::lanes::Outcome;
 use crate::resp::Reply;
+use crate::steps::Outcome;
 use crate::store::Failure;
 
 type Label = [(&'static str, &'static str); 1];

@@ -1,8 +1,7 @@
 //! The keys whose puts the gateway has answered as unknown before their clients did.
 //!
-//! A client orders a key's updates after its own unknown put, and says that it has one, so that the
-//! router can find it. A client whose thread is late has not said so yet, and the key's slot may
-//! have moved to another. So until that put ends, no update or settle of its key starts.
+//! A client orders a key's updates after its own unknown put. A client whose thread is late has not
+//! seen that put fail yet. So until the put ends, no update or settle of its key starts.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};

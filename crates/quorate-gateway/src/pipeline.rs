@@ -6,35 +6,29 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::batch::{Step, StepId};
 use crate::budget::Account;
 use crate::command::Gather;
 use crate::deadlines::Arrival;
-use crate::lanes::{Lanes, NO_ROOM, Outcome, Turn};
+use crate::lanes::{Lanes, NO_ROOM};
 use crate::limits::{ALLOWANCE, MAX_DEPTH};
 use crate::metrics::Metrics;
 use crate::output::Output;
 use crate::resp::{Protocol, Reply};
 use crate::session::Plan;
+use crate::steps::{Outcome, StepId};
 use crate::store::{Failure, Store};
 
 /// Roughly what the queues spend on a command, and on each of its keys.
 const OVERHEAD: usize = 256;
 /// The depth for which an idle connection keeps room.
-const KEPT_DEPTH: usize = 256;
+const KEPT_DEPTH: usize = 16;
 const TOO_LONG: &str = "the pipeline is too long to be sent before its replies are read";
 
 pub(crate) struct Pipeline<S: Store> {
     pub(crate) lanes: Lanes<S>,
     slots: VecDeque<Slot>,
-    /// One for each step of the commands in `slots`, from step `answered` on.
-    outcomes: VecDeque<Option<Outcome>>,
-    answered: StepId,
-    /// How many outcomes at the front are known to be present.
-    known: usize,
-    /// The memory of the commands in `slots`, and of the replies in `outcomes`.
+    /// The memory of the commands in `slots`.
     request_bytes: usize,
-    reply_bytes: usize,
     /// While it refuses commands: how many refusals follow `slots`. A count takes no memory.
     refusals: Option<u64>,
 }
@@ -50,8 +44,7 @@ struct Slot {
 
 impl<S: Store> Pipeline<S> {
     pub(crate) fn new(lanes: Lanes<S>) -> Self {
-        let (slots, outcomes, answered, known, request_bytes, reply_bytes) = Default::default();
-        Self { lanes, slots, outcomes, answered, known, request_bytes, reply_bytes, refusals: None }
+        Self { lanes, slots: VecDeque::new(), request_bytes: 0, refusals: None }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -62,7 +55,7 @@ impl<S: Store> Pipeline<S> {
     /// Requests take half of that at most, which leaves room for their replies.
     pub(crate) fn is_full(&self, limit: usize, unsent: usize) -> bool {
         !self.is_refusing()
-            && (self.slots.len().max(self.outcomes.len()) >= MAX_DEPTH
+            && (self.slots.len().max(self.lanes.steps.len()) >= MAX_DEPTH
                 || self.request_bytes >= limit / 2
                 || self.bytes() + unsent >= limit)
     }
@@ -74,7 +67,7 @@ impl<S: Store> Pipeline<S> {
 
     /// The memory that its requests and replies take.
     pub(crate) fn bytes(&self) -> usize {
-        self.request_bytes + self.reply_bytes
+        self.request_bytes + self.lanes.steps.reply_bytes()
     }
 
     /// Refuses each command from now on, until the peer has been sent every reply.
@@ -96,7 +89,7 @@ impl<S: Store> Pipeline<S> {
     }
 
     /// Adds a request of `size` bytes, whose place in the queues may take `room` more. Nothing starts
-    /// before the next `poll`, so that a burst of commands on one key goes as one operation.
+    /// before the next `start`, so that a burst of commands on one key goes as one operation.
     pub(crate) fn push(
         &mut self,
         plan: Plan,
@@ -115,11 +108,7 @@ impl<S: Store> Pipeline<S> {
         }
         let reply = work.map(|work| {
             let arrived = self.lanes.deadlines.arrived(arrival, &work.action);
-            for key in work.keys {
-                let id = self.answered + self.outcomes.len() as StepId;
-                let step = Step { id, action: work.action.clone(), arrived };
-                self.outcomes.push_back(self.lanes.push(key, step).err().map(Err));
-            }
+            work.keys.iter().for_each(|key| self.lanes.push(key, work.action.clone(), arrived));
             (work.gather, work.keys.len())
         });
         let bytes = size + more + OVERHEAD;
@@ -127,31 +116,39 @@ impl<S: Store> Pipeline<S> {
         self.slots.push_back(Slot { command, reply, protocol, bytes, began: arrival.read });
     }
 
-    /// Drives the steps. The oldest command gets more room than the others only if the peer
+    /// Starts what can start. The oldest command gets more room than the others only if the peer
     /// `is_reading`.
-    pub(crate) fn poll(&mut self, cx: &mut Context, account: &mut Account, is_reading: bool) {
+    pub(crate) fn start(&mut self, account: &Account, is_reading: bool) {
         let oldest = self.slots.front().and_then(|slot| slot.reply.as_ref().ok());
         let steps = oldest.filter(|_| is_reading).map_or(0, |(_, steps)| *steps);
-        let done = &mut |id, outcome| {
-            self.reply_bytes += size(&outcome);
-            self.outcomes[(id - self.answered) as usize] = Some(outcome);
-        };
-        self.lanes
-            .poll(cx, &mut Turn { account, oldest_end: self.answered + steps as StepId, done });
+        self.lanes.start(account, self.lanes.steps.ids().start + steps as StepId);
+    }
+
+    /// Whether the lanes' alarm has rung. That is also when the memory of a deep pipeline is given back.
+    pub(crate) fn poll_alarm(&mut self, cx: &mut Context, now: Instant) -> bool {
+        if self.slots.capacity().max(self.lanes.steps.capacity()) > KEPT_DEPTH {
+            self.lanes.ring_soon(now);
+        }
+        let has_rung = self.lanes.poll_alarm(cx);
+        if has_rung {
+            self.slots.shrink_to(KEPT_DEPTH.max(2 * self.slots.len()));
+            self.lanes.shrink_to(KEPT_DEPTH.max(2 * self.lanes.steps.len()));
+        }
+        has_rung
     }
 
     /// Encodes the replies whose turn has come.
-    pub(crate) fn answer(&mut self, output: &mut Output, metrics: &Metrics, now: Instant) {
-        self.known += self.outcomes.range(self.known..).take_while(|step| step.is_some()).count();
+    pub(crate) fn answer(&mut self, output: &mut Output, metrics: &Metrics, now: Arrival) {
+        let before = output.len();
         while let Some(slot) = self.slots.pop_front_if(|slot| {
-            slot.reply.as_ref().map_or(true, |(_, steps)| *steps <= self.known)
+            slot.reply.as_ref().map_or(true, |(_, steps)| self.lanes.steps.have_ended(*steps))
         }) {
             self.request_bytes -= slot.bytes;
             let outcome = match slot.reply {
                 Ok((gather, steps)) => self.gather(gather, steps),
                 Err(reply) => Ok(reply),
             };
-            metrics.record(slot.command, &outcome, now - slot.began);
+            metrics.record(slot.command, &outcome, now.read - slot.began);
             output.push(outcome.unwrap_or_else(Failure::into_reply), slot.protocol);
         }
         while let Some(refusals @ 1..) = &mut self.refusals
@@ -163,11 +160,8 @@ impl<S: Store> Pipeline<S> {
             metrics.record(None, &Err(refusal.clone()), Duration::ZERO);
             output.push(refusal.into_reply(), Protocol::Resp2);
         }
-        if self.slots.is_empty() && self.outcomes.capacity().max(self.slots.capacity()) > KEPT_DEPTH
-        {
-            self.slots.shrink_to(KEPT_DEPTH);
-            self.outcomes.shrink_to(KEPT_DEPTH);
-            self.lanes.shrink_to(KEPT_DEPTH);
+        if output.len() > before {
+            self.lanes.deadlines.replied(now.earliest);
         }
     }
 
@@ -179,22 +173,17 @@ impl<S: Store> Pipeline<S> {
             self.lanes.deadlines.end_burst();
         }
         if is_sent && !mid_request {
-            self.lanes.lift_fences(self.answered);
+            self.lanes.lift_fences();
         }
     }
 
     fn gather(&mut self, gather: Gather, steps: usize) -> Outcome {
-        self.known -= steps;
-        self.answered += steps as StepId;
-        let mut outcomes = (0..steps).filter_map(|_| {
-            self.outcomes.pop_front().flatten().inspect(|outcome| self.reply_bytes -= size(outcome))
-        });
         if let Gather::Only = gather {
-            return outcomes.next().expect("the command's step is known");
+            return self.lanes.steps.pop();
         }
         let (mut replies, mut worst) = (Vec::with_capacity(steps), None::<Failure>);
-        for outcome in outcomes {
-            match outcome {
+        for _ in 0..steps {
+            match self.lanes.steps.pop() {
                 Ok(reply) => replies.push(reply),
                 Err(failure) if failure.outcome_unknown || worst.is_none() => worst = Some(failure),
                 Err(_) => {}
@@ -212,9 +201,4 @@ impl<S: Store> Pipeline<S> {
             (Some(failure), _) => Err(failure),
         }
     }
-}
-
-/// A failure's cause is shared by the steps of one operation, and is not counted.
-fn size(outcome: &Outcome) -> usize {
-    outcome.as_ref().map_or(0, Reply::size)
 }

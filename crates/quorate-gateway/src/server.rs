@@ -22,13 +22,12 @@ use tokio_util::task::TaskTracker;
 
 use crate::admission::{Strangers, max_connections};
 use crate::budget::Budget;
-use crate::clients::Clients;
+use crate::clients::{Clients, Current};
 use crate::connection::{self, Accepted, Shared};
 use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES, STOCK_TIMEOUT};
 use crate::listener::{Listener, Stream, detach, has_input};
 use crate::metrics::Metrics;
 use crate::probe::{Probe, Readings};
-use crate::router::Router;
 use crate::security::{Security, Tls};
 use crate::threads::Threads;
 use crate::{Args, reload};
@@ -78,7 +77,7 @@ async fn serve(
     let stopping = CancellationToken::new();
     let mut registry = Registry::with_prefix("quorate_gateway");
     let shared = Arc::new(Shared {
-        store: Router::start(clients.clone(), &mut registry),
+        store: clients.clone(),
         timeout: config.options().timeout,
         password: security.password,
         in_flight: Arc::default(),
@@ -103,7 +102,7 @@ async fn serve(
     }
     tokio::spawn(probe.watch(clients));
     let (tls, password) = (security.tls.is_some(), shared.password.is_some());
-    let max_connections = max_connections(descriptors, shared.store.links());
+    let max_connections = max_connections(descriptors, shared.store.borrow().links());
     tracing::info!(address = %listener.address()?, tls, password, max_connections, "gateway listening");
 
     let connections = TaskTracker::new();
@@ -132,7 +131,7 @@ async fn accept(
     threads: &mut Threads,
     tls: Option<&Tls>,
     descriptors: usize,
-    shared: &Arc<Shared<Router>>,
+    shared: &Arc<Shared<Current>>,
     connections: &TaskTracker,
 ) {
     let (heartbeat, mut pause) = (threads.first().1, Duration::ZERO);
@@ -147,7 +146,8 @@ async fn accept(
             }
         };
         pause = pause.max(heartbeat.delay(Instant::now()));
-        let is_full = connections.len() >= max_connections(descriptors, shared.store.links());
+        let is_full =
+            connections.len() >= max_connections(descriptors, shared.store.borrow().links());
         if is_full && !shared.strangers.evict().await {
             shared.metrics.refused_connections.inc();
             if tls.is_none() {
@@ -184,7 +184,7 @@ async fn converse(
     stream: Stream,
     tls: Option<TlsAcceptor>,
     accepted: Accepted,
-    shared: &Shared<Router>,
+    shared: &Shared<Current>,
 ) -> io::Result<()> {
     let Some(tls) = tls else { return connection::serve(stream, accepted, shared).await };
     let handshake = Box::pin(timeout(TLS_HANDSHAKE, tls.accept(stream)));

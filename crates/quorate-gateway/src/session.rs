@@ -58,6 +58,9 @@ impl Session {
     pub(crate) fn interpret<'a>(&mut self, words: &'a [Bytes]) -> Option<Plan<'a>> {
         let (name, arguments) = words.split_first()?;
         self.note_intent(name, arguments);
+        if self.library == Library::Unnamed && name.first().is_some_and(u8::is_ascii_lowercase) {
+            self.library = Library::MaybeGoRedis;
+        }
         let command = command::find(name);
         let work = match command {
             Some(index) => self.run(&COMMANDS[index], arguments),

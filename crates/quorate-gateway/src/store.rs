@@ -1,15 +1,17 @@
 //! The operations that commands come down to, and how they fail.
 
-use std::pin::Pin;
+use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::Waker;
 
 use bytes::Bytes;
-use quorate_client::{Certificate, Change, Client, Error, Pending, Updated};
+use foldhash::fast::FixedState;
+use quorate_client::{Change, Client, Error};
 use tokio::time::Instant;
 
 use crate::action::Cell;
 use crate::batch::Batch;
+use crate::clients::Current;
 use crate::resp::Reply;
 
 /// The value that an operation found. A put finds nothing.
@@ -26,9 +28,18 @@ pub(crate) enum Operation {
 
 /// The cluster, or in tests a map whose operations end when and how the test chooses.
 pub(crate) trait Store: Clone {
-    type Call: Future<Output = Found> + Unpin + Send + 'static;
+    type Queue: Queue;
 
-    fn start(&self, key: &Bytes, operation: Operation, deadline: Instant) -> Self::Call;
+    fn queue(&self) -> Self::Queue;
+}
+
+/// One connection's operations.
+pub(crate) trait Queue: Send + 'static {
+    /// The operation begins by the next `poll`.
+    fn push(&mut self, tag: u64, key: &[u8], operation: Operation, deadline: Instant);
+
+    /// Appends the results that have come. `waker` is woken when there are more.
+    fn poll(&mut self, waker: &Waker, ended: &mut Vec<(u64, Found)>);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,15 +71,51 @@ impl From<Error> for Failure {
     }
 }
 
-impl Operation {
-    pub(crate) fn start(self, client: &Client, key: &[u8]) -> Call {
-        match self {
-            Self::Get => Call::Get(client.get(key)),
-            Self::Settle => Call::Get(client.settle(key)),
-            Self::Put(Some(value)) => Call::Put(client.put(key, value)),
-            Self::Put(None) => Call::Put(client.delete(key)),
-            Self::Update(batch) => Call::Update(client.update(key, function(batch))),
+impl Store for Current {
+    type Queue = ClientQueues;
+
+    fn queue(&self) -> ClientQueues {
+        let mut current = self.clone();
+        let queues = current.borrow_and_update().all.iter().map(Client::queue).collect();
+        ClientQueues { current, queues, retired: Vec::new() }
+    }
+}
+
+/// A queue of each client.
+pub(crate) struct ClientQueues {
+    current: Current,
+    queues: Vec<quorate_client::Queue>,
+    /// Those of an earlier credential that still have operations in flight.
+    retired: Vec<quorate_client::Queue>,
+}
+
+impl Queue for ClientQueues {
+    fn push(&mut self, tag: u64, key: &[u8], operation: Operation, deadline: Instant) {
+        // A key keeps to one client, since only that one orders its writes after an unknown put.
+        let queue = match &mut self.queues[..] {
+            [only] => only,
+            all => &mut all[FixedState::default().hash_one(key) as usize % all.len()],
+        };
+        let deadline = deadline.into_std();
+        match operation {
+            Operation::Get => queue.get(tag, deadline, key),
+            Operation::Settle => queue.settle(tag, deadline, key),
+            Operation::Put(value) => queue.put(tag, deadline, key, value.as_deref()),
+            Operation::Update(batch) => queue.update(tag, deadline, key, function(batch)),
         }
+    }
+
+    fn poll(&mut self, waker: &Waker, ended: &mut Vec<(u64, Found)>) {
+        if self.current.has_changed().unwrap_or(false) {
+            self.retired.append(&mut self.queues);
+            self.queues.extend(self.current.borrow_and_update().all.iter().map(Client::queue));
+        }
+        for queue in self.queues.iter_mut().chain(&mut self.retired) {
+            queue.poll(waker, |tag, found| {
+                ended.push((tag, found.map(|value| value.map(Bytes::from)).map_err(Failure::from)));
+            });
+        }
+        self.retired.retain(|queue| !queue.is_empty());
     }
 }
 
@@ -78,24 +125,5 @@ fn function(batch: Arc<Batch>) -> impl FnMut(Option<&[u8]>) -> Change + Send {
         Cell { written: false, .. } => Change::Keep,
         Cell { value: Some(value), .. } => Change::Set(value.into()),
         Cell { value: None, .. } => Change::Delete,
-    }
-}
-
-pub(crate) enum Call {
-    Get(Pending<Option<Vec<u8>>>),
-    Put(Pending<Certificate>),
-    Update(Pending<Updated>),
-}
-
-impl Future for Call {
-    type Output = Found;
-
-    fn poll(self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
-        let found = match self.get_mut() {
-            Self::Get(pending) => Pin::new(pending).poll(cx),
-            Self::Put(pending) => Pin::new(pending).poll(cx).map_ok(|_| None),
-            Self::Update(pending) => Pin::new(pending).poll(cx).map_ok(|updated| updated.previous),
-        };
-        found.map_ok(|value| value.map(Bytes::from)).map_err(Failure::from)
     }
 }

@@ -1,45 +1,93 @@
-//! How many operations a connection may have in flight.
+//! How many operations a connection may have in flight. It slows a pipeline in place of failing it.
 //!
-//! The budget counts a value only once it has been read. A window bounds what is on its way, by
-//! expecting values as large as the connection's recent ones. It also keeps a long pipeline from
-//! starting more operations than the cluster ends well within the timeout.
+//! Two things are bounded, and the busy connections share each equally.
+//!
+//! - **Bytes.** The budget counts a value only once it has been read. A window bounds what is on its
+//!   way, by expecting values as large as the connection's recent ones.
+//! - **Load.** All connections together start no more than the cluster ends well within the timeout.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use quorate_client::MAX_VALUE;
 
-/// The least that an operation counts for.
-const LEAST_COST: usize = 4 << 10;
+use crate::action::Method;
+
+/// The least that an operation counts for, in bytes.
+const LEAST_BYTES: usize = 4 << 10;
 /// What one connection may have in flight: 4,096 small values, or 16 of the largest.
-const CONNECTION_COST: usize = 16 << 20;
+const CONNECTION_BYTES: usize = 16 << 20;
 /// What all connections may have in flight, beyond their first operations. It is well within a
 /// client's own limits, which refuse whoever comes next.
-const SHARED_COST: usize = 64 << 20;
+const SHARED_BYTES: usize = 64 << 20;
 /// What a connection may have in flight however busy the others are.
-const ASSURED_COST: usize = 64 << 10;
-/// How many operations a long pipeline has in flight, at least and at most.
-const WIDTHS: (usize, usize) = (ASSURED_COST / LEAST_COST, CONNECTION_COST / LEAST_COST);
+const ASSURED_BYTES: usize = 64 << 10;
+
+const LEAST_LOAD: usize = 32 * load(Method::Update);
+const FIRST_LOAD: usize = 512 * load(Method::Update);
+const MOST_LOAD: usize = 8192 * load(Method::Update);
+
+/// Roughly what an operation costs the cluster.
+const fn load(method: Method) -> usize {
+    match method {
+        Method::Get => 8,
+        Method::Put => 32,
+        Method::Update | Method::Settle => 64,
+    }
+}
 
 /// What all connections have in flight.
-#[derive(Default)]
 pub(crate) struct InFlight {
-    cost: AtomicUsize,
-    /// How many connections have a part in `cost`.
+    bytes: Pool,
+    load: Pool,
+    load_limit: AtomicUsize,
+}
+
+impl Default for InFlight {
+    fn default() -> Self {
+        Self { bytes: Pool::default(), load: Pool::default(), load_limit: FIRST_LOAD.into() }
+    }
+}
+
+#[derive(Default)]
+struct Pool {
+    total: AtomicUsize,
+    /// How many connections have a part in `total`.
     sharers: AtomicUsize,
+}
+
+impl Pool {
+    /// Changes a connection's `part`. Returns what the others have, and how many share with them if
+    /// this one does.
+    fn update(&self, part: &mut usize, new: usize) -> (usize, usize) {
+        if *part != new {
+            // Atomic addition wraps, so these subtract too.
+            self.total.fetch_add(new.wrapping_sub(*part), Relaxed);
+            self.sharers.fetch_add(new.min(1).wrapping_sub((*part).min(1)), Relaxed);
+            *part = new;
+        }
+        (self.total.load(Relaxed) - new, self.sharers.load(Relaxed) + usize::from(new == 0))
+    }
 }
 
 pub(crate) struct Window {
     shared: Arc<InFlight>,
-    /// Its part of `shared`.
-    charged: usize,
+    timeout: Duration,
+    running: usize,
+    load: usize,
+    /// The connection's parts of the pools of bytes and of load, and its limits in them.
+    parts: (usize, usize),
+    limits: (usize, usize),
+    /// Whether its last verdict was for lack of room in the pool of load.
+    wants_load: bool,
+    /// What it has yet to add to the shared limit on load.
+    growth: isize,
     /// The largest recent value. It fades by an eighth with each operation.
     recent: usize,
     /// What a new connection assumes in place of `recent`. It fades alike.
     assumed: usize,
-    /// For a long pipeline. Each quick operation adds one, and each slow one takes one away.
-    width: usize,
 }
 
 /// Whether one more operation may start.
@@ -53,55 +101,84 @@ pub(crate) enum Verdict {
 }
 
 impl Window {
-    pub(crate) fn new(shared: Arc<InFlight>) -> Self {
-        Self { shared, charged: 0, recent: 0, assumed: MAX_VALUE, width: WIDTHS.0 }
+    pub(crate) fn new(shared: Arc<InFlight>, timeout: Duration) -> Self {
+        let (running, load, parts, limits, wants_load, growth, recent) = Default::default();
+        let assumed = MAX_VALUE;
+        Self { shared, timeout, running, load, parts, limits, wants_load, growth, recent, assumed }
     }
 
-    /// Judges one operation beyond the `running` ones, if all their replies have `room` bytes.
-    pub(crate) fn judge(&self, running: usize, room: usize, is_long: bool) -> Verdict {
-        let (count, size) = (running + 1, self.recent.max(self.assumed));
-        let overruns = |size: usize| running > 0 && count * size.max(LEAST_COST) > self.limit();
-        if count * size > room || (self.recent > LEAST_COST && overruns(self.recent)) {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.running == 0
+    }
+
+    /// Judges one more operation, if its reply and those of the running ones have `room` bytes. A
+    /// connection's first operation is never crowded out.
+    pub(crate) fn judge(&mut self, method: Method, room: usize) -> Verdict {
+        let (count, size) = (self.running + 1, self.recent.max(self.assumed));
+        let overruns = |size: usize| count > 1 && count * size.max(LEAST_BYTES) > self.limits.0;
+        self.wants_load = count > 1 && self.load + load(method) > self.limits.1;
+        if count * size > room || (self.recent > LEAST_BYTES && overruns(self.recent)) {
             Verdict::Full
-        } else if overruns(size) || (is_long && count > self.width) {
+        } else if overruns(size) || self.wants_load {
             Verdict::Crowded
         } else {
             Verdict::Open
         }
     }
 
-    /// What the others leave, or else an equal share. They then shrink as their operations end.
-    fn limit(&self) -> usize {
-        let left = (SHARED_COST + self.charged).saturating_sub(self.shared.cost.load(Relaxed));
-        let sharers = self.shared.sharers.load(Relaxed) + usize::from(self.charged == 0);
-        left.max(SHARED_COST / sharers).clamp(ASSURED_COST, CONNECTION_COST)
-    }
-
     pub(crate) fn saw(&mut self, size: usize) {
         self.recent = self.recent.max(size);
     }
 
-    pub(crate) fn operation_ended(&mut self, was_quick: bool) {
-        let width = if was_quick { self.width + 1 } else { self.width - 1 };
-        self.width = width.clamp(WIDTHS.0, WIDTHS.1);
+    pub(crate) fn started(&mut self, method: Method, size: usize) {
+        (self.running, self.load) = (self.running + 1, self.load + load(method));
+        self.saw(size);
+    }
+
+    /// An operation that was given up has no `duration`. While the limit on load holds work back, it
+    /// doubles with each round of quick operations, and creeps up with slower ones. It halves with each
+    /// round that takes over three eighths of the timeout.
+    pub(crate) fn ended(&mut self, method: Method, duration: Option<Duration>) {
+        (self.running, self.load) = (self.running - 1, self.load - load(method));
+        let (load, eighth) = (load(method) as isize, self.timeout.as_micros() / 8);
+        self.growth += match duration.map_or(u128::MAX, |duration| duration.as_micros()) {
+            took if took > 3 * eighth => -load / 2,
+            _ if !self.wants_load => 0,
+            took if took > 2 * eighth => load / 8,
+            _ => load,
+        };
         [self.recent, self.assumed] = [self.recent, self.assumed].map(|size| size * 7 / 8);
     }
 
-    /// Tells the other connections how many operations this one has in flight.
-    pub(crate) fn record(&mut self, running: usize) {
-        let size = self.recent.max(self.assumed).max(LEAST_COST);
-        let cost = (running.saturating_sub(1) * size).min(CONNECTION_COST);
-        if cost != self.charged {
-            // Atomic addition wraps, so these subtract too.
-            self.shared.cost.fetch_add(cost.wrapping_sub(self.charged), Relaxed);
-            self.shared.sharers.fetch_add(cost.min(1).wrapping_sub(self.charged.min(1)), Relaxed);
-            self.charged = cost;
+    /// Tells the other connections what this one has in flight, and works out its limits.
+    pub(crate) fn synchronize(&mut self) {
+        let InFlight { bytes, load, load_limit } = &*self.shared;
+        let size = self.recent.max(self.assumed).max(LEAST_BYTES);
+        let part = (self.running.saturating_sub(1) * size).min(CONNECTION_BYTES);
+        let (others, sharers) = bytes.update(&mut self.parts.0, part);
+        // What the others leave, or else an equal share. They then shrink as their operations end.
+        let share = SHARED_BYTES.saturating_sub(others).max(SHARED_BYTES / sharers);
+        self.limits.0 = share.clamp(ASSURED_BYTES, CONNECTION_BYTES);
+
+        let growth = std::mem::take(&mut self.growth);
+        if growth != 0 {
+            let grow =
+                |limit: usize| limit.saturating_add_signed(growth).clamp(LEAST_LOAD, MOST_LOAD);
+            load_limit.update(Relaxed, Relaxed, grow);
         }
+        // A connection that does not pipeline leaves the shared counters alone.
+        let part = if self.running > 1 || self.wants_load { self.load } else { 0 };
+        let ((others, sharers), limit) =
+            (load.update(&mut self.parts.1, part), load_limit.load(Relaxed));
+        // An equal share of what is free. Only the first half goes to those who want more than that.
+        let share = (limit / sharers).min(limit.saturating_sub(others));
+        self.limits.1 = share.max((limit / 2).saturating_sub(others));
     }
 }
 
 impl Drop for Window {
     fn drop(&mut self) {
-        self.record(0);
+        (self.running, self.load) = (0, 0);
+        self.synchronize();
     }
 }

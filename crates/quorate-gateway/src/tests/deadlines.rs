@@ -53,7 +53,7 @@ async fn an_outage_answers_a_whole_pipeline_within_one_timeout() {
 async fn a_slow_cluster_does_not_stretch_a_short_pipeline() {
     let gateway = Gateway::new();
     gateway.state().usual_fate = Some(Fate::After(1400));
-    answered_in_time(&gateway, each("INCR", 1000)).await;
+    answered_in_time(&gateway, each("incr", 1000)).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -83,6 +83,26 @@ async fn long_pipelines_see_no_error_while_they_advance() {
         assert_eq!(loaders.join_all().await, [15_000; 12]);
         assert!(began.elapsed() > STOCK_TIMEOUT);
         assert!(gateway.state().most_in_flight < 25_000);
+    }
+}
+
+/// The cluster ends 10,000 operations a second, and is sent two, ten and forty timeouts' worth at once.
+#[tokio::test(start_paused = true)]
+async fn short_pipelines_see_no_error_under_overload() {
+    for (connections, depth) in [(10, 3000), (50, 3000), (3000, 200)] {
+        let gateway = Gateway::new();
+        gateway.state().usual_fate = Some(Fate::Queued(100));
+        let (began, mut loaders) = (Instant::now(), JoinSet::new());
+        for _ in 0..connections {
+            let mut peer = gateway.connect();
+            loaders.spawn(async move {
+                peer.send(each("INCR", depth)).await;
+                count(&peer.first_lines(depth).await, ":")
+            });
+        }
+        assert_eq!(loaders.join_all().await, vec![depth; connections]);
+        let at_capacity = Duration::from_micros(100) * (connections * depth) as u32;
+        assert!(began.elapsed() < at_capacity * 5 / 4, "{:?}", began.elapsed());
     }
 }
 
@@ -158,7 +178,7 @@ async fn redis_py_may_load_any_amount_with_plain_sets() {
 async fn short_pipelines_of_writes_are_answered_in_time_under_overload() {
     let gateway = Gateway::new();
     gateway.state().usual_fate = Some(Fate::Queued(50));
-    join_all((0..40).map(|_| answered_in_time(&gateway, each("INCR", 3000)))).await;
+    join_all((0..40).map(|_| answered_in_time(&gateway, each("incr", 3000)))).await;
 }
 
 #[tokio::test(start_paused = true)]

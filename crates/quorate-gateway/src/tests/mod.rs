@@ -8,11 +8,13 @@ mod ordering;
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -23,7 +25,7 @@ use crate::heartbeat::Heartbeat;
 use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
 use crate::metrics::Metrics;
 use crate::resp::{Protocol, Reply};
-use crate::store::{Failure, Operation, Store};
+use crate::store::{Failure, Found, Operation, Queue, Store};
 
 pub(crate) fn request(words: &[impl AsRef<[u8]>]) -> Vec<u8> {
     let words = words.iter().map(|word| Reply::Bulk(Bytes::copy_from_slice(word.as_ref())));
@@ -75,7 +77,7 @@ impl Memory {
         key: &[u8],
         deadline: Instant,
         effect: impl FnOnce(&mut Option<Bytes>) -> Option<Bytes> + Send + 'static,
-    ) -> <Self as Store>::Call {
+    ) -> BoxFuture<'static, Found> {
         let (memory, key) = (self.clone(), Bytes::copy_from_slice(key));
         let mut state = self.0.lock().unwrap();
         state.started.push(kind);
@@ -110,19 +112,34 @@ impl Memory {
 }
 
 impl Store for Memory {
-    type Call = BoxFuture<'static, Result<Option<Bytes>, Failure>>;
+    type Queue = Calls;
 
-    fn start(&self, key: &Bytes, operation: Operation, deadline: Instant) -> Self::Call {
-        match operation {
-            Operation::Get => self.run("get", key, deadline, |stored| stored.clone()),
-            Operation::Settle => self.run("settle", key, deadline, |stored| stored.clone()),
-            Operation::Put(value) => self.run("put", key, deadline, |stored| {
+    fn queue(&self) -> Calls {
+        Calls(self.clone(), FuturesUnordered::new())
+    }
+}
+
+struct Calls(Memory, FuturesUnordered<BoxFuture<'static, (u64, Found)>>);
+
+impl Queue for Calls {
+    fn push(&mut self, tag: u64, key: &[u8], operation: Operation, deadline: Instant) {
+        let call = match operation {
+            Operation::Get => self.0.run("get", key, deadline, |stored| stored.clone()),
+            Operation::Settle => self.0.run("settle", key, deadline, |stored| stored.clone()),
+            Operation::Put(value) => self.0.run("put", key, deadline, |stored| {
                 *stored = value;
                 None
             }),
-            Operation::Update(batch) => self.run("update", key, deadline, move |stored| {
+            Operation::Update(batch) => self.0.run("update", key, deadline, move |stored| {
                 std::mem::replace(stored, batch.apply(stored.clone()).value)
             }),
+        };
+        self.1.push(call.map(move |found| (tag, found)).boxed());
+    }
+
+    fn poll(&mut self, waker: &Waker, ended: &mut Vec<(u64, Found)>) {
+        while let Poll::Ready(Some(one)) = self.1.poll_next_unpin(&mut Context::from_waker(waker)) {
+            ended.push(one);
         }
     }
 }

@@ -1,0 +1,161 @@
+//! A connection's unanswered steps, in order. A step is one command's action on one key.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use tokio::time::Instant;
+
+use crate::action::Action;
+use crate::batch::Batch;
+use crate::resp::Reply;
+use crate::store::Failure;
+
+/// Numbers a connection's steps from 0.
+pub(crate) type StepId = u64;
+
+pub(crate) type Outcome = Result<Reply, Failure>;
+
+pub(crate) struct Step {
+    pub(crate) key: Bytes,
+    /// The key's hash. Keys that share one share a lane, which only makes them take turns.
+    pub(crate) lane: u64,
+    pub(crate) action: Action,
+    pub(crate) arrived: Instant,
+    /// The step behind it in its lane.
+    pub(crate) next: Option<StepId>,
+    pub(crate) state: State,
+}
+
+pub(crate) enum State {
+    /// It has not started, or it rides on the operation of a step ahead of it.
+    Waiting,
+    Running(Run),
+    Ended(Outcome),
+}
+
+/// An operation in flight.
+pub(crate) struct Run {
+    /// The last step of the lane that it serves.
+    pub(crate) last: StepId,
+    /// The steps before this one belonged to the oldest command when it began.
+    pub(crate) oldest_end: StepId,
+    /// Present if the replies' room had to be reserved before a write.
+    pub(crate) batch: Option<Arc<Batch>>,
+    pub(crate) began: Instant,
+    pub(crate) deadline: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Steps {
+    all: VecDeque<Step>,
+    /// The id of the first in `all`.
+    first: StepId,
+    /// How many at the front are known to have ended.
+    ended: usize,
+    /// The last step of each lane, unless that has ended.
+    tails: HashMap<u64, StepId>,
+    reply_bytes: usize,
+}
+
+impl Steps {
+    pub(crate) fn ids(&self) -> std::ops::Range<StepId> {
+        self.first..self.first + self.all.len() as StepId
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub(crate) fn capacity(&self) -> usize {
+        self.all.capacity()
+    }
+
+    /// The memory that the replies of the ended steps take.
+    pub(crate) fn reply_bytes(&self) -> usize {
+        self.reply_bytes
+    }
+
+    pub(crate) fn lane_of(&self, key: &[u8]) -> u64 {
+        self.tails.hasher().hash_one(key)
+    }
+
+    /// Adds a step. Returns whether it waits, and is the first of its lane.
+    pub(crate) fn push(&mut self, step: Step) -> bool {
+        let (id, lane, waits) = (self.ids().end, step.lane, matches!(step.state, State::Waiting));
+        self.all.push_back(step);
+        waits && self.tails.insert(lane, id).map(|ahead| self[ahead].next = Some(id)).is_none()
+    }
+
+    /// The steps of a lane, from `id` on.
+    pub(crate) fn lane(&self, id: StepId) -> impl Iterator<Item = (StepId, &Step)> {
+        std::iter::successors(Some(id), |&id| self[id].next).map(|id| (id, &self[id]))
+    }
+
+    /// Takes the step's operation, if the step is still here and has one that `is_wanted`.
+    pub(crate) fn take_run(&mut self, id: StepId, is_wanted: impl Fn(&Run) -> bool) -> Option<Run> {
+        let state = &mut self.all.get_mut(id.checked_sub(self.first)? as usize)?.state;
+        if !matches!(state, State::Running(run) if is_wanted(run)) {
+            return None;
+        }
+        let State::Running(run) = std::mem::replace(state, State::Waiting) else { return None };
+        Some(run)
+    }
+
+    /// Ends the first step of a lane, and returns the next.
+    pub(crate) fn end(&mut self, id: StepId, outcome: Outcome) -> Option<StepId> {
+        self.reply_bytes += size(&outcome);
+        let step = &mut self[id];
+        step.state = State::Ended(outcome);
+        let (lane, next) = (step.lane, step.next);
+        if next.is_none() {
+            self.tails.remove(&lane);
+        }
+        next
+    }
+
+    /// Whether the first `count` steps have all ended.
+    pub(crate) fn have_ended(&mut self, count: usize) -> bool {
+        while self.ended < count && matches!(self.all[self.ended].state, State::Ended(_)) {
+            self.ended += 1;
+        }
+        self.ended >= count
+    }
+
+    /// Takes the first step's outcome, once [`Self::have_ended`] has covered it.
+    pub(crate) fn pop(&mut self) -> Outcome {
+        let Some(State::Ended(outcome)) = self.all.pop_front().map(|step| step.state) else {
+            panic!("the first step has not ended")
+        };
+        (self.first, self.ended) = (self.first + 1, self.ended - 1);
+        self.reply_bytes -= size(&outcome);
+        outcome
+    }
+
+    pub(crate) fn shrink_to(&mut self, steps: usize) {
+        self.all.shrink_to(steps);
+        self.tails.shrink_to(steps);
+    }
+}
+
+/// A failure's cause is shared by the steps of one operation, and is not counted.
+fn size(outcome: &Outcome) -> usize {
+    outcome.as_ref().map_or(0, Reply::size)
+}
+
+impl Index<StepId> for Steps {
+    type Output = Step;
+
+    fn index(&self, id: StepId) -> &Step {
+        &self.all[(id - self.first) as usize]
+    }
+}
+
+impl IndexMut<StepId> for Steps {
+    fn index_mut(&mut self, id: StepId) -> &mut Step {
+        &mut self.all[(id - self.first) as usize]
+    }
+}
