@@ -1,10 +1,8 @@
-//! The credentials that an owner has issued, and those that a command names.
+//! The credentials that a command names.
 //!
 //! Servers can't tell a mistyped key from one that has yet to be used, so the owner's machine must.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -15,10 +13,7 @@ use quorate_protocol::map::Map;
 
 use crate::certificate::trusted_map;
 use crate::cli::Global;
-use crate::rotate;
-
-/// The kind of each line in the list of issued credentials.
-const ISSUED: &str = "issued";
+use crate::issued;
 
 /// The namespace whose credentials a command names.
 #[derive(Debug, clap::Args)]
@@ -77,33 +72,7 @@ fn key_in_file(owner: &Owner, name: &str) -> anyhow::Result<PublicKey> {
     Ok(key)
 }
 
-/// Beside the file itself, and not a link to it such as `/dev/stdin`.
-fn list_path(owner_file: &Path) -> io::Result<PathBuf> {
-    Ok(owner_file.canonicalize()?.with_added_extension("issued"))
-}
-
-/// Lists a credential as issued.
-pub(crate) fn record(owner_file: &Path, access: &Access) -> anyhow::Result<()> {
-    let line = quorate_files::public_line(ISSUED, &access.credential.holder());
-    // A crash may have left the last line unfinished.
-    Ok(quorate_files::append(&list_path(owner_file)?, format!("\n{line}").as_bytes())?)
-}
-
 /// The keys that are listed as issued, or that the last rotation lists.
 fn known_keys(owner_file: &Path, owner: &Owner) -> anyhow::Result<BTreeSet<PublicKey>> {
-    let decree = rotate::last_decree(owner_file).filter(|d| d.namespace == owner.namespace());
-    let members = decree.iter().flat_map(|decree| &decree.members);
-    let mut keys: BTreeSet<_> = members.map(|member| member.key).collect();
-    let Some(path) = list_path(owner_file).ok().filter(|path| path.exists()) else {
-        return Ok(keys);
-    };
-    let mut read = || {
-        for line in BufReader::new(File::open(&path)?).lines() {
-            let holder = quorate_files::parse_public_line::<Holder>(ISSUED, &line?).ok();
-            keys.extend(holder.filter(|h| h.namespace == owner.namespace()).map(|h| h.key));
-        }
-        io::Result::Ok(())
-    };
-    read().with_context(|| path.display().to_string())?;
-    Ok(keys)
+    Ok(issued::read(owner_file, owner)?.into_keys().collect())
 }

@@ -11,6 +11,7 @@ mod certificate;
 mod data;
 mod exit;
 mod holders;
+mod issued;
 mod keygen;
 mod lock;
 mod logging;

@@ -6,15 +6,16 @@ use std::time::SystemTime;
 use anyhow::Context;
 use quorate_client::admin::Admin;
 use quorate_client::keys::{Owner, Role};
+use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::map::Map;
 
 use crate::cli::Global;
 use crate::exit::Exit;
-use crate::holders::{self, Target};
+use crate::holders::Target;
 use crate::operator::{Home, PATIENCE, quotas, report_delivery};
 use crate::output::{note, say};
-use crate::rotate;
+use crate::{issued, rotate};
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
@@ -38,6 +39,15 @@ pub(crate) enum Command {
         /// When its sessions end, such as 90d or 12h. The default is never
         #[arg(long, value_name = "DURATION")]
         expires_in: Option<humantime::Duration>,
+        /// What `credentials` calls it. The default is the file's name
+        #[arg(long)]
+        label: Option<String>,
+    },
+    /// List the credentials that were issued beside this copy of the owner's file. Needs no network
+    Credentials {
+        /// The namespace owner's file
+        #[arg(long, value_name = "PATH")]
+        owner: PathBuf,
     },
     /// End a credential's sessions for good. What it wrote stays
     Revoke {
@@ -82,7 +92,7 @@ impl Command {
                 owner.save(&path)?;
                 say(owner.namespace())?;
             }
-            Self::Issue { credential, owner, role, expires_in } => {
+            Self::Issue { credential, owner, role, expires_in, label } => {
                 let role = match role {
                     RoleName::Reader => Role::Reader,
                     RoleName::Writer => Role::Writer,
@@ -93,8 +103,10 @@ impl Command {
                 let access =
                     Owner::load(&owner)?.issue(role, expires_in.map(from_now).transpose()?);
                 access.save(&credential)?;
+                let name = credential.file_name().unwrap_or_default().to_string_lossy();
+                let label = label.as_deref().unwrap_or(&name);
                 // The owner's file may be on a medium that can't be written.
-                if let Err(error) = holders::record(&owner, &access) {
+                if let Err(error) = issued::record_grant(&owner, &access, label) {
                     note(format_args!(
                         "can't list the credential ({error:#}), so revoking it will take its file, \
                          or its key and --unlisted"
@@ -105,6 +117,7 @@ impl Command {
                     note("the data key has been rotated, so run `quorate namespace share` next");
                 }
             }
+            Self::Credentials { owner } => issued::show(&owner, global.json)?,
             Self::Rotate { keep, answer, target } => {
                 rotate::rotate(&target, &keep, answer, global)?
             }
@@ -113,20 +126,24 @@ impl Command {
             Self::Revoke { credential, target } => {
                 let owner = Owner::load(&target.owner)?;
                 let holder = target.holders(&owner, &[credential])?[0];
-                return revoke(&owner, holder, target.map(global)?);
+                return revoke(&target, &owner, holder, target.map(global)?);
             }
         }
         Ok(Exit::Success)
     }
 }
 
-fn revoke(owner: &Owner, holder: PublicKey, map: Map) -> anyhow::Result<Exit> {
+fn revoke(target: &Target, owner: &Owner, holder: PublicKey, map: Map) -> anyhow::Result<Exit> {
     let mut admin = Admin::as_client(map, &owner.own_access())?;
     let answers = admin.deliver(&owner.revoke(holder), PATIENCE);
     let map = admin.map();
     let Some(told) = report_delivery(map, &answers, "were told") else {
         return Ok(Exit::Unavailable);
     };
+    let holder = Holder { namespace: owner.namespace(), key: holder };
+    if let Err(error) = issued::record_revocation(&target.owner, holder) {
+        note(format_args!("can't list the credential as revoked: {error:#}"));
+    }
     say(format_args!("revoked at {told} of {} servers", map.nodes.len()))?;
     Ok(Exit::Success)
 }

@@ -210,3 +210,34 @@ fn credentials_are_confined_and_can_be_revoked() {
     assert_eq!(dev.run("--config reader.toml get k").ok(), "secret");
     dev.run("namespace issue x --owner writer --role reader").fails(2, "kind is `credential`");
 }
+
+#[test]
+fn an_owner_lists_its_credentials_with_labels_roles_and_expiry() {
+    let dev = Dev::start("--gateways 0");
+    dev.run("namespace create owner").ok();
+    let namespace = |line: &str| dev.run(&format!("namespace {line} --owner owner"));
+    let web = namespace("issue web --role writer --label checkout --expires-in 90d").ok();
+    namespace("issue reports --role reader").ok();
+    namespace("issue brief --role reader --expires-in 1ns").ok();
+    namespace("issue stolen --role writer").ok();
+    namespace("revoke stolen").ok();
+    let listed = || {
+        let list = namespace("credentials --json").json();
+        let row = |row: &serde_json::Value| {
+            ["label", "role", "state"].map(|field| row[field].as_str().unwrap()).join(" ")
+        };
+        Vec::from_iter(list["credentials"].as_array().unwrap().iter().map(row)).join(", ")
+    };
+    let before = "brief reader expired, checkout writer active, reports reader active, \
+                  stolen writer revoked";
+    assert_eq!(listed(), before);
+    namespace("rotate --keep web").ok();
+    assert_eq!(listed(), before.replace("reader active", "reader lacks_data_key"));
+
+    let shown = namespace("credentials").ok();
+    let line = |label| shown.lines().find(|line| line.starts_with(label)).unwrap();
+    assert!(line("reports").contains(" never ") && line("checkout").ends_with(&web), "{shown}");
+    let expires = line("checkout").split_whitespace().nth(2).unwrap();
+    let left = humantime::parse_rfc3339(expires).unwrap().elapsed().unwrap_err().duration();
+    assert_eq!(left.as_secs().div_ceil(86_400), 90);
+}

@@ -1,0 +1,144 @@
+//! The list of an owner's credentials, which is kept beside the owner's file since no server has one.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use quorate_client::keys::{Access, Owner, Role};
+use quorate_files::{parse_public_line, public_line};
+use quorate_protocol::credential::{Grant, Holder};
+use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::time::Now;
+use serde::Serialize;
+
+use crate::output::{say, table};
+use crate::rotate;
+
+/// The kinds of the list's lines. Release 0.1.0 wrote only `ISSUED`, which has a key and no terms.
+const ISSUED: &str = "issued";
+const GRANTED: &str = "granted";
+const REVOKED: &str = "revoked";
+
+/// What the owner's machine knows of one credential.
+#[derive(Default)]
+pub(crate) struct Entry {
+    grant: Option<Grant>,
+    label: Option<String>,
+    is_revoked: bool,
+    /// Whether the data key has been rotated, and this credential was not given the new one.
+    lacks_data_key: bool,
+}
+
+/// Beside the file itself, and not a link to it such as `/dev/stdin`.
+fn path(owner_file: &Path) -> io::Result<PathBuf> {
+    Ok(owner_file.canonicalize()?.with_added_extension("issued"))
+}
+
+fn append(owner_file: &Path, line: &str) -> anyhow::Result<()> {
+    // A crash may have left the last line unfinished.
+    Ok(quorate_files::append(&path(owner_file)?, format!("\n{line}").as_bytes())?)
+}
+
+pub(crate) fn record_grant(owner_file: &Path, access: &Access, label: &str) -> anyhow::Result<()> {
+    append(owner_file, &public_line(GRANTED, &(&access.credential.grant.body, label)))
+}
+
+pub(crate) fn record_revocation(owner_file: &Path, holder: Holder) -> anyhow::Result<()> {
+    append(owner_file, &public_line(REVOKED, &holder))
+}
+
+/// The credentials that the list or the last rotation names. Lines that are cut short, or of
+/// another namespace, count for nothing.
+pub(crate) fn read(owner_file: &Path, owner: &Owner) -> anyhow::Result<BTreeMap<PublicKey, Entry>> {
+    let mut entries: BTreeMap<Holder, Entry> = BTreeMap::new();
+    if let Some(path) = path(owner_file).ok().filter(|path| path.exists()) {
+        let mut read_lines = || {
+            for line in BufReader::new(File::open(&path)?).lines() {
+                add_line(&mut entries, &line?);
+            }
+            io::Result::Ok(())
+        };
+        read_lines().with_context(|| path.display().to_string())?;
+    }
+    let own = entries.into_iter().filter(|(holder, _)| holder.namespace == owner.namespace());
+    let mut entries: BTreeMap<_, _> = own.map(|(holder, entry)| (holder.key, entry)).collect();
+    if let Some(decree) =
+        rotate::last_decree(owner_file).filter(|d| d.namespace == owner.namespace())
+    {
+        entries.values_mut().for_each(|entry| entry.lacks_data_key = true);
+        for member in &decree.members {
+            entries.entry(member.key).or_default().lacks_data_key = false;
+        }
+    }
+    Ok(entries)
+}
+
+fn add_line(entries: &mut BTreeMap<Holder, Entry>, line: &str) {
+    if let Ok((grant, label)) = parse_public_line::<(Grant, String)>(GRANTED, line) {
+        let entry = entries.entry(grant.holder()).or_default();
+        (entry.grant, entry.label) = (Some(grant), Some(label));
+    } else if let Ok(holder) = parse_public_line(REVOKED, line) {
+        entries.entry(holder).or_default().is_revoked = true;
+    } else if let Ok(holder) = parse_public_line(ISSUED, line) {
+        entries.entry(holder).or_default();
+    }
+}
+
+/// One credential in `namespace credentials --json`. What the list does not say is null.
+#[derive(Serialize)]
+struct Row {
+    label: Option<String>,
+    role: Option<&'static str>,
+    /// A time, or `never`.
+    expires: Option<String>,
+    state: &'static str,
+    key: String,
+}
+
+impl Row {
+    fn new(key: PublicKey, entry: Entry) -> Self {
+        let date = |micros: u64| {
+            // The last second of the year 9999 is the last that can be printed.
+            let since = Duration::from_micros(micros).min(Duration::from_secs(253_402_300_799));
+            humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + since).to_string()
+        };
+        let grant = entry.grant.as_ref();
+        Self {
+            role: grant.map(|grant| if grant.role == Role::Writer { "writer" } else { "reader" }),
+            expires: grant.map(|grant| grant.expires.map_or("never".into(), date)),
+            state: match grant {
+                _ if entry.is_revoked => "revoked",
+                Some(grant) if grant.has_expired(Now::read().wall) => "expired",
+                _ if entry.lacks_data_key => "lacks_data_key",
+                Some(_) => "active",
+                None => "unknown",
+            },
+            label: entry.label,
+            key: key.to_string(),
+        }
+    }
+
+    fn cells(&self) -> Vec<String> {
+        let Self { label, role, expires, state, key } = self;
+        let cells = [label.as_deref(), *role, expires.as_deref(), Some(state), Some(key)];
+        let printable = |cell: Option<&str>| cell.unwrap_or("-").replace(char::is_control, "?");
+        cells.map(printable).into()
+    }
+}
+
+/// `namespace credentials`.
+pub(crate) fn show(owner_file: &Path, json: bool) -> anyhow::Result<()> {
+    let owner = Owner::load(owner_file)?;
+    let mut entries = read(owner_file, &owner)?;
+    entries.remove(&owner.own_access().key.public());
+    let mut rows: Vec<Row> = entries.into_iter().map(|(key, entry)| Row::new(key, entry)).collect();
+    rows.sort_by(|one, other| one.label.cmp(&other.label));
+    if json {
+        return Ok(say(serde_json::json!({ "credentials": rows }))?);
+    }
+    let head = ["LABEL", "ROLE", "EXPIRES", "STATE", "KEY"].map(String::from).into();
+    Ok(say(table(&Vec::from_iter([head].into_iter().chain(rows.iter().map(Row::cells)))))?)
+}
