@@ -124,3 +124,32 @@ tests:
       - expr: *firing
         eval_time: 30m
         exp_samples: []
+  - name: a gateway loses one replica, another falls silent, and a third is late once
+    interval: 1m
+    input_series:
+      - {series: 'quorate_gateway_replica_up{instance="g", replica="a"}', values: '1x4 0x15'}
+      - {series: 'quorate_gateway_replica_up{instance="g", replica="b"}', values: '1x20'}
+      - {series: 'quorate_gateway_replica_silent{instance="g", replica="b"}', values: '0x4 1x15'}
+      - {series: 'quorate_gateway_replica_up{instance="g", replica="c"}', values: '1x20'}
+      - {series: 'quorate_gateway_replica_silent{instance="g", replica="c"}', values: '0x13 1 0x5'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname, replica) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - {labels: '{alertname="QuorateGatewayMissesReplica", replica="a"}', value: 1}
+          - {labels: '{alertname="QuorateReplicaSilent", replica="b"}', value: 1}
+  - name: a credential expires in two weeks and ten minutes
+    interval: 1m
+    input_series:
+      - {series: 'quorate_gateway_credential_expiry_timestamp_seconds{instance="g"}', values: '1210200x20'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="QuorateCredentialExpires"}', value: 1}

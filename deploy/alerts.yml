@@ -100,6 +100,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Over 0.1% of commands fail on {{ $labels.instance }}"
+      - alert: QuorateGatewayMissesReplica
+        expr: sum by (replica) (1 - quorate_gateway_replica_up) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} gateways have no session to {{ $labels.replica }}"
+      - alert: QuorateReplicaSilent
+        # Its own metrics may say that all is well.
+        expr: sum by (replica) (quorate_gateway_replica_silent) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.replica }} is connected, and leaves requests unanswered"
+      - alert: QuorateCredentialExpires
+        expr: quorate_gateway_credential_expiry_timestamp_seconds - time() < 14 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The credential of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
       - alert: QuorateReplicaLies
         # `increase` misses the lies that were told before a series was first scraped.
         expr: >-
