@@ -4,7 +4,7 @@
 
 The system, its tests and its checker had the same origin. This pass began from the promises, and trusted none of the
 three. `chaos` had gaps: no rotation, no lost unsynced write, a light load, and a checker that had never been shown a real
-history with a fault in it. [Promises](../docs/promises.md) has the command and the results.
+history with a fault in it. [Promises](promises-and-tests.md) has the command and the results.
 
 The recovery times on this page do not compare commits. With a surge, recovery is mostly what is left of the last rotation: see
 [what recovery waits for](chaos.md#what-recovery-waits-for).
@@ -271,7 +271,7 @@ the main cause. All the recorded connection errors name one gateway of three, in
 
 This run does not clear the [simulator's failing seeds](flow-on-separate-machines.md#a-sweep-of-new-seeds). Seed 10125864, and 20056422 with `--rotate`, fail on these binaries too.
 
-All 177 tests that [the promises](../docs/promises.md) name exist. The comparison of the gateway's replies with Valkey's runs only by hand.
+All 177 tests that [the promises](promises-and-tests.md) name exist. The comparison of the gateway's replies with Valkey's runs only by hand.
 
 These changes to tests were judged by reading:
 
@@ -349,7 +349,7 @@ that change, and no attack now denies a client and keeps its connection.
 ## Two groups on separate machines
 
 These ran on `6fb7413`, with six liars, and used only the lab's own commands to check. The last column includes the final reads.
-[Promises](../docs/promises.md#on-separate-machines) has the machines and the faults. No run was repeated.
+[Promises](promises-and-tests.md#on-separate-machines) has the machines and the faults. No run was repeated.
 
 | Run | Liars | Saved writes | Not applied | Unknown, or their client died | Certificates | Operations checked: chaos clients, library, gateways |
 |---|---|---|---|---|---|---|

@@ -1,4 +1,4 @@
-//! Kinds of fault that other stores have shipped. docs/promises.md says which.
+//! Kinds of fault that other stores have shipped. journal/promises-and-tests.md says which.
 
 use std::process::Command;
 use std::time::Duration;
