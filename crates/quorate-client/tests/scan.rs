@@ -13,10 +13,10 @@ use quorate_client::rotation::Rotator;
 use quorate_client::{Cause, Client, Error, Options, Reason, Scan, ScanPosition};
 use quorate_protocol::map::Map;
 use quorate_protocol::placement;
-use quorate_protocol::record::Id;
+use quorate_protocol::record::{Fingerprint, Id};
 use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
-use quorate_protocol::wire::{Reply, Request};
+use quorate_protocol::wire::{Reply, Request, RequestId};
 use quorate_replica::Replica;
 use support::{Meddled, Meddler, PATIENCE, Server, TestCluster};
 
@@ -132,12 +132,24 @@ struct Busy {
     key: Id,
     is_busy: Arc<AtomicBool>,
     held: Vec<Event>,
+    /// The lookups that asked for it, and its number in each.
+    spoiled: Vec<(RequestId, usize)>,
     /// The other keys that any replica has been asked to prepare.
     others: Arc<Mutex<BTreeSet<Id>>>,
 }
 
 impl Meddler for Busy {
-    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+    fn handle(&mut self, replica: &mut Replica, now: Now, mut event: Event) {
+        // The busy key gets no answer in a column, so that it is prepared alone.
+        if let Event::Request(_, Request::Lookup { request, lookup, .. }) = &mut event
+            && lookup.prepares.is_some()
+        {
+            self.others.lock().unwrap().extend(lookup.reads.iter().filter(|id| **id != self.key));
+            if let Some(number) = lookup.reads.iter().position(|id| *id == self.key) {
+                Arc::make_mut(lookup).reads[number] = Id([0; 16]);
+                self.spoiled.push((*request, number));
+            }
+        }
         if let Event::Request(_, Request::Prepare { prepare, .. }) = &event {
             if prepare.id == self.key {
                 return self.held.push(event);
@@ -152,6 +164,13 @@ impl Meddler for Busy {
             self.held.drain(..).for_each(|event| replica.handle(now, event));
         }
         replica.poll(now, outputs);
+        for output in outputs {
+            if let Output::Reply(_, Reply::Found { request, found }) = output {
+                for (_, number) in self.spoiled.extract_if(.., |(spoiled, _)| spoiled == request) {
+                    found.fingerprints[number] = Fingerprint::NO_ANSWER;
+                }
+            }
+        }
     }
 }
 
@@ -167,7 +186,7 @@ fn a_rotation_runs_ahead_of_a_busy_key_but_its_position_does_not() {
         let (is_busy, others) = (is_busy.clone(), others.clone());
         server.start(move |replica| {
             let (is_busy, others) = (is_busy.clone(), others.clone());
-            Meddled(replica, Busy { key, is_busy, held: Vec::new(), others })
+            Meddled(replica, Busy { key, is_busy, held: Vec::new(), spoiled: Vec::new(), others })
         });
     }
     cluster.wait_until_voting();

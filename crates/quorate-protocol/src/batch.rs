@@ -67,22 +67,72 @@ pub struct Batch {
     pub items: Vec<Item>,
     /// Over the [`BatchRoot`] of the items' leaves.
     pub signature: Signature,
-    /// The items that are adopted proposals, by index and in order. This is not signed.
-    pub adopted: Vec<(u16, Reserve)>,
+    /// What is known of some items, by index and in order. This is not signed.
+    pub hints: Vec<(u16, Hint)>,
+}
+
+/// Something about an item that saves a replica work or room. A false one changes no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Hint {
+    /// The item is an adopted proposal, and may use this reserve.
+    Adopted(Reserve),
+    /// The item is a proposal whose base has this digest. A replica that holds that record need not
+    /// read it for its version.
+    Base(Digest),
+    /// The item is a record whose ciphertext is left out, since the replica has accepted it.
+    Accepted {
+        /// The base of that proposal.
+        base: Version,
+        /// The ciphertext's digest.
+        digest: Digest,
+    },
 }
 
 impl Batch {
     /// The stamps of `items`, of which there must be at least one, and the tree of their leaves.
     pub fn hash(namespace: Namespace, items: &[Item]) -> (Vec<Stamp>, Tree) {
         let stamps: Vec<Stamp> = items.iter().map(Item::stamp).collect();
-        let leaves = items.iter().zip(&stamps).map(|(item, stamp)| item.leaf(namespace, stamp));
-        let tree = Tree::new(leaves.collect());
+        let tree = Self::tree(namespace, items, &stamps);
         (stamps, tree)
+    }
+
+    /// The tree of the leaves of `items`, given their stamps.
+    pub fn tree(namespace: Namespace, items: &[Item], stamps: &[Stamp]) -> Tree {
+        Tree::new(
+            items.iter().zip(stamps).map(|(item, stamp)| item.leaf(namespace, stamp)).collect(),
+        )
+    }
+
+    /// The hint about the item at `index`.
+    pub fn hint(&self, index: u16) -> Option<Hint> {
+        let at = self.hints.binary_search_by_key(&index, |(index, _)| *index).ok()?;
+        Some(self.hints[at].1)
+    }
+
+    /// If the item at `index` leaves its ciphertext out: the base on which that was accepted, and the
+    /// item's stamp.
+    pub fn omitted(&self, index: u16) -> Option<(Version, Stamp)> {
+        let Hint::Accepted { base, digest } = self.hint(index)? else { return None };
+        let Item { version, ciphertext, .. } = &self.items[usize::from(index)];
+        ciphertext.is_empty().then_some((base, Stamp { version: *version, digest }))
+    }
+
+    /// Its items' stamps. That of an item which leaves its ciphertext out is only the writer's word.
+    pub fn stamps(&self) -> Vec<Stamp> {
+        let stamp =
+            |(index, item): (u16, &Item)| self.omitted(index).map_or_else(|| item.stamp(), |o| o.1);
+        (0..).zip(&self.items).map(stamp).collect()
+    }
+
+    /// What the writer says is the base of the proposal at `index`.
+    pub fn base(&self, index: u16) -> Option<Stamp> {
+        let Hint::Base(digest) = self.hint(index)? else { return None };
+        Some(Stamp { version: self.items[usize::from(index)].bid?.base, digest })
     }
 
     /// Signs `items`, given their tree.
     pub fn seal(cluster: &Cluster, key: &SecretKey, items: Vec<Item>, tree: &Tree) -> Self {
-        Self { items, signature: key.sign(cluster, &BatchRoot(tree.root())), adopted: Vec::new() }
+        Self { items, signature: key.sign(cluster, &BatchRoot(tree.root())), hints: Vec::new() }
     }
 
     /// Hashes and signs `items`, and returns their tree too.
@@ -110,6 +160,24 @@ pub struct HashedBatch {
     pub tree: Tree,
 }
 
+impl HashedBatch {
+    /// The key of the item at `index`.
+    pub fn key(&self, index: u16) -> Key {
+        Key { namespace: self.writer.namespace, id: self.batch.items[usize::from(index)].id }
+    }
+
+    /// The index and the bid of each proposal.
+    pub fn bids(&self) -> impl Iterator<Item = (u16, Bid)> {
+        (0..).zip(&self.batch.items).filter_map(|(index, item)| Some((index, item.bid?)))
+    }
+
+    /// About how much memory it takes.
+    pub fn weight(&self) -> usize {
+        let each = size_of::<(Item, Stamp, [Digest; 2], Hint)>();
+        self.batch.items.iter().map(|item| item.ciphertext.len() + each).sum()
+    }
+}
+
 /// One item of a batch whose signature has been checked. It keeps the whole batch in memory.
 #[derive(Clone, Debug)]
 pub struct BatchEntry {
@@ -127,7 +195,7 @@ impl BatchEntry {
 
     /// The item's key.
     pub fn key(&self) -> Key {
-        Key { namespace: self.batch.writer.namespace, id: self.item().id }
+        self.batch.key(self.index)
     }
 
     /// The item's stamp.

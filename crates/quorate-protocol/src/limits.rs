@@ -23,6 +23,8 @@ pub struct Limits {
     pub chain_bytes: usize,
     /// The bytes of one namespace's proposals on superseded bases.
     pub superseded_proposal_bytes: usize,
+    /// The bytes of the batches in which a replica's latest accepted proposals stay.
+    pub logged_batch_bytes: usize,
     /// The prepares of one session that wait for their turn.
     pub session_prepares: usize,
     /// The prepares of one namespace that wait for their turn.
@@ -62,6 +64,7 @@ impl Default for Limits {
             offer_bytes: 1 << 20,
             chain_bytes: 256 << 10,
             superseded_proposal_bytes: 64 << 20,
+            logged_batch_bytes: 32 << 20,
             session_prepares: 4096,
             namespace_prepares: 1 << 17,
             idle_promises: 1 << 16,

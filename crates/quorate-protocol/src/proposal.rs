@@ -75,7 +75,11 @@ impl Proposal {
 
     /// About how much memory it takes.
     pub fn weight(&self) -> usize {
-        self.ciphertext.len() + 2 * size_of::<Self>()
+        Self::weight_of(&self.ciphertext)
+    }
+
+    pub(crate) fn weight_of(ciphertext: &[u8]) -> usize {
+        ciphertext.len() + 2 * size_of::<Self>()
     }
 }
 

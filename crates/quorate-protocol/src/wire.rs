@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-pub use lookup::{Cell, Found, Lookup, MAX_LOOKUP, Probe, follow_up, split_follow_up};
+pub use lookup::{Cell, Found, Lookup, MAX_LOOKUP, Prepares, Probe, follow_up, split_follow_up};
 
 use crate::audit::{Challenge, MAX_CHALLENGES, Testimony};
 use crate::batch::Batch;
@@ -98,9 +98,6 @@ pub enum Request {
     /// The first round of many gets and puts. It also asks for the values of the reads numbered from
     /// `values.0` up to `values.1`. Answered by [`Reply::Found`].
     Lookup { request: RequestId, lookup: Arc<Lookup>, values: (u16, u16) },
-    /// Names the record that the next accept on this key builds on, so that a replica which holds
-    /// it need not read it for its version. It has no reply.
-    Base { id: Id, stamp: Stamp },
     /// Asks for its [`Reply::Checkpoint`] of a namespace. The owner may report progress with it.
     Checkpoint { namespace: Namespace, carried: Option<Carried> },
     /// From a client: asks whether any of these keys of its namespace has been revoked. Answered by
@@ -125,7 +122,6 @@ impl Request {
             | Self::Learn(_)
             | Self::Release { .. }
             | Self::Checkpoint { .. }
-            | Self::Base { .. }
             | Self::Sync => None,
             Self::Read { request, .. }
             | Self::Lookup { request, .. }
@@ -467,6 +463,8 @@ pub enum Refusal {
     TooManyWriters,
     #[error("the namespace has reached its quota")]
     OverQuota,
+    #[error("it has not accepted a value that the batch leaves out")]
+    LacksValue,
 }
 
 impl Refusal {

@@ -6,7 +6,6 @@ use foldhash::HashMap;
 use quorate_protocol::batch::Batch;
 use quorate_protocol::credential::{Credential, Holder};
 use quorate_protocol::crypto::Signed;
-use quorate_protocol::merkle::Tree;
 use quorate_protocol::proposal::{Ceiling, Proposal};
 use quorate_protocol::record::{Hashed, Key, Proof, Record};
 
@@ -88,8 +87,7 @@ impl Memory {
             return;
         }
         let Holder { namespace, key: signer } = writer;
-        let leaves = batch.items.iter().map(|item| item.leaf(namespace, &item.stamp()));
-        let tree = Tree::new(leaves.collect());
+        let tree = Batch::tree(namespace, &batch.items, &batch.stamps());
         for (index, item) in batch.items.iter().enumerate() {
             let Some(bid) = item.bid else { continue };
             let key = Key { namespace, id: item.id };

@@ -4,7 +4,7 @@ use quorate_protocol::fact::Fact;
 use quorate_protocol::proposal::{Ballot, Proposal};
 use quorate_protocol::record::{Record, Stamp};
 use quorate_protocol::time::SECOND;
-use quorate_protocol::wire::{Answer, Notice, Prepare, Reply, Request};
+use quorate_protocol::wire::{Answer, Lookup, Notice, Prepare, Reply, Request};
 
 use super::catalog::{Attack, Diversion, Lie, Need};
 use super::scene::{Question, Scene};
@@ -14,10 +14,16 @@ pub struct FalsePromises;
 
 impl Attack for FalsePromises {
     fn divert(&self, _: &mut Scene, asked: &Request) -> Option<Diversion> {
-        let Request::Prepare { request, prepare: Prepare { id, want, .. } } = *asked else {
-            return None;
-        };
-        Some(Diversion::Ask(Request::Read { request, id, want }))
+        Some(Diversion::Ask(match *asked {
+            Request::Prepare { request, prepare: Prepare { id, want, .. } } => {
+                Request::Read { request, id, want }
+            }
+            Request::Lookup { request, ref lookup, values } if lookup.prepares.is_some() => {
+                let lookup = Lookup { prepares: None, ..(**lookup).clone() };
+                Request::Lookup { request, lookup: lookup.into(), values }
+            }
+            _ => return None,
+        }))
     }
 
     fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {

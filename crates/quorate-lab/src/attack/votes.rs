@@ -1,7 +1,8 @@
 //! Lies with signatures.
 
+use quorate_protocol::batch::Batch;
 use quorate_protocol::certificate::{VoteRoot, batch_leaf};
-use quorate_protocol::merkle::{Path, Tree};
+use quorate_protocol::merkle::Path;
 use quorate_protocol::wire::{Answer, Reply, Request};
 
 use super::catalog::{Attack, Diversion, Lie};
@@ -48,8 +49,7 @@ impl Attack for HollowVotes {
         let (standing, layout) = (scene.standing?, &scene.map.layout);
         let members = layout.members(layout.group_of(&batch.items.first()?.id));
         let incarnations: Vec<u32> = members.iter().map(|&node| standing.number(node)).collect();
-        let leaves = batch.items.iter().map(|item| item.leaf(scene.namespace, &item.stamp()));
-        let root = batch_leaf(&Tree::new(leaves.collect()).root());
+        let root = batch_leaf(&Batch::tree(scene.namespace, &batch.items, &batch.stamps()).root());
         let vote = VoteRoot { epoch: standing.epoch, incarnations: &incarnations, root };
         let signature = scene.props.key.sign(&scene.map.cluster, &vote);
         let (path, outbid) = (Path::default(), Vec::new());

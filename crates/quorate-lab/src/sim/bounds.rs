@@ -53,6 +53,7 @@ pub fn shrink(env: &mut Env, latency: Micros) -> Limits {
         cold_bytes: draw(usual.cold_bytes, [8 << 10, 32 << 10]),
         open_proposal_bytes: env.one_of([1, 1, 3 * PROPOSAL, usual.open_proposal_bytes]),
         abandoned_after: env.one_of([10 * latency, 50 * latency, usual.abandoned_after]),
+        logged_batch_bytes: env.one_of([0, 2 * PROPOSAL, usual.logged_batch_bytes]),
         ..usual
     }
 }

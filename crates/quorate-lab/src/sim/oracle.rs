@@ -7,6 +7,7 @@ mod unknown;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use quorate_protocol::batch::Hint;
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::map::{Epoch, NodeId};
@@ -86,6 +87,8 @@ pub struct Oracle {
     pub settling: BTreeSet<Key>,
     pub certificates: Vec<Certificate>,
     ticks: u64,
+    /// Every proposal that a client has sent.
+    proposed: BTreeMap<Stamp, Lineage>,
     /// Every record that a client has sent to be stored.
     stored: BTreeMap<(Key, Version), (Stamp, Lineage)>,
     /// The same, by the number of the value.
@@ -176,10 +179,23 @@ impl World {
         self.oracle.promises.sent(request);
         match request {
             Request::Write { batch, .. } => {
-                self.env.add("request: accept by an adopter", batch.adopted.len() as u64);
-                for item in batch.items.iter().filter(|item| item.bid.is_none()) {
-                    let key = Key { id: item.id, ..self.keys[0] };
-                    self.oracle.note_stored(key, item.stamp(), lineage(exposed(&item.ciphertext)));
+                for (_, hint) in &batch.hints {
+                    if matches!(hint, Hint::Adopted(_)) {
+                        self.env.count("request: accept by an adopter");
+                    }
+                }
+                for ((index, item), stamp) in (0..).zip(&batch.items).zip(batch.stamps()) {
+                    let values = if batch.omitted(index).is_some() {
+                        self.env.count("request: store that leaves its value out");
+                        self.oracle.proposed[&stamp].clone()
+                    } else {
+                        lineage(exposed(&item.ciphertext))
+                    };
+                    if item.bid.is_some() {
+                        self.oracle.proposed.insert(stamp, values);
+                    } else {
+                        self.oracle.note_stored(Key { id: item.id, ..self.keys[0] }, stamp, values);
+                    }
                 }
             }
             // A coarse clock adds its grain to the lead each time that a client learns it.
@@ -188,6 +204,9 @@ impl World {
                 {
                     self.oracle.fail(Check::Ballots, format!("a ceiling is {excess} µs too high"));
                 }
+            }
+            Request::Lookup { lookup, .. } if lookup.prepares.is_some() => {
+                self.env.count("request: prepares in a column");
             }
             Request::WriteBack { .. } => self.env.count("request: write-back"),
             Request::Prepare { prepare, .. } if prepare.pursuit.is_some() => {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::map::{Epoch, NodeId};
 use quorate_protocol::proposal::Ballot;
-use quorate_protocol::record::Id;
+use quorate_protocol::record::{Fingerprint, Id};
 use quorate_protocol::wire::{Reply, Request, RequestId};
 
 use super::network::Wire;
@@ -31,6 +31,10 @@ pub struct Promises {
 fn ballots(request: &Request) -> Vec<Item> {
     match request {
         Request::Prepare { prepare, .. } => vec![(0, prepare.id, prepare.ballot)],
+        Request::Lookup { lookup, .. } => {
+            let each = (0..).zip(&lookup.reads);
+            each.filter_map(|(index, id)| Some((index, *id, lookup.prepares?.ballot))).collect()
+        }
         Request::Write { batch, .. } => {
             let items = (0..).zip(&batch.items);
             items.filter_map(|(index, item)| Some((index, item.id, item.bid?.ballot))).collect()
@@ -74,6 +78,9 @@ impl Promises {
         let late = reply.request().and_then(|request| self.late.remove(&(wire, request)));
         let is_taken = |(index, ..): &Item| match reply {
             Reply::Written { outbid, .. } => outbid.iter().all(|(refused, _)| refused != index),
+            Reply::Found { found, .. } => {
+                found.fingerprints[usize::from(*index)] != Fingerprint::NO_ANSWER
+            }
             reply => matches!(reply, Reply::Promised { .. }),
         };
         let count = |(_, id, prepared)| {

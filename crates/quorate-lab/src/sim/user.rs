@@ -237,11 +237,16 @@ impl World {
                 Output::Connect(node, _) => self.network.connect(&mut self.env, host, node),
                 Output::Disconnect(node) => self.network.disconnect(&mut self.env, host, node),
                 Output::Send(node, mut request) => {
-                    if let Request::Prepare { prepare, .. } = &mut request
-                        && self.plan.short_turns
-                        && self.nemesis.storming
-                    {
-                        prepare.turn = self.env.up_to(4 * self.plan.weather.latency) as u32;
+                    let turn = match &mut request {
+                        _ if !self.plan.short_turns || !self.nemesis.storming => None,
+                        Request::Prepare { prepare, .. } => Some(&mut prepare.turn),
+                        Request::Lookup { lookup, .. } => {
+                            std::sync::Arc::make_mut(lookup).prepares.as_mut().map(|p| &mut p.turn)
+                        }
+                        _ => None,
+                    };
+                    if let Some(turn) = turn {
+                        *turn = self.env.up_to(4 * self.plan.weather.latency) as u32;
                     }
                     if !self.abandoners.lets_pass(index, node, &request) {
                         continue;

@@ -123,7 +123,10 @@ impl<C: Cipher> Context<C> {
         let mut needs_ceiling = false;
         let mut writer: Option<Holder> = None;
         match &request {
-            Request::Lookup { request, .. } => link.answers.asked(self.now.steady, *request),
+            Request::Lookup { request, lookup, .. } => {
+                link.answers.asked(self.now.steady, *request);
+                needs_ceiling = lookup.prepares.is_some();
+            }
             Request::WriteBack { record, .. } => writer = Some(record.writer()),
             Request::Prepare { .. } => needs_ceiling = true,
             Request::Write { request, batch } => {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use super::ops::in_doubt::Put;
 use super::ops::prepare::{Prepared, Rebuff};
 use super::{Cause, Failure, Output, Success, Token};
-use crate::batch::Batch;
+use crate::batch::{Batch, Hint};
 use crate::certificate::Certificate;
+use crate::crypto::Digest;
 use crate::map::{GroupId, NodeId};
 use crate::proposal::Reserve;
 use crate::record::Id;
@@ -46,6 +47,8 @@ pub(crate) enum Job {
         doublings: u32,
         /// Present in an adoption: whose offer it is.
         reserve: Option<Reserve>,
+        /// What replicas are told about its item.
+        hint: Option<Hint>,
         /// Present if its item may go only to links whose era is no later.
         last_era: Option<u64>,
     },
@@ -60,7 +63,8 @@ pub(crate) enum News {
     Uncarried,
     Saved(Certificate),
     Prepared(Prepared),
-    Chosen,
+    /// With the digest of the proposal's ciphertext.
+    Chosen(Digest),
     Outbid(Rebuff),
     Failed(Cause),
 }
@@ -144,10 +148,10 @@ impl Jobs {
         }
     }
 
-    /// The reserve that the job's accept may use, while it is a step of an adoption.
-    pub(crate) fn reserve(&self, job: JobId) -> Option<Reserve> {
+    /// The hint for a step's item. An adoption's names its reserve.
+    pub(crate) fn hint(&self, job: JobId) -> Option<Hint> {
         match self.open.get(&job)? {
-            Job::Step { reserve, .. } => *reserve,
+            Job::Step { reserve, hint, .. } => reserve.map(Hint::Adopted).or(*hint),
             _ => None,
         }
     }

@@ -29,16 +29,16 @@ use crate::record::Id;
 use crate::table::{SerialTable, Table, table};
 use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
-use crate::wire::{Reply, Request, RequestId, split_follow_up};
+use crate::wire::{Prepares, Reply, Request, RequestId, split_follow_up};
 use context::Context;
 use jobs::{Job, JobId, Jobs, News, Patience};
 use links::{Links, Session};
 use ops::adoption::Adoptions;
 use ops::ballots::Ballots;
 use ops::in_doubt::InDoubt;
-use ops::lookup::{Leaver, LeavingKey, Readers};
+use ops::lookup::{Leaver, LeavingKey, Lookup, Readers};
 use ops::prepare::Prepare;
-use ops::proposer::Attempt;
+use ops::proposer::{Attempt, turn};
 use ops::read::Read;
 use ops::round::Round;
 use ops::task::{Question, Task};
@@ -340,6 +340,7 @@ impl<C: Cipher> Client<C> {
         let id = match &key {
             LeavingKey::Read(id, ..) => *id,
             LeavingKey::Probe(probe) => probe.key.id,
+            LeavingKey::Prepare(attempt) => attempt.request.id,
         };
         self.last_request += 1;
         let group = self.cx.group_of(&id);
@@ -351,6 +352,9 @@ impl<C: Cipher> Client<C> {
                 Question::Read(Box::new(read))
             }
             LeavingKey::Probe(probe) => Question::Probe(Box::new(probe)),
+            LeavingKey::Prepare(Attempt { job, request, retreat }) => {
+                Question::Prepare(Box::new(Prepare::new(&self.cx, job, request, retreat)))
+            }
         };
         let mut task = Task { round, question };
         for (place, reply) in replies {
@@ -365,6 +369,34 @@ impl<C: Cipher> Client<C> {
         self.start(self.cx.group_of(&request.id), |cx, _| {
             Question::Prepare(Box::new(Prepare::new(cx, job, request, retreat)))
         });
+    }
+
+    /// Sends the first prepares of these keys' updates as one lookup. Those that can't go in it are left
+    /// for [`Client::run_updates`].
+    fn prepare_in_column(&mut self, group: GroupId, mut ids: Vec<Id>) {
+        // Members that said they were full are waited for by a prepare of its own.
+        let has_room = self.cx.check_room(group, |_, link| link.session.as_ref()?.shortage).is_ok();
+        let may_prepare = !ids.is_empty() && has_room && self.cx.check_has_key().is_ok();
+        let Some(ballot) = may_prepare.then(|| self.cx.covered_ballot()).flatten() else {
+            return self.stirred.append(&mut ids);
+        };
+        let mut reads = Vec::with_capacity(ids.len());
+        for id in ids {
+            match self
+                .updates
+                .get_mut(&id)
+                .and_then(|own| own.begin_in_column(&mut self.cx, ballot))
+            {
+                Some(job) => reads.push((id, Readers::from_slice(&[job]))),
+                None => self.stirred.push(id),
+            }
+        }
+        if !reads.is_empty() {
+            let prepares = Some(Prepares { ballot, turn: turn(&mut self.cx, group, 0) });
+            self.start(group, |cx, round| {
+                Question::Lookup(Box::new(Lookup::new(cx, round, reads, Vec::new(), prepares)))
+            });
+        }
     }
 
     fn start_write(&mut self, group: GroupId, items: Vec<(JobId, Item)>) {
@@ -565,12 +597,17 @@ impl<C: Cipher> Client<C> {
         for (_, task) in self.tasks.drain().collect::<Vec<_>>() {
             match task.question {
                 Question::Lookup(lookup) => {
-                    let (reads, probes) = lookup.into_keys();
-                    for (id, readers) in reads {
-                        readers.into_iter().for_each(|job| self.repeat(job, id, Work::Get));
-                    }
-                    for probe in probes {
-                        self.repeat(probe.job, probe.key.id, Work::Put(probe.plaintext));
+                    for key in lookup.into_keys() {
+                        match key {
+                            LeavingKey::Read(id, readers, _) => {
+                                readers.into_iter().for_each(|job| self.repeat(job, id, Work::Get))
+                            }
+                            LeavingKey::Probe(probe) => {
+                                self.repeat(probe.job, probe.key.id, Work::Put(probe.plaintext))
+                            }
+                            LeavingKey::Prepare(attempt) if !self.cx.jobs.is_open(attempt.job) => {}
+                            LeavingKey::Prepare(attempt) => self.start_prepare(attempt),
+                        }
                     }
                 }
                 Question::Read(read) => {

@@ -31,12 +31,11 @@ impl<S: Storage> Replica<S> {
                 false
             }
             Fact::Proposal(proposal) => {
-                let live = self.acceptor.live(proposal.key, proposal.bid.base);
                 let Key { namespace, id } = &proposal.key;
                 self.kept.contains(slot(id))
                     && !self.verifier.generations(namespace).is_old(&proposal.version)
                     && self.verifier.admits(&proposal.key, proposal.proof.signer, &proposal.version)
-                    && live.is_none_or(|live| live.bid.ballot < proposal.bid.ballot)
+                    && self.outbids_open(proposal)
                     && !self.acceptor.has_superseded(proposal)
             }
             _ if fact.ceiling().is_some() && !self.verifier.is_current_ceiling(&fact) => false,
@@ -217,9 +216,8 @@ impl<S: Storage> Replica<S> {
         (self.owned, self.kept) = (self.state.owned(), self.state.kept());
         self.sources = self.find_sources();
         self.staging.keep_only(self.kept.union(&self.next.kept()));
-        for (key, base) in self.acceptor.drop_live(|key| !self.kept.contains(slot(&key.id))) {
-            self.staging.note(self.now.steady, Name::Fact(Topic::Proposal(key, base)).delete());
-        }
+        let kept = self.kept.clone();
+        self.drop_proposals(|key| !kept.contains(slot(&key.id)));
         self.review_checkpoints();
         self.choose_peers();
         self.announce();

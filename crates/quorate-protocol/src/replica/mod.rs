@@ -163,9 +163,10 @@ impl<S: Storage> Replica<S> {
         self.marked_feed_end = self.flying_feed_end;
         self.receipts.add(self.records.storage.feed_end(), stage.receipts, &stage.commit.records);
         for held in stage.commit.records {
-            self.supersede(held.record.key, held.stamp);
+            self.acceptor.supersede(self.now.steady, held.record.key, &held.stamp);
             self.records.landed(self.now.steady, held);
         }
+        self.stage_proposals();
         let mut votes = Vec::new();
         for waiter in stage.waiters {
             match waiter {
@@ -193,7 +194,7 @@ impl<S: Storage> Replica<S> {
         }
         self.vote(votes);
         if let Some(state) = stage.state {
-            self.acceptor.disown_accepts();
+            self.acceptor.open.disown_claims();
             self.enter(state);
             self.finish_merges();
         }

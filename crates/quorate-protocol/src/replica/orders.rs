@@ -7,7 +7,6 @@ use super::{Outcome, Replica, SessionId};
 use crate::credential::Credential;
 use crate::crypto::Signed;
 use crate::fact::{Fact, Topic};
-use crate::proposal::Proposal;
 use crate::quota::{MAX_USAGES, NamespaceUsage, Order, Terms};
 use crate::record::Namespace;
 use crate::storage::Storage;
@@ -64,8 +63,7 @@ impl<S: Storage> Replica<S> {
         for topic in held.collect::<Vec<_>>() {
             self.drop_fact(topic);
         }
-        let open = self.acceptor.open.after(None).filter(|open| open.key.namespace == namespace);
-        self.drop_proposals(open.map(Proposal::instance).collect());
+        self.drop_proposals(|key| key.namespace == namespace);
         self.acceptor.start_afresh(namespace, u32::MAX);
         self.verifier.forget_rotation(&namespace);
         self.closures.remove(&namespace);

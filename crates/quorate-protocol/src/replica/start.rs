@@ -22,6 +22,7 @@ use crate::crypto::Verified;
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Standing};
 use crate::map::{Map, MapError};
+use crate::proposal::Proposal;
 use crate::status::Counters;
 use crate::storage::{Damaged, Storage};
 use crate::time::Now;
@@ -120,7 +121,7 @@ impl<S: Storage> Replica<S> {
             state,
             rng,
         };
-        replica.restore(notes.facts)?;
+        replica.restore(notes.facts, notes.accepted)?;
         replica.restore_checkpoints(notes.checkpoints, disk.damaged);
         if condition != Condition::Voting {
             replica.reincarnate(number);
@@ -134,7 +135,11 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Takes up the facts on its own disk, which it checked when it learned them.
-    fn restore(&mut self, mut facts: Vec<Fact>) -> Result<(), Damaged> {
+    fn restore(
+        &mut self,
+        mut facts: Vec<Fact>,
+        accepted: Vec<(Name, Vec<Proposal>)>,
+    ) -> Result<(), Damaged> {
         facts.sort_by_key(Fact::topic);
         for fact in facts {
             match &fact {
@@ -153,10 +158,7 @@ impl<S: Storage> Replica<S> {
                     self.acceptor.raise_ceiling(namespace, time);
                 }
                 Fact::Proposal(proposal) => {
-                    self.acceptor.keep_live((**proposal).clone());
-                    if let Some(record) = self.records.storage.record(&proposal.key)? {
-                        self.supersede(proposal.key, record.stamp());
-                    }
+                    self.restore_proposal((**proposal).clone(), true)?;
                     continue;
                 }
                 Fact::Rotation(decree) => {
@@ -169,6 +171,14 @@ impl<S: Storage> Replica<S> {
             self.facts.insert(fact);
             if let Topic::Order(namespace) = topic {
                 self.apply_order(namespace);
+            }
+        }
+        for (name, proposals) in accepted {
+            self.staging.note(self.now.steady, name.delete());
+            for proposal in proposals {
+                if self.verifier.writer(&proposal.writer()).is_some() {
+                    self.restore_proposal(proposal, false)?;
+                }
             }
         }
         self.forget(None);

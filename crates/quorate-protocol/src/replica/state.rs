@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::paxos::logged::BatchNote;
 use super::{Disk, Marker};
 use crate::crypto::{PublicKey, Signed, encode};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Incarnation};
 use crate::map::{Map, NodeId, Phase, SignedMap, SlotSet};
+use crate::proposal::Proposal;
 use crate::record::Namespace;
 use crate::rotation::Checkpoint;
 use crate::storage::{Commit, Damaged, Position, Storage};
@@ -26,6 +28,8 @@ pub(crate) enum Name {
     Cursor(NodeId),
     Fact(Topic),
     Checkpoint(Namespace),
+    /// A batch of accepted proposals, by a number that no other has until the next start.
+    Accepted(u64),
 }
 
 impl Name {
@@ -193,6 +197,7 @@ pub(crate) struct Notes {
     pub(crate) commits: Commits,
     pub(crate) bookmarks: BTreeMap<NodeId, Bookmark>,
     pub(crate) facts: Vec<Fact>,
+    pub(crate) accepted: Vec<(Name, Vec<Proposal>)>,
     pub(crate) checkpoints: BTreeMap<Namespace, Checkpoint>,
 }
 
@@ -211,6 +216,12 @@ impl Notes {
                 Name::Commits => notes.commits = decode(&value)?,
                 Name::Cursor(peer) => drop(notes.bookmarks.insert(peer, decode(&value)?)),
                 Name::Checkpoint(of) => drop(notes.checkpoints.insert(of, decode(&value)?)),
+                name @ Name::Accepted(_) => {
+                    let malformed = || Damaged::Store("a batch of proposals is malformed".into());
+                    let proposals =
+                        decode::<BatchNote>(&value)?.proposals().ok_or_else(malformed)?;
+                    notes.accepted.push((name, proposals));
+                }
                 Name::Fact(_) => notes.facts.push(decode(&value)?),
             }
         }

@@ -2,6 +2,9 @@
 //!
 //! If 2f+1 members give the same fingerprint, that record meets all three conditions of a
 //! [read](super::read). So it may be returned, once anybody has shown contents that hash to it.
+//!
+//! In a column of prepares, those members have also promised the ballot and hold no open proposal. So
+//! the record is an update's [base](super::proposer::Base) too, with nothing to finish first.
 
 use super::quorum::Faults;
 use crate::record::{Fingerprint, Key, MAX_CIPHERTEXT, Stamp, Version};
@@ -31,10 +34,15 @@ pub(crate) fn tally(faults: Faults, columns: &[(usize, &[Fingerprint])], number:
     Tally::Short(least)
 }
 
-/// Whether this is the record of `key` that has the `agreed` fingerprint.
-pub(crate) fn matches(key: &Key, version: Version, ciphertext: &[u8], agreed: Fingerprint) -> bool {
-    ciphertext.len() <= MAX_CIPHERTEXT
-        && Fingerprint::of(&Stamp::of(version, ciphertext).leaf(key)) == agreed
+/// The stamp of these contents, if they are the record of `key` that has the `agreed` fingerprint.
+pub(crate) fn matches(
+    key: &Key,
+    version: Version,
+    ciphertext: &[u8],
+    agreed: Fingerprint,
+) -> Option<Stamp> {
+    let stamp = (ciphertext.len() <= MAX_CIPHERTEXT).then(|| Stamp::of(version, ciphertext))?;
+    (Fingerprint::of(&stamp.leaf(key)) == agreed).then_some(stamp)
 }
 
 #[cfg(test)]
@@ -74,9 +82,9 @@ mod tests {
         let key = Key { namespace: Namespace([1; 8]), id: Id([2; 16]) };
         let version = Version { generation: 1, counter: 2, tag: 3, step: 4 };
         let agreed = Fingerprint::of(&Stamp::of(version, b"value").leaf(&key));
-        assert!(matches(&key, version, b"value", agreed));
-        assert!(!matches(&key, version, b"other", agreed));
-        assert!(!matches(&key, Version { step: 5, ..version }, b"value", agreed));
-        assert!(!matches(&Key { id: Id([3; 16]), ..key }, version, b"value", agreed));
+        assert!(matches(&key, version, b"value", agreed).is_some());
+        assert!(matches(&key, version, b"other", agreed).is_none());
+        assert!(matches(&key, Version { step: 5, ..version }, b"value", agreed).is_none());
+        assert!(matches(&Key { id: Id([3; 16]), ..key }, version, b"value", agreed).is_none());
     }
 }

@@ -9,6 +9,7 @@ use super::Evidence;
 use super::responses::Responses;
 use crate::proposal::{Bid, Proposal};
 use crate::record::{Stamp, Version};
+use crate::rotation::Generations;
 use crate::wire::{Answer, Pursuit};
 
 /// A version and ciphertext that could follow a base.
@@ -27,6 +28,14 @@ pub(crate) struct Base {
     pub(crate) is_proposal: bool,
     /// The proposal that must be finished first.
     pub(crate) unfinished: Option<Successor>,
+}
+
+impl Base {
+    /// The record on which a quorum agrees in a [column](super::columns) of prepares.
+    pub(crate) fn agreed(stamp: Stamp, ciphertext: Bytes, generations: Generations) -> Self {
+        let instance = stamp.version.max(generations.origin());
+        Self { stamp, ciphertext, instance, is_saved: true, is_proposal: false, unfinished: None }
+    }
 }
 
 /// A base whose proposals have yet to be checked.

@@ -1,4 +1,4 @@
-//! A lookup: the first round of many gets and puts, in one message.
+//! A lookup: the first round of many gets and puts, or of many updates, in one message.
 //!
 //! The request is a column of ids, and the reply a column of fingerprints in the same order. What
 //! only some keys have, such as a value, is in a sparse list of *cells*.
@@ -8,7 +8,8 @@ use std::io::{Error, ErrorKind, Read, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::{Answer, Reply, RequestId};
+use super::{Answer, Prepare, Reply, RequestId, Want};
+use crate::proposal::Ballot;
 use crate::record::{Fingerprint, Height, Id, MAX_CIPHERTEXT, Proof, Record, Stamp, Version};
 
 /// The most reads and probes in one lookup.
@@ -26,6 +27,27 @@ pub struct Lookup {
     /// How many microseconds it may wait for the writes ahead of it to commit. Its reply then shares
     /// a packet with their votes, and finds the members less often split by a write.
     pub patience: u32,
+    /// If present, every read is a prepare too.
+    pub prepares: Option<Prepares>,
+}
+
+/// Makes a lookup's reads the first phase of Paxos, under one ballot.
+///
+/// A replica gives a key's fingerprint only if it has promised the ballot and holds no open proposal
+/// for the key. Otherwise it gives no answer, and the client sends that key a [`Prepare`] of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Prepares {
+    /// See [`Prepare::ballot`].
+    pub ballot: Ballot,
+    /// See [`Prepare::turn`].
+    pub turn: u32,
+}
+
+impl Prepares {
+    /// The same question for one key.
+    pub fn alone(self, id: Id) -> Prepare {
+        Prepare { id, ballot: self.ballot, want: Want::Fingerprint, turn: self.turn, pursuit: None }
+    }
 }
 
 /// Asks whether the record of `id` is strictly lower than `height`, and whether there is room for a
@@ -75,6 +97,11 @@ impl Lookup {
     /// How many keys it has.
     pub fn len(&self) -> usize {
         self.reads.len() + self.probes.len()
+    }
+
+    /// Whether only a writer may send it.
+    pub fn begins_writes(&self) -> bool {
+        !self.probes.is_empty() || self.prepares.is_some()
     }
 
     /// Whether it has none, and so serves only to time the replica.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_protocol::batch::{Batch, BatchRoot, Item};
+use quorate_protocol::batch::{Batch, BatchRoot, Hint, Item};
 use quorate_protocol::certificate::{Certificate, Vote, VoteRoot, batch_leaf};
 use quorate_protocol::credential::{Admission, Credential, Grant, Revocation, Role};
 use quorate_protocol::crypto::{Cluster, Digest, SecretKey, Signed, Statement};
@@ -16,8 +16,8 @@ use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
 use quorate_protocol::rotation::{Carried, Checkpoint};
 use quorate_protocol::status::{Counters, FeedStatus, Status, Wait};
 use quorate_protocol::wire::{
-    Answer, Cell, Cursor, Denial, Found, Lookup, Notice, Page, Prepare, Probe, Pursuit, Refusal,
-    Reply, Request, Scope, Want,
+    Answer, Cell, Cursor, Denial, Found, Lookup, Notice, Page, Prepare, Prepares, Probe, Pursuit,
+    Refusal, Reply, Request, Scope, Want,
 };
 
 pub const NAMESPACE: Namespace = Namespace([7; 8]);
@@ -96,9 +96,20 @@ pub fn batch() -> (Batch, Tree) {
     Batch::sign(&cluster(), &writer(), NAMESPACE, items)
 }
 
+/// The same, with the record's ciphertext left out and the proposal's base named.
+fn brief() -> Batch {
+    let (mut batch, digest) = (batch().0, record().stamp().digest);
+    batch.items[0].ciphertext.clear();
+    batch.hints = vec![(0, Hint::Accepted { base: BASE, digest }), (1, Hint::Base(digest))];
+    batch
+}
+
 /// The same, by a writer that has adopted the proposal.
 fn adoption() -> Batch {
-    Batch { adopted: vec![(1, Reserve { member: NodeId(2), is_oldest: true })], ..batch().0 }
+    Batch {
+        hints: vec![(1, Hint::Adopted(Reserve { member: NodeId(2), is_oldest: true }))],
+        ..batch().0
+    }
 }
 
 fn proof(index: usize) -> Proof {
@@ -184,7 +195,12 @@ pub fn statements() -> Vec<(&'static str, Vec<u8>)> {
 
 fn lookup() -> Lookup {
     let probe = Probe { id: KEY.id, height: BASE.height(), length: 6 };
-    Lookup { reads: vec![KEY.id; 3], probes: vec![probe], patience: 7 }
+    Lookup {
+        reads: vec![KEY.id; 3],
+        probes: vec![probe],
+        patience: 7,
+        prepares: Some(Prepares { ballot: Ballot { time: 8, proposer: 9 }, turn: 10 }),
+    }
 }
 
 fn found() -> Found {
@@ -217,7 +233,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("write-back", Request::WriteBack { request, record: Box::new(record()) }),
         ("prepare", Request::Prepare { request, prepare }),
         ("lookup", Request::Lookup { request: 1, lookup: lookup().into(), values: (0, 1) }),
-        ("base", Request::Base { id, stamp: record().stamp() }),
+        ("write-brief", Request::Write { request, batch: Arc::new(brief()) }),
         ("release", Request::Release { id, ballot: BALLOT }),
         ("fence", Request::Fence { request, incarnation: incarnation() }),
         (

@@ -1,7 +1,7 @@
 //! A replica whose records are on the disk and not in memory.
 
 use bytes::Bytes;
-use quorate_protocol::batch::Item;
+use quorate_protocol::batch::{Hint, Item};
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::proposal::{Ballot, Bid};
 use quorate_protocol::record::{Key, Stamp, Version};
@@ -15,6 +15,13 @@ const BASE: Version = Version { generation: 1, counter: 5, tag: 0, step: 3 };
 
 fn item(key: usize, version: Version, bid: Option<Bid>) -> Item {
     Item { id: id(key), version, bid, ciphertext: Bytes::from_static(b"value") }
+}
+
+fn hinted(mut write: Request, hints: impl IntoIterator<Item = Hint>) -> Request {
+    if let Request::Write { batch, .. } = &mut write {
+        std::sync::Arc::make_mut(batch).hints = (0..).zip(hints).collect();
+    }
+    write
 }
 
 fn read(request: u64, key: usize, want: Want) -> Request {
@@ -90,9 +97,9 @@ fn an_update_that_names_its_base_reads_no_record() {
     let (mut group, writer, caller) = stalled();
     let next = BASE.successor(1).unwrap();
     let bid = Bid { base: BASE, ballot: Ballot { time: 10, proposer: 0 } };
-    group.send(caller, Request::Base { id: id(0), stamp: item(0, BASE, None).stamp() });
+    let hint = Hint::Base(item(0, BASE, None).stamp().digest);
     for bid in [Some(bid), None] {
-        group.send(caller, writer.write(item(0, next, bid)));
+        group.send(caller, hinted(writer.write(item(0, next, bid)), bid.map(|_| hint)));
         assert_eq!(answered(&mut group, caller), [1]);
     }
     assert_eq!(group.disks[0].waits(), 0);
@@ -103,13 +110,17 @@ fn a_false_base_does_not_let_a_lower_record_in() {
     let (mut group, writer, caller) = stalled();
     let [named, lower] = [1, 2].map(|step| Version { step, ..BASE });
     // Enough that some land where the true base would.
-    for tag in 0..20_000_u32 {
-        let stamp = Stamp::of(named, &tag.to_le_bytes());
-        group.send(caller, Request::Base { id: id(0), stamp });
+    let bid = Some(Bid { base: named, ballot: Ballot { time: 10, proposer: 0 } });
+    for round in 0..80_u32 {
+        let hint = |n: u32| Hint::Base(Stamp::of(named, &(round << 8 | n).to_le_bytes()).digest);
+        let accepts = writer.write_all(vec![item(0, lower, bid); 256]);
+        group.send(caller, hinted(accepts, (0..256).map(hint)));
     }
     group.send(caller, writer.write(item(0, lower, None)));
     group.disks[0].stall(false);
-    assert_eq!(answered(&mut group, caller), [1]);
+    group.run(SECOND);
+    let votes = group.replies(caller).into_iter().filter(|r| matches!(r, Reply::Written { .. }));
+    assert_eq!(votes.count(), 81);
     let key = Key { namespace: writer.namespace, id: id(0) };
     assert_eq!(group.disks[0].record(&key).unwrap().unwrap().version, BASE);
 }

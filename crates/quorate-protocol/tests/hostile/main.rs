@@ -25,3 +25,4 @@ mod rotations;
 mod rounds;
 mod shares;
 mod space;
+mod swaps;

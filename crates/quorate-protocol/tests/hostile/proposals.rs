@@ -1,7 +1,7 @@
 //! Open proposals, against the room that namespaces and peers share.
 
 use bytes::Bytes;
-use quorate_protocol::batch::Item;
+use quorate_protocol::batch::{Hint, Item};
 use quorate_protocol::credential::Grant;
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
@@ -32,7 +32,7 @@ fn accepts(
         writer.proposal(id(key), vec![0; length].into());
     let mut request = writer.write(Item { id: id(key), version, bid: Some(bid), ciphertext });
     if let Request::Write { batch, .. } = &mut request {
-        std::sync::Arc::make_mut(batch).adopted.extend(reserve.map(|reserve| (0, reserve)));
+        std::sync::Arc::make_mut(batch).hints.extend(reserve.map(|own| (0, Hint::Adopted(own))));
     }
     group.send(caller, request);
     let is_taken = |r: &Reply| matches!(r, Reply::Written { outbid, .. } if outbid.is_empty());

@@ -65,8 +65,6 @@ struct Tally {
     latencies: BTreeMap<(&'static str, bool), Latencies>,
     operations: u64,
     requests: u64,
-    /// Those of the requests that only name an update's base, and ask nothing.
-    bases: u64,
     replies: u64,
     /// Both ways between clients and replicas.
     bytes: u64,

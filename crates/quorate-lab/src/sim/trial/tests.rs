@@ -35,12 +35,10 @@ fn from_afar_a_read_that_races_a_write_takes_one_round() {
 fn nearby_slow_liars_are_passed_over_and_cost_few_requests() {
     let (calm, attacked) = (trial(NEAR, "none"), trial(NEAR, "slow"));
     assert!(attacked.quantile("get", false, 0.99) < 5 * MILLISECOND);
-    let asks = |tally: &Tally| tally.each(tally.requests - tally.bases);
+    let asks = |tally: &Tally| tally.each(tally.requests);
     assert!(asks(&calm) < 10.0, "{}", calm.row(2));
     let busy = trial("--keys 5000 --rate 20000", "none");
     assert!(asks(&busy) < 7.0, "{}", busy.row(2));
-    // One operation in 18 is an update, which names its base to ten members.
-    assert!(calm.each(calm.bases) < 0.65, "{}", calm.row(2));
     assert!(asks(&attacked) < 1.05 * asks(&calm), "{}\n{}", attacked.row(2), calm.row(2));
 }
 

@@ -13,7 +13,6 @@ use quorate_protocol::replica::{self, Disk, Event, Machine, Output, Replica};
 use quorate_protocol::rotation::FIRST_GENERATION;
 use quorate_protocol::storage::Commit;
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
-use quorate_protocol::wire::Request;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -347,7 +346,6 @@ impl<'a> World<'a> {
                 }
                 client::Output::Send(node, request) => {
                     self.tally.requests += 1;
-                    self.tally.bases += u64::from(matches!(request, Request::Base { .. }));
                     self.tally.bytes += 4 + encode(&request).len() as u64;
                     let event = Event::Request(host as u64, request);
                     self.sent.push((self.host_of(node), Input::Replica(event)));

@@ -76,7 +76,7 @@ impl Adoption {
                 let above = self.proposer.outbid(rebuff, accepting.is_some());
                 if accepting.is_some() { Next::Yield(above) } else { self.prepare(cx, above) }
             }
-            (News::Chosen, _, Some(chosen)) => self.send(cx, None, chosen),
+            (News::Chosen(_), _, Some(chosen)) => self.send(cx, None, chosen),
             (News::Saved(_), ..) => {
                 self.proposer.stored();
                 Next::Done
@@ -218,7 +218,7 @@ impl Adoptions {
         while let Some((member, id, news)) = cx.jobs.adoption_news.pop() {
             let Some(offerer) = self.offerers.get_mut(&member) else { continue };
             let Some(adoption) = offerer.running.get_mut(&id) else { continue };
-            if matches!(news, News::Chosen) {
+            if matches!(news, News::Chosen(_)) {
                 offerer.next_offer = offerer.next_offer.saturating_sub(cost(cx, &adoption.offered));
             }
             match adoption.hear(cx, news) {

@@ -59,6 +59,12 @@ impl<C: Cipher> Context<C> {
         Some(*last)
     }
 
+    /// A new ballot, if the last ceiling covers it. Replicas then most likely have that on their disks.
+    pub(crate) fn covered_ballot(&mut self) -> Option<Ballot> {
+        let covered = self.ballots.ceiling.as_ref()?.body.time;
+        self.ballot(0).filter(|ballot| ballot.time <= covered)
+    }
+
     /// How much to believe of a promise that f members or fewer report, given the ceilings shown.
     ///
     /// No honest member has promised above its ceiling. But a liar can claim the very ceiling that

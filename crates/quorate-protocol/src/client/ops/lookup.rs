@@ -1,24 +1,29 @@
-//! The first round of a batch of gets and puts.
+//! The first round of a batch of gets and puts, or of updates.
 //!
 //! Every member is asked for every fingerprint, and the best 2f+1 each for a share of the values. A
 //! key on which the members agree is settled here. Any other *leaves* the batch with the answers so
-//! far, and goes on alone as a [`Read`](super::read::Read) or a [`Probe`].
+//! far, and goes on alone as a [`Read`](super::read::Read), a [`Probe`] or a
+//! [`Prepare`](super::prepare::Prepare).
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 
+use super::prepare::Prepared;
 use super::probe::Probe;
+use super::proposer::Attempt;
 use super::round::Round;
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::policy::ranking::source_of;
 use crate::client::policy::retention::weight_of_cell;
 use crate::client::{Cipher, Progress};
-use crate::record::{Fingerprint, Id};
+use crate::record::{Fingerprint, Id, Stamp};
 use crate::rules::columns::{self, Tally};
+use crate::rules::proposer::Base;
 use crate::time::Micros;
-use crate::wire::{self, Answer, Cell, Found, Reply, Request};
+use crate::wire::{self, Answer, Cell, Found, Prepares, Reply, Request};
 
 /// The gets of one key.
 pub(crate) type Readers = SmallVec<[JobId; 2]>;
@@ -34,6 +39,7 @@ pub(crate) enum LeavingKey {
     /// The id, who reads it, and the member that was asked for its value.
     Read(Id, Readers, Option<usize>),
     Probe(Probe),
+    Prepare(Attempt),
 }
 
 struct Column {
@@ -89,6 +95,7 @@ impl Lookup {
         round: &Round,
         reads: Vec<(Id, Readers)>,
         probes: Vec<Probe>,
+        prepares: Option<Prepares>,
     ) -> Self {
         let quorum = cx.quorum();
         let ranking = &cx.group(round.group).ranking;
@@ -111,7 +118,7 @@ impl Lookup {
             (ids[number], readers[number]) = read;
         }
         let questions = probes.iter().map(|probe| probe.question(cx)).collect();
-        let asked = wire::Lookup { reads: ids, probes: questions, patience };
+        let asked = wire::Lookup { reads: ids, probes: questions, patience, prepares };
         Self {
             open: (0..asked.len() as u16).collect(),
             open_count: asked.len(),
@@ -131,11 +138,22 @@ impl Lookup {
         self.readers.iter().flatten().copied().chain(puts)
     }
 
+    /// Closes a key. Returns what waited for it, if it was open.
+    fn take_key(&mut self, number: usize) -> Option<LeavingKey> {
+        if let Some(index) = number.checked_sub(self.readers.len()) {
+            return self.probes[index].take().map(LeavingKey::Probe);
+        }
+        let (id, readers) = (self.asked.reads[number], std::mem::take(&mut self.readers[number]));
+        let job = *readers.first()?;
+        Some(match self.asked.prepares {
+            Some(prepares) => LeavingKey::Prepare(Attempt::first(job, prepares.alone(id))),
+            None => LeavingKey::Read(id, readers, self.source(number)),
+        })
+    }
+
     /// The keys that are still open.
-    pub(crate) fn into_keys(self) -> (Vec<(Id, Readers)>, Vec<Probe>) {
-        let reads = self.asked.reads.iter().copied().zip(self.readers);
-        let reads = reads.filter(|(_, readers)| !readers.is_empty());
-        (reads.collect(), self.probes.into_iter().flatten().collect())
+    pub(crate) fn into_keys(mut self) -> impl Iterator<Item = LeavingKey> {
+        (0..self.asked.len()).filter_map(move |number| self.take_key(number))
     }
 
     pub(crate) fn forget(&mut self, place: usize) {
@@ -220,24 +238,32 @@ impl Lookup {
         let source = self.source(number);
         let others = view.places().filter(|&place| Some(place) != source);
         let shown = |place| match self.cell(place, number)? {
-            Cell::Value { version, ciphertext } => Some((*version, &ciphertext[..])),
-            Cell::Record(record) => Some((record.version, &record.ciphertext[..])),
+            Cell::Value { version, ciphertext } => Some((*version, ciphertext)),
+            Cell::Record(record) => Some((record.version, &record.ciphertext)),
             Cell::Header(_) | Cell::Deferred => None,
         };
-        let record = if agreed == Fingerprint::ABSENT {
-            None
+        let (stamp, ciphertext) = if agreed == Fingerprint::ABSENT {
+            (Stamp::ABSENT, &Bytes::new())
         } else {
             let mut shown = source.into_iter().chain(others).filter_map(shown);
-            match shown.find(|&(version, bytes)| columns::matches(&key, version, bytes, agreed)) {
-                Some((version, _)) if cx.generations.is_old(&version) => return Verdict::Leave,
-                Some(record) => Some(record),
+            match shown.find_map(|(version, bytes)| {
+                Some((columns::matches(&key, version, bytes, agreed)?, bytes))
+            }) {
+                Some((stamp, _)) if cx.generations.is_old(&stamp.version) => return Verdict::Leave,
+                Some(record) => record,
                 None if source.is_some_and(|place| self.may_give(view, place, number)) => {
                     return Verdict::Wait;
                 }
                 None => return Verdict::LeaveForValue,
             }
         };
-        let (result, readers) = (cx.open(&key, record), &self.readers[number]);
+        let (result, readers) = (cx.open_stamped(&key, &stamp, ciphertext), &self.readers[number]);
+        if self.asked.prepares.is_some() {
+            let base = Box::new(Base::agreed(stamp, ciphertext.clone(), cx.generations));
+            let prepared = |plaintext| News::Prepared(Prepared::Base(base, plaintext));
+            cx.jobs.report(readers[0], result.map_or_else(News::Failed, prepared));
+            return Verdict::Settled;
+        }
         for (result, &job) in std::iter::repeat_n(result, readers.len()).zip(readers) {
             cx.jobs.report(job, result.map_or_else(News::Failed, News::Read));
         }
@@ -270,7 +296,14 @@ impl Lookup {
     fn replies(&self, number: usize) -> Vec<(usize, Reply)> {
         let reply = |(place, column): (usize, &Option<Column>)| {
             let Column { found, .. } = column.as_ref().filter(|column| column.is_frozen)?;
-            Some((place, found.alone(0, number, self.cell(place, number).cloned())?))
+            let reply = match found.alone(0, number, self.cell(place, number).cloned())? {
+                Reply::Holds { request, answer } if self.asked.prepares.is_some() => {
+                    let proposals = Vec::new();
+                    Reply::Promised { request, answer, proposals, forgotten: false, accepted: None }
+                }
+                reply => reply,
+            };
+            Some((place, reply))
         };
         self.columns.iter().enumerate().filter_map(reply).collect()
     }
@@ -299,19 +332,14 @@ impl Lookup {
     /// Closes a key, and frees its value. Returns what waited for it.
     fn close(&mut self, round: &mut Round, number: usize) -> Option<LeavingKey> {
         self.open_count -= 1;
-        if let Some(index) = number.checked_sub(self.readers.len()) {
-            return self.probes[index].take().map(LeavingKey::Probe);
-        }
-        let source = self.source(number);
-        if let Some(place) = source
+        if let Some(place) = self.source(number)
             && let Some(Column { found, .. }) = &mut self.columns[place]
             && let Some(at) = found.position(number)
         {
             let value = std::mem::replace(&mut found.cells[at].1, Cell::Deferred);
             round.seats[place].bytes -= weight_of_cell(&value) as u32;
         }
-        let readers = std::mem::take(&mut self.readers[number]);
-        Some(LeavingKey::Read(self.asked.reads[number], readers, source))
+        self.take_key(number)
     }
 
     pub(crate) fn advance(

@@ -3,9 +3,11 @@
 use rand::Rng;
 
 use super::prepare::{Rebuff, Retreat};
+use crate::batch::Hint;
 use crate::client::context::Context;
 use crate::client::jobs::{Job, JobId};
 use crate::client::{Cause, Cipher};
+use crate::map::GroupId;
 use crate::proposal::{Ballot, Reserve};
 use crate::record::Id;
 use crate::time::{MILLISECOND, Micros, SECOND};
@@ -22,6 +24,18 @@ pub(crate) struct Attempt {
     pub(crate) job: JobId,
     pub(crate) request: wire::Prepare,
     pub(crate) retreat: Retreat,
+}
+
+impl Attempt {
+    /// That of a proposer that has yet to be opposed.
+    pub(crate) fn first(job: JobId, request: wire::Prepare) -> Self {
+        Self { job, request, retreat: Retreat { may_yield: true, pause: 0, not_before: 0 } }
+    }
+}
+
+/// How long a turn is, in microseconds, after so many that were too short.
+pub(crate) fn turn(cx: &mut Context<impl Cipher>, group: GroupId, overruns: u32) -> u32 {
+    ((100 * MILLISECOND + 4 * cx.hedge(group)) << overruns.min(4)).try_into().unwrap_or(u32::MAX)
 }
 
 pub(crate) struct Proposer {
@@ -71,11 +85,21 @@ impl Proposer {
 
     /// Opens the job that the next round reports to.
     pub(crate) fn begin_step(&mut self, cx: &mut Context<impl Cipher>) -> JobId {
+        self.begin_write(cx, None)
+    }
+
+    /// The same, for a round that writes an item with this hint.
+    pub(crate) fn begin_write(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        hint: Option<Hint>,
+    ) -> JobId {
         // With a fixed wait, a liar's rebuffs would beat a slow honest member every time.
         let doublings = self.overruns.max(self.rebuffs.saturating_sub(QUICK_REBUFFS)).min(8);
         let doublings = doublings.max(self.doublings);
         self.doublings = doublings;
-        let step = Job::Step { id: self.id, doublings, reserve: self.reserve, last_era: None };
+        let step =
+            Job::Step { id: self.id, doublings, reserve: self.reserve, hint, last_era: None };
         *self.step.insert(cx.jobs.open(step))
     }
 
@@ -106,6 +130,17 @@ impl Proposer {
         Ok(self.prepare_under(cx, ballot, pursuit))
     }
 
+    /// Prepares in a column, under a new ballot that other keys share.
+    pub(crate) fn prepare_in_column(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        ballot: Ballot,
+    ) -> JobId {
+        self.ballot = Some(ballot);
+        cx.counters.prepares += 1;
+        self.begin_step(cx)
+    }
+
     fn prepare_under(
         &mut self,
         cx: &mut Context<impl Cipher>,
@@ -114,10 +149,8 @@ impl Proposer {
     ) -> Attempt {
         self.ballot = Some(ballot);
         cx.counters.prepares += 1;
-        let hedge = cx.hedge(cx.group_of(&self.id));
-        let turn = (100 * MILLISECOND + 4 * hedge) << self.overruns.min(4);
+        let turn = turn(cx, cx.group_of(&self.id), self.overruns);
         let want = if pursuit.is_some() { Want::Record } else { Want::Fingerprint };
-        let turn = turn.try_into().unwrap_or(u32::MAX);
         let request = wire::Prepare { id: self.id, ballot, want, turn, pursuit };
         let (pause, not_before) = (self.draw_pause(cx), cx.now.steady + self.wait_for_room(cx));
         let retreat = Retreat { may_yield: self.rebuffs < MAX_YIELDS, pause, not_before };
@@ -150,6 +183,11 @@ impl Proposer {
     /// Notes that a record was stored, which ends its proposer's turn.
     pub(crate) fn stored(&mut self) {
         self.ballot = None;
+    }
+
+    /// Whether no ballot has failed since the last success.
+    pub(crate) fn is_unopposed(&self) -> bool {
+        self.losses == 0
     }
 
     /// Ends the back-off.

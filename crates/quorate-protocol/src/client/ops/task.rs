@@ -9,7 +9,7 @@ use super::write::Write;
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::{Cipher, Progress};
-use crate::wire::Reply;
+use crate::wire::{Refusal, Reply};
 
 pub(crate) enum Question {
     Lookup(Box<Lookup>),
@@ -92,6 +92,12 @@ impl Task {
             _ => {}
         }
         let is_sound = match (&mut self.question, reply) {
+            (Question::Write(write), Reply::Refused { why: Refusal::LacksValue, .. })
+                if write.was_briefed(place) =>
+            {
+                self.round.seats[place].asked = false;
+                true
+            }
             (_, Reply::Refused { why, .. }) => {
                 cx.link(self.round.group, place).repute.was_no_help();
                 self.round.refused(place, why);

@@ -12,18 +12,18 @@ use bytes::Bytes;
 use super::carry::Stranded;
 use super::prepare::{Prepared, Rebuff};
 use super::proposer::{Attempt, Proposer};
-use crate::batch::Item;
+use crate::batch::{Hint, Item};
 use crate::certificate::Certificate;
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::{Cause, Cipher, Success, UpdateFn};
 use crate::map::GroupId;
-use crate::proposal::Bid;
+use crate::proposal::{Ballot, Bid};
 use crate::record::{Id, Stamp, Version};
 use crate::rules::proposer::{Base, Pursued, Successor};
 use crate::storage::size;
 use crate::time::Micros;
-use crate::wire::{self, Pursuit};
+use crate::wire::Pursuit;
 
 struct Rider {
     job: JobId,
@@ -108,6 +108,21 @@ impl Updates {
         }
         self.proposer.end_step(cx);
         self.prepare(cx, 0)
+    }
+
+    /// Starts the key's first instance in a column of prepares, unless something must come before that.
+    pub(crate) fn begin_in_column(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        ballot: Ballot,
+    ) -> Option<JobId> {
+        self.queue.retain(|rider| cx.jobs.is_open(rider.job));
+        let is_new =
+            self.riders.is_empty() && self.own.is_none() && self.proposer.ballot().is_none();
+        (is_new && !self.queue.is_empty() && self.put_to_store(cx).is_none()).then(|| {
+            std::mem::swap(&mut self.riders, &mut self.queue);
+            self.proposer.prepare_in_column(cx, ballot)
+        })
     }
 
     /// Moves the deadlines of all that wait for the key, which is advancing in its line.
@@ -199,13 +214,23 @@ impl Updates {
         base: Option<Version>,
         successor: Successor,
     ) -> Next {
+        self.send_hinted(cx, base, successor, None)
+    }
+
+    fn send_hinted(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        base: Option<Version>,
+        successor: Successor,
+        hint: Option<Hint>,
+    ) -> Next {
         let bid = base.zip(self.proposer.ballot()).map(|(base, ballot)| Bid { base, ballot });
         let (version, ciphertext): (Version, Bytes) = successor.clone();
         self.carried = Some(successor);
         if let Some(own) = &mut self.own {
             own.is_chosen = bid.is_none();
         }
-        let step = self.proposer.begin_step(cx);
+        let step = self.proposer.begin_write(cx, hint);
         if version.step > 0 && self.only_carries(cx) {
             cx.jobs.confine(step, self.prepared_in);
         }
@@ -231,9 +256,7 @@ impl Updates {
                 {
                     return self.fail(cx, cause);
                 }
-                if written.is_some() && stamp != Stamp::ABSENT {
-                    cx.tell_all(self.id, &wire::Request::Base { id: self.id, stamp });
-                }
+                let hint = (stamp != Stamp::ABSENT).then_some(Hint::Base(stamp.digest));
                 match (written, unfinished) {
                     (None, _) if is_saved => self.succeed(cx, None),
                     // A comparison that fails is a read, and must leave its value saved like one.
@@ -242,8 +265,10 @@ impl Updates {
                         self.proposer.release(cx);
                         Next::Read(self.proposer.begin_step(cx))
                     }
-                    (Some(_), Some(unfinished)) => self.send(cx, Some(base), unfinished),
-                    (Some(plaintext), None) => self.propose(cx, base, &plaintext),
+                    (Some(_), Some(unfinished)) => {
+                        self.send_hinted(cx, Some(base), unfinished, hint)
+                    }
+                    (Some(plaintext), None) => self.propose(cx, base, &plaintext, hint),
                 }
             }
             (
@@ -280,13 +305,19 @@ impl Updates {
         cx.check_room(cx.group_of(&self.id), |_, link| link.session.as_ref()?.shortage)
     }
 
-    fn propose(&mut self, cx: &mut Context<impl Cipher>, base: Version, plaintext: &[u8]) -> Next {
+    fn propose(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        base: Version,
+        plaintext: &[u8],
+        hint: Option<Hint>,
+    ) -> Next {
         let Some(version) = base.successor(cx.cipher.generation()) else {
             return self.fail(cx, Cause::VersionExhausted);
         };
         let successor = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
         self.stake(cx, base, &successor);
-        self.send(cx, Some(base), successor)
+        self.send_hinted(cx, Some(base), successor, hint)
     }
 
     /// Gives up the turn, and ends the riders once `record` is saved.
@@ -320,12 +351,15 @@ impl Updates {
         match news {
             News::Prepared(prepared) => self.prepared(cx, prepared),
             News::Outbid(rebuff) => self.outbid(cx, rebuff),
-            News::Chosen => {
+            News::Chosen(digest) => {
                 let Some(chosen) = self.carried.take() else { return self.prepare(cx, 0) };
                 if self.own.as_ref().is_some_and(|own| own.successor != chosen) {
                     self.set_own(cx, None);
                 }
-                self.send(cx, None, chosen)
+                // A member that a rival's ballot reached first lacks the value, and must ask for it.
+                let unopposed = self.own.as_ref().filter(|_| self.proposer.is_unopposed());
+                let hint = unopposed.map(|own| Hint::Accepted { base: own.pursuit.base, digest });
+                self.send_hinted(cx, None, chosen, hint)
             }
             News::Saved(certificate) => {
                 self.proposer.stored();

@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::prepare::Rebuff;
 use super::round::Round;
-use crate::batch::{Batch, Item};
+use crate::batch::{Batch, BatchRoot, Hint, Item};
 use crate::certificate::{Certificate, Vote, VoteRoot, batch_leaf};
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::{Cipher, Progress};
 use crate::crypto::{Digest, Signature};
 use crate::merkle::{Path, Tree};
-use crate::proposal::{Ballot, Reserve};
+use crate::proposal::Ballot;
 use crate::record::Stamp;
 use crate::rules::write as rules;
 use crate::time::Micros;
@@ -36,6 +38,10 @@ struct Written {
 
 pub(crate) struct Write {
     batch: Arc<Batch>,
+    /// The batch without the values that members have accepted. Each member is sent this first.
+    brief: Option<Arc<Batch>>,
+    /// How often each member has been sent either.
+    sent: Vec<u32>,
     stamps: Vec<Stamp>,
     tree: Tree,
     /// Each item's job, until that is told how the item fared.
@@ -49,14 +55,20 @@ pub(crate) struct Write {
     withheld_at: Option<Micros>,
 }
 
-/// The proposals of the adoptions that are still under way, each with its reserve.
-fn adopted(
-    cx: &Context<impl Cipher>,
-    items: &[Item],
-    jobs: &[Option<JobId>],
-) -> Vec<(u16, Reserve)> {
-    let proposals = (0..).zip(items.iter().zip(jobs)).filter(|(_, (item, _))| item.bid.is_some());
-    proposals.filter_map(|(index, (_, job))| Some((index, cx.jobs.reserve((*job)?)?))).collect()
+/// The hints of the items whose jobs are still open.
+fn hints(cx: &Context<impl Cipher>, jobs: &[Option<JobId>]) -> Vec<(u16, Hint)> {
+    (0..).zip(jobs).filter_map(|(index, job)| Some((index, cx.jobs.hint((*job)?)?))).collect()
+}
+
+/// `batch` without the ciphertexts that replicas have accepted, if it has any.
+fn abridge(batch: &Batch) -> Option<Batch> {
+    let mut brief = None;
+    for &(index, _) in batch.hints.iter().filter(|(_, hint)| matches!(hint, Hint::Accepted { .. }))
+    {
+        brief.get_or_insert_with(|| batch.clone()).items[usize::from(index)].ciphertext =
+            Bytes::new();
+    }
+    brief
 }
 
 impl Write {
@@ -70,10 +82,14 @@ impl Write {
         let (jobs, items): (Vec<_>, Vec<Item>) =
             items.into_iter().map(|(job, item)| (Some(job), item)).unzip();
         let namespace = cx.credential.holder().namespace;
-        let (stamps, tree) = Batch::hash(namespace, &items);
-        let adopted = adopted(cx, &items, &jobs);
-        let batch = Batch::seal(&cx.links.map.cluster, &cx.key, items, &tree);
-        let batch = Arc::new(Batch { adopted, ..batch });
+        let mut batch = Batch { items, signature: Signature([0; 64]), hints: hints(cx, &jobs) };
+        let mut brief = abridge(&batch);
+        let stamps = brief.as_ref().unwrap_or(&batch).stamps();
+        let tree = Batch::tree(namespace, &batch.items, &stamps);
+        batch.signature = cx.key.sign(&cx.links.map.cluster, &BatchRoot(tree.root()));
+        brief.iter_mut().for_each(|brief| brief.signature = batch.signature);
+        let (batch, brief, sent) =
+            (Arc::new(batch), brief.map(Arc::new), vec![0; round.seats.len()]);
         for (index, &job) in jobs.iter().flatten().enumerate() {
             cx.jobs.sign(job, &batch, index);
         }
@@ -83,6 +99,8 @@ impl Write {
         let (quorate_at, withheld_at) = (None, None);
         Self {
             batch,
+            brief,
+            sent,
             stamps,
             tree,
             jobs,
@@ -106,6 +124,11 @@ impl Write {
     pub(crate) fn into_items(self) -> impl Iterator<Item = (JobId, Item)> {
         let items = Arc::unwrap_or_clone(self.batch).items;
         self.jobs.into_iter().zip(items).filter_map(|(job, item)| Some((job?, item)))
+    }
+
+    /// Whether a member has been sent only the brief batch, and so may lack a value.
+    pub(crate) fn was_briefed(&self, place: usize) -> bool {
+        self.brief.is_some() && self.sent[place] == 1
     }
 
     pub(crate) fn forget(&mut self, place: usize) {
@@ -224,7 +247,7 @@ impl Write {
             };
             let acceptors = self.replied().filter(|(_, reply)| outbid(reply).is_none());
             let news = if rules::is_chosen(cx.threshold(), acceptors.map(|(place, _)| place)) {
-                News::Chosen
+                News::Chosen(self.stamps[index].digest)
             } else {
                 let outbid: Vec<_> =
                     self.replied().filter_map(|(_, reply)| outbid(reply)).collect();
@@ -270,17 +293,22 @@ impl Write {
                 continue;
             }
             // An offer may have lapsed since the batch was first sent.
-            if !self.batch.adopted.is_empty() {
-                let adopted = adopted(cx, &self.batch.items, &self.jobs);
-                if adopted != self.batch.adopted {
-                    Arc::make_mut(&mut self.batch).adopted = adopted;
-                }
+            let is_stale = |&(index, hint): &(u16, Hint)| {
+                matches!(hint, Hint::Adopted(_))
+                    && self.jobs[usize::from(index)].and_then(|job| cx.jobs.hint(job)) != Some(hint)
+            };
+            if self.batch.hints.iter().any(is_stale) {
+                Arc::make_mut(&mut self.batch).hints = hints(cx, &self.jobs);
+                self.brief = None;
             }
-            round.ask(
-                cx,
-                place,
-                Request::Write { request: round.request, batch: self.batch.clone() },
-            );
+            self.sent[place] += 1;
+            let batch = self
+                .brief
+                .as_ref()
+                .filter(|_| self.sent[place] == 1)
+                .unwrap_or(&self.batch)
+                .clone();
+            round.ask(cx, place, Request::Write { request: round.request, batch });
         }
         let replied = self.replies.iter().flatten().count();
         if replied >= cx.quorum() {

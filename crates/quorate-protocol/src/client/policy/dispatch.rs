@@ -65,6 +65,15 @@ pub(crate) struct Waiting {
     pub(crate) work: Work,
 }
 
+/// The operations that begin with one batch.
+struct Boarded {
+    reads: Vec<(Id, Readers)>,
+    probes: Vec<Probe>,
+    updated: Vec<Id>,
+    /// How many places the reads took.
+    admitted_reads: usize,
+}
+
 /// One group's share of the client's work.
 pub(crate) struct Queue {
     pub(crate) flow: Flow,
@@ -201,7 +210,8 @@ impl<C: Cipher> Client<C> {
     }
 
     fn depart(&mut self, group: GroupId) {
-        let (reads, probes, admitted_reads) = self.board(group);
+        let Boarded { reads, probes, updated, admitted_reads } = self.board(group);
+        self.prepare_in_column(group, updated);
         self.run_updates();
         while let Some(mut items) = self.cx.outbox.take(group, &self.cx.tuning) {
             self.cx.refuse_excess_puts(group, &mut items);
@@ -217,7 +227,7 @@ impl<C: Cipher> Client<C> {
 
         let request = if !reads.is_empty() || !probes.is_empty() {
             self.start(group, |cx, round| {
-                Question::Lookup(Box::new(Lookup::new(cx, round, reads, probes)))
+                Question::Lookup(Box::new(Lookup::new(cx, round, reads, probes, None)))
             })
         } else if admitted_reads > 0 && self.tasks.len() > FEW
             || self.cx.queue(group).flow.writes_begun() > FEW
@@ -238,9 +248,9 @@ impl<C: Cipher> Client<C> {
         self.cx.queue(group).flow.sent((request, admitted_reads), (now, expiry), quorum, signal);
     }
 
-    /// Begins the operations of the next batch. Returns its reads, its probes, and how many places the
-    /// reads took. Gets of one key share a read, which is sent after all of them began.
-    fn board(&mut self, group: GroupId) -> (Vec<(Id, Readers)>, Vec<Probe>, usize) {
+    /// Begins the operations of the next batch. Gets of one key share a read, which is sent after all of them began.
+    fn board(&mut self, group: GroupId) -> Boarded {
+        let mut updated = Vec::new();
         let (mut reads, mut probes, mut admitted_reads) = (Vec::new(), Vec::new(), 0);
         let now = self.cx.now.steady;
         self.read_numbers.clear();
@@ -278,13 +288,13 @@ impl<C: Cipher> Client<C> {
                 Work::Update => match self.updates.get_mut(&id) {
                     Some(updates) if updates.admission == Admission::Waiting => {
                         updates.admission = Admission::Begun(Some(group));
-                        self.stirred.push(id);
+                        updated.push(id);
                     }
                     _ => self.cx.queue(group).flow.end_write(),
                 },
             }
         }
-        (reads, probes, admitted_reads)
+        Boarded { reads, probes, updated, admitted_reads }
     }
 }
 

@@ -188,6 +188,19 @@ impl<S: Storage> Records<S> {
         })
     }
 
+    /// The same, for a record that a writer expects to be `expected`.
+    pub(crate) fn version_given(
+        &mut self,
+        key: &Key,
+        expected: Option<Stamp>,
+    ) -> Result<Version, Damaged> {
+        if let Some(version) = self.known_version(key)? {
+            return Ok(version);
+        }
+        expected.inspect(|stamp| self.learn(key, stamp));
+        self.version(key)
+    }
+
     pub(crate) fn answer(&self, key: &Key, want: Want) -> Result<Answer, Damaged> {
         if let Some(held) = self.fresh.get(key) {
             return Ok(Answer::Record(Box::new(held.record.clone())));

@@ -5,33 +5,26 @@
 //! Ballots up to the *floor* are refused. A pursuit from one up to the *horizon* is told "forgotten".
 
 use std::cmp::Reverse;
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
-use std::ops::Bound::{Excluded, Unbounded};
+use std::collections::{BTreeMap, BinaryHeap};
 
+use super::held::{HeldProposal, in_order};
 use super::line::{Line, Mail, Suitor, Verdict};
 use super::offers::Offers;
-use super::open_proposals::{OpenProposals, Room};
+use super::open_proposals::OpenProposals;
 use super::recall::Recalled;
+use super::superseded::{Kept, Superseded};
 use crate::limits::Limits;
 use crate::proposal::{Ballot, Bid, Instance, Proposal};
-use crate::record::{Key, Namespace, Stamp, Version};
+use crate::record::{Key, Namespace, Stamp};
 use crate::table::{Table, table};
 use crate::time::{MILLISECOND, Micros, SECOND};
-use crate::wire::Pursuit;
+use crate::wire::{Prepares, Pursuit};
 
 /// For a proposer whose accept overtook its prepare.
-const DEFAULT_TURN: Micros = 100 * MILLISECOND;
+const DEFAULT_TURN: u32 = 100 * MILLISECOND as u32;
 /// Past a namespace's limit on waiting prepares, there is room for this many lines of this length.
 const SHORT_LINES: usize = 64;
 const SHORT_LINE: usize = 64;
-
-/// A proposal on a superseded base.
-struct Kept {
-    proposal: Proposal,
-    /// The record that superseded the base, if that was its successor.
-    successor: Option<Stamp>,
-}
 
 #[derive(Clone, Copy, Default)]
 struct Bounds {
@@ -44,22 +37,15 @@ struct Bounds {
     generation: u32,
 }
 
-/// What one namespace keeps in memory.
-#[derive(Default)]
-struct Share {
-    suitors: usize,
-    superseded_bytes: usize,
-    superseded_order: VecDeque<(Micros, (Key, Version))>,
-}
-
 pub(crate) struct Acceptor {
     limits: Limits,
     lines: Table<Key, Line>,
     bounds: BTreeMap<Namespace, Bounds>,
     pub(crate) open: OpenProposals,
     pub(crate) offers: Offers,
-    superseded: BTreeMap<(Key, Version), Box<Kept>>,
-    shares: BTreeMap<Namespace, Share>,
+    /// These two are only for namespaces that had some at the last sweep, or have since.
+    superseded: BTreeMap<Namespace, Superseded>,
+    queued: BTreeMap<Namespace, usize>,
     /// When a line with waiters may be able to move.
     timers: BinaryHeap<Reverse<(Micros, Key)>>,
     pub(crate) mail: Mail,
@@ -71,10 +57,10 @@ impl Acceptor {
             limits,
             lines: table(seed),
             bounds: BTreeMap::new(),
-            open: OpenProposals::new(limits),
+            open: OpenProposals::new(limits, seed),
             offers: Offers::default(),
             superseded: BTreeMap::new(),
-            shares: BTreeMap::new(),
+            queued: BTreeMap::new(),
             timers: BinaryHeap::new(),
             mail: Mail::default(),
         }
@@ -84,26 +70,21 @@ impl Acceptor {
         self.bounds.get(namespace).copied().unwrap_or_default()
     }
 
-    fn share(&mut self, namespace: Namespace) -> &mut Share {
-        self.shares.entry(namespace).or_default()
-    }
-
     /// Counts a suitor in, unless it would wait and its namespace has too many that do. Short lines
     /// have some more room: a crowd on one key must not leave the rivals on another with no order.
     pub(crate) fn book(&mut self, now: Micros, key: &Key) -> bool {
-        let is_free = |line: &Line| line.turn_ends <= now && line.waiting.is_empty();
-        let suitors = &mut self.shares.entry(key.namespace).or_default().suitors;
+        let suitors = self.queued.entry(key.namespace).or_default();
         let (line, limit) = (self.lines.get(key), self.limits.namespace_prepares);
-        let is_short = line.is_none_or(|line| line.waiting.len() < SHORT_LINE);
+        let is_short = line.is_none_or(|line| line.len() < SHORT_LINE);
         let has_room = *suitors < limit + if is_short { SHORT_LINES * SHORT_LINE } else { 0 }
-            || line.is_none_or(is_free);
+            || line.is_none_or(|line| line.is_free(now));
         *suitors += usize::from(has_room);
         has_room
     }
 
     /// Counts a suitor out, once it has its verdict.
     pub(crate) fn unbook(&mut self, namespace: Namespace) {
-        self.share(namespace).suitors -= 1;
+        *self.queued.entry(namespace).or_default() -= 1;
     }
 
     /// Whether a ceiling on disk covers `ballot`.
@@ -156,7 +137,7 @@ impl Acceptor {
     pub(crate) fn start_afresh(&mut self, namespace: Namespace, generation: u32) {
         self.bounds.insert(namespace, Bounds { generation, ..Bounds::default() });
         for (_, line) in self.lines.extract_if(|key, _| key.namespace == namespace) {
-            let left = line.waiting.into_values().map(|suitor| (suitor, Verdict::Left));
+            let left = line.into_waiters().map(|suitor| (suitor, Verdict::Left));
             self.mail.verdicts.extend(left);
         }
     }
@@ -181,11 +162,24 @@ impl Acceptor {
             return self.mail.verdicts.push((suitor, verdict));
         }
         let repeated = line.join(now, suitor);
-        let needs_timer = line.waiting.len() == 1 || line.turn_ends <= now;
+        let needs_timer = line.len() == 1 || line.turn_ends <= now;
         self.mail.verdicts.extend(repeated.map(|earlier| (earlier, Verdict::Left)));
         if needs_timer {
             self.advance(now, suitor.key);
         }
+    }
+
+    /// Promises the ballot if nobody else wants the key and it has no open proposal. Returns whether
+    /// that promise now stands.
+    pub(crate) fn promise_at_once(&mut self, now: Micros, key: Key, asked: Prepares) -> bool {
+        if self.open.first_bid(&key).is_some() {
+            return false;
+        }
+        let line = self.line(now, key);
+        if asked.ballot > line.promised && line.is_free(now) {
+            line.promise(now, asked.ballot, asked.turn);
+        }
+        line.promised == asked.ballot
     }
 
     fn advance(&mut self, now: Micros, key: Key) {
@@ -193,10 +187,11 @@ impl Acceptor {
         self.timers.extend(again.map(|time| Reverse((time, key))));
     }
 
-    fn end_turn_if(&mut self, key: &Key, is_over: impl FnOnce(&Line) -> bool) {
-        if let Some(line) = self.lines.get_mut(key).filter(|line| is_over(line)) {
+    /// Ends the turn of `ballot`, if it has the turn.
+    fn end_turn(&mut self, key: &Key, ballot: Ballot) {
+        if let Some(line) = self.lines.get_mut(key).filter(|line| line.promised == ballot) {
             line.turn_ends = 0;
-            if !line.waiting.is_empty() {
+            if line.len() > 0 {
                 self.timers.push(Reverse((0, *key)));
             }
         }
@@ -204,173 +199,125 @@ impl Acceptor {
 
     /// Ends the turn of `ballot`, or takes it out of line.
     pub(crate) fn release(&mut self, key: &Key, ballot: &Ballot) {
-        let left = self.lines.get_mut(key).and_then(|line| line.waiting.remove(ballot));
+        let left = self.lines.get_mut(key).and_then(|line| line.leave(ballot));
         self.mail.verdicts.extend(left.map(|suitor| (suitor, Verdict::Left)));
-        self.end_turn_if(key, |line| line.promised == *ballot);
-    }
-
-    /// Ends the turn in which `version` was proposed, now that it is stored.
-    pub(crate) fn stored(&mut self, key: &Key, version: &Version) {
-        self.end_turn_if(key, |line| line.proposed == Some(*version));
+        self.end_turn(key, *ballot);
     }
 
     /// Ends the turn of a proposer whose accept it has voted for. The next one is shown that accept,
     /// and can build on it while the first is still storing it.
-    pub(crate) fn accepted(&mut self, key: &Key, bid: Bid) {
-        if self.live(*key, bid.base).is_some_and(|live| live.bid == bid)
-            && self.open.of_key(*key).map(Proposal::weight).sum::<usize>()
-                <= self.limits.chain_bytes
-            && let Some(line) = self.lines.get_mut(key)
-        {
-            line.accepted = Some(bid);
-            self.end_turn_if(key, |line| line.promised == bid.ballot);
+    pub(crate) fn voted(&mut self, key: &Key, bid: Bid) {
+        if self.open.claim(key, bid) {
+            self.end_turn(key, bid.ballot);
         }
     }
 
-    /// The last such accept, while its proposal is live.
-    pub(crate) fn last_accepted(&self, key: Key) -> Option<Bid> {
-        let is_live = |bid: &Bid| self.live(key, bid.base).is_some_and(|live| live.bid == *bid);
-        self.lines.get(&key)?.accepted.filter(is_live)
-    }
-
-    /// Accepts count together only within one epoch and incarnation.
-    pub(crate) fn disown_accepts(&mut self) {
-        self.lines.values_mut().for_each(|line| line.accepted = None);
-    }
-
-    /// Promises the proposal's ballot, or returns the higher one that was promised.
-    pub(crate) fn admit(&mut self, now: Micros, proposal: &Proposal) -> Result<(), Ballot> {
-        let ballot = proposal.bid.ballot;
-        let line = self.line(now, proposal.key);
+    /// Promises a proposal's ballot, or returns the higher one that was promised.
+    pub(crate) fn admit(&mut self, now: Micros, key: Key, ballot: Ballot) -> Result<(), Ballot> {
+        let line = self.line(now, key);
         if ballot < line.promised {
             return Err(line.promised);
         }
-        line.proposed = Some(proposal.version);
         if ballot > line.promised {
-            (line.promised, line.turn_ends) = (ballot, now + DEFAULT_TURN);
-            self.advance(now, proposal.key);
+            line.promise(now, ballot, DEFAULT_TURN);
+            self.advance(now, key);
         }
         Ok(())
     }
 
-    /// The proposal on a base that is not superseded.
-    pub(crate) fn live(&self, key: Key, base: Version) -> Option<&Proposal> {
-        self.open.get(key, base)
-    }
-
-    /// Those proposals, in order, after `after`.
-    pub(crate) fn live_after(
-        &self,
-        after: Option<(Key, Version)>,
-    ) -> impl Iterator<Item = &Proposal> {
-        self.open.after(after)
-    }
-
-    /// The proposals on superseded bases, in order, after `after`.
+    /// The first `limit` after `after` of the superseded proposals that are wanted, in order.
     pub(crate) fn superseded_after(
         &self,
-        after: Option<(Key, Version)>,
-    ) -> impl Iterator<Item = &Proposal> {
-        self.superseded
-            .range((after.map_or(Unbounded, Excluded), Unbounded))
-            .map(|(_, kept)| &kept.proposal)
+        after: Option<Instance>,
+        limit: usize,
+        is_wanted: impl Fn(&HeldProposal) -> bool,
+    ) -> impl Iterator<Item = Proposal> {
+        let all = self.superseded.values().flat_map(Superseded::iter);
+        let wanted = all.filter(move |kept| is_wanted(&kept.proposal));
+        in_order(wanted.map(|kept| (kept.instance, &kept.proposal)), after, limit)
+    }
+
+    fn kept(&self, instance: &Instance) -> Option<&Kept> {
+        self.superseded.get(&instance.0.namespace)?.get(instance)
+    }
+
+    /// The proposal that it holds in an instance, whether that is open or superseded.
+    pub(crate) fn proposal(&self, instance: &Instance) -> Option<&HeldProposal> {
+        self.open.get(instance).or_else(|| Some(&self.kept(instance)?.proposal))
     }
 
     /// Whether it keeps a superseded proposal that makes this one needless.
     pub(crate) fn has_superseded(&self, proposal: &Proposal) -> bool {
-        let known = self.superseded.get(&(proposal.key, proposal.bid.base));
-        known.is_some_and(|known| known.proposal.bid.ballot >= proposal.bid.ballot)
+        let known = self.kept(&proposal.instance());
+        known.is_some_and(|known| known.proposal.bid().ballot >= proposal.bid.ballot)
     }
 
-    /// Keeps a proposal from its own disk, whose proposer may have died long ago.
-    pub(crate) fn keep_live(&mut self, proposal: Proposal) {
-        self.open.insert(proposal, Room::Ordinary, 0);
+    /// Remembers, for a while, a proposal on a superseded base, and that base's `successor` if known.
+    pub(crate) fn keep_superseded(
+        &mut self,
+        now: Micros,
+        proposal: HeldProposal,
+        successor: Option<Stamp>,
+    ) {
+        let (instance, limit) = (proposal.instance(), self.limits.superseded_proposal_bytes);
+        let new = || Superseded::new(self.lines.hasher().clone());
+        let own = self.superseded.entry(instance.0.namespace).or_insert_with(new);
+        own.keep(Kept { instance, proposal, successor, since: now });
+        self.forget_while(instance.0.namespace, |bytes, _| bytes > limit);
     }
 
-    /// Drops the live proposals that `is_unwanted` picks, and returns their keys and bases.
-    pub(crate) fn drop_live(&mut self, is_unwanted: impl Fn(&Key) -> bool) -> Vec<Instance> {
-        let unwanted = self.open.after(None).filter(|proposal| is_unwanted(&proposal.key));
-        let dropped: Vec<Instance> = unwanted.map(Proposal::instance).collect();
-        dropped.iter().for_each(|instance| drop(self.open.remove(instance)));
-        dropped
-    }
-
-    /// Remembers, for a while, a proposal on a superseded base.
-    pub(crate) fn keep_superseded(&mut self, now: Micros, proposal: Proposal) {
-        self.keep(now, proposal, None);
-    }
-
-    fn keep(&mut self, now: Micros, proposal: Proposal, successor: Option<Stamp>) {
-        let place = (proposal.key, proposal.bid.base);
-        if self.has_superseded(&proposal) {
-            return;
-        }
-        let namespace = proposal.key.namespace;
-        let share = self.shares.entry(namespace).or_default();
-        share.superseded_bytes += proposal.weight();
-        match self.superseded.entry(place) {
-            Entry::Occupied(mut kept) => {
-                let lower = std::mem::replace(&mut kept.get_mut().proposal, proposal);
-                share.superseded_bytes -= lower.weight();
+    /// Drops a namespace's oldest superseded proposals, for as long as the bytes of all of them and the
+    /// time at which the oldest was superseded pass `test`.
+    fn forget_while(&mut self, namespace: Namespace, test: impl Fn(usize, Micros) -> bool) {
+        let Some(own) = self.superseded.get_mut(&namespace) else { return };
+        let bounds = self.bounds.entry(namespace).or_default();
+        while let bytes = own.bytes()
+            && let Some(Kept { instance, proposal, .. }) = own.pop_if(|old| test(bytes, old.since))
+        {
+            let ballot = proposal.bid().ballot;
+            if proposal.contents().0.generation < bounds.generation {
+                continue;
             }
-            Entry::Vacant(vacancy) => {
-                vacancy.insert(Box::new(Kept { proposal, successor }));
-                share.superseded_order.push_back((now, place));
-            }
-        }
-        while self.share(namespace).superseded_bytes > self.limits.superseded_proposal_bytes {
-            self.forget_oldest(namespace);
-        }
-    }
-
-    fn forget_oldest(&mut self, namespace: Namespace) {
-        let oldest = self.share(namespace).superseded_order.pop_front();
-        if let Some(kept) = oldest.and_then(|(_, place)| self.superseded.remove(&place)) {
-            let proposal = kept.proposal;
-            self.share(namespace).superseded_bytes -= proposal.weight();
-            let bounds = self.bounds.entry(proposal.key.namespace).or_default();
-            if proposal.version.generation < bounds.generation {
-                return;
-            }
-            bounds.horizon = bounds.horizon.max(proposal.bid.ballot.time);
+            bounds.horizon = bounds.horizon.max(ballot.time);
             // A liar may have passed on the proposal without its ceiling. Clients follow no promise
             // above the ceiling, and nobody has accepted such a proposal in this replica's place.
             bounds.floor = bounds.floor.max(bounds.horizon.min(bounds.ceiling));
-            if let Some(line) = self.lines.get_mut(&proposal.key) {
-                line.horizon = line.horizon.max(proposal.bid.ballot.time);
+            if let Some(line) = self.lines.get_mut(&instance.0) {
+                line.horizon = line.horizon.max(ballot.time);
             }
         }
     }
 
-    /// Notes that a record with `stamp` is durable, and returns the bases that it supersedes.
-    pub(crate) fn supersede(&mut self, now: Micros, key: Key, stamp: Stamp) -> Vec<Version> {
-        let bases = self.open.of_key(key).map(|live| live.bid.base);
-        let bases: Vec<Version> = bases.take_while(|base| *base < stamp.version).collect();
-        for base in &bases {
-            if let Some(proposal) = self.open.remove(&(key, *base)) {
-                self.offers.ended(key.namespace);
-                self.keep(now, proposal, stamp.version.follows(base).then_some(stamp));
+    /// Ends the instances whose bases a durable record with `stamp` supersedes.
+    pub(crate) fn supersede(&mut self, now: Micros, key: Key, stamp: &Stamp) {
+        while let Some(Bid { base, ballot }) = self.open.first_bid(&key)
+            && base < stamp.version
+            && let Some((proposal, was_claimed)) = self.open.remove(&(key, base))
+        {
+            if !was_claimed {
+                self.end_turn(&key, ballot);
             }
+            self.offers.ended(key.namespace);
+            self.keep_superseded(now, proposal, stamp.version.follows(&base).then_some(*stamp));
         }
-        bases
     }
 
     /// The proposals that a promise on `key` shows.
     pub(crate) fn proposals(&self, key: Key, pursuit: Option<Pursuit>) -> Vec<Proposal> {
-        let pursued = pursuit.and_then(|pursuit| self.superseded.get(&(key, pursuit.base)));
+        let pursued = pursuit.and_then(|pursuit| self.kept(&(key, pursuit.base)));
         let pursued = pursued.map(|kept| &kept.proposal);
-        self.open.of_key(key).chain(pursued).cloned().collect()
+        self.open.of_key(&key).chain(pursued).map(HeldProposal::to_proposal).collect()
     }
 
-    /// The successor of `base` that it has stored, while it remembers that.
-    pub(crate) fn successor(&self, key: Key, base: Version) -> Option<Stamp> {
-        self.superseded.get(&(key, base))?.successor
+    /// The successor that it has stored in an instance, while it remembers that.
+    pub(crate) fn successor(&self, instance: &Instance) -> Option<Stamp> {
+        self.kept(instance)?.successor
     }
 
     /// Whether a proposal that the pursuit needs may have been dropped, if its base is superseded.
     /// None below the pursuer's own is needed, nor any below one that is still kept.
     pub(crate) fn may_have_forgotten(&self, key: Key, pursuit: &Pursuit) -> bool {
-        let kept = self.superseded.get(&(key, pursuit.base)).map(|kept| kept.proposal.bid.ballot);
+        let kept = self.kept(&(key, pursuit.base)).map(|kept| kept.proposal.bid().ballot);
         let horizon = self.lines.get(&key).map(|line| line.horizon);
         pursuit.since.max(kept.unwrap_or_default()).time
             <= horizon.unwrap_or(self.bounds(&key.namespace).horizon)
@@ -378,12 +325,14 @@ impl Acceptor {
 
     /// What it holds that must drain once clients are idle.
     pub(crate) fn backlog(&self, namespace: &Namespace) -> [(&'static str, usize); 5] {
-        let sum = |part: fn(&Share) -> usize| self.shares.values().map(part).sum();
         [
             ("bytes of open proposals", self.open.bytes_of(namespace)),
-            ("queued prepares", sum(|share| share.suitors)),
+            ("queued prepares", self.queued.values().sum()),
             ("timers of queues", self.timers.len()),
-            ("bytes of superseded proposals", sum(|share| share.superseded_bytes)),
+            (
+                "bytes of superseded proposals",
+                self.superseded.values().map(Superseded::bytes).sum(),
+            ),
             ("promises", self.lines.len()),
         ]
     }
@@ -406,11 +355,8 @@ impl Acceptor {
     /// Drops the superseded proposals that are older than `memory`. Call it often: a second's worth
     /// at once would stall every replica together, which no hedge can hide.
     pub(crate) fn expire(&mut self, now: Micros, memory: Micros) {
-        for namespace in self.shares.keys().copied().collect::<Vec<_>>() {
-            let is_old = |(at, _): &(Micros, _)| at + memory <= now;
-            while self.share(namespace).superseded_order.front().is_some_and(is_old) {
-                self.forget_oldest(namespace);
-            }
+        for namespace in Vec::from_iter(self.superseded.keys().copied()) {
+            self.forget_while(namespace, |_, since| since + memory <= now);
         }
     }
 
@@ -418,11 +364,12 @@ impl Acceptor {
     pub(crate) fn sweep(&mut self, now: Micros, memory: Micros) {
         self.expire(now, memory);
         self.offers.sweep(self.open.namespaces());
-        self.shares.retain(|_, share| share.suitors > 0 || !share.superseded_order.is_empty());
+        self.superseded.retain(|_, own| own.bytes() > 0);
+        self.queued.retain(|_, suitors| *suitors > 0);
         let is_crowded = self.lines.len() > self.limits.idle_promises;
         let memory = if is_crowded { memory.min(SECOND) } else { memory };
         self.lines.retain(|key, line| {
-            let idle = line.waiting.is_empty() && line.turn_ends.max(line.used + memory) <= now;
+            let idle = line.len() == 0 && line.turn_ends.max(line.used + memory) <= now;
             if idle {
                 let bounds = self.bounds.entry(key.namespace).or_default();
                 bounds.floor = bounds.floor.max(line.promised.time);

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
-use crate::proposal::{Ballot, Bid};
-use crate::record::{Key, Version};
+use crate::proposal::Ballot;
+use crate::record::Key;
 use crate::replica::SessionId;
 use crate::time::{Micros, SECOND};
 use crate::wire::{Prepare, RequestId};
@@ -45,12 +45,14 @@ pub(crate) struct Line {
     pub(crate) horizon: Micros,
     /// Until then the promised ballot has its turn. Turns serve speed only.
     pub(crate) turn_ends: Micros,
-    /// The version that it has proposed in that turn.
-    pub(crate) proposed: Option<Version>,
-    /// The last accept that the replica voted for, in its present epoch and incarnation.
-    pub(crate) accepted: Option<Bid>,
-    pub(crate) waiting: BTreeMap<Ballot, Suitor>,
     pub(crate) used: Micros,
+    /// Present while anybody waits.
+    queue: Option<Box<Queue>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: BTreeMap<Ballot, Suitor>,
     tour: Tour,
 }
 
@@ -69,35 +71,62 @@ impl Line {
         Self { promised: Ballot::highest_at(floor), horizon, ..Self::default() }
     }
 
+    /// How many wait.
+    pub(crate) fn len(&self) -> usize {
+        self.queue.as_ref().map_or(0, |queue| queue.waiting.len())
+    }
+
+    /// Whether a new ballot would have its turn at once.
+    pub(crate) fn is_free(&self, now: Micros) -> bool {
+        self.turn_ends <= now && self.len() == 0
+    }
+
+    /// Promises `ballot`, which is higher than any before it, and gives it a turn of this length.
+    pub(crate) fn promise(&mut self, now: Micros, ballot: Ballot, turn: u32) {
+        assert!(ballot > self.promised, "a promise only rises");
+        (self.promised, self.used) = (ballot, now);
+        self.turn_ends = now + Micros::from(turn).min(LONGEST_TURN);
+    }
+
     /// Adds a waiter, and returns the one with the same ballot that it replaces.
     pub(crate) fn join(&mut self, now: Micros, suitor: Suitor) -> Option<Suitor> {
-        if self.waiting.is_empty() {
-            self.tour = Tour { began: now, ..Tour::default() };
+        let queue = self.queue.get_or_insert_default();
+        if queue.waiting.is_empty() {
+            queue.tour = Tour { began: now, ..Tour::default() };
         }
-        self.waiting.insert(suitor.prepare.ballot, suitor)
+        queue.waiting.insert(suitor.prepare.ballot, suitor)
+    }
+
+    pub(crate) fn leave(&mut self, ballot: &Ballot) -> Option<Suitor> {
+        self.queue.as_mut()?.waiting.remove(ballot)
+    }
+
+    pub(crate) fn into_waiters(self) -> impl Iterator<Item = Suitor> {
+        self.queue.into_iter().flat_map(|queue| queue.waiting.into_values())
     }
 
     /// Gives the turn to the oldest waiting ballot, if the last turn is over. If any is left
     /// waiting, it returns when to try again.
     pub(crate) fn advance(&mut self, now: Micros, mail: &mut Mail) -> Option<Micros> {
-        while let Some(first) = self.waiting.first_entry() {
+        let mut queue = self.queue.take()?;
+        while let Some(first) = queue.waiting.first_entry() {
             if *first.key() <= self.promised {
                 mail.verdicts.push((first.remove(), Verdict::Outbid(self.promised)));
             } else if self.turn_ends <= now {
                 let suitor = first.remove();
-                (self.promised, self.proposed, self.used) = (suitor.prepare.ballot, None, now);
-                self.turn_ends = now + Micros::from(suitor.prepare.turn).min(LONGEST_TURN);
+                self.promise(now, suitor.prepare.ballot, suitor.prepare.turn);
                 mail.verdicts.push((suitor, Verdict::Promised));
-                self.give_notices(now, mail);
+                queue.give_notices(now, mail);
             } else {
+                self.queue = Some(queue);
                 return Some(self.turn_ends);
             }
         }
-        // An emptied tree keeps a node, which is many times the size of the rest of a line.
-        self.waiting = BTreeMap::new();
         None
     }
+}
 
+impl Queue {
     /// Goes round the waiters, a few at each turn, so that thousands never cost one long pause.
     fn give_notices(&mut self, now: Micros, mail: &mut Mail) {
         let tour = &mut self.tour;

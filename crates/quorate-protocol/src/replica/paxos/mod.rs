@@ -1,8 +1,11 @@
 //! The acceptor for compare-and-swap, and each key's queue of proposers.
 
 pub(super) mod acceptor;
+pub(super) mod held;
 pub(super) mod line;
+pub(super) mod logged;
 pub(super) mod offers;
 pub(super) mod open_proposals;
 pub(super) mod recall;
 pub(super) mod requests;
+mod superseded;

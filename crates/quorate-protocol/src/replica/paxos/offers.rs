@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::held::HeldProposal;
 use super::open_proposals::Serial;
 use crate::credential::Role;
 use crate::proposal::{Proposal, first_bytes};
@@ -66,6 +67,7 @@ impl Offers {
 
 impl<S: Storage> Replica<S> {
     pub(crate) fn make_offers(&mut self) {
+        self.acceptor.open.unpack(self.now.steady);
         while let Some(namespace) = self.acceptor.offers.due.pop_first() {
             // A rotation that is still on its way to the disk could yet be lost.
             if self.check_closed(&namespace).is_ok() {
@@ -76,23 +78,24 @@ impl<S: Storage> Replica<S> {
                 self.acceptor.offers.backlogs.insert(namespace, backlog);
             }
         }
+        self.stage_proposals();
     }
 
     /// Nobody can finish the proposals of a closed generation, and nobody needs them.
     fn drop_closed_generations(&mut self, namespace: Namespace, backlog: &mut Backlog) {
         let current = self.verifier.generations(&namespace).origin().generation;
         if std::mem::replace(&mut backlog.generation, current) < current {
-            let own = self.acceptor.open.oldest_first(&namespace).map(|(.., proposal)| proposal);
-            let closed = own.filter(|proposal| proposal.version.generation < current);
-            self.drop_proposals(closed.map(Proposal::instance).collect());
+            self.acceptor.open.remove_where(|proposal| {
+                proposal.key().namespace == namespace && proposal.contents().0.generation < current
+            });
         }
     }
 
     /// A namespace's abandoned proposals on keys that this replica votes on, oldest first.
-    fn abandoned(&self, namespace: &Namespace) -> impl Iterator<Item = (Serial, &Proposal)> {
+    fn abandoned(&self, namespace: &Namespace) -> impl Iterator<Item = (Serial, &HeldProposal)> {
         (self.acceptor.open.oldest_first(namespace))
             .take_while(|(_, due, _)| self.state.is_voting() && *due <= self.now.steady)
-            .filter(|(.., proposal)| self.check_serves(&proposal.key.id).is_ok())
+            .filter(|(.., proposal)| self.check_serves(&proposal.key().id).is_ok())
             .map(|(serial, _, proposal)| (serial, proposal))
     }
 
@@ -111,7 +114,7 @@ impl<S: Storage> Replica<S> {
         let offered =
             first_bytes(self.abandoned(&namespace), limits.offer_bytes, |(_, p)| p.weight());
         let (serials, proposals): (Vec<Serial>, Vec<Proposal>) =
-            offered.map(|(serial, proposal)| (serial, proposal.clone())).unzip();
+            offered.map(|(serial, proposal)| (serial, proposal.to_proposal())).unzip();
         let last = serials.last().copied().unwrap_or(oldest);
         backlog.offer = Some(Offer { session, last, until: now + limits.abandoned_after });
         for proposal in &proposals {

@@ -4,13 +4,23 @@
 //! A namespace's proposals fill its room, and after that only a writer that adopts an abandoned
 //! proposal can add one, in the reserve of the member that offered it.
 
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
+use std::collections::{BTreeMap, hash_map};
+use std::sync::Arc;
 
+use smallvec::SmallVec;
+
+use super::held::{HeldProposal, in_order};
+use super::logged::LoggedBatches;
+use crate::batch::{BatchEntry, HashedBatch};
+use crate::crypto::Verified;
+use crate::fact::{Fact, Topic};
 use crate::limits::Limits;
 use crate::map::NodeId;
-use crate::proposal::{Instance, Proposal, Reserve};
+use crate::proposal::{Bid, Instance, Proposal, Reserve};
 use crate::record::{Key, MAX_CIPHERTEXT, Namespace, Version};
+use crate::replica::log::staging::Note;
+use crate::replica::state::Name;
+use crate::table::{Table, table};
 use crate::time::Micros;
 
 /// Gives the order in which instances were opened here. A higher ballot does not change it.
@@ -29,9 +39,15 @@ pub(crate) enum Room {
 }
 
 struct Entry {
-    proposal: Proposal,
+    proposal: HeldProposal,
     serial: Serial,
     room: Room,
+    /// Whether the replica has voted for it in its present epoch and incarnation, and says so.
+    is_claimed: bool,
+}
+
+fn name((key, base): Instance) -> Name {
+    Name::Fact(Topic::Proposal(key, base))
 }
 
 /// What one namespace holds.
@@ -41,7 +57,7 @@ struct Holdings {
     /// Those of them that are in reserves.
     reserved: usize,
     rooms: BTreeMap<Room, usize>,
-    /// Each instance, and when its proposal counts as abandoned.
+    /// Each instance whose proposal has left its batch, and when that counts as abandoned.
     oldest_first: BTreeMap<Serial, (Instance, Micros)>,
 }
 
@@ -55,7 +71,11 @@ impl Holdings {
 
 pub(crate) struct OpenProposals {
     limits: Limits,
-    entries: BTreeMap<Instance, Entry>,
+    /// Each key's, in the order of their bases.
+    entries: Table<Key, SmallVec<[Entry; 1]>>,
+    batches: LoggedBatches,
+    /// The changes that the disk needs, for the replica to stage.
+    pub(crate) notes: Vec<Note>,
     /// Only for namespaces that have an open proposal.
     holdings: BTreeMap<Namespace, Holdings>,
     bytes: usize,
@@ -65,9 +85,9 @@ pub(crate) struct OpenProposals {
 }
 
 impl OpenProposals {
-    pub(crate) fn new(limits: Limits) -> Self {
-        let (entries, holdings) = Default::default();
-        Self { limits, entries, holdings, bytes: 0, shared: 0, last_serial: 0 }
+    pub(crate) fn new(limits: Limits, seed: u64) -> Self {
+        let (entries, (batches, notes, holdings)) = (table(seed), Default::default());
+        Self { limits, entries, batches, notes, holdings, bytes: 0, shared: 0, last_serial: 0 }
     }
 
     pub(crate) fn bytes_of(&self, namespace: &Namespace) -> usize {
@@ -78,29 +98,83 @@ impl OpenProposals {
         self.holdings.keys().copied()
     }
 
-    pub(crate) fn get(&self, key: Key, base: Version) -> Option<&Proposal> {
-        self.entries.get(&(key, base)).map(|entry| &entry.proposal)
+    fn entries_of(&self, key: &Key) -> &[Entry] {
+        self.entries.get(key).map_or(&[], |entries| entries)
     }
 
-    /// In the order of their instances.
-    pub(crate) fn after(&self, after: Option<Instance>) -> impl Iterator<Item = &Proposal> {
-        let rest = self.entries.range((after.map_or(Unbounded, Excluded), Unbounded));
-        rest.map(|(_, entry)| &entry.proposal)
+    fn entry(&self, (key, base): &Instance) -> Option<&Entry> {
+        let entries = self.entries_of(key);
+        place(entries, base).ok().map(|place| &entries[place])
+    }
+
+    pub(crate) fn get(&self, instance: &Instance) -> Option<&HeldProposal> {
+        self.entry(instance).map(|entry| &entry.proposal)
+    }
+
+    /// In no order.
+    pub(crate) fn all(&self) -> impl Iterator<Item = &HeldProposal> {
+        self.entries.values().flatten().map(|entry| &entry.proposal)
+    }
+
+    /// The first `limit` after `after`, in the order of their instances.
+    pub(crate) fn after(
+        &self,
+        after: Option<Instance>,
+        limit: usize,
+    ) -> impl Iterator<Item = Proposal> {
+        in_order(self.all().map(|held| (held.instance(), held)), after, limit)
     }
 
     /// In the order of their bases.
-    pub(crate) fn of_key(&self, key: Key) -> impl Iterator<Item = &Proposal> {
-        let rest = self.entries.range((key, Version::ABSENT)..).map(|(_, entry)| &entry.proposal);
-        rest.take_while(move |proposal| proposal.key == key)
+    pub(crate) fn of_key(&self, key: &Key) -> impl Iterator<Item = &HeldProposal> {
+        self.entries_of(key).iter().map(|entry| &entry.proposal)
     }
 
-    /// A namespace's proposals, oldest first, each with the time at which it counts as abandoned.
+    /// That of the key's proposal with the lowest base.
+    pub(crate) fn first_bid(&self, key: &Key) -> Option<Bid> {
+        self.of_key(key).next().map(HeldProposal::bid)
+    }
+
+    /// A version that the key's record does not exceed, if an open proposal shows one. The record was
+    /// checked when the proposal came, and a higher one would have superseded it since.
+    pub(crate) fn bound(&self, key: &Key) -> Option<Version> {
+        let checked = self.entries_of(key).iter().find(|entry| entry.room != Room::Ordinary);
+        checked.map(|entry| entry.proposal.bid().base)
+    }
+
+    /// Notes the vote for an accept. Returns false if the proposal is open, and the key has too many
+    /// for the next proposer to build on it.
+    pub(crate) fn claim(&mut self, key: &Key, bid: Bid) -> bool {
+        let Some(entries) = self.entries.get_mut(key) else { return true };
+        let bytes: usize = entries.iter().map(|entry| entry.proposal.weight()).sum();
+        let voted = entries.iter_mut().find(|entry| entry.proposal.bid() == bid);
+        voted.is_none_or(|entry| {
+            entry.is_claimed = bytes <= self.limits.chain_bytes;
+            entry.is_claimed
+        })
+    }
+
+    /// The last of the key's proposals that it has claimed.
+    pub(crate) fn claimed(&self, key: &Key) -> Option<Bid> {
+        self.entries_of(key)
+            .iter()
+            .rfind(|entry| entry.is_claimed)
+            .map(|entry| entry.proposal.bid())
+    }
+
+    /// Accepts count together only within one epoch and incarnation.
+    pub(crate) fn disown_claims(&mut self) {
+        self.entries.values_mut().flatten().for_each(|entry| entry.is_claimed = false);
+    }
+
+    /// A namespace's proposals that have left their batches, oldest first, each with the time at which
+    /// it counts as abandoned.
     pub(crate) fn oldest_first(
         &self,
         namespace: &Namespace,
-    ) -> impl Iterator<Item = (Serial, Micros, &Proposal)> {
+    ) -> impl Iterator<Item = (Serial, Micros, &HeldProposal)> {
         let order = self.holdings.get(namespace).into_iter().flat_map(|own| &own.oldest_first);
-        order.map(|(&serial, (instance, due))| (serial, *due, &self.entries[instance].proposal))
+        order.filter_map(|(&serial, (instance, due))| Some((serial, *due, self.get(instance)?)))
     }
 
     /// Whether all namespaces together leave room for one that would then hold `held` bytes.
@@ -135,9 +209,13 @@ impl OpenProposals {
     }
 
     /// Where an accepted proposal can go, if anywhere. An adopter's accept names a `reserve`.
-    pub(crate) fn room_for(&self, proposal: &Proposal, reserve: Option<Reserve>) -> Option<Room> {
-        let (namespace, weight) = (proposal.key.namespace, proposal.weight());
-        match self.entries.get(&proposal.instance()) {
+    pub(crate) fn room_for(
+        &self,
+        proposal: &HeldProposal,
+        reserve: Option<Reserve>,
+    ) -> Option<Room> {
+        let (namespace, weight) = (proposal.key().namespace, proposal.weight());
+        match self.entry(&proposal.instance()) {
             // An open instance can always be finished with a proposal that is no larger.
             Some(held) if weight <= held.proposal.weight() => Some(held.room),
             _ if self.may_accept(&namespace, weight) => Some(Room::Accepted),
@@ -148,9 +226,9 @@ impl OpenProposals {
 
     /// Whether a register may take `proposal`. Its one record needs little room, and with a
     /// namespace's, one owner could leave more on the members than a merge can take.
-    pub(crate) fn fits_in_register(&self, proposal: &Proposal) -> bool {
-        let held = self.get(proposal.key, proposal.bid.base);
-        self.bytes_of(&proposal.key.namespace) <= self.limits.open_proposal_bytes / 32
+    pub(crate) fn fits_in_register(&self, proposal: &HeldProposal) -> bool {
+        let held = self.get(&proposal.instance());
+        self.bytes_of(&proposal.key().namespace) <= self.limits.open_proposal_bytes / 32
             || held.is_some_and(|held| proposal.weight() <= held.weight())
     }
 
@@ -179,58 +257,141 @@ impl OpenProposals {
     /// to spare now is, so that the first to answer does not pay for what all of them hold.
     pub(crate) fn listed_by(&mut self, instance: &Instance, peer: NodeId) {
         let (namespace, room) = (instance.0.namespace, Room::Merged(peer));
-        if let Some(&Entry { room: other @ Room::Merged(_), .. }) = self.entries.get(instance)
+        if let Some(&Entry { room: other @ Room::Merged(_), .. }) = self.entry(instance)
             && self.bytes_in(&namespace, room) < self.bytes_in(&namespace, other)
         {
             self.move_to(instance, room);
         }
     }
 
-    pub(crate) fn move_to(&mut self, instance: &Instance, room: Room) {
-        if let Some(proposal) = self.get(instance.0, instance.1).cloned() {
-            self.insert(proposal, room, 0);
-        }
+    /// Charges a proposal that is not in a batch to another room.
+    pub(crate) fn move_to(&mut self, instance @ (key, base): &Instance, room: Room) {
+        let Some(entries) = self.entries.get_mut(key) else { return };
+        let Ok(place) = place(entries, base) else { return };
+        let (old, weight) = (entries[place].room, entries[place].proposal.weight());
+        entries[place].room = room;
+        self.count(instance.0.namespace, room, |bytes| *bytes += weight);
+        self.count(instance.0.namespace, old, |bytes| *bytes -= weight);
     }
 
-    /// Keeps `proposal` in place of any other in its instance. If the instance is new here, it
-    /// counts as abandoned from `due`.
+    /// Keeps `proposal` in place of any other in its instance, and gives it a note of its own. If the
+    /// instance is new here, it counts as abandoned from `due`.
     pub(crate) fn insert(&mut self, proposal: Proposal, room: Room, due: Micros) {
+        let note = name(proposal.instance()).set(&Fact::Proposal(Box::new(proposal.clone())));
+        self.insert_logged(proposal, room, due);
+        self.notes.push(note);
+    }
+
+    /// The same, for a proposal whose own note is on the disk.
+    pub(crate) fn insert_logged(&mut self, proposal: Proposal, room: Room, due: Micros) {
         let instance = proposal.instance();
-        let (serial, due) = self.take(&instance).map_or((self.last_serial + 1, due), |old| old.1);
-        self.last_serial = self.last_serial.max(serial);
-        let own = self.count(&proposal, room, |bytes, weight| *bytes += weight);
+        let old = self.take(&instance);
+        let serial = old.as_ref().map_or(self.last_serial + 1, |(entry, _)| entry.serial);
+        let due = old.and_then(|(_, due)| due).unwrap_or(due);
+        let own = self.add(HeldProposal::alone(proposal), serial, room);
         own.oldest_first.insert(serial, (instance, due));
-        self.entries.insert(instance, Entry { proposal, serial, room });
     }
 
-    pub(crate) fn remove(&mut self, instance: &Instance) -> Option<Proposal> {
-        self.take(instance).map(|(proposal, _)| proposal)
+    /// The serial of the last instance that was opened.
+    pub(crate) fn last_serial(&self) -> Serial {
+        self.last_serial
     }
 
-    fn take(&mut self, instance: &Instance) -> Option<(Proposal, (Serial, Micros))> {
-        let Entry { proposal, serial, room } = self.entries.remove(instance)?;
-        let own = self.count(&proposal, room, |bytes, weight| *bytes -= weight);
-        let (_, due) = own.oldest_first.remove(&serial).expect("every entry has its place");
-        if own.oldest_first.is_empty() {
-            self.holdings.remove(&instance.0.namespace);
+    /// Opens an instance with a proposal that stays in its batch. [`Self::log_batch`] must follow.
+    pub(crate) fn insert_in_batch(&mut self, proposal: HeldProposal) {
+        self.add(proposal, self.last_serial + 1, Room::Accepted);
+    }
+
+    /// Gives one note to the proposals of a batch that were inserted since the serial was `after`.
+    pub(crate) fn log_batch(
+        &mut self,
+        accepted: (Arc<Verified<HashedBatch>>, Vec<u16>),
+        after: Serial,
+        due: Micros,
+    ) {
+        self.notes.push(self.batches.add(accepted, after, due));
+    }
+
+    /// Takes the proposals of old batches out of them.
+    pub(crate) fn unpack(&mut self, now: Micros) {
+        while let Some(logged) = self.batches.next_to_unpack(now, self.limits.logged_batch_bytes) {
+            let (batch, due) = (logged.batch.clone(), logged.due);
+            for index in logged.indices.clone() {
+                let sought = HeldProposal::InBatch(BatchEntry { batch: batch.clone(), index });
+                if let Some(Entry { proposal: HeldProposal::InBatch(held), room, .. }) =
+                    self.entry(&sought.instance())
+                    && Arc::ptr_eq(&held.batch, &batch)
+                {
+                    self.insert(sought.to_proposal(), *room, due);
+                }
+            }
         }
-        Some((proposal, (serial, due)))
     }
 
-    /// Applies `change` to every sum that a proposal is part of, and returns its namespace's.
+    fn add(&mut self, proposal: HeldProposal, serial: Serial, room: Room) -> &mut Holdings {
+        let ((key, base), weight) = (proposal.instance(), proposal.weight());
+        self.last_serial = self.last_serial.max(serial);
+        let entries = self.entries.entry(key).or_default();
+        let place = place(entries, &base).expect_err("an instance has one proposal");
+        entries.insert(place, Entry { proposal, serial, room, is_claimed: false });
+        self.count(key.namespace, room, |bytes| *bytes += weight)
+    }
+
+    /// Ends an instance, on the disk too. Returns its proposal, and whether that was claimed.
+    pub(crate) fn remove(&mut self, instance: &Instance) -> Option<(HeldProposal, bool)> {
+        let (Entry { proposal, is_claimed, .. }, _) = self.take(instance)?;
+        if matches!(proposal, HeldProposal::Alone(_)) {
+            self.notes.push(name(*instance).delete());
+        }
+        Some((proposal, is_claimed))
+    }
+
+    /// Ends the instances whose proposals `is_unwanted` picks.
+    pub(crate) fn remove_where(&mut self, is_unwanted: impl Fn(&HeldProposal) -> bool) {
+        let mut unwanted =
+            Vec::from_iter(self.all().filter(|p| is_unwanted(p)).map(|p| p.instance()));
+        unwanted.sort_unstable();
+        unwanted.iter().for_each(|instance| drop(self.remove(instance)));
+    }
+
+    /// Takes out an entry, with the time at which it counts as abandoned unless it is in a batch.
+    fn take(&mut self, (key, base): &Instance) -> Option<(Entry, Option<Micros>)> {
+        let hash_map::Entry::Occupied(mut entries) = self.entries.entry(*key) else { return None };
+        let place = place(entries.get(), base).ok()?;
+        let entry = entries.get_mut().remove(place);
+        if entries.get().is_empty() {
+            entries.remove();
+        }
+        if matches!(entry.proposal, HeldProposal::InBatch(_)) {
+            self.notes.extend(self.batches.release(entry.serial));
+        }
+        let weight = entry.proposal.weight();
+        let own = self.count(key.namespace, entry.room, |bytes| *bytes -= weight);
+        let due = own.oldest_first.remove(&entry.serial).map(|(_, due)| due);
+        if own.bytes == 0 {
+            self.holdings.remove(&key.namespace);
+        }
+        Some((entry, due))
+    }
+
+    /// Applies `change` to every sum that a proposal in this room is part of, and returns its namespace's.
     fn count(
         &mut self,
-        proposal: &Proposal,
+        namespace: Namespace,
         room: Room,
-        change: impl Fn(&mut usize, usize),
+        change: impl Fn(&mut usize),
     ) -> &mut Holdings {
-        let own = self.holdings.entry(proposal.key.namespace).or_default();
+        let own = self.holdings.entry(namespace).or_default();
         self.shared -= own.shared(&self.limits);
         let reserved = matches!(room, Room::Reserve(_)).then_some(&mut own.reserved);
         let in_room = own.rooms.entry(room).or_default();
-        let sums = [&mut self.bytes, &mut own.bytes, in_room].into_iter().chain(reserved);
-        sums.for_each(|bytes| change(bytes, proposal.weight()));
+        [&mut self.bytes, &mut own.bytes, in_room].into_iter().chain(reserved).for_each(change);
         self.shared += own.shared(&self.limits);
         own
     }
+}
+
+/// Where the proposal on `base` is among a key's, or where it would go.
+fn place(entries: &[Entry], base: &Version) -> Result<usize, usize> {
+    entries.binary_search_by_key(base, |entry| entry.proposal.bid().base)
 }

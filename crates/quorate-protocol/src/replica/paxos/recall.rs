@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 
+use super::held::HeldProposal;
 use super::requests::Merged;
 use crate::fact::Topic;
 use crate::incarnation::Condition;
@@ -53,14 +54,14 @@ impl<S: Storage> Replica<S> {
         self.check_incarnated()?;
         let slots = self.state.map.slots_kept_by(peer);
         let is_wanted =
-            |p: &&Proposal| p.bid.ballot.time > since && slots.contains(slot(&p.key.id));
-        let mut rest = self.acceptor.superseded_after(after).filter(is_wanted).peekable();
+            |p: &HeldProposal| p.bid().ballot.time > since && slots.contains(slot(&p.key().id));
         let (mut proposals, mut bytes) = (Vec::new(), 0);
         let limit = self.tuning.page_records.min(MAX_FACTS);
+        let mut rest = self.acceptor.superseded_after(after, limit + 1, is_wanted).peekable();
         while let Some(next) = rest.next_if(|_| proposals.len() < limit && bytes < FRAME_BUDGET) {
             bytes += next.ciphertext.len();
             self.sessions.introduce(session, next.writer(), &self.verifier);
-            proposals.push(next.clone());
+            proposals.push(next);
         }
         let gaps = rest.peek().is_none().then(|| self.acceptor.gaps(since));
         self.sessions.reply(session, Reply::Superseded { request, proposals, gaps });

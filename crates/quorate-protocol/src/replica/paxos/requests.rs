@@ -1,17 +1,23 @@
 //! Ties the acceptor to sessions, records and the disk.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::held::HeldProposal;
 use super::line::{Suitor, Verdict};
 use super::open_proposals::Room;
-use crate::credential::Credential;
+use crate::batch::{BatchEntry, HashedBatch, Hint};
+use crate::credential::{Credential, Holder};
+use crate::crypto::Verified;
 use crate::fact::{Fact, Topic};
-use crate::proposal::{Ballot, Instance, Proposal, Reserve};
-use crate::record::{Key, Stamp};
+use crate::proposal::{Ballot, Bid, Instance, Proposal};
+use crate::record::{Key, Namespace, Stamp};
 use crate::replica::log::staging::Waiter;
 use crate::replica::session::budget::Account;
-use crate::replica::state::Name;
 use crate::replica::sync::follower::PENALTY;
 use crate::replica::sync::peers::Follower;
-use crate::replica::{Outcome, Replica};
+use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::{Damaged, Storage};
 use crate::wire::{Denial, Notice, Refusal, Reply};
 
@@ -25,20 +31,18 @@ pub(crate) enum Merged {
 
 impl<S: Storage> Replica<S> {
     /// A ballot may be promised only under a ceiling that is on disk or on its way there.
-    fn check_ceiling(&self, key: &Key, ballot: &Ballot) -> Outcome {
-        match self.facts.get(&Topic::Ceiling(key.namespace)) {
+    fn check_ceiling(&self, namespace: Namespace, ballot: &Ballot) -> Outcome {
+        match self.facts.get(&Topic::Ceiling(namespace)) {
             Some(fact) if Some(ballot.time) <= fact.ceiling() => Ok(()),
             // A rotation may have dropped the ceiling since the client sent it.
-            _ if self.verifier.rotation(&key.namespace).is_some() => {
-                Err(Refusal::Inapplicable.into())
-            }
+            _ if self.verifier.rotation(&namespace).is_some() => Err(Refusal::Inapplicable.into()),
             _ => Err(Denial::Violation.into()),
         }
     }
 
     pub(crate) fn prepare(&mut self, suitor: Suitor) -> Outcome {
         self.check_serves(&suitor.key.id)?;
-        self.check_ceiling(&suitor.key, &suitor.prepare.ballot)?;
+        self.check_ceiling(suitor.key.namespace, &suitor.prepare.ballot)?;
         self.check_proposal_room(&suitor)?;
         let most = self.tuning.limits.session_prepares;
         match self.sessions.get(suitor.session) {
@@ -54,6 +58,23 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
+    /// Whether a column of prepares may be promised with no wait. If not, each learns why alone.
+    pub(crate) fn may_promise_at_once(
+        &mut self,
+        session: SessionId,
+        writer: Holder,
+        ballot: &Ballot,
+    ) -> bool {
+        let namespace = writer.namespace;
+        self.tell_shortage(session, namespace);
+        self.sessions.get(session).is_some_and(|open| open.is_admitted)
+            && self.verifier.is_member(&writer)
+            && self.check_ceiling(namespace, ballot).is_ok()
+            && self.acceptor.covers(&namespace, ballot)
+            && !self.waits_for_credential(&writer)
+            && self.acceptor.open.has_room(&namespace, 0)
+    }
+
     /// An update that could not be accepted is refused before it has signed anything. A pursuit, or
     /// a prepare that will find a proposal to finish, leads to more room.
     fn check_proposal_room(&mut self, &Suitor { session, key, prepare, .. }: &Suitor) -> Outcome {
@@ -61,7 +82,7 @@ impl<S: Storage> Replica<S> {
         if open.has_room(&key.namespace, 0) {
             return Ok(());
         }
-        let is_new = prepare.pursuit.is_none() && open.of_key(key).next().is_none();
+        let is_new = prepare.pursuit.is_none() && open.first_bid(&key).is_none();
         let is_refused = is_new && !open.may_accept(&key.namespace, size_of::<Proposal>());
         self.acceptor.offers.waits(key.namespace, session);
         if is_refused { Err(Refusal::Unfinished.into()) } else { Ok(()) }
@@ -69,7 +90,8 @@ impl<S: Storage> Replica<S> {
 
     /// Tells a pursuer how its instance ended, if this replica knows. That needs no turn.
     fn tell_successor(&mut self, &Suitor { session, request, key, prepare }: &Suitor) {
-        let known = prepare.pursuit.and_then(|pursuit| self.acceptor.successor(key, pursuit.base));
+        let known =
+            prepare.pursuit.and_then(|pursuit| self.acceptor.successor(&(key, pursuit.base)));
         if let Some(stamp) = known {
             self.sessions.reply(session, Reply::Notice { request, notice: Notice::Decided(stamp) });
         }
@@ -120,7 +142,7 @@ impl<S: Storage> Replica<S> {
         if !self.acceptor.covers(&key.namespace, &prepare.ballot)
             || writer.is_some_and(|writer| self.waits_for_credential(&writer))
         {
-            self.check_ceiling(&key, &prepare.ballot)?;
+            self.check_ceiling(key.namespace, &prepare.ballot)?;
             self.check_room()?;
             self.staging.wait(Waiter::Promise(suitor));
             return Ok(());
@@ -143,7 +165,7 @@ impl<S: Storage> Replica<S> {
             }
             _ => false,
         };
-        let accepted = match self.acceptor.last_accepted(key) {
+        let accepted = match self.acceptor.open.claimed(&key) {
             // The store shows a record a moment before its commit is reported.
             Some(bid) if self.records.version(&key)? <= bid.base => Some(bid),
             _ => None,
@@ -154,30 +176,109 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
-    /// Accepts a verified proposal, or returns the ballot to pass: the higher one that was promised,
-    /// or its own if there is no room. An adopter's accept names a `reserve`.
+    /// Accepts the proposals of a batch. For each that it does not, it returns the index and the ballot
+    /// to pass: the higher one that was promised, or its own if there is no room.
     pub(crate) fn accept(
         &mut self,
-        proposal: Proposal,
-        reserve: Option<Reserve>,
-    ) -> Outcome<Option<Ballot>> {
-        self.check_ceiling(&proposal.key, &proposal.bid.ballot)?;
-        let layout = &self.state.map.layout;
-        let members = layout.members(layout.group_of(&proposal.key.id));
-        let reserve = reserve.filter(|reserve| members.contains(&reserve.member));
-        let is_superseded = self.records.version(&proposal.key)? > proposal.bid.base;
-        let is_register =
-            self.verifier.writer(&proposal.writer()).is_some_and(Credential::is_for_register);
-        let may_fit = !is_register || self.acceptor.open.fits_in_register(&proposal);
-        let room = self.acceptor.open.room_for(&proposal, reserve).filter(|_| may_fit);
-        if room.is_none() && !is_superseded {
-            return Ok(Some(proposal.bid.ballot));
+        batch: &Arc<Verified<HashedBatch>>,
+    ) -> Outcome<Vec<(u16, Ballot)>> {
+        let (now, writer) = (self.now.steady, batch.writer);
+        let Some(highest) = batch.bids().map(|(_, bid)| bid.ballot).max() else {
+            return Ok(Vec::new());
+        };
+        self.check_ceiling(writer.namespace, &highest)?;
+        let superseded = batch.bids().map(|(index, bid)| self.is_superseded(batch, index, bid));
+        let superseded = superseded.collect::<Result<Vec<bool>, Damaged>>()?;
+        let is_register = self.verifier.writer(&writer).is_some_and(Credential::is_for_register);
+        let entry = |index| HeldProposal::InBatch(BatchEntry { batch: batch.clone(), index });
+        // A batch stays in memory only if its proposals are charged for a good part of it, and each is
+        // for another key, so that none can replace one that has no note yet.
+        let charged: usize = batch.bids().map(|(index, _)| entry(index).weight()).sum();
+        let mut ids = Vec::from_iter(batch.bids().map(|(index, _)| batch.key(index).id));
+        ids.sort_unstable();
+        let may_stay = 4 * charged >= batch.weight() && ids.is_sorted_by(|a, b| a < b);
+        let (mut outbid, mut in_batch) = (Vec::new(), Vec::new());
+        let (after, due) =
+            (self.acceptor.open.last_serial(), now + self.tuning.limits.abandoned_after);
+        for ((index, bid), is_superseded) in batch.bids().zip(superseded) {
+            let proposal = entry(index);
+            let key = proposal.key();
+            let layout = &self.state.map.layout;
+            let members = || layout.members(layout.group_of(&key.id));
+            let reserve = match batch.batch.hint(index) {
+                Some(Hint::Adopted(reserve)) if members().contains(&reserve.member) => {
+                    Some(reserve)
+                }
+                _ => None,
+            };
+            let may_fit = !is_register || self.acceptor.open.fits_in_register(&proposal);
+            let room = self.acceptor.open.room_for(&proposal, reserve).filter(|_| may_fit);
+            let admitted = match room {
+                None if !is_superseded => Err(bid.ballot),
+                _ => self.acceptor.admit(now, key, bid.ballot),
+            };
+            match (admitted, room) {
+                (Err(ballot), _) => outbid.push((index, ballot)),
+                (Ok(()), Some(Room::Accepted))
+                    if may_stay
+                        && !is_superseded
+                        && self.acceptor.open.get(&(key, bid.base)).is_none() =>
+                {
+                    self.acceptor.open.insert_in_batch(proposal);
+                    in_batch.push(index);
+                }
+                (Ok(()), room) => self.keep_in(
+                    room.unwrap_or(Room::Ordinary),
+                    proposal.to_proposal(),
+                    is_superseded,
+                ),
+            }
         }
-        if let Err(promised) = self.acceptor.admit(self.now.steady, &proposal) {
-            return Ok(Some(promised));
+        if !in_batch.is_empty() {
+            self.acceptor.open.log_batch((batch.clone(), in_batch), after, due);
         }
-        self.keep_in(room.unwrap_or(Room::Ordinary), proposal, is_superseded);
-        Ok(None)
+        self.stage_proposals();
+        Ok(outbid)
+    }
+
+    /// Whether the key's record is above the base of the proposal at `index`.
+    fn is_superseded(
+        &mut self,
+        batch: &HashedBatch,
+        index: u16,
+        bid: Bid,
+    ) -> Result<bool, Damaged> {
+        let key = batch.key(index);
+        Ok(self.acceptor.open.bound(&key).is_none_or(|bound| bound > bid.base)
+            && self.records.version_given(&key, batch.batch.base(index))? > bid.base)
+    }
+
+    /// Puts back the ciphertext that a record leaves out, from the proposal that it accepted.
+    pub(crate) fn fill_in(&mut self, instance: Instance, stamp: Stamp) -> Result<Bytes, Refusal> {
+        let accepted = |replica: &Self| {
+            let held = replica.acceptor.proposal(&instance).filter(|held| held.stamp() == stamp);
+            held.map(|held| held.contents().1.clone())
+        };
+        if let Some(ciphertext) = accepted(self) {
+            return Ok(ciphertext);
+        }
+        // The accept may have come, and still wait for its signature to be checked.
+        self.stage_unchecked();
+        accepted(self).ok_or(Refusal::LacksValue)
+    }
+
+    /// Ends the turns of the proposals in a batch that it has just voted for.
+    pub(crate) fn voted(&mut self, batch: &HashedBatch, outbid: &[(u16, Ballot)]) {
+        for (index, bid) in batch.bids().filter(|(index, _)| outbid.iter().all(|o| o.0 != *index)) {
+            self.acceptor.voted(&batch.key(index), bid);
+        }
+    }
+
+    /// Stages what the open proposals need written or deleted.
+    pub(crate) fn stage_proposals(&mut self) {
+        for note in self.acceptor.open.notes.drain(..) {
+            self.staging.note(self.now.steady, note);
+        }
     }
 
     /// Takes in a proposal that a peer lists. If the peer has given too many, it is not dropped,
@@ -188,7 +289,8 @@ impl<S: Storage> Replica<S> {
         proposal: Box<Proposal>,
     ) -> Result<Merged, Damaged> {
         let (instance @ (key, base), peer) = (proposal.instance(), follower.peer);
-        let held = |replica: &Self| replica.acceptor.live(key, base).map(|live| live.bid.ballot);
+        let held =
+            |replica: &Self| replica.acceptor.open.get(&instance).map(|open| open.bid().ballot);
         let before = held(self);
         if before < Some(proposal.bid.ballot)
             && !self.acceptor.open.may_merge(&key.namespace, peer, self.state.map.faults())
@@ -212,33 +314,49 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn keep_proposal(&mut self, proposal: Proposal) -> Result<(), Damaged> {
         let is_superseded = self.records.version(&proposal.key)? > proposal.bid.base;
         self.keep_in(Room::Ordinary, proposal, is_superseded);
+        self.stage_proposals();
         Ok(())
+    }
+
+    /// Whether it holds no open proposal in this one's instance with a ballot as high.
+    pub(crate) fn outbids_open(&self, proposal: &Proposal) -> bool {
+        let open = self.acceptor.open.get(&proposal.instance());
+        open.is_none_or(|open| open.bid().ballot < proposal.bid.ballot)
     }
 
     /// Keeps a proposal, unless one with a higher ballot is known.
     fn keep_in(&mut self, room: Room, proposal: Proposal, is_superseded: bool) {
-        let (now, (key, base)) = (self.now.steady, proposal.instance());
+        let now = self.now.steady;
         if is_superseded {
-            self.acceptor.keep_superseded(now, proposal);
-        } else if self.acceptor.live(key, base).is_none_or(|l| l.bid.ballot < proposal.bid.ballot) {
-            let fact = Fact::Proposal(Box::new(proposal.clone()));
-            self.staging.note(self.now.steady, Name::Fact(fact.topic()).set(&fact));
+            self.acceptor.keep_superseded(now, HeldProposal::alone(proposal), None);
+        } else if self.outbids_open(&proposal) {
             self.acceptor.open.insert(proposal, room, now + self.tuning.limits.abandoned_after);
         }
     }
 
-    /// Drops open proposals that nobody can need, from the disk too.
-    pub(crate) fn drop_proposals(&mut self, instances: Vec<Instance>) {
-        for (key, base) in instances {
-            self.acceptor.open.remove(&(key, base));
-            self.staging.note(self.now.steady, Name::Fact(Topic::Proposal(key, base)).delete());
+    /// Takes up a proposal from its own disk, whose proposer may have died long ago. One from a batch's
+    /// note gets a note of its own.
+    pub(crate) fn restore_proposal(
+        &mut self,
+        proposal: Proposal,
+        has_note: bool,
+    ) -> Result<(), Damaged> {
+        let key = proposal.key;
+        match (self.outbids_open(&proposal), has_note) {
+            (false, _) => {}
+            (true, true) => self.acceptor.open.insert_logged(proposal, Room::Ordinary, 0),
+            (true, false) => self.acceptor.open.insert(proposal, Room::Ordinary, 0),
         }
+        if let Some(record) = self.records.storage.record(&key)? {
+            self.acceptor.supersede(self.now.steady, key, &record.stamp());
+        }
+        self.stage_proposals();
+        Ok(())
     }
 
-    /// Takes off the disk the proposals that a durable record supersedes.
-    pub(crate) fn supersede(&mut self, key: Key, stamp: Stamp) {
-        for base in self.acceptor.supersede(self.now.steady, key, stamp) {
-            self.staging.note(self.now.steady, Name::Fact(Topic::Proposal(key, base)).delete());
-        }
+    /// Drops the open proposals on keys that nobody can need, from the disk too.
+    pub(crate) fn drop_proposals(&mut self, is_unwanted: impl Fn(&Key) -> bool) {
+        self.acceptor.open.remove_where(|proposal| is_unwanted(&proposal.key()));
+        self.stage_proposals();
     }
 }

@@ -261,11 +261,25 @@ impl<S: Storage> Replica<S> {
                 (prepare.id, Need::Record)
             }
             Request::Write { batch, .. } if writes => {
-                let needs = batch.items.iter().take(MAX_ITEMS).map(|item| {
+                let mut needs = Vec::with_capacity(batch.items.len().min(MAX_ITEMS));
+                for (index, item) in (0..).zip(batch.items.iter().take(MAX_ITEMS)) {
+                    let key = Key { namespace, id: item.id };
+                    batch.base(index).inspect(|base| self.records.learn(&key, base));
                     let outrank = Need::Outrank(item.version.height());
-                    (Key { namespace, id: item.id }, item.bid.map_or(outrank, |_| Need::Version))
-                });
-                return self.records.has_all(needs, may_load);
+                    // A successor is compared with its own proposal's base, and needs no record.
+                    let follows_proposal = item.bid.is_none()
+                        && item.version.step > 0
+                        && (batch.omitted(index).is_some()
+                            || self
+                                .acceptor
+                                .open
+                                .bound(&key)
+                                .is_some_and(|base| base < item.version));
+                    if !follows_proposal {
+                        needs.push((key, item.bid.map_or(outrank, |_| Need::Version)));
+                    }
+                }
+                return self.records.has_all(needs.into_iter(), may_load);
             }
             _ => return Ok(true),
         };

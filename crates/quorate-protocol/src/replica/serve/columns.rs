@@ -78,7 +78,10 @@ impl<S: Storage> Replica<S> {
     }
 
     fn fill_columns(&mut self, asked: &Asked, draft: &mut Draft) -> Outcome {
-        let (Lookup { reads, probes, .. }, namespace) = (&*asked.lookup, asked.holder.namespace);
+        let (Lookup { reads, probes, prepares, .. }, namespace) =
+            (&*asked.lookup, asked.holder.namespace);
+        let may_promise = prepares
+            .is_some_and(|p| self.may_promise_at_once(asked.session, asked.holder, &p.ballot));
         draft.found.fingerprints.reserve_exact(reads.len());
         let mut keys = Vec::with_capacity(CHUNK.min(reads.len()));
         let mut stored = Vec::with_capacity(keys.capacity());
@@ -89,10 +92,12 @@ impl<S: Storage> Replica<S> {
             self.records.storage.fingerprints(&keys, &mut stored)?;
             for (key, &stored) in keys.iter().zip(&stored) {
                 let number = draft.found.fingerprints.len() as u16;
-                let fingerprint = match self.check_serves(&key.id) {
-                    Ok(()) => stored,
-                    Err(_) => Some(Fingerprint::NO_ANSWER),
-                };
+                let answers = self.check_serves(&key.id).is_ok()
+                    && prepares.is_none_or(|prepares| {
+                        may_promise
+                            && self.acceptor.promise_at_once(self.now.steady, *key, prepares)
+                    });
+                let fingerprint = if answers { stored } else { Some(Fingerprint::NO_ANSWER) };
                 draft.found.fingerprints.push(fingerprint.unwrap_or(Fingerprint::ABSENT));
                 if fingerprint.is_some_and(|held| held != Fingerprint::NO_ANSWER) {
                     self.fill_read(asked, number, key, draft)?;

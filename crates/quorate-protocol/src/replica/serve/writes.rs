@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::batch::{Batch, Item, MAX_ITEMS, is_well_formed};
+use crate::batch::{Batch, BatchEntry, HashedBatch, Item, MAX_ITEMS, is_well_formed};
 use crate::certificate::{VoteRoot, batch_leaf};
 use crate::credential::Holder;
 use crate::crypto::{Digest, Verified};
 use crate::map::Epoch;
 use crate::merkle::{MAX_DEPTH, Tree};
-use crate::proposal::{Ballot, Bid, Proposal};
-use crate::record::{Fingerprint, Hashed, Key, Proof, Record, Stamp, Version};
+use crate::proposal::Ballot;
+use crate::record::{Fingerprint, Hashed, Key, Namespace, Stamp};
 use crate::replica::log::staging::Waiter;
 use crate::replica::session::budget::{Account, Level};
 use crate::replica::{Outcome, Replica, SessionId};
@@ -22,7 +22,7 @@ pub(crate) struct Unchecked {
     session: SessionId,
     request: RequestId,
     writer: Holder,
-    batch: Arc<Batch>,
+    batch: Batch,
     stamps: Vec<Stamp>,
     tree: Tree,
     bytes: usize,
@@ -48,9 +48,8 @@ pub(crate) struct OwedVote {
     epoch: Epoch,
     root: Digest,
     outbid: Vec<(u16, Ballot)>,
-    /// The proposals that it accepted and the successors that it stored. Either ends a turn.
-    accepts: Vec<(Key, Bid)>,
-    successors: Vec<(Key, Version)>,
+    /// Present if it has proposals, whose turns end with the vote.
+    batch: Option<Arc<Verified<HashedBatch>>>,
     pub(crate) bytes: usize,
 }
 
@@ -86,7 +85,7 @@ impl<S: Storage> Replica<S> {
         let well_formed =
             |item: &Item| is_well_formed(&item.version, item.bid.as_ref(), &item.ciphertext);
         if !(1..=MAX_ITEMS).contains(&items.len())
-            || batch.adopted.len() > items.len()
+            || batch.hints.len() > items.len()
             || !items.iter().all(well_formed)
         {
             return Err(Denial::Violation.into());
@@ -95,14 +94,29 @@ impl<S: Storage> Replica<S> {
         let account = Account { session, namespace: writer.namespace };
         self.check_write_budget(account)?;
 
+        let mut batch = Arc::unwrap_or_clone(batch);
+        let stamps = self.complete(writer.namespace, &mut batch)?;
+        let items = &batch.items;
         let bytes = items.iter().map(|item| item.ciphertext.len() + 2 * size_of::<Hashed>()).sum();
         self.write_budget.charge(account, bytes);
         self.counters.writes += items.len() as u64;
-        let (stamps, tree) = Batch::hash(writer.namespace, items);
+        let tree = Batch::tree(writer.namespace, items, &stamps);
         self.unchecked.push(Unchecked { session, request, writer, batch, stamps, tree, bytes });
         self.unchecked_bytes += bytes;
         self.staging.hurry();
         Ok(())
+    }
+
+    /// Fills in the ciphertexts that `batch` leaves out, and returns its items' stamps.
+    fn complete(&mut self, namespace: Namespace, batch: &mut Batch) -> Result<Vec<Stamp>, Refusal> {
+        let stamps = batch.stamps();
+        for index in 0..batch.items.len() {
+            if let Some((base, stamp)) = batch.omitted(index as u16) {
+                let item = &mut batch.items[index];
+                item.ciphertext = self.fill_in((Key { namespace, id: item.id }, base), stamp)?;
+            }
+        }
+        Ok(stamps)
     }
 
     /// Checks the waiting batches' signatures together, and stages the valid ones.
@@ -177,40 +191,25 @@ impl<S: Storage> Replica<S> {
         }
         self.admit_batch(writer.namespace, &batch.items, &stamps)?;
         let (epoch, root) = (self.state.map.epoch(), tree.root());
-        let (mut outbid, mut accepts, mut successors) = (Vec::new(), Vec::new(), Vec::new());
-        let Batch { items, signature, adopted } = Arc::unwrap_or_clone(batch);
+        let batch = Arc::new(Verified(HashedBatch { writer, batch, stamps, tree }));
         let receipt = Fingerprint::of(&batch_leaf(&root));
-        let has_records = items.iter().any(|item| item.bid.is_none());
+        let has_records = batch.batch.items.iter().any(|item| item.bid.is_none());
         if has_records {
             self.staging.receipt(receipt);
         }
-        for (index, (item, stamp)) in items.into_iter().zip(stamps).enumerate() {
-            let Item { id, version, bid, ciphertext } = item;
-            let key = Key { namespace: writer.namespace, id };
-            let proof = Proof { signer: writer.key, signature, path: tree.path(index) };
-            if let Some(bid) = bid {
-                let adopted = adopted
-                    .binary_search_by_key(&(index as u16), |(index, _)| *index)
-                    .map(|at| adopted[at].1);
-                match self
-                    .accept(Proposal { key, bid, version, ciphertext, proof }, adopted.ok())?
-                {
-                    Some(promised) => outbid.push((index as u16, promised)),
-                    None => accepts.push((key, bid)),
-                }
-                continue;
+        let outbid = self.accept(&batch)?;
+        for (index, (item, &stamp)) in (0..).zip(batch.batch.items.iter().zip(&batch.stamps)) {
+            if item.bid.is_none() {
+                let entry = BatchEntry { batch: batch.clone(), index };
+                let (record, fingerprint) = (entry.record(), entry.fingerprint());
+                self.stage_covered(Verified(Hashed { record, stamp, fingerprint }))?;
             }
-            if version.step > 0 {
-                successors.push((key, version));
-            }
-            let fingerprint = Fingerprint::of(&tree.leaf(index));
-            let record = Record { key, version, ciphertext, proof };
-            self.stage_covered(Verified(Hashed { record, stamp, fingerprint }))?;
         }
         if has_records {
             self.followers.seen_batches.insert(receipt);
         }
-        let owed = OwedVote { account, request, epoch, root, outbid, accepts, successors, bytes };
+        let batch = Some(batch).filter(|batch| batch.bids().next().is_some());
+        let owed = OwedVote { account, request, epoch, root, outbid, batch, bytes };
         self.staging.wait(Waiter::Vote(owed));
         Ok(())
     }
@@ -240,6 +239,9 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn is_highest(&self, key: &Key, stamp: &Stamp) -> Result<bool, Damaged> {
         match self.staging.stamp(key) {
             Some(staged) => Ok(staged < stamp),
+            None if self.acceptor.open.bound(key).is_some_and(|bound| bound < stamp.version) => {
+                Ok(true)
+            }
             None => self.records.is_below(key, stamp),
         }
     }
@@ -262,16 +264,11 @@ impl<S: Storage> Replica<S> {
             let statement = VoteRoot { epoch, incarnations: &incarnations, root: tree.root() };
             let signature = self.key.sign(&map.cluster, &statement);
             for (index, vote) in owed.iter_mut().enumerate() {
+                vote.batch.iter().for_each(|batch| self.voted(batch, &vote.outbid));
                 let (request, outbid) = (vote.request, std::mem::take(&mut vote.outbid));
                 let reply = Reply::Written { request, path: tree.path(index), signature, outbid };
                 self.sessions.reply(vote.account.session, reply);
             }
-        }
-        for (key, bid) in owed.iter().flat_map(|vote| &vote.accepts) {
-            self.acceptor.accepted(key, *bid);
-        }
-        for (key, version) in owed.iter().flat_map(|vote| &vote.successors) {
-            self.acceptor.stored(key, version);
         }
     }
 }

@@ -11,9 +11,10 @@
 use std::collections::BTreeMap;
 
 use crate::credential::Holder;
+use crate::proposal::Ballot;
 use crate::replica::serve::columns::Asked;
 use crate::replica::serve::lookups::Query;
-use crate::replica::{Outcome, Replica};
+use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::Storage;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::Refusal;
@@ -87,6 +88,13 @@ impl<S: Storage> Replica<S> {
         }
         self.release_lookups(|held| held.asked.session == asked.session);
         self.answer_columns(&asked)
+    }
+
+    /// Call it before a ballot is released. A prepare that came later would take a turn that nobody ends.
+    pub(crate) fn answer_held_prepares(&mut self, session: SessionId, ballot: Ballot) {
+        self.release_lookups(|Held { asked, .. }| {
+            asked.session == session && asked.lookup.prepares.is_some_and(|p| p.ballot == ballot)
+        });
     }
 
     fn release_lookups(&mut self, is_due: impl FnMut(&mut Held) -> bool) {

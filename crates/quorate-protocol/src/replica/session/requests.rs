@@ -134,11 +134,11 @@ impl<S: Storage> Replica<S> {
                 Ok(())
             }
             Request::Lookup { request, lookup, values }
-                if lookup.len() <= MAX_LOOKUP && (writes || lookup.probes.is_empty()) =>
+                if lookup.len() <= MAX_LOOKUP && (writes || !lookup.begins_writes()) =>
             {
                 let asked = Asked { session, request, holder, lookup, values };
                 // A writer that can't be admitted may still read. Its probes learn why alone.
-                if !asked.lookup.probes.is_empty() {
+                if asked.lookup.begins_writes() {
                     _ = self.admit_writer(session);
                 }
                 self.take_lookup(asked)
@@ -171,11 +171,8 @@ impl<S: Storage> Replica<S> {
                 self.tell_shortage(session, namespace);
                 self.prepare(Suitor { session, request, key: key(prepare.id), prepare })
             }
-            Request::Base { id, stamp } if writes => {
-                self.records.learn(&key(id), &stamp);
-                Ok(())
-            }
             Request::Release { id, ballot } if writes => {
+                self.answer_held_prepares(session, ballot);
                 self.acceptor.release(&key(id), &ballot);
                 Ok(())
             }

@@ -63,14 +63,13 @@ impl<S: Storage> Replica<S> {
             Some(Topic::Proposal(key, base)) => Some((key, base)),
             _ => None,
         };
-        let proposals = self.acceptor.live_after(after_proposal);
-        let proposals =
-            proposals.take_while(|_| !lasting && !after.is_some_and(is_after_proposals));
+        let limit = self.tuning.page_records.min(MAX_FACTS);
+        let has_proposals = !lasting && !after.is_some_and(is_after_proposals);
+        let proposals = has_proposals.then(|| self.acceptor.open.after(after_proposal, limit + 1));
         let is_after_proposals = |listed: &Listed| is_after_proposals(listed.fact.topic());
         let mut kept = self.facts.list(after, since, lasting).peekable();
-        let mut proposals = proposals.map(|proposal| Fact::Proposal(Box::new(proposal.clone())));
+        let mut proposals = proposals.into_iter().flatten().map(Box::new).map(Fact::Proposal);
         let (mut facts, mut bytes, mut is_page_over) = (Vec::new(), 0, false);
-        let limit = self.tuning.page_records.min(MAX_FACTS);
         let mut next = || {
             let copy = |listed: Listed| (listed.fact.clone(), listed.ends_page);
             (kept.next_if(|listed| !is_after_proposals(listed)).map(copy))
