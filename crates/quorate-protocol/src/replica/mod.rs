@@ -31,7 +31,7 @@ use rand::Rng;
 use rand::rngs::ChaCha12Rng;
 
 pub use api::*;
-pub use state::format;
+pub use state::{format, logged_proposals};
 
 use crate::crypto::SecretKey;
 use crate::fact::Topic;

@@ -29,7 +29,7 @@ pub(crate) enum Name {
     Fact(Topic),
     Checkpoint(Namespace),
     /// A batch of accepted proposals, by a number that no other has until the next start.
-    Accepted(u64),
+    Accepted(Namespace, u64),
 }
 
 impl Name {
@@ -216,7 +216,7 @@ impl Notes {
                 Name::Commits => notes.commits = decode(&value)?,
                 Name::Cursor(peer) => drop(notes.bookmarks.insert(peer, decode(&value)?)),
                 Name::Checkpoint(of) => drop(notes.checkpoints.insert(of, decode(&value)?)),
-                name @ Name::Accepted(_) => {
+                name @ Name::Accepted(..) => {
                     let malformed = || Damaged::Store("a batch of proposals is malformed".into());
                     let proposals =
                         decode::<BatchNote>(&value)?.proposals().ok_or_else(malformed)?;
@@ -244,6 +244,16 @@ impl Notes {
             Condition::Unproven
         }
     }
+}
+
+/// The proposals on a disk, those with notes of their own first. Some may be superseded.
+pub fn logged_proposals(storage: &impl Storage) -> Result<Vec<Proposal>, Damaged> {
+    let Notes { facts, accepted, .. } = Notes::read(storage)?;
+    let alone = facts.into_iter().filter_map(|fact| match fact {
+        Fact::Proposal(proposal) => Some(*proposal),
+        _ => None,
+    });
+    Ok(alone.chain(accepted.into_iter().flat_map(|(_, proposals)| proposals)).collect())
 }
 
 /// The first commit of a new server's store. Without it an empty store counts as a lost disk. It

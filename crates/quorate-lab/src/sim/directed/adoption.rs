@@ -4,10 +4,10 @@
 
 use quorate_protocol::client::Event;
 use quorate_protocol::crypto::encode;
-use quorate_protocol::fact::Fact;
 use quorate_protocol::limits::Limits;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::proposal::Proposal;
+use quorate_protocol::replica::logged_proposals;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::Reply;
@@ -59,11 +59,8 @@ impl World {
 
     /// The proposal on a key that a server has on its disk.
     pub fn proposal_at(&self, server: usize, key: usize) -> Proposal {
-        let notes = self.servers[&server].store.notes().expect("the disk is sound");
-        let found = notes.iter().find_map(|(_, note)| match borsh::from_slice(note) {
-            Ok(Fact::Proposal(proposal)) if proposal.key == self.keys[key] => Some(*proposal),
-            _ => None,
-        });
+        let logged = logged_proposals(&self.servers[&server].store).expect("the disk is sound");
+        let found = logged.into_iter().find(|proposal| proposal.key == self.keys[key]);
         found.expect("the server has accepted one")
     }
 

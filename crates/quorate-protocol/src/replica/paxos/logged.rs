@@ -60,7 +60,7 @@ pub(crate) struct LoggedBatch {
 
 impl LoggedBatch {
     fn name(&self) -> Name {
-        Name::Accepted(self.after)
+        Name::Accepted(self.batch.writer.namespace, self.after)
     }
 }
 
@@ -80,7 +80,7 @@ impl LoggedBatches {
         due: Micros,
     ) -> Note {
         let HashedBatch { writer, batch: signed, tree, .. } = &**batch;
-        let note = Name::Accepted(after).set(&BatchNote {
+        let note = Name::Accepted(writer.namespace, after).set(&BatchNote {
             writer: *writer,
             signature: signed.signature,
             leaves: (0..signed.items.len()).map(|index| tree.leaf(index)).collect(),
