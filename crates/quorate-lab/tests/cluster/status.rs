@@ -79,3 +79,19 @@ fn writes_in_flight_get_no_honest_server_blamed() {
         }
     });
 }
+
+#[test]
+fn a_deadline_names_the_silent_liar_and_the_dead_server_and_no_other() {
+    let mut cluster = Fixture::with_liars(1, 1, "silent");
+    let liar = cluster.nodes().into_iter().find(|node| node.liar).unwrap().name;
+    let dead = cluster.honest_nodes().remove(0).name;
+    let client = cluster.client();
+    client.put("k", "v").wait().unwrap();
+    cluster.kill(&[&dead]).unwrap();
+    let client = client.with_timeout(std::time::Duration::from_secs(3));
+    let (get, put, swap) = (client.get("k"), client.put("p", "w"), client.create("c", "w"));
+    for error in [get.wait().unwrap_err(), put.wait().unwrap_err(), swap.wait().unwrap_err()] {
+        let text = error.to_string();
+        assert!(text.ends_with(&format!("(no answer from {liar}, {dead})")), "{text}");
+    }
+}

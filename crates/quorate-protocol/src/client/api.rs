@@ -81,8 +81,8 @@ pub struct Failure {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Cause {
-    #[error("the deadline passed before a quorum of group {group} answered")]
-    Deadline { group: GroupId },
+    #[error("the deadline passed before a quorum of group {group} answered{}", blame(.unanswered))]
+    Deadline { group: GroupId, unanswered: Vec<String> },
     #[error("group {group} has no quorum: {}", describe(.obstacles))]
     Unavailable { group: GroupId, obstacles: Vec<(String, Obstacle)> },
     #[error("{0}")]
@@ -123,6 +123,13 @@ pub enum Obstacle {
     Refused(Refusal),
     #[error("{0}")]
     Denied(Denial),
+}
+
+fn blame(unanswered: &[String]) -> String {
+    match unanswered {
+        [] => String::new(),
+        names => format!(" (no answer from {})", names.join(", ")),
+    }
 }
 
 fn describe(obstacles: &[(String, Obstacle)]) -> String {

@@ -559,10 +559,13 @@ impl<C: Cipher> Client<C> {
 
     fn end_overdue(&mut self) {
         let now = self.cx.now.steady;
+        let mut causes = BTreeMap::new();
         for (job, id) in self.cx.jobs.overdue(now) {
             let group = self.cx.group_of(&id);
-            let cause = self.cx.blockage(group, |_| None).unwrap_or(Cause::Deadline { group });
-            self.cx.jobs.report(job, News::Failed(cause));
+            let rounds = self.tasks.values().map(|task| &task.round);
+            let cause =
+                causes.entry(group).or_insert_with(|| Round::why_late(&mut self.cx, group, rounds));
+            self.cx.jobs.report(job, News::Failed(cause.clone()));
             self.stirred.push(id);
         }
         self.stirred.sort_unstable();

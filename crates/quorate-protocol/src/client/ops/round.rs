@@ -1,5 +1,7 @@
 //! One question to one group: who has been asked, who has answered, and when to stop waiting.
 
+use std::cmp::Reverse;
+
 use smallvec::{SmallVec, smallvec};
 
 use crate::client::context::Context;
@@ -149,6 +151,25 @@ impl Round {
         // Only a timeout lets a member that refused be asked again, so a liar must not put it off.
         let has_refusal = self.seats.iter().any(|seat| seat.refusal.is_some());
         self.wake = if has_refusal { wake.min(self.wake) } else { wake };
+    }
+
+    /// Why an operation in `group` has missed its deadline. It names the members that are known to be
+    /// no help, and those that owe an answer to whichever of `rounds` has timed out most often.
+    pub(crate) fn why_late<'a>(
+        cx: &mut Context<impl Cipher>,
+        group: GroupId,
+        rounds: impl Iterator<Item = &'a Self>,
+    ) -> Cause {
+        cx.blockage(group, |_| None).unwrap_or_else(|| {
+            let late = rounds.filter(|round| round.group == group && round.timeouts > 0);
+            let latest = late.max_by_key(|round| (round.timeouts, Reverse(round.request)));
+            let owes = |place: usize| latest.is_some_and(|r| r.seats[place].outstanding > 0);
+            let map = cx.links.map.clone();
+            let links = cx.group(group).links.iter().enumerate();
+            let missing = links.filter(|(place, link)| !link.counts() || owes(*place));
+            let unanswered = missing.map(|(_, link)| map.nodes[&link.node].name.clone()).collect();
+            Cause::Deadline { group, unanswered }
+        })
     }
 
     /// Backs off, and lets those that refused be asked again. Returns a cause if the round should
