@@ -76,3 +76,32 @@ room. The simulator does not shrink the limits on writers and revocations, which
   the full ones can't merge until the operator evicts it.
 - If another program takes all the free space while a commit larger than the reserve is on its way,
   that commit still waits for space.
+
+## The overdraft as built
+
+| Full because of | Overdraft |
+|---|---|
+| Its quota | An eighth of the quota, and at least 32 MiB |
+| The disk | An equal share, for each namespace on the server, of a quarter of the reserve |
+
+Writers may use a quarter of it, repair up to half, and reads' write-backs all of it. A namespace that
+uses its overdraft up harms only itself: a read of a key on which its replicas disagree fails until
+it has room, or until that key is deleted with `quorate del`.
+
+On a full disk, a namespace's new credentials, revocations and rotations have an overdraft of their own,
+half as large, which its writers can't use up. Past it, the server ends the session that offers one, and says why.
+
+A server that is merging takes every record, whatever the quota, since any may be a saved write. It
+leaves an eighth of the reserve for the operator's orders. If the records still don't fit, it waits,
+and does not vote, until its disk has room. Eviction works on such a server.
+
+## How orders spread
+
+A quota or an eviction is an *order*, signed with the operator's key. Servers keep each namespace's
+latest order, pass it to their peers, and take it in when they merge, so a server that was down or
+has lost its disk learns of it.
+
+Each order has a serial number above those that the servers showed, and no lower than the operator's
+clock. An older order that is replayed changes nothing. An eviction outranks every other order.
+
+If the command exits with 4, some servers may have the order and will spread it. Run it again.

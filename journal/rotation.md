@@ -86,3 +86,30 @@ which crowd up to four clients onto a few keys, 5,121 writes ended as unknown be
 Of the ten rotation mutants, seeds caught eight, the slowest at seed 7,035. The two that let an unsaved
 old record resurface, by repair or by a merge, survived 8,000 seeds. Directed schedules now catch both
 as violations of linearizability, which also confirms that the leak through merges is real.
+
+## Speed as built
+
+Each key costs a Paxos instance, and up to four groups are rotated at once. A rotation keeps few keys
+in flight, so that other traffic does not queue behind it. That halves its speed, even on an idle
+cluster. When other traffic saturates a group, it still takes about 2,000 keys a second there, as long as a
+key takes under 128 ms. These figures are from one run of [`bench/bulk`](listing.md#speed), on one group with three
+liars. The command took about 130 MiB.
+
+| Keys | Other traffic | Keys a second | That traffic's p99 in ms: get, put, swap |
+|---|---|---|---|
+| 200,000 | None | 11,800 | |
+| 200,000 | 20,000 ops/s | 11,700 | 5.0, 9.9, 18, over the first 10 of its 17 seconds |
+
+That traffic's p99 is 1.5, 3.7 and 5.6 ms with no rotation. At this rate, a group of 500 million keys
+would take about twelve hours.
+
+## Checks
+
+| What | Where |
+|---|---|
+| Rotations under all the simulator's faults, against a thief whom the liars help | `quorate-lab sim --rotate` |
+| An unsaved old record that resurfaces | The directed schedules `old-record-repaired` and `old-record-merged` |
+| Restored disks, with a liar that affirms or denies the carry | The directed schedules `restored-*` and `old-record-left-over` |
+| A thief's record beside a lost checkpoint | The directed schedules `forged-*` and `thief-reaches-a-laggard` |
+| That the simulator notices when a rule is broken | The rotation mutants in `mutants.toml` |
+| Real processes: writes throughout, a killed command, restored disks, and two copies of the owner's file | `crates/quorate/tests/commands/rotation.rs` and `rotation/` |
