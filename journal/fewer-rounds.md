@@ -33,3 +33,5 @@ The prepare's fsync is gone (see promises-without-fsync.md). Two other cuts were
   half-accepted proposal on a stale base could be finished by somebody else and take effect in the past.
 
 Under contention, one update's store overlaps the next one's accept: see [hot keys](hot-keys.md).
+
+[A later entry](two-round-swap.md) has a design that does answer after the accept, and what it would cost.

@@ -8,6 +8,8 @@ use std::time::Duration;
 use quorate_net::Traffic;
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::client::{Counters, Operation, Reputation};
+use quorate_protocol::composite::Purpose;
+use quorate_protocol::envelope::{self, Envelope};
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
 use quorate_protocol::rotation::Decree;
@@ -15,7 +17,6 @@ use quorate_protocol::time::{Micros, Now};
 
 use crate::config::{ClientConfig, Options};
 use crate::driver;
-use crate::envelope::{self, Envelope};
 use crate::error::{OpenError, Reason};
 use crate::health::Health;
 use crate::keys::Access;
@@ -125,11 +126,6 @@ impl Client {
         self.room
     }
 
-    /// A clone for one of `parts` scans that run at once.
-    pub(crate) fn split(&self, parts: usize) -> Self {
-        Self { room: self.room.split(parts), ..self.clone() }
-    }
-
     /// Reads the latest saved value of `name`, or a newer one.
     pub fn get(&self, name: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
         let name = name.as_ref();
@@ -237,7 +233,7 @@ impl Client {
 
     /// Resumes a scan from [`Scan::position`].
     pub fn scan_from(&self, position: ScanPosition) -> Scan {
-        Scan::new(self.clone(), position)
+        Scan::new(self, &position, Purpose::Read)
     }
 
     /// The namespace that it reads and writes.

@@ -9,7 +9,8 @@ use quorate_protocol::client as machine;
 use quorate_protocol::map::Map;
 use serde::{Deserialize, Serialize};
 
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Five seconds. The odd nanosecond tells it from five seconds that a caller has set, which are exact.
+const DEFAULT_TIMEOUT: Duration = Duration::new(5, 1);
 /// The longest that an update waits in a line that keeps moving.
 const LONGEST_IN_LINE: Duration = Duration::from_secs(600);
 const DEFAULT_BYTES_IN_FLIGHT: usize = 256 << 20;
@@ -97,7 +98,7 @@ pub struct Options {
     /// How long an operation may take.
     pub timeout: Duration,
     /// Whether an update gets its timeout anew, for up to ten minutes, while it advances in a line
-    /// of other clients' updates. It applies only while `timeout` has its default value.
+    /// of other clients' updates. It applies only while `timeout` is left unset.
     pub waits_in_line: bool,
     /// Choices that affect speed only.
     pub tuning: Tuning,
@@ -157,4 +158,11 @@ impl Tuning {
         tuning.max_in_flight = self.max_in_flight.map_or(tuning.max_in_flight, Into::into);
         tuning
     }
+}
+
+#[test]
+fn only_an_unset_timeout_is_extended() {
+    assert_eq!(Options::default().longest(), LONGEST_IN_LINE);
+    let timeout = Duration::from_secs(5);
+    assert_eq!(Options { timeout, ..Options::default() }.longest(), timeout);
 }

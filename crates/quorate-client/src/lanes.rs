@@ -20,17 +20,19 @@ pub(crate) struct Lanes {
     /// Present if each group is to have one lane, so that there are no more sessions than servers.
     by_group: Option<Map>,
     operations: usize,
+    /// How many jobs like it share the machine's cores.
+    jobs: usize,
 }
 
 impl Lanes {
     /// For operations that go to one group.
-    pub(crate) fn to_one_group(client: &Client) -> Self {
-        Self { client: client.clone(), own: Vec::new(), by_group: None, operations: 0 }
+    pub(crate) fn to_one_group(client: &Client, jobs: usize) -> Self {
+        Self { client: client.clone(), own: Vec::new(), by_group: None, operations: 0, jobs }
     }
 
     pub(crate) fn to_all_groups(client: &Client) -> Self {
         let by_group = Some(client.map()).filter(|map| map.layout.groups.len() >= MAX_LANES);
-        Self { by_group, ..Self::to_one_group(client) }
+        Self { by_group, ..Self::to_one_group(client, 1) }
     }
 
     /// The client for the next operation.
@@ -38,6 +40,7 @@ impl Lanes {
         self.operations += 1;
         if self.operations == SHORT {
             let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+            let cores = cores.div_ceil(self.jobs);
             // Without them the job is only slower.
             let lanes = (0..cores.min(MAX_LANES)).map_while(|_| self.client.sibling().ok());
             self.own = lanes.collect();

@@ -9,9 +9,10 @@ use std::time::Duration;
 use futures_channel::mpsc::{self, Receiver, Sender};
 use futures_util::future::poll_fn;
 use quorate_net::Endpoint;
+use quorate_protocol::composite::Listed;
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::listing::{Census, Ending, Listing, Pass, Witnesses};
-use quorate_protocol::map::{Map, SlotSet};
+use quorate_protocol::map::Map;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Now;
 
@@ -26,20 +27,10 @@ const PAGES_WAITING: usize = 8;
 
 type Page = (Witnesses, Vec<Id>);
 
-/// What a lister sends: the slots that it covers, then their ids in order, then the end.
-pub(crate) enum Listed {
-    Slots(Box<SlotSet>),
-    Ids(Vec<Id>),
-    End,
-    Failed(Reason),
-}
-
 pub(crate) struct Lister {
     pub(crate) key: SecretKey,
     pub(crate) map: Map,
     pub(crate) pass: Pass,
-    /// It leaves out this id and those before it.
-    pub(crate) after: Option<Id>,
     pub(crate) max_ids: usize,
     pub(crate) temp_dir: PathBuf,
 }
@@ -128,7 +119,7 @@ impl Lister {
         let mut ids = Vec::new();
         for mention in roll.finish()? {
             let (id, witnesses) = mention?;
-            if census.includes(witnesses) && Some(id) > self.after {
+            if census.includes(witnesses) {
                 ids.push(id);
             }
             if ids.len() == CHUNK {

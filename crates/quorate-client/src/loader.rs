@@ -1,16 +1,16 @@
 //! Writes many entries, with a bounded number in flight.
 
 use std::collections::{HashSet, VecDeque};
-use std::time::{Duration, Instant};
 
 use quorate_protocol::certificate::Certificate;
+use quorate_protocol::composite::{MAX_BYTES, Window};
+use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
 use crate::lanes::Lanes;
-use crate::window::{MAX_BYTES, Window};
 use crate::{Client, Entry, Error, Pending};
 
 /// Longer than a scan's, since puts must queue in order to share fsyncs.
-const DELAY: Duration = Duration::from_millis(10);
+const DELAY: Micros = 10 * MILLISECOND;
 
 /// Puts many keys, about as fast as the cluster takes them. Its methods block this thread.
 ///
@@ -42,7 +42,7 @@ pub struct Loader {
 struct Put {
     name: Vec<u8>,
     bytes: usize,
-    began: Instant,
+    began: Micros,
     pending: Pending<Certificate>,
 }
 
@@ -52,7 +52,7 @@ impl Loader {
         Self {
             client: client.clone(),
             lanes: Lanes::to_all_groups(client),
-            window: Window::new(DELAY),
+            window: Window::new(Now::read().steady, DELAY),
             running: VecDeque::new(),
             names: HashSet::new(),
             bytes: 0,
@@ -70,7 +70,7 @@ impl Loader {
         {
             self.finish_oldest()?;
         }
-        let (bytes, began) = (name.len() + value.len(), Instant::now());
+        let (bytes, began) = (name.len() + value.len(), Now::read().steady);
         let pending = self.lanes.next(|| self.client.id(&name)).put(&name, value);
         self.bytes += bytes;
         self.names.insert(name.clone());
@@ -88,7 +88,7 @@ impl Loader {
             self.bytes -= bytes;
             self.names.remove(&name);
             pending.wait()?;
-            self.window.ended(began, Instant::now());
+            self.window.ended(began, Now::read().steady);
         }
         Ok(())
     }

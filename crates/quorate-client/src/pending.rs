@@ -7,9 +7,9 @@ use std::task::{Context, Poll, ready};
 use futures_channel::oneshot;
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::client::{Failure, Success};
+use quorate_protocol::envelope;
 use smallvec::SmallVec;
 
-use crate::envelope;
 use crate::error::{Error, Reason};
 use crate::link::Completion;
 
@@ -81,6 +81,13 @@ impl Finish<Option<Vec<u8>>> {
     /// Leaves the envelope on, for a reader that knows no name.
     pub(crate) fn plaintext() -> Self {
         Self { convert: |_, success| Ok(success.found), ..Self::get(b"") }
+    }
+}
+
+impl Finish<Success> {
+    /// For a composite operation, which makes its own output.
+    pub(crate) fn raw() -> Self {
+        Self::write(b"", None, |_, success| Ok(success))
     }
 }
 

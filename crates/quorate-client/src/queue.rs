@@ -5,11 +5,11 @@ use std::task::Waker;
 use std::time::Instant;
 
 use quorate_protocol::client::{Operation, Success};
+use quorate_protocol::envelope::Envelope;
 use quorate_protocol::time::{Micros, Now};
 use slab::Slab;
 
 use crate::client::{check_limits, micros, update_operation};
-use crate::envelope::Envelope;
 use crate::link::{Completion, Ended, Submission};
 use crate::pending::Finish;
 use crate::{Change, Client, Error};

@@ -25,9 +25,4 @@ impl Room {
     pub(crate) fn count(self, bytes: usize) -> usize {
         self.operations.min(self.bytes.div_ceil(bytes + OVERHEAD))
     }
-
-    /// The room of each of `parts` jobs whose operations have no arguments.
-    pub(crate) fn split(self, parts: usize) -> Self {
-        Self { operations: (self.count(0) / parts).max(1), ..self }
-    }
 }

@@ -17,9 +17,9 @@ use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use futures_util::stream::SelectAll;
 use futures_util::{Stream, StreamExt};
 use quorate_protocol::client::Operation;
+use quorate_protocol::composite::Purpose;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::fact::{Fact, Topic};
 use quorate_protocol::map::{Map, SLOTS};
@@ -33,12 +33,10 @@ use crate::keys::{Owner, Role};
 use crate::pending::Finish;
 use crate::{Client, Error, OpenError, Options, Scan, ScanPosition};
 
-/// A group carries keys about as fast as one core of the owner's machine can ask it to.
-const GROUPS_AT_ONCE: usize = 4;
-
 /// Why a step of a rotation was not taken.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
+#[non_exhaustive]
 pub enum RotationError {
     #[error(transparent)]
     Cluster(#[from] Error),
@@ -152,14 +150,7 @@ impl Rotator {
     /// It passes over a key whose record in the current generation does not decrypt. Whoever signed
     /// that could as well have deleted the key, and only the next rotation can lock it out.
     pub fn carry(&self, position: ScanPosition) -> Carry {
-        let map = self.client.map();
-        let groups: Vec<_> = map.layout.groups.keys().collect();
-        let parts = groups.len().min(GROUPS_AT_ONCE).min(self.client.room().count(0));
-        let client = self.client.split(parts);
-        let part_of =
-            |slot| groups.partition_point(|&&group| group < map.layout.slots[slot]) % parts;
-        let scan = |part| client.scan_from(position.part(|slot| part_of(slot) == part)).carrying();
-        Carry((0..parts).map(scan).map(Scan::skip_unreadable).collect())
+        Carry(Scan::new(&self.client, &position, Purpose::Carry).skip_unreadable())
     }
 
     /// The newest map that it knows.
@@ -168,15 +159,15 @@ impl Rotator {
     }
 }
 
-/// The stream of [`Rotator::carry`]: scans of several groups at once. It gives an item for each key,
+/// The stream of [`Rotator::carry`]: a scan that gives an item for each key,
 /// and works only while polled. An error does not end it: polled again, it tries again.
 #[must_use = "nothing is carried unless it is polled"]
-pub struct Carry(SelectAll<Scan>);
+pub struct Carry(Scan);
 
 impl Carry {
     /// Every key before this position has been carried.
     pub fn position(&self) -> ScanPosition {
-        ScanPosition::join(&self.0.iter().map(Scan::position).collect::<Vec<_>>())
+        self.0.position()
     }
 
     /// Blocks this thread for the next key.

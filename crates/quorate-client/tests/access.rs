@@ -38,6 +38,8 @@ fn a_reader_only_reads() -> Result<(), Error> {
     cluster.client().put("k", "v").wait()?;
     let reader = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
     assert_eq!(reader.put("k", "w").wait().err(), refusal(Cause::ReadOnly));
+    let error = reader.delete("k").wait().unwrap_err();
+    assert!(error.kind() == quorate_client::ErrorKind::Denied && !error.is_retryable());
     assert_eq!(reader.create("c", "w").wait().err(), refusal(Cause::ReadOnly));
     assert_eq!(reader.get("k").wait()?, Some("v".into()));
     Ok(())

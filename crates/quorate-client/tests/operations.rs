@@ -12,8 +12,8 @@ use futures_util::future::join_all;
 use quorate_client::keys::Role;
 use quorate_client::rotation::Rotator;
 use quorate_client::{
-    Cause, Change, Client, Entry, Error, Loader, MAX_NAME, MAX_VALUE, Options, Queue, Reason,
-    Tuning,
+    Cause, Change, Client, Entry, Error, ErrorKind, Loader, MAX_NAME, MAX_VALUE, Options, Queue,
+    Reason, Tuning,
 };
 use quorate_protocol::certificate::CertificateError;
 use support::{PATIENCE, TestCluster};
@@ -240,6 +240,7 @@ fn too_many_servers_down_is_an_error_that_names_them() -> Result<(), Error> {
     let client = cluster.client().with_timeout(Duration::from_secs(3600));
     for error in [client.get("k").wait().unwrap_err(), client.put("k", "w").wait().unwrap_err()] {
         assert!(matches!(error, Error::NotApplied(Reason::Protocol(Cause::Unavailable { .. }))));
+        assert!(error.kind() == ErrorKind::Unavailable && error.is_retryable());
         let text = error.to_string();
         assert!(text.contains("server-0") && text.contains("server-1"), "{text}");
     }

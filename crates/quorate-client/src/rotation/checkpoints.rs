@@ -128,7 +128,9 @@ impl Rotator {
                 let next = carry.wait_next();
                 if next.is_none() || reported.elapsed() >= REPORT_EVERY {
                     let position = carry.position();
-                    let slots = SlotSet::from_fn(|s| position.is_past(s) && !carried.contains(s));
+                    let left = position.remaining();
+                    let slots =
+                        SlotSet::from_fn(|slot| !left.contains(slot) && !carried.contains(slot));
                     let grace = if next.is_none() { LAST_REPORT_GRACE } else { Duration::ZERO };
                     // Restarts or a new map have voided the tickets, and a restore would look the same.
                     if let Err(error) = reporter.report(slots, &tickets, grace) {

@@ -1,38 +1,57 @@
-//! A reader that lists the namespace again and again, with the real listing.
+//! Scans the namespace again and again, with the real scan and the real listing.
 //!
-//! Each pass must find every key that was saved before it began. In a run that rotates, the owner
-//! carries the keys that a scan found, so one that it missed is lost.
+//! Each listing and each scan must find every key that was saved before it began. In a run that
+//! rotates, the owner carries the keys with such a scan, so one that it missed is lost.
 
-use std::collections::BTreeMap;
+mod runtime;
 
-use quorate_protocol::client::Event;
+use std::collections::{BTreeMap, BTreeSet};
+use std::task::{Context, Poll, Waker};
+
+use quorate_protocol::client::{Event, Failure, Success, Token};
+use quorate_protocol::composite::{Listed, Purpose, Scan, ScanPosition};
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::error::Reason;
 use quorate_protocol::listing::{Census, Ending, Listing, Pass, Witnesses};
-use quorate_protocol::map::{Map, SLOTS, SlotSet, slot};
+use quorate_protocol::map::{Map, slot};
 use quorate_protocol::record::{Id, Key};
 use quorate_protocol::rotation::Decree;
 
+use self::runtime::{Answer, Simulated};
 use super::env::{Host, Task};
 use super::network::{Arrival, Packet};
 use super::oracle::Check;
+use super::rotation::OWNER;
+use super::user::Kind;
+use super::values::number;
 use super::world::World;
 
 pub struct Lister {
     pub key: SecretKey,
     credential: Credential,
-    scan: Option<Scan>,
+    scanning: Option<Scanning>,
     /// Whether a scan must yet begin and end.
     pub is_owed: bool,
 }
 
-struct Scan {
+struct Scanning {
+    scan: Scan<Simulated>,
+    runtime: Simulated,
+    purpose: Purpose,
     map: Map,
     decree: Option<Decree>,
-    remaining: SlotSet,
-    /// The keys found, by index.
-    found: Vec<usize>,
+    /// The listing that is under way. The scan's others wait for it.
     pass: Option<Running>,
+    /// The scan's operations, which the owner's client runs.
+    calls: BTreeMap<Token, (Id, Answer)>,
+    /// The keys that were saved when it began.
+    saved: Vec<Key>,
+    /// Whether each key had a value when it was last read, and the names of the entries given.
+    read: BTreeMap<Id, bool>,
+    given: BTreeSet<Vec<u8>>,
+    /// Whether it waits for its next start, after a failure.
+    is_paused: bool,
 }
 
 struct Running {
@@ -41,12 +60,17 @@ struct Running {
     saved: Vec<Key>,
 }
 
+fn scan_from(map: &Map, position: &ScanPosition, purpose: Purpose) -> (Scan<Simulated>, Simulated) {
+    let runtime = Simulated::default();
+    (Scan::new(map, position, (purpose, 8), |_| runtime.clone()), runtime)
+}
+
 impl World {
     /// Adds the lister to a storm.
     pub fn enter_lister(&mut self) {
         let key = SecretKey::generate(&mut self.env.rng);
         let credential = self.operator.grant(key.public(), Role::Reader);
-        self.lister = Some(Lister { key, credential, scan: None, is_owed: false });
+        self.lister = Some(Lister { key, credential, scanning: None, is_owed: false });
         let delay = self.env.up_to(self.plan.storm / 4);
         self.env.after(delay, Task::Start(Host::Lister));
     }
@@ -54,7 +78,7 @@ impl World {
     /// Drops any scan under way, and begins one that must succeed.
     pub fn demand_listing(&mut self) {
         let Some(lister) = &mut self.lister else { return };
-        (lister.scan, lister.is_owed) = (None, true);
+        (lister.scanning, lister.is_owed) = (None, true);
         self.halt(Host::Lister);
         self.start_lister();
         self.demand("a listing ends", |world| world.lister.as_ref().is_some_and(|l| !l.is_owed));
@@ -65,26 +89,58 @@ impl World {
         self.env.pick(&Vec::from_iter(maps.cloned())).unwrap_or(self.operator.map().clone())
     }
 
-    /// Begins a scan, or its next pass.
+    /// Begins a scan, or goes on with one.
     pub fn start_lister(&mut self) {
-        let (map, now) = (self.some_map(), self.clock(Host::Lister).steady);
-        let is_rotating = self.rotator.as_ref().is_some_and(|rotator| !rotator.is_done());
-        let decree = self.rotator.as_ref().and_then(|rotator| rotator.decree.clone());
+        let (map, saved) = (self.some_map(), self.oracle.saved_keys());
+        let rotator = self.rotator.as_ref();
+        let is_rotating = rotator.is_some_and(|rotator| !rotator.is_done());
+        let decree = rotator.and_then(|rotator| rotator.decree.clone());
+        let carries = rotator.is_some_and(|rotator| rotator.is_listing());
         let Some(lister) = &mut self.lister else { return };
         if !(self.nemesis.storming || is_rotating || lister.is_owed) {
             return;
         }
-        let remaining = SlotSet::from_fn(|_| true);
-        let scan = Scan { map, decree, remaining, found: Vec::new(), pass: None };
-        let scan = lister.scan.get_or_insert(scan);
-        if scan.pass.is_some() {
+        let scanning = lister.scanning.get_or_insert_with(|| {
+            let purpose = if carries { Purpose::Carry } else { Purpose::Read };
+            let (scan, runtime) = scan_from(&map, &ScanPosition::default(), purpose);
+            let (pass, calls, read, given, is_paused) = Default::default();
+            Scanning {
+                scan,
+                runtime,
+                purpose,
+                map,
+                decree,
+                pass,
+                calls,
+                saved,
+                read,
+                given,
+                is_paused,
+            }
+        });
+        scanning.is_paused = false;
+        self.poll_soon(Host::Lister);
+    }
+
+    fn pause_lister(&mut self) {
+        self.scanning().into_iter().for_each(|scanning| scanning.is_paused = true);
+        let pause = self.env.between(self.plan.weather.latency, self.plan.storm / 4);
+        self.env.after(pause, Task::Start(Host::Lister));
+    }
+
+    /// Begins the first of the listings that the scan has asked for.
+    fn begin_pass(&mut self) {
+        let now = self.clock(Host::Lister).steady;
+        let Some(Lister { credential, scanning: Some(scan), .. }) = &mut self.lister else {
             return;
-        }
+        };
+        let next = scan.runtime.next_listing().filter(|_| scan.pass.is_none());
+        let Some((first, wanted)) = next else { return };
         let pass = Pass {
-            credential: lister.credential.clone(),
+            credential: credential.clone(),
             rotation: scan.decree.clone(),
-            first: (0..SLOTS).find(|&s| scan.remaining.contains(s)).expect("the scan is not over"),
-            wanted: scan.remaining.clone(),
+            first,
+            wanted,
             slack: self.env.one_of([2, 100]),
             // In the calm it grows, or a short storm's would never cover a replica's wait for a cold page.
             timeout: self.plan.storm / self.env.one_of([1, 4])
@@ -96,11 +152,10 @@ impl World {
         }
         let saved = self.oracle.saved_keys();
         scan.pass = Some(Running { listing, roll: BTreeMap::new(), saved });
-        self.poll_soon(Host::Lister);
     }
 
-    fn scan(&mut self) -> Option<&mut Scan> {
-        self.lister.as_mut()?.scan.as_mut()
+    fn scanning(&mut self) -> Option<&mut Scanning> {
+        self.lister.as_mut()?.scanning.as_mut()
     }
 
     pub fn lister_receives(&mut self, Arrival { node, packet, .. }: Arrival) {
@@ -110,15 +165,82 @@ impl World {
             Packet::Close | Packet::Request(_) => Event::Disconnected(node, "closed".into()),
         };
         let now = self.clock(Host::Lister).steady;
-        let Some(pass) = self.scan().and_then(|scan| scan.pass.as_mut()) else { return };
+        let Some(pass) = self.scanning().and_then(|scan| scan.pass.as_mut()) else { return };
         let (witness, ids) = pass.listing.handle(now, event).unwrap_or_default();
         ids.into_iter().for_each(|id| *pass.roll.entry(id).or_default() |= witness);
         self.poll_soon(Host::Lister);
     }
 
     pub fn poll_lister(&mut self) {
+        if self.scanning().is_some_and(|scanning| !scanning.is_paused) {
+            self.poll_scan();
+            self.start_calls();
+            self.begin_pass();
+        }
+        self.poll_pass();
+    }
+
+    /// Takes what the scan gives. Now and then it is dropped, and another resumes from its position.
+    fn poll_scan(&mut self) {
+        let now = self.clock(Host::Lister).steady;
+        while let Some(scanning) = self.scanning() {
+            scanning.runtime.set_clock(now);
+            let next = scanning.scan.poll_next(&mut Context::from_waker(Waker::noop()));
+            let entry = match next {
+                Poll::Pending => return,
+                Poll::Ready(None) => return self.judge_scan(),
+                Poll::Ready(Some(Err(_))) => return self.pause_lister(),
+                Poll::Ready(Some(Ok(entry))) => entry,
+            };
+            if scanning.purpose == Purpose::Read && !scanning.given.insert(entry.name) {
+                self.oracle.fail(Check::Listed, "a scan gave a key twice".into());
+            }
+            if self.env.chance(0.2) {
+                self.env.count("scan: resumed");
+                self.halt(Host::Lister);
+                let Some(old) = self.scanning() else { return };
+                (old.scan, old.runtime) = scan_from(&old.map, &old.scan.position(), old.purpose);
+                old.pass = None;
+            }
+        }
+    }
+
+    fn start_calls(&mut self) {
+        let Some(Scanning { runtime, decree, .. }) = self.scanning() else { return };
+        let (calls, decree) = (runtime.take_calls(), decree.clone());
+        for (id, kind, answer) in calls {
+            let Some(key) = self.keys.iter().position(|key| key.id == id) else {
+                // Only a liar lists such an id, and nobody has written it.
+                _ = answer.send(Ok(Success::default()));
+                self.poll_soon(Host::Lister);
+                continue;
+            };
+            let client = self.users[OWNER].client.as_mut().filter(|_| kind == Kind::Carry);
+            client.zip(decree.as_ref()).map(|(client, decree)| client.learn_rotation(decree));
+            let patience = 4 * self.plan.storm + self.env.now / 8;
+            match (self.try_submit(OWNER, key, kind, patience), self.scanning()) {
+                (Some(token), Some(scanning)) => _ = scanning.calls.insert(token, (id, answer)),
+                _ => self.poll_soon(Host::Lister),
+            }
+        }
+    }
+
+    /// Tells the scan how an operation ended, if it is one of its own. A crash gives no result.
+    pub fn end_scan_call(&mut self, token: Token, result: Option<&Result<Success, Failure>>) {
+        let Some(scanning) = self.scanning() else { return };
+        let Some((id, answer)) = scanning.calls.remove(&token) else { return };
+        if let Some(result) = result {
+            if let Ok(success) = result {
+                scanning.read.insert(id, number(success.found.as_deref()).is_some());
+            }
+            _ = answer.send(result.clone().map_err(Into::into));
+        }
+        self.poll_soon(Host::Lister);
+    }
+
+    fn poll_pass(&mut self) {
         let (now, mut requests) = (self.clock(Host::Lister).steady, Vec::new());
-        let Some(pass) = self.scan().and_then(|scan| scan.pass.as_mut()) else { return };
+        let Some(pass) = self.scanning().and_then(|scan| scan.pass.as_mut()) else { return };
         let Some(ending) = pass.listing.poll(now, &mut requests) else {
             for (node, request) in requests {
                 self.network.send(&mut self.env, Host::Lister, node, request);
@@ -128,24 +250,29 @@ impl World {
         self.halt(Host::Lister);
         self.env.trace(Host::Lister, format_args!("ends a pass"));
         let map = self.some_map();
-        let scan = self.scan().expect("a pass is part of a scan");
+        let scan = self.scanning().expect("a pass is part of a scan");
         let pass = scan.pass.take().expect("it has just been polled");
         match ending {
-            Ending::Listed(census) => self.judge_pass(pass, &census),
+            Ending::Listed(census) => {
+                let runtime = scan.runtime.clone();
+                let ids = self.judge_pass(pass, &census);
+                let slots = Listed::Slots(Box::new(census.slots));
+                runtime.end_listing([slots, Listed::Ids(ids), Listed::End]);
+            }
             Ending::Moved(map) => {
                 scan.map = map;
                 self.env.count("listing: met a newer map");
             }
-            Ending::Failed(_) => {
+            Ending::Failed(cause) => {
                 scan.map = map;
+                scan.runtime.end_listing([Listed::Failed(Reason::Protocol(cause))]);
                 self.env.count("listing: failed");
             }
         }
-        let pause = self.env.between(self.plan.weather.latency, self.plan.storm / 4);
-        self.env.after(pause, Task::Start(Host::Lister));
+        self.pause_lister();
     }
 
-    fn judge_pass(&mut self, Running { mut roll, saved, .. }: Running, census: &Census) {
+    fn judge_pass(&mut self, Running { mut roll, saved, .. }: Running, census: &Census) -> Vec<Id> {
         let listed = roll.len();
         roll.retain(|_, witnesses| census.includes(*witnesses));
         self.env.add("listing: ids that a quorum lacked", (listed - roll.len()) as u64);
@@ -155,18 +282,28 @@ impl World {
         if let Some(key) = saved.iter().find(is_missed) {
             self.oracle.fail(Check::Listed, format!("a listing lacks {key:?}"));
         }
-        let found =
-            Vec::from_iter((0..self.keys.len()).filter(|&k| roll.contains_key(&self.keys[k].id)));
-        let Some(Lister { scan: Some(scan), is_owed, .. }) = &mut self.lister else { return };
-        scan.found.extend(found);
-        scan.remaining =
-            SlotSet::from_fn(|s| scan.remaining.contains(s) && !census.slots.contains(s));
-        if scan.remaining.count() == 0 {
-            *is_owed = false;
-            if let (Some(rotator), Some(decree)) = (&mut self.rotator, &scan.decree) {
-                rotator.listed(decree, &scan.found);
-            }
-            self.lister.iter_mut().for_each(|lister| lister.scan = None);
+        roll.into_keys().collect()
+    }
+
+    fn judge_scan(&mut self) {
+        let Some(lister) = &mut self.lister else { return };
+        let Some(Scanning { purpose, decree, saved, read, given, .. }) = lister.scanning.take()
+        else {
+            return;
+        };
+        lister.is_owed = false;
+        let is_missed = |key: &&Key| match read.get(&key.id) {
+            Some(true) => purpose == Purpose::Read && !given.contains(&key.id.0[..]),
+            has_value => has_value.is_none(),
+        };
+        if let Some(key) = saved.iter().find(is_missed) {
+            self.oracle.fail(Check::Listed, format!("a scan lacks {key:?}"));
         }
+        self.env.count("scan: complete");
+        if let (Some(rotator), Some(decree), Purpose::Carry) = (&mut self.rotator, decree, purpose)
+        {
+            rotator.scanned(&decree);
+        }
+        self.pause_lister();
     }
 }

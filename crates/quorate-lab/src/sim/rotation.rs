@@ -28,11 +28,12 @@ use super::env::{Host, Task};
 use super::server::Server;
 use super::thief::{Accomplice, Forgeries};
 use super::user::{CALLS, Kind};
+use super::values::forged;
 use super::world::World;
 use crate::history::{Action, Entry, Outcome};
 
 /// The user whose client the owner works through.
-const OWNER: usize = 0;
+pub const OWNER: usize = 0;
 /// How often the owner reports a carry before it lists the keys again.
 const REPORTS: u32 = 8;
 
@@ -90,10 +91,14 @@ impl Rotator {
         }
     }
 
-    /// Takes the keys that a scan found under `decree`.
-    pub fn listed(&mut self, decree: &Decree, keys: &[usize]) {
-        if matches!(self.stage, Stage::Listing) && self.decree.as_ref() == Some(decree) {
-            self.stage = Stage::Carrying(keys.to_vec());
+    pub fn is_listing(&self) -> bool {
+        matches!(self.stage, Stage::Listing)
+    }
+
+    /// Notes that a scan has carried every key under `decree`.
+    pub fn scanned(&mut self, decree: &Decree) {
+        if self.is_listing() && self.decree.as_ref() == Some(decree) {
+            self.stage = Stage::Reporting(REPORTS);
         }
     }
 
@@ -325,7 +330,7 @@ impl World {
         let lead = self.env.one_of([0, 1 << 40]);
         let counter = self.clock(Host::Operator).wall + lead;
         let version = Version { generation, counter, tag: self.env.rng.random(), step: 0 };
-        let ciphertext = encode(&(0u64, vec![value])).into();
+        let ciphertext = forged(key.id, value);
         let item = Item { id: key.id, version, bid: None, ciphertext };
         let cluster = self.operator.map().cluster;
         let Rotator { thief, forgeries, locked_out, .. } = self.rotator();

@@ -7,7 +7,7 @@ use quorate_protocol::client::{
     Cause, Client, Config, Event, Failure, Operation, Output, Success, Token,
 };
 use quorate_protocol::credential::{Credential, Role};
-use quorate_protocol::crypto::{SecretKey, encode};
+use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::limits::Limits;
 use quorate_protocol::record::Id;
 use quorate_protocol::rotation::FIRST_GENERATION;
@@ -18,7 +18,7 @@ use rand::RngExt;
 use super::env::{Host, Task};
 use super::network::{Arrival, Packet};
 use super::oracle::Check;
-use super::values::{Lineage, Transparent, lineage, number};
+use super::values::{Transparent, lineage, number, plaintext};
 use super::world::World;
 use crate::history::{Action, Entry, Outcome, Value};
 
@@ -70,7 +70,7 @@ impl User {
     }
 }
 
-fn update(token: Token, picky: bool, last_call: Arc<Mutex<Option<Action>>>) -> Operation {
+fn update(token: Token, id: Id, picky: bool, last_call: Arc<Mutex<Option<Action>>>) -> Operation {
     let mut calls = 0;
     Operation::Update(Box::new(move |current| {
         calls += 1;
@@ -82,7 +82,7 @@ fn update(token: Token, picky: bool, last_call: Arc<Mutex<Option<Action>>>) -> O
         });
         let mut values = current.map(lineage).unwrap_or_default();
         values.push(wrote);
-        (!declines).then(|| encode(&values))
+        (!declines).then(|| plaintext(id, &values))
     }))
 }
 
@@ -135,6 +135,7 @@ impl World {
         self.halt(host);
         for running in std::mem::take(&mut self.users[index].running).into_values() {
             self.env.count("operation: client crashed");
+            self.end_scan_call(running.entry.start, None);
             self.record(running, Outcome::Pending);
         }
         self.oracle.unknowns.client_died(index as u32);
@@ -170,28 +171,38 @@ impl World {
 
     /// Begins an operation. With the full [`PATIENCE`] it must succeed.
     pub fn submit(&mut self, index: usize, key: usize, kind: Kind, patience: Micros) {
+        self.try_submit(index, key, kind, patience);
+    }
+
+    /// The same. Returns the operation's token, unless the user's client is down.
+    pub fn try_submit(
+        &mut self,
+        index: usize,
+        key: usize,
+        kind: Kind,
+        patience: Micros,
+    ) -> Option<Token> {
         let host = Host::User(index);
         let (now, start) = (self.clock(host), self.oracle.tick());
         let user = &mut self.users[index];
-        let Some(client) = &mut user.client else { return };
+        let client = user.client.as_mut()?;
         user.was_told_forgotten = false;
         let (token, last_call) = (start, Arc::default());
         let kind = if user.credential.grant.body.role == Role::Reader { Kind::Get } else { kind };
-        let value = token * CALLS;
+        let (id, value) = (self.keys[key].id, token * CALLS);
         let (operation, action) = match kind {
             Kind::Carry => (Operation::Update(Box::new(|_| None)), Action::Get { found: None }),
             Kind::Get => (Operation::Get, Action::Get { found: None }),
             Kind::Settle => {
                 self.oracle.settling.insert(self.keys[key]);
-                (Operation::Settle(encode(&Lineage::new())), Action::Get { found: None })
+                (Operation::Settle(plaintext(id, &[])), Action::Get { found: None })
             }
-            Kind::Put => (Operation::Put(encode(&[value][..])), Action::Put { value }),
+            Kind::Put => (Operation::Put(plaintext(id, &[value])), Action::Put { value }),
             Kind::Update | Kind::Swap => {
-                let operation = update(token, kind == Kind::Swap, Arc::clone(&last_call));
+                let operation = update(token, id, kind == Kind::Swap, Arc::clone(&last_call));
                 (operation, Action::Get { found: None })
             }
         };
-        let id = self.keys[key].id;
         self.env.trace(host, format_args!("begins {token}: {kind:?} {id:?} within {patience}"));
         let outcome = Outcome::Pending;
         let entry = Entry { client: index as u32, key: key as u64, action, start, end: 0, outcome };
@@ -199,6 +210,7 @@ impl World {
             .insert(token, Running { entry, last_call, must_succeed: patience == PATIENCE, kind });
         client.submit(now, token, id, operation, now.steady + patience);
         self.poll_soon(host);
+        Some(token)
     }
 
     pub fn user_receives(&mut self, index: usize, Arrival { node, packet, .. }: Arrival) {
@@ -278,6 +290,7 @@ impl World {
         let Some(running) = self.users[index].running.remove(&token) else {
             return self.oracle.fail(Check::Contract, format!("operation {token} ended twice"));
         };
+        self.end_scan_call(token, Some(&result));
         match result {
             Ok(success) => self.succeed(host, running, success),
             Err(failure) => self.fall_short(host, running, failure),

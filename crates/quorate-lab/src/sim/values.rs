@@ -3,17 +3,32 @@
 use bytes::Bytes;
 use quorate_protocol::client::Cipher;
 use quorate_protocol::crypto::encode;
-use quorate_protocol::record::{Key, Version};
+use quorate_protocol::envelope::Envelope;
+use quorate_protocol::record::{Id, Key, Version};
 
 use crate::history::Value;
 
-/// A plaintext: the number of a put, then that of each update which has followed it. No number is
+/// A value: the number of a put, then that of each update which has followed it. No number is
 /// used twice, so the last one stands for the whole.
 pub type Lineage = Vec<Value>;
 
+/// The envelope of a value, or of a delete for an empty one. A key's name is its id.
+pub fn plaintext(id: Id, values: &[Value]) -> Vec<u8> {
+    let value = (!values.is_empty()).then(|| encode(&values));
+    Envelope { name: &id.0, value: value.as_deref() }.encode()
+}
+
+/// A ciphertext that no client has sealed.
+pub fn forged(id: Id, value: Value) -> Bytes {
+    [&[0; NONCE], &plaintext(id, &[value])[..]].concat().into()
+}
+
 /// Reads a plaintext. One that nobody wrote gets a number that nobody uses.
 pub fn lineage(plaintext: &[u8]) -> Lineage {
-    borsh::from_slice(plaintext).unwrap_or(vec![Value::MAX])
+    let read = |envelope: Envelope| {
+        envelope.value.map_or(Some(Lineage::new()), |value| borsh::from_slice(value).ok())
+    };
+    Envelope::decode(plaintext).and_then(read).unwrap_or(vec![Value::MAX])
 }
 
 /// The number of a plaintext, or `None` for an absent key. A settle writes an empty lineage for one.

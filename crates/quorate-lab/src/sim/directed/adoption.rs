@@ -3,7 +3,6 @@
 //! In most, replicas' own offers get lost for a while, and the schedule makes them in their place.
 
 use quorate_protocol::client::Event;
-use quorate_protocol::crypto::encode;
 use quorate_protocol::limits::Limits;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::proposal::Proposal;
@@ -16,6 +15,7 @@ use super::{A, ALL, B, C, D, L};
 use crate::sim::env::Host;
 use crate::sim::user::Kind::{Get, Update};
 use crate::sim::user::PATIENCE;
+use crate::sim::values::forged;
 use crate::sim::world::World;
 
 /// Each honest member, and the one that its offer reaches before the adopter dies.
@@ -214,7 +214,7 @@ pub fn chosen_long_ago(world: &mut World) {
 /// A liar offers a proposal with a value that no writer signed.
 pub fn invented_offer(world: &mut World) {
     world.abandon(&[(0, &[L])]);
-    let ciphertext = encode(&(0u64, vec![7u64])).into();
+    let ciphertext = forged(world.keys[0].id, 7);
     world.offer(L, Proposal { ciphertext, ..world.proposal_at(L, 0) });
     world.pause();
 }

@@ -4,27 +4,30 @@
 //! delete is as long as a write of an empty value, so servers can't tell the two apart.
 
 use crate::error::Reason;
-use crate::{MAX_NAME, MAX_VALUE};
+use crate::record::{MAX_NAME, MAX_VALUE};
 
 const FORMAT: u8 = 1;
 const TRAILER: usize = 4;
 
 /// A key's name and its value, which is `None` after a delete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Envelope<'a> {
-    pub(crate) name: &'a [u8],
-    pub(crate) value: Option<&'a [u8]>,
+pub struct Envelope<'a> {
+    /// The key's name.
+    pub name: &'a [u8],
+    /// Its value.
+    pub value: Option<&'a [u8]>,
 }
 
 impl<'a> Envelope<'a> {
     /// The caller has checked the name's length.
-    pub(crate) fn encode(self) -> Vec<u8> {
+    pub fn encode(self) -> Vec<u8> {
         let [low, high] = (self.name.len() as u16).to_le_bytes();
         let trailer = [low, high, self.value.is_none().into(), FORMAT];
         [self.value.unwrap_or_default(), self.name, &trailer].concat()
     }
 
-    pub(crate) fn decode(plaintext: &'a [u8]) -> Option<Self> {
+    /// Reads a plaintext, unless no client may write it.
+    pub fn decode(plaintext: &'a [u8]) -> Option<Self> {
         let (body, &[low, high, deleted, format]) = plaintext.split_last_chunk::<TRAILER>()?;
         let name_length = u16::from_le_bytes([low, high]).into();
         let (value, name) = body.split_at(body.len().checked_sub(name_length)?);
@@ -38,14 +41,14 @@ impl<'a> Envelope<'a> {
 }
 
 /// The value of `name`, given its record's plaintext if it has a record.
-pub(crate) fn value<'a>(name: &[u8], found: Option<&'a [u8]>) -> Result<Option<&'a [u8]>, Reason> {
+pub fn value<'a>(name: &[u8], found: Option<&'a [u8]>) -> Result<Option<&'a [u8]>, Reason> {
     let Some(plaintext) = found else { return Ok(None) };
     let envelope = Envelope::decode(plaintext).filter(|envelope| envelope.name == name);
     Ok(envelope.ok_or(Reason::Malformed)?.value)
 }
 
 /// Like [`value`], but reuses the buffer.
-pub(crate) fn into_value(name: &[u8], found: Option<Vec<u8>>) -> Result<Option<Vec<u8>>, Reason> {
+pub fn into_value(name: &[u8], found: Option<Vec<u8>>) -> Result<Option<Vec<u8>>, Reason> {
     let length = value(name, found.as_deref())?.map(<[u8]>::len);
     Ok(found.zip(length).map(|(mut plaintext, length)| {
         plaintext.truncate(length);
