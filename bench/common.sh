@@ -105,6 +105,26 @@ manifest() { jq -r "$1" "$cluster/dev.json"; }
 # preload FLAG...: writes every key of a run.
 preload() { "$lab" bench --dir "$cluster" --preload only "$@" >&2; }
 
+# preload_aged CONFIG FLAG...: the same for that client, with two records to a signature. Years of
+# skewed overwrites leave a store so.
+preload_aged() {
+    local aged
+    aged=$(mktemp "$data/aged.XXXXXX")
+    { sed '/^\[tuning\]/,$d' "$1"; printf '[tuning]\nbatch_items = 2\n'; } >"$aged"
+    "$lab" bench --config "$aged" --preload only "${@:2}" >&2
+}
+
+# Takes the replicas' sealed segments out of the page cache every few seconds, until it is stopped.
+keep_cold() {
+    local dir
+    while :; do
+        for dir in $(manifest '.nodes[].data_dir'); do
+            find "$dir" -name '*.log' | sort | head -n -1 | xargs -r -I {} dd if={} iflag=nocache count=0 status=none
+        done 2>/dev/null || true
+        sleep 3
+    done
+}
+
 # begin NAME FLAG...: starts the load generator on the cluster, and sets $running for `end`.
 begin() {
     echo "running $1" >&2

@@ -27,6 +27,9 @@ pub struct Status {
     pub disk_full: bool,
     /// What is free on its disk, apart from the store's reserve.
     pub free_bytes: u64,
+    /// How many damaged records it has yet to mend. It gives no answer for their keys.
+    #[borsh(skip)]
+    pub unreadable: u64,
     /// How long its commit in flight has taken so far, or zero if it has none.
     pub commit_age: Micros,
     /// How many other members of its group have a session to it.
@@ -50,6 +53,7 @@ impl Status {
             seconds_left: None,
             disk_full: false,
             free_bytes: 0,
+            unreadable: 0,
             commit_age: 0,
             reached_by: 3 * map.faults() as u32,
             release: [0; 3],
@@ -116,6 +120,9 @@ pub struct Counters {
     pub commits: u64,
     /// Records fetched from peers.
     pub repaired: u64,
+    /// Records found damaged on its disk.
+    #[borsh(skip)]
+    pub damaged: u64,
     /// Requests that waited for a record to be read from the disk.
     pub cold_reads: u64,
     /// Requests refused.

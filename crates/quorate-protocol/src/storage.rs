@@ -29,6 +29,16 @@ pub enum Damaged {
     Store(String),
 }
 
+impl Damaged {
+    /// Turns the failure of a read into `None`, if only its own record is damaged.
+    pub fn tolerate<T>(read: Result<T, Self>) -> Result<Option<T>, Self> {
+        match read {
+            Err(Self::Record(_)) => Ok(None),
+            read => read.map(Some),
+        }
+    }
+}
+
 /// A commit found no room, and changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the disk is full")]
@@ -112,7 +122,11 @@ pub trait Storage {
         keys: &[Key],
         out: &mut Vec<Option<Fingerprint>>,
     ) -> Result<(), Damaged> {
-        keys.iter().try_for_each(|key| self.fingerprint(key).map(|found| out.push(found)))
+        for key in keys {
+            let found = Damaged::tolerate(self.fingerprint(key))?;
+            out.push(found.unwrap_or(Some(Fingerprint::NO_ANSWER)));
+        }
+        Ok(())
     }
 
     /// The current record.

@@ -75,7 +75,11 @@ impl Health {
     pub(crate) fn publish(&self, status: Status, map: &Map, endpoint: &Endpoint) {
         let (traffic, buffered) = (endpoint.traffic(), endpoint.buffered_bytes());
         let report = Report { at: Instant::now(), status, map: map.clone(), traffic, buffered };
-        *lock(&self.report) = Some(report);
+        let damaged = report.status.counters.damaged;
+        let earlier = lock(&self.report).replace(report);
+        if damaged > earlier.map_or(0, |earlier| earlier.status.counters.damaged) {
+            self.count_damage();
+        }
     }
 }
 
@@ -87,7 +91,7 @@ impl Probe for Health {
             "Time to make a commit durable",
             self.commit_durations(),
         );
-        registry.register("damage", "Restarts after damage to the store", self.damage.clone());
+        registry.register("damage", "Times that it found damage", self.damage.clone());
         let report = lock(&self.report).clone();
         let stats = lock(&self.store).as_ref().map(Reader::stats);
         registry.register_collector(Box::new(Scrape(report.zip(stats))));
@@ -152,6 +156,7 @@ impl Collector for Scrape {
                 status.disk_full.into(),
             ),
             ("disk_free_bytes", "Free space, apart from the reserve.", status.free_bytes),
+            ("unreadable", "Damaged records that it has yet to mend.", status.unreadable),
             ("commit_age_seconds", "The age of the commit in flight.", status.commit_age / SECOND),
             ("reached_by", "Members of its group with a session to it.", status.reached_by.into()),
             ("faults", "How many liars its group tolerates.", map.faults() as u64),

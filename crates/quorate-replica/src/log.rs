@@ -20,6 +20,8 @@ pub(crate) struct ChangeLog {
     wait: Option<Wait>,
     wait_due: Option<Micros>,
     disk_full: bool,
+    damaged: u64,
+    is_mending: bool,
     /// When the commit that is known to be stalled began.
     stalled_since: Option<Micros>,
     /// The counts that were last logged.
@@ -94,6 +96,16 @@ impl ChangeLog {
             (false, true) => error!("the disk is full; refusing writes that grow a record"),
             (true, false) => info!("the disk has room again"),
             _ => {}
+        }
+
+        let Status { unreadable, counters, .. } = *status;
+        let count = counters.damaged - std::mem::replace(&mut self.damaged, counters.damaged);
+        if count > 0 {
+            warn!(count, "found damaged records; fetching them from peers");
+        }
+        if (std::mem::replace(&mut self.is_mending, unreadable > 0) || count > 0) && unreadable == 0
+        {
+            info!("no damaged record is left");
         }
 
         match (self.stalled_since, status.is_stalled()) {

@@ -4,6 +4,7 @@
 //! with the calm and every check. Background repair is all but off.
 
 mod adoption;
+mod damage;
 mod slips;
 mod turns;
 mod unknown;
@@ -97,6 +98,15 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("vote-outlives-its-disk", |world| vote_outlives_its_disk(world, true)),
     on_four("vote-outlives-one-fence", |world| vote_outlives_its_disk(world, false)),
     on_four("two-disks-lost", two_disks_lost),
+    on_four("mended-from-the-last-copy", damage::mended_from_the_last_copy),
+    on_four("unreadable-is-not-absent", damage::unreadable_is_not_absent),
+    on_four("vote-outlives-its-record", damage::vote_outlives_its_record),
+    on_four("record-discarded", |world| damage::saved_record_under_a_lost_one(world, false)),
+    on_four("discarded-then-killed", |world| damage::saved_record_under_a_lost_one(world, true)),
+    on_four("successor-is-lost", damage::successor_is_lost),
+    on_four("merge-meets-damage", damage::merge_meets_damage),
+    on_four("damage-while-one-is-down", damage::nobody_has_it_while_one_is_down),
+    on_four("adopted-record-is-lost", damage::adopted_record_is_lost),
     on_four("last-copy-moves", last_copy_moves),
     on_four("old-disk-presses-to-vote", old_disk_presses_to_vote),
     on_four("feed-begins-again", feed_begins_again),

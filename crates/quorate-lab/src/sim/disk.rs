@@ -25,8 +25,12 @@ pub struct Image {
     notes: BTreeMap<Vec<u8>, Rc<[u8]>>,
     keep_only: Option<SlotSet>,
     rules: BTreeMap<Namespace, Retain>,
-    /// A record that fails its checksum.
+    /// A record whose damage the store can't tell the extent of.
     pub rotten: Option<Key>,
+    /// Records in damaged blocks, and whether the store has found that out since it opened.
+    bad_blocks: BTreeMap<Key, Cell<bool>>,
+    /// Discarded records, which a restart may bring back until the next compaction.
+    discarded: Vec<Arc<Verified<Hashed>>>,
     /// Whether damage has been dropped since the last commit.
     salvaged: bool,
 }
@@ -34,6 +38,38 @@ pub struct Image {
 impl Image {
     pub fn stamp(&self, key: &Key) -> Stamp {
         self.records.get(key).map_or(Stamp::ABSENT, |(_, record)| record.stamp)
+    }
+
+    /// Damages the block that holds `key`, and up to `more` records after it.
+    pub fn damage_block(&mut self, key: Key, more: usize) {
+        let after = self.feed.range(self.records[&key].0..);
+        let current =
+            after.filter(|(at, (key, _))| self.records.get(key).map(|r| r.0) == Some(**at));
+        for (_, (key, _)) in current.take(1 + more) {
+            self.bad_blocks.entry(*key).or_default();
+        }
+    }
+
+    pub fn is_bad(&self, key: &Key) -> bool {
+        self.bad_blocks.contains_key(key)
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.rotten.is_some() || !self.bad_blocks.is_empty()
+    }
+
+    /// Finds every damaged block.
+    pub fn scrub(&self) {
+        self.bad_blocks.values().for_each(|is_found| is_found.set(true));
+    }
+
+    /// A copy from before any damage.
+    pub fn undamaged(&self) -> Self {
+        Self { rotten: None, bad_blocks: BTreeMap::new(), discarded: Vec::new(), ..self.clone() }
+    }
+
+    fn is_unreadable(&self, key: &Key) -> bool {
+        self.bad_blocks.get(key).is_some_and(Cell::get)
     }
 
     pub fn has_note(&self, value: &[u8]) -> bool {
@@ -50,6 +86,7 @@ impl Image {
     }
 
     fn append(&mut self, record: Arc<Verified<Hashed>>) {
+        self.bad_blocks.remove(&record.record.key);
         self.feed.insert(self.end, (record.record.key, record.fingerprint));
         self.records.insert(record.record.key, (self.end, record));
         self.end += 1;
@@ -74,6 +111,12 @@ impl Image {
             }
             self.rules.insert(namespace, rule);
         }
+        for key in &commit.discard {
+            if self.is_unreadable(key) {
+                self.discarded.extend(self.records.remove(key).map(|(_, record)| record));
+                self.feed.retain(|_, (listed, _)| listed != key);
+            }
+        }
         commit.records.iter().for_each(|record| self.append(record.clone()));
         // Only old generations stay until the next compaction.
         let is_hidden = |key: &Key| {
@@ -82,6 +125,8 @@ impl Image {
         };
         self.records.retain(|key, _| !is_hidden(key));
         self.feed.retain(|_, (key, _)| !is_hidden(key));
+        self.discarded.retain(|held| !is_hidden(&held.record.key));
+        self.bad_blocks.retain(|key, _| self.records.contains_key(key));
     }
 
     /// Drops the records of old generations.
@@ -90,18 +135,23 @@ impl Image {
             Some(Retain::From(oldest)) => held.stamp.version.generation >= *oldest,
             _ => true,
         });
+        self.bad_blocks.retain(|key, _| self.records.contains_key(key));
     }
 
     /// Drops records that are no longer needed, and the feed's superseded entries.
     pub fn compact(&mut self) {
         self.sweep();
+        self.discarded.clear();
         self.feed.retain(|at, (key, _)| self.records.get(key).is_some_and(|(now, _)| now == at));
     }
 
     /// Moves some records to the feed's end, as reclaiming space does.
     pub fn shuffle(&mut self, rng: &mut impl Rng) {
         for key in self.keys().into_iter().filter(|_| rng.random_bool(0.5)) {
-            self.append(self.records[&key].1.clone());
+            match self.bad_blocks.get(&key) {
+                Some(is_found) => is_found.set(true),
+                None => self.append(self.records[&key].1.clone()),
+            }
         }
         self.compact();
     }
@@ -109,6 +159,14 @@ impl Image {
     /// Opens the store after a stop. Returns whether it has dropped damage since its last commit.
     /// That takes the rotten record and whatever lay near it.
     pub fn reopen(&mut self, rng: &mut impl Rng) -> bool {
+        for record in std::mem::take(&mut self.discarded) {
+            let key = record.record.key;
+            if !self.records.contains_key(&key) {
+                self.append(record);
+                self.bad_blocks.insert(key, Cell::default());
+            }
+        }
+        self.bad_blocks.values().for_each(|is_found| is_found.set(false));
         self.sweep();
         let Some(rotten) = self.rotten.take() else { return self.salvaged };
         self.salvaged = true;
@@ -119,9 +177,22 @@ impl Image {
         true
     }
 
+    fn check_intact(&self, key: &Key) -> Result<(), Damaged> {
+        let is_intact = self.rotten != Some(*key);
+        is_intact.then_some(()).ok_or_else(|| Damaged::Store("a checksum failed".into()))
+    }
+
+    /// Reads a record, which finds any damage to its block.
     fn read(&self, key: &Key) -> Result<Option<&Hashed>, Damaged> {
-        if self.rotten == Some(*key) {
-            return Err(Damaged::Store("a record failed its checksum".into()));
+        self.bad_blocks.get(key).inspect(|is_found| is_found.set(true));
+        self.look_up(key)
+    }
+
+    /// Finds a record in the index.
+    fn look_up(&self, key: &Key) -> Result<Option<&Hashed>, Damaged> {
+        self.check_intact(key)?;
+        if self.is_unreadable(key) {
+            return Err(Damaged::Record(*key));
         }
         Ok(self.records.get(key).map(|(_, record)| &***record))
     }
@@ -150,7 +221,13 @@ impl Store {
 
 impl Storage for Store {
     fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
-        Ok(self.image.borrow().read(key)?.map(|held| held.fingerprint))
+        Ok(self.image.borrow().look_up(key)?.map(|held| held.fingerprint))
+    }
+
+    fn unreadable(&self) -> Vec<(Key, Fingerprint)> {
+        let image = self.image.borrow();
+        let found = image.bad_blocks.keys().filter(|key| image.is_unreadable(key));
+        found.map(|key| (*key, image.records[key].1.fingerprint)).collect()
     }
 
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
@@ -180,7 +257,7 @@ impl Storage for Store {
         let image = self.image.borrow();
         let mut rest = image.feed.range(from..);
         let entries: Vec<_> = rest.by_ref().take(limit.max(1)).map(|(_, entry)| *entry).collect();
-        entries.iter().try_for_each(|(key, _)| image.read(key).map(drop))?;
+        entries.iter().try_for_each(|(key, _)| image.check_intact(key))?;
         Ok(FeedPage { entries, next: rest.next().map_or(image.end, |(at, _)| *at), end: image.end })
     }
 

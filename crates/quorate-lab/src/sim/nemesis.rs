@@ -36,7 +36,10 @@ pub enum Fault {
     Wipe,
     /// To an earlier snapshot, with the marker kept or lost.
     Rollback,
+    /// The store can't tell what it has lost.
     Damage,
+    /// A few records are unreadable, and the store can name them.
+    BadBlock,
     /// Commits fail, as when even the reserve is gone.
     DiskFull,
     /// Some of a group's disks are down to their reserve.
@@ -54,7 +57,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 20] = {
+    pub const ALL: [Self; 21] = {
         use Fault::*;
         [
             Stall,
@@ -69,6 +72,7 @@ impl Fault {
             Wipe,
             Rollback,
             Damage,
+            BadBlock,
             DiskFull,
             LowSpace,
             Order,
@@ -94,6 +98,7 @@ impl Fault {
             Self::Wipe => "fault: wipe",
             Self::Rollback => "fault: rollback",
             Self::Damage => "fault: damage",
+            Self::BadBlock => "fault: bad block",
             Self::DiskFull => "fault: disk full",
             Self::LowSpace => "fault: disks down to their reserve",
             Self::Order => "fault: quota or eviction",
@@ -293,8 +298,8 @@ impl World {
 
     pub fn spring_trap(&mut self, asker: Host, answerer: Host) {
         use Fault::*;
-        let fault =
-            self.env.one_of([Wipe, Wipe, Rollback, Rollback, Reboot, Kill, Restore, ClientCrash]);
+        let faults = [Wipe, Wipe, Rollback, Rollback, BadBlock, Reboot, Kill, Restore, ClientCrash];
+        let fault = self.env.one_of(faults);
         let victim = if fault == ClientCrash { asker } else { answerer };
         let downtime = self.env.up_to(self.plan.weather.latency);
         if self.strike(victim, fault, downtime) {
@@ -382,6 +387,21 @@ impl World {
                     return false;
                 }
                 self.server(index).store.image.borrow_mut().rotten = Some(key);
+            }
+            Fault::BadBlock => {
+                let held = self.servers[&index].store.image.borrow().keys();
+                let Some(key) = self.env.pick(&held) else { return false };
+                if !self.may_forget(index, Amnesia::Evident) {
+                    return false;
+                }
+                let mut image = self.servers[&index].store.image.borrow_mut();
+                image.damage_block(key, self.env.below(3));
+                if self.env.chance(0.5) {
+                    image.scrub();
+                }
+                drop(image);
+                self.count_losses(group);
+                self.poll_soon(Host::Server(index));
             }
             Fault::Unmount => return self.unmount_group(group, duration),
             Fault::DiskFull => self.server(index).full_until = self.env.now + duration,

@@ -272,10 +272,18 @@ impl World {
         if server.in_flight.is_some() {
             self.oracle.fail(Check::Contract, format!("{host} has two commits in flight"));
         }
+        self.env.add("replica: discarded a record", commit.discard.len() as u64);
+        let is_voting = server.standing.as_ref().is_some_and(|standing| standing.is_voting());
+        if is_voting && !server.liar && !commit.discard.is_empty() {
+            self.oracle.fail(Check::Contract, format!("{host} discards a record while it votes"));
+        }
         let mut keys = BTreeSet::new();
         for held in commit.records.iter().filter(|_| !server.liar) {
             let (key, stamp) = (held.record.key, held.stamp);
-            if !keys.insert(key) || stamp <= server.store.image.borrow().stamp(&key) {
+            let image = server.store.image.borrow();
+            let is_mend = image.is_bad(&key) && stamp == image.stamp(&key);
+            self.env.add("replica: mended a record", is_mend.into());
+            if !keys.insert(key) || (stamp <= image.stamp(&key) && !is_mend) {
                 self.oracle.fail(Check::Contract, format!("{host} goes back to {stamp:?}"));
             }
             if key.namespace == self.keys[0].namespace

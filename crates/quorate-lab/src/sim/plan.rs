@@ -103,6 +103,7 @@ impl Plan {
                 Wipe,
                 Rollback,
                 Rollback,
+                BadBlock,
                 env.one_of([Reboot, Kill, Blackout, Damage, Unmount]),
             ],
             strikes: env.one_of([3, 6]) * usize::from(self.faults),

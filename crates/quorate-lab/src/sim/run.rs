@@ -122,6 +122,7 @@ impl World {
     pub fn is_settled(&self) -> bool {
         let map = self.operator.map();
         map.phase == Phase::Settled
+            && self.honest_members().all(|server| !server.store.image.borrow().is_damaged())
             && self.honest_members().all(|server| server.serves() == Some(map.epoch()))
     }
 

@@ -7,7 +7,7 @@ use quorate_protocol::incarnation::{Condition, Incarnation, Standing};
 use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::replica::{self, Config, Disk, Event, Machine, Marker, Output, Replica};
 use quorate_protocol::storage::{Commit, DiskFull};
-use quorate_protocol::time::Micros;
+use quorate_protocol::time::{Micros, SECOND};
 use rand::RngExt;
 
 use super::careless::Unmounted;
@@ -20,6 +20,7 @@ use super::{liars, trace};
 
 /// Added to a liar's index for a second process with the same key.
 pub const TWIN: usize = 1000;
+const OPERATOR_PATIENCE: Micros = 10 * SECOND;
 
 /// How far a commit has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +79,8 @@ pub struct Server {
     /// The disk and the marker after each commit.
     pub snapshots: Vec<(Image, Option<Marker>)>,
     pub full_until: Micros,
+    /// Since when it has voted with an unreadable record, beside a dead member.
+    stuck_since: Option<Micros>,
     pub machine: Option<Box<dyn Machine>>,
     /// As of its last poll, while it is up.
     pub standing: Option<Standing>,
@@ -109,6 +112,7 @@ impl Server {
             marker: None,
             snapshots: vec![(image, None)],
             full_until: 0,
+            stuck_since: None,
             machine: None,
             standing: None,
             in_flight: None,
@@ -128,13 +132,15 @@ impl Server {
 
     fn apply(&mut self, commit: &Commit, compact: bool) {
         let mut image = self.store.image.borrow_mut();
+        let was_damaged = image.is_damaged();
         image.apply(commit);
         if compact {
             image.compact();
         }
-        let mut snapshot = image.clone();
-        snapshot.rotten = None;
-        self.snapshots.push((snapshot, self.marker));
+        if was_damaged && !image.is_damaged() && self.serves().is_some() {
+            self.amnesia = Amnesia::None;
+        }
+        self.snapshots.push((image.undamaged(), self.marker));
     }
 }
 
@@ -266,6 +272,9 @@ impl World {
         self.review_shortage(index);
         let host = Host::Server(index);
         let now = self.clock(host);
+        if self.nemesis.over {
+            self.scrub(index);
+        }
         let Some(machine) = &mut self.server(index).machine else { return };
         let mut outputs = Vec::new();
         machine.poll(now, &mut outputs);
@@ -276,6 +285,23 @@ impl World {
             if self.servers[&index].machine.is_some() {
                 self.obey_server(index, output);
             }
+        }
+    }
+
+    /// In the calm the scrub finds every damaged block. A replica that can neither mend one nor hear
+    /// from 2f+1 peers goes on voting, so the operator reboots it to have it merge.
+    fn scrub(&mut self, index: usize) {
+        let server = &self.servers[&index];
+        server.store.image.borrow().scrub();
+        let is_stuck = server.store.image.borrow().is_damaged()
+            && server.serves().is_some()
+            && self.members(server.group).any(|member| member.fate == Fate::Dead);
+        let now = self.env.now;
+        let since = &mut self.server(index).stuck_since;
+        *since = is_stuck.then(|| since.unwrap_or(now));
+        if since.is_some_and(|since| now > since + OPERATOR_PATIENCE) {
+            self.env.count("calm: rebooted for a record that nobody has");
+            self.reboot(index, 0);
         }
     }
 
@@ -297,7 +323,7 @@ impl World {
             self.oracle.fail(Check::Unframed, format!("s{index} takes its sound disk for lost"));
         }
         server.standing = Some(standing);
-        if server.serves().is_some() && server.store.image.borrow().rotten.is_none() {
+        if server.serves().is_some() && !server.store.image.borrow().is_damaged() {
             server.amnesia = Amnesia::None;
         }
         let group = server.group;

@@ -36,7 +36,9 @@ impl<S: Storage> Replica<S> {
                     && !self.verifier.generations(namespace).is_old(&proposal.version)
                     && self.verifier.admits(&proposal.key, proposal.proof.signer, &proposal.version)
                     && self.outbids_open(proposal)
-                    && !self.acceptor.has_superseded(proposal)
+                    // What superseded it may have been discarded since.
+                    && (!self.acceptor.has_superseded(proposal)
+                        || self.mending.discarded().contains(&proposal.key))
             }
             _ if fact.ceiling().is_some() && !self.verifier.is_current_ceiling(&fact) => false,
             Fact::Writer(credential) if !self.wants_writer(credential) => false,
@@ -219,6 +221,7 @@ impl<S: Storage> Replica<S> {
         let kept = self.kept.clone();
         self.drop_proposals(|key| !kept.contains(slot(&key.id)));
         self.review_checkpoints();
+        self.review_discarded();
         self.choose_peers();
         self.announce();
         if self.is_merging() {

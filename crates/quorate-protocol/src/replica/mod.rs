@@ -115,6 +115,7 @@ pub struct Replica<S> {
     sessions: Sessions,
     supply: Supply,
     followers: Followers,
+    mending: sync::mend::Mending,
     fence_allowed: BTreeMap<NodeId, Micros>,
     next_sweep: Micros,
     counters: Counters,
@@ -144,6 +145,9 @@ impl<S: Storage> Replica<S> {
                 self.sessions.refuse(session, request, why);
             }
             Err(Setback::Denied(why)) => self.sessions.deny(session, why),
+            Err(Setback::Damaged(Damaged::Record(_))) => {
+                self.sessions.refuse(session, request, Refusal::CatchingUp);
+            }
             Err(Setback::Damaged(damage)) => self.stop(Output::Damaged(damage)),
         }
     }
@@ -159,6 +163,7 @@ impl<S: Storage> Replica<S> {
     fn landed(&mut self, stage: Stage) {
         self.counters.commits += 1;
         self.stage_late_facts();
+        self.review_damage();
         self.acceptor.expire(self.now.steady, self.tuning.proposal_memory);
         self.marked_feed_end = self.flying_feed_end;
         self.receipts.add(self.records.storage.feed_end(), stage.receipts, &stage.commit.records);
@@ -221,6 +226,8 @@ impl<S: Storage> Replica<S> {
         self.announce();
         self.acceptor.sweep(now, self.tuning.proposal_memory);
         self.review_space();
+        self.review_damage();
+        self.give_up_unreadable();
         self.followers.claims.retain(|_, (_, since)| now < *since + 10 * SECOND);
     }
 }
@@ -320,6 +327,7 @@ impl<S: Storage> Machine for Replica<S> {
             seconds_left: self.followers.seconds_left(self.now.steady).filter(|_| is_catching_up),
             disk_full: self.is_out_of_space(),
             free_bytes: self.records.storage.space().free_bytes,
+            unreadable: self.mending.count() as u64,
             commit_age: self.staging.commit_age(self.now.steady),
             reached_by: self.sessions.reached_by(self.followers.mates()),
             release: crate::status::release(),

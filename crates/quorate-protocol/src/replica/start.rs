@@ -14,6 +14,7 @@ use super::serve::list::Lists;
 use super::session::inbound::Inbound;
 use super::session::sessions::Sessions;
 use super::state::{Identity, Name, Notes, State};
+use super::sync::mend::Mending;
 use super::sync::peers::Followers;
 use super::sync::receipts::Receipts;
 use super::sync::supply::Supply;
@@ -113,6 +114,7 @@ impl<S: Storage> Replica<S> {
             sessions: Sessions::new(state.map.clone(), standing, seed),
             supply: Supply::default(),
             followers: Followers::new(now.steady, notes.bookmarks, rng.next_u64(), seed),
+            mending: Mending::new(notes.discarded),
             fence_allowed: BTreeMap::new(),
             next_sweep: now.steady,
             counters: Counters::default(),

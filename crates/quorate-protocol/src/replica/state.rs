@@ -1,6 +1,6 @@
 //! A replica's own durable state, its notes on disk, and the proof of a disk by its marker.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -11,7 +11,7 @@ use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Incarnation};
 use crate::map::{Map, NodeId, Phase, SignedMap, SlotSet};
 use crate::proposal::Proposal;
-use crate::record::Namespace;
+use crate::record::{Key, Namespace};
 use crate::rotation::Checkpoint;
 use crate::storage::{Commit, Damaged, Position, Storage};
 use crate::wire::Cursor;
@@ -30,6 +30,7 @@ pub(crate) enum Name {
     Checkpoint(Namespace),
     /// A batch of accepted proposals, by a number that no other has until the next start.
     Accepted(Namespace, u64),
+    Discarded,
 }
 
 impl Name {
@@ -199,6 +200,7 @@ pub(crate) struct Notes {
     pub(crate) facts: Vec<Fact>,
     pub(crate) accepted: Vec<(Name, Vec<Proposal>)>,
     pub(crate) checkpoints: BTreeMap<Namespace, Checkpoint>,
+    pub(crate) discarded: BTreeSet<Key>,
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Damaged> {
@@ -222,6 +224,7 @@ impl Notes {
                         decode::<BatchNote>(&value)?.proposals().ok_or_else(malformed)?;
                     notes.accepted.push((name, proposals));
                 }
+                Name::Discarded => notes.discarded = decode(&value)?,
                 Name::Fact(_) => notes.facts.push(decode(&value)?),
             }
         }

@@ -33,6 +33,7 @@ struct Contents {
     slots: Option<SlotSet>,
     rules: BTreeMap<Namespace, Retain>,
     space: Option<Space>,
+    unreadable: BTreeMap<Key, Fingerprint>,
     is_stalled: bool,
     waits: usize,
     bytes_read: usize,
@@ -44,7 +45,7 @@ pub struct Memory(Rc<RefCell<Contents>>);
 impl Memory {
     fn commit(&self, commit: Commit) {
         let mut contents = self.0.borrow_mut();
-        let Contents { log, places, slots, rules, space, notes, .. } = &mut *contents;
+        let Contents { log, places, slots, rules, space, notes, unreadable, .. } = &mut *contents;
         if let Some(Space { reserve_left, .. }) = space {
             let records = commit.records.iter().map(|held| held.record.ciphertext.len() + 200);
             let is_new = |(name, _): &&(Vec<u8>, _)| !notes.contains_key(name);
@@ -53,7 +54,11 @@ impl Memory {
             let left = reserve_left.checked_sub(records.chain(lasting).sum::<usize>() as u64);
             *reserve_left = left.expect("the reserve is used up");
         }
+        for key in commit.discard.iter().filter(|key| unreadable.remove(key).is_some()) {
+            places.remove(key);
+        }
         for held in commit.records {
+            unreadable.remove(&held.record.key);
             places.insert(held.record.key, log.len());
             log.push((held.record.clone(), held.fingerprint));
         }
@@ -121,6 +126,17 @@ impl Memory {
         }
     }
 
+    /// Makes the record of `key` unreadable.
+    pub fn damage(&self, key: Key) {
+        let fingerprint = self.fingerprint(&key).unwrap().expect("it has a record");
+        self.0.borrow_mut().unreadable.insert(key, fingerprint);
+    }
+
+    fn check_readable(&self, key: &Key) -> Result<(), Damaged> {
+        let is_unreadable = self.0.borrow().unreadable.contains_key(key);
+        if is_unreadable { Err(Damaged::Record(*key)) } else { Ok(()) }
+    }
+
     /// Loses a fact, as damage may.
     pub fn lose(&self, fact: &Fact) {
         let lost = borsh::to_vec(fact).unwrap();
@@ -134,21 +150,28 @@ impl Memory {
 
 impl Storage for Memory {
     fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
+        self.check_readable(key)?;
         let contents = self.0.borrow();
         Ok(contents.places.get(key).map(|&place| contents.log[place].1))
     }
 
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
+        self.check_readable(key)?;
         let (record, mut contents) = (self.find(key), self.0.borrow_mut());
         contents.waits += usize::from(contents.is_stalled && record.is_some());
         Ok(record)
     }
 
     fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
+        self.check_readable(key)?;
         Ok(match self.find(key) {
             Some(_) if self.0.borrow().is_stalled => Poll::Pending,
             record => Poll::Ready(record),
         })
+    }
+
+    fn unreadable(&self) -> Vec<(Key, Fingerprint)> {
+        self.0.borrow().unreadable.clone().into_iter().collect()
     }
 
     fn is_surely_below(&self, _: &Key, _: Height) -> bool {

@@ -5,6 +5,7 @@ mod backlog;
 mod catch_up;
 mod cold;
 mod credentials;
+mod damage;
 mod floods;
 mod group;
 mod late;

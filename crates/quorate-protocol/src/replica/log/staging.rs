@@ -270,6 +270,14 @@ impl Staging {
         self.open.commit.retain.push((namespace, Retain::Nothing));
     }
 
+    /// Has the store drop the records of those `keys` that are still unreadable.
+    pub(crate) fn discard(&mut self, keys: Vec<Key>) {
+        if !keys.is_empty() {
+            self.open.commit.discard.extend(keys);
+            self.hurry();
+        }
+    }
+
     pub(crate) fn keep_only(&mut self, slots: SlotSet) {
         self.open.commit.keep_only = Some(slots);
     }

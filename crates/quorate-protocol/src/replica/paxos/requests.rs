@@ -347,7 +347,7 @@ impl<S: Storage> Replica<S> {
             (true, true) => self.acceptor.open.insert_logged(proposal, Room::Ordinary, 0),
             (true, false) => self.acceptor.open.insert(proposal, Room::Ordinary, 0),
         }
-        if let Some(record) = self.records.storage.record(&key)? {
+        if let Some(Some(record)) = Damaged::tolerate(self.records.storage.record(&key))? {
             self.acceptor.supersede(self.now.steady, key, &record.stamp());
         }
         self.stage_proposals();

@@ -9,7 +9,7 @@ use crate::record::{Fingerprint, Key};
 use crate::replica::log::records::Need;
 use crate::replica::session::budget::Account;
 use crate::replica::{Outcome, Replica, SessionId, Setback};
-use crate::storage::Storage;
+use crate::storage::{Damaged, Storage};
 use crate::wire::{
     Cell, FRAME_BUDGET, Found, Lookup, Probe, Refusal, Reply, Request, RequestId, Want, follow_up,
 };
@@ -100,7 +100,12 @@ impl<S: Storage> Replica<S> {
                 let fingerprint = if answers { stored } else { Some(Fingerprint::NO_ANSWER) };
                 draft.found.fingerprints.push(fingerprint.unwrap_or(Fingerprint::ABSENT));
                 if fingerprint.is_some_and(|held| held != Fingerprint::NO_ANSWER) {
-                    self.fill_read(asked, number, key, draft)?;
+                    match self.fill_read(asked, number, key, draft) {
+                        Err(Setback::Damaged(Damaged::Record(_))) => {
+                            draft.found.fingerprints[usize::from(number)] = Fingerprint::NO_ANSWER;
+                        }
+                        outcome => outcome?,
+                    }
                 }
             }
         }
@@ -109,7 +114,10 @@ impl<S: Storage> Replica<S> {
             && !self.waits_for_credential(&asked.holder);
         for (number, probe) in (reads.len() as u16..).zip(probes) {
             let cell = match may_probe {
-                true => self.fill_probe(asked, probe, draft)?,
+                true => match self.fill_probe(asked, probe, draft) {
+                    Err(Setback::Damaged(Damaged::Record(_))) => Some(Cell::Deferred),
+                    cell => cell?,
+                },
                 false => Some(Cell::Deferred),
             };
             draft.found.cells.extend(cell.map(|cell| (number, cell)));

@@ -117,6 +117,6 @@ impl<S: Storage> Replica<S> {
         let own = keys.filter(|key| key.namespace == namespace).map(|key| key.id);
         asked.ids.extend(own.filter(|id| asked.slots.contains(slot(id))));
         asked.pages += 1;
-        Ok(page.next < page.end)
+        Ok(page.next < page.end || self.mending.has_any_of(&namespace))
     }
 }

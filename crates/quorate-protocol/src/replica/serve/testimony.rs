@@ -13,7 +13,7 @@ use crate::replica::log::records::Need;
 use crate::replica::session::round_robin::RoundRobin;
 use crate::replica::sync::effort;
 use crate::replica::{Outcome, Replica, SessionId};
-use crate::storage::Storage;
+use crate::storage::{Damaged, Storage};
 use crate::time::Micros;
 use crate::wire::{Refusal, Reply, RequestId};
 
@@ -91,7 +91,12 @@ impl<S: Storage> Replica<S> {
                 continue;
             };
             let key = Key { namespace, id };
-            if !self.records.has(&key, Need::Record, true)? && audit.stall.go_on(now) {
+            let Some(is_warm) = Damaged::tolerate(self.records.has(&key, Need::Record, true))?
+            else {
+                audit.testimonies.push(None);
+                continue;
+            };
+            if !is_warm && audit.stall.go_on(now) {
                 break;
             }
             audit.stall = Stall::default();

@@ -42,6 +42,10 @@ impl<S: Storage> Replica<S> {
         };
         let result = act(self, &mut follower);
         self.note_skipped_fact(&mut follower);
+        let result = Damaged::tolerate(result);
+        if result == Ok(None) {
+            follower.abandon(self.now.steady + RETRY);
+        }
         self.followers.each.insert(peer, Some(follower));
         if let Err(damage) = result {
             self.stop(Output::Damaged(damage));
@@ -171,6 +175,14 @@ impl<S: Storage> Replica<S> {
                 follower.brief = false;
                 self.pull(follower);
             }
+            // A peer refuses a fetch whose first record is unreadable there too.
+            (Step::Mending(keys), Reply::Refused { .. }) => {
+                return Ok(self.mend(follower, &keys[..1], Vec::new()));
+            }
+            (Step::Mending(keys), Reply::Fetched { records, covered, .. }) => {
+                let covered = keys.get(..covered as usize).filter(|keys| !keys.is_empty());
+                return Ok(covered.is_some_and(|covered| self.mend(follower, covered, records)));
+            }
             (_, Reply::Refused { .. }) => follower.abandon(self.now.steady + RETRY),
             (Step::Fencing, Reply::Done { .. }) => {
                 let own = self.state.identity.incarnation.as_ref().map(|own| &own.body);
@@ -275,6 +287,10 @@ impl<S: Storage> Replica<S> {
             follower.wake = self.now.steady + RETRY;
             return Ok(());
         }
+        if matches!(follower.step, Step::Idle | Step::Pulling) && self.ask_for_unreadable(follower)
+        {
+            return Ok(());
+        }
         match std::mem::replace(&mut follower.step, Step::Idle) {
             Step::Expecting(page) => self.review_receipts(follower, page, false),
             Step::Taking(intake) => self.take_in(follower, intake)?,
@@ -317,6 +333,7 @@ impl<S: Storage> Replica<S> {
             began: self.followers.clock,
             condition: standing.condition,
             is_merge: self.is_merging(),
+            has_refetched: self.mending.discarded().is_empty(),
         });
         let retries = self.followers.skipped.retries();
         if std::mem::replace(&mut follower.retries, retries) != retries {
@@ -344,6 +361,9 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(crate) fn pull(&mut self, follower: &mut Follower) {
+        if follower.pass.is_some_and(|pass| pass.is_merge && !pass.has_refetched) {
+            return self.begin_refetch(follower);
+        }
         self.ask_for_checkpoints(follower);
         // Receipts follow the store by a moment, so a merge reads the feed itself.
         follower.brief &= !self.is_merging();

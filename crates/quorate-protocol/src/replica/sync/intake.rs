@@ -11,7 +11,8 @@ use std::collections::VecDeque;
 
 use super::effort;
 use super::follower::PENALTY;
-use super::peers::{Follower, Step};
+use super::peers::{Follower, Pass, Step};
+use crate::incarnation::Condition;
 use crate::map::{Layout, NodeId, slot};
 use crate::record::{Fingerprint, Key, Record};
 use crate::replica::Replica;
@@ -40,8 +41,8 @@ type Lack = (Key, Fingerprint, Option<Fingerprint>);
 
 /// A page, on its way in. Its entries move down these lists.
 pub(crate) struct Intake {
-    /// Without its entries.
-    page: Page,
+    /// Without its entries. There is none if the entries are the discarded keys.
+    page: Option<Page>,
     began: Micros,
     /// It leaves everything to others until then.
     shy_until: Micros,
@@ -92,6 +93,23 @@ impl<S: Storage> Replica<S> {
         } else {
             0
         };
+        self.take_entries(follower, Some(page), unread, shyness);
+    }
+
+    /// Begins to fetch the keys whose records were discarded. The cursor may be past them.
+    pub(super) fn begin_refetch(&mut self, follower: &mut Follower) {
+        let unread = self.mending.discarded().iter().map(|&key| (key, Fingerprint::NO_ANSWER));
+        self.take_entries(follower, None, unread.collect(), 0);
+    }
+
+    fn take_entries(
+        &self,
+        follower: &mut Follower,
+        page: Option<Page>,
+        unread: VecDeque<Entry>,
+        shyness: Micros,
+    ) {
+        let now = self.now.steady;
         let intake = Intake {
             page,
             began: now,
@@ -138,10 +156,14 @@ impl<S: Storage> Replica<S> {
                 return Ok(());
             } else if is_stuck {
                 follower.wake = (now + LOOK_GAP).max(intake.shy_until.min(now + GRACE / 2));
-            } else if is_sifted {
-                follower.note_progress(now, intake.page.remaining, intake.is_behind);
+            } else if is_sifted && let Some(page) = &intake.page {
+                follower.note_progress(now, page.remaining, intake.is_behind);
                 follower.is_trailing = !intake.has_missed;
-                self.turn_page(follower, &intake.page);
+                self.turn_page(follower, page);
+                return Ok(());
+            } else if is_sifted {
+                follower.pass = follower.pass.map(|pass| Pass { has_refetched: true, ..pass });
+                follower.resume(now);
                 return Ok(());
             }
         }
@@ -174,7 +196,7 @@ impl<S: Storage> Replica<S> {
                 intake.idle_since.get_or_insert(self.now.steady);
             }
             for (place, &(key, listed)) in chunk.iter().enumerate() {
-                let held = self.held(&key)?;
+                let held = Damaged::tolerate(self.held(&key))?.flatten();
                 if held == Some(listed) {
                     continue;
                 }
@@ -227,7 +249,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Whether the map has `peer` keep `key`. It lists only what it holds, and drops nothing else.
-    fn must_keep(&self, peer: NodeId, key: &Key) -> bool {
+    pub(super) fn must_keep(&self, peer: NodeId, key: &Key) -> bool {
         let holds = |layout: &Layout| layout.members(layout.group_of(&key.id)).contains(&peer);
         self.state.map.layouts().any(holds) && !self.evictions.contains(&key.namespace)
     }
@@ -243,12 +265,16 @@ impl<S: Storage> Replica<S> {
         if !(1..=intake.claimed.len()).contains(&covered) {
             return false;
         }
+        // A lost peer may have discarded a record since it listed it.
+        let stands_by_listing = intake.page.is_some()
+            && follower.standing.as_ref().is_some_and(|it| it.condition != Condition::Lost);
         let (mut records, mut is_false) = (records.into_iter().peekable(), false);
         for (key, listed, held) in intake.claimed.drain(..covered) {
             match records.next_if(|record| record.key == key) {
                 Some(record) => intake.arrived.push_back((record, listed)),
                 None => {
-                    is_false |= held.is_none() && self.must_keep(follower.peer, &key);
+                    is_false |=
+                        stands_by_listing && held.is_none() && self.must_keep(follower.peer, &key);
                     intake.rest += MISLISTED;
                     self.followers.claims.remove(&key);
                 }
@@ -268,12 +294,13 @@ impl<S: Storage> Replica<S> {
         let mut needs =
             arrived.iter().map(|(record, _)| (record.key, Need::Outrank(record.version.height())));
         let has_begun = stall.has_begun();
-        if self.records.has_all(needs.by_ref().take(1), true)? || !stall.go_on(self.now.steady) {
+        let is_warm = Damaged::tolerate(self.records.has_all(needs.by_ref().take(1), true))?;
+        if is_warm != Some(false) || !stall.go_on(self.now.steady) {
             stall.advance();
             return Ok(false);
         }
         if !has_begun {
-            self.records.has_all(needs.take(READ_AHEAD), true)?;
+            Damaged::tolerate(self.records.has_all(needs.take(READ_AHEAD), true))?;
         }
         follower.wake = stall.until;
         Ok(true)
@@ -315,14 +342,22 @@ impl<S: Storage> Replica<S> {
         let mut news = 0;
         for (record, listed) in records.into_iter().zip(listed) {
             let is_as_listed = record.fingerprint == listed;
-            if !self.has_room_for_fetched(&record)? {
-                self.followers.skipped.for_space.insert(record.record.key.namespace);
-                follower.skip();
-            } else if self.stage(record)? {
-                news += 1;
-            } else {
+            let namespace = record.record.key.namespace;
+            let staged = self
+                .has_room_for_fetched(&record)
+                .and_then(|has_room| has_room.then(|| self.stage(record)).transpose());
+            match Damaged::tolerate(staged)? {
+                Some(Some(true)) => news += 1,
                 // A peer that lists old records costs little.
-                intake.rest += if is_as_listed { MISLISTED / 8 } else { MISLISTED };
+                Some(Some(false)) => {
+                    intake.rest += if is_as_listed { MISLISTED / 8 } else { MISLISTED };
+                }
+                Some(None) => {
+                    self.followers.skipped.for_space.insert(namespace);
+                    follower.skip();
+                }
+                // It may be higher than the unreadable record.
+                None => follower.skip(),
             }
         }
         if news > 0 {

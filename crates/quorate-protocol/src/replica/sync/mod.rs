@@ -4,6 +4,7 @@ pub(super) mod effort;
 pub(super) mod feed;
 pub(super) mod follower;
 pub(super) mod intake;
+pub(super) mod mend;
 pub(super) mod merge;
 pub(super) mod peers;
 pub(super) mod receipts;

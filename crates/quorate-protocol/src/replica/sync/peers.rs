@@ -39,6 +39,8 @@ pub(crate) enum Step {
         after: Option<(Key, Version)>,
     },
     Pulling,
+    /// Asking for the records of these keys, which are unreadable here.
+    Mending(Vec<Key>),
     /// Waiting for the batches of a page of receipts to come from their writers.
     Expecting(Box<Page>),
     /// Asking for the records behind those that did not.
@@ -55,6 +57,8 @@ pub(crate) struct Pass {
     pub(crate) condition: Condition,
     /// Whether it takes in ceilings and proposals too.
     pub(crate) is_merge: bool,
+    /// Whether it has fetched the keys whose records were discarded.
+    pub(crate) has_refetched: bool,
 }
 
 pub(crate) struct Follower {
@@ -79,6 +83,8 @@ pub(crate) struct Follower {
     pub(crate) asked: Option<(RequestId, Micros)>,
     pub(crate) wake: Micros,
     pub(crate) not_before: Micros,
+    /// When it may next ask for unreadable records.
+    pub(crate) mend_after: Micros,
     /// The last round trip, the shortest, and the longest of late.
     pub(crate) round_trip: Micros,
     least_trip: Micros,
@@ -126,6 +132,7 @@ impl Follower {
             asked: None,
             wake: Micros::MAX,
             not_before: 0,
+            mend_after: 0,
             round_trip: 0,
             least_trip: Micros::MAX,
             long_trip: 0,
@@ -148,6 +155,12 @@ impl Follower {
     pub(crate) fn abandon(&mut self, wake: Micros) {
         (self.step, self.pass, self.asked) = (Step::Idle, None, None);
         self.wake = wake.max(self.not_before);
+    }
+
+    /// Goes on with the pass in hand, or begins one, after a fetch that was no part of a page.
+    pub(crate) fn resume(&mut self, now: Micros) {
+        (self.step, self.wake) =
+            (if self.pass.is_some() { Step::Pulling } else { Step::Idle }, now);
     }
 
     /// Leaves the bookmark before the page in hand, which has a record that there is no room for.
@@ -398,6 +411,9 @@ impl<S: Storage> Replica<S> {
     /// Moves the followers whose time has come, longest waiting first, for one slice.
     pub(crate) fn poll_followers(&mut self) {
         let now = self.now.steady;
+        if self.mending.count() == 0 {
+            self.review_damage();
+        }
         let landed = self.followers.unlanded.extract_if(..=self.counters.commits, |_, _| true);
         self.counters.repaired += landed.map(|(_, records)| records).sum::<u64>();
         // Clients read elsewhere while it is behind, and ask nothing of one that merges.

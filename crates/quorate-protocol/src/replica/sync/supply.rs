@@ -10,8 +10,8 @@ use super::effort::{self, SLICE, Share};
 use crate::map::{NodeId, Phase, slot};
 use crate::record::{Fingerprint, Key, Record};
 use crate::replica::serve::cold::{READ_AHEAD, Stall};
-use crate::replica::{Outcome, Replica, SessionId};
-use crate::storage::{FeedPage, Position, Storage};
+use crate::replica::{Outcome, Replica, SessionId, Setback};
+use crate::storage::{Damaged, FeedPage, Position, Storage};
 use crate::time::Micros;
 use crate::wire::{
     Cursor, Denial, FRAME_BUDGET, MAX_FETCH, MAX_SPAN, Page, Refusal, Reply, RequestId, Scope,
@@ -219,7 +219,10 @@ impl<S: Storage> Replica<S> {
                     if *spent >= slice || fetch.stall.until > self.now.steady {
                         return Ok(None);
                     }
-                    *spent += self.fetch_next(fetch)?;
+                    match self.fetch_next(fetch) {
+                        Err(Setback::Damaged(Damaged::Record(_))) if fetch.covered > 0 => break,
+                        effort => *spent += effort?,
+                    }
                 }
                 let records = std::mem::take(&mut fetch.records);
                 for batch in records.chunk_by(|a, b| a.writer() == b.writer()) {
@@ -247,7 +250,8 @@ impl<S: Storage> Replica<S> {
             fingerprints,
             keys,
             next: Cursor { issuer: self.state.identity.nonce(), position },
-            remaining: end.saturating_sub(next),
+            // No pass over its feed ends while it has a record to mend.
+            remaining: end.saturating_sub(next) + self.mending.count() as u64,
             facts: self.facts.latest(),
         }
     }
@@ -267,7 +271,9 @@ impl<S: Storage> Replica<S> {
             Poll::Ready(record) => record,
             Poll::Pending if fetch.stall.go_on(self.now.steady) => {
                 let mut ahead = rest[1..].iter().take(if has_begun { 0 } else { READ_AHEAD });
-                ahead.try_for_each(|(key, _)| storage.try_record(key).map(drop))?;
+                Damaged::tolerate(
+                    ahead.try_for_each(|(key, _)| storage.try_record(key).map(drop)),
+                )?;
                 return Ok(effort::of_record(0));
             }
             Poll::Pending => storage.record(key)?,

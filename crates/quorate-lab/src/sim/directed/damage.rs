@@ -1,0 +1,158 @@
+//! Schedules in which a disk damages one record.
+
+use quorate_protocol::record::Stamp;
+use quorate_protocol::time::SECOND;
+
+use super::{A, ALL, B, C, D, L, NEWCOMERS, save_on_a_and_b, settle_cursors};
+use crate::sim::env::Host;
+use crate::sim::server::Amnesia;
+use crate::sim::user::Kind::{Get, Put, Update};
+use crate::sim::world::World;
+
+impl World {
+    /// Damages a server's record of a key. Nothing has read it yet.
+    fn damage(&mut self, index: usize, key: usize) {
+        let (key, server) = (self.keys[key], self.server(index));
+        (server.amnesia, server.ever_harmed) = (Amnesia::Evident, true);
+        server.store.image.borrow_mut().damage_block(key, 0);
+    }
+
+    /// The same, and the scrub finds it.
+    fn damage_in_sight(&mut self, index: usize, key: usize) {
+        self.damage(index, key);
+        self.servers[&index].store.image.borrow().scrub();
+        self.poll_soon(Host::Server(index));
+        self.pause();
+    }
+
+    fn has_damage(&self, index: usize) -> bool {
+        self.servers[&index].store.image.borrow().is_damaged()
+    }
+
+    fn incarnation(&self, index: usize) -> Option<u32> {
+        let server = &self.servers[&index];
+        server.serves().and(server.standing.as_ref()).map(|standing| standing.number(server.node))
+    }
+
+    fn stamp(&self, index: usize, key: usize) -> Stamp {
+        self.servers[&index].store.image.borrow().stamp(&self.keys[key])
+    }
+
+    /// Lets a replica give up a record that nobody has, and merge.
+    fn wait_for_giving_up(&mut self) {
+        self.run_for(4 * SECOND);
+    }
+
+    /// Has A alone store a new record of a key, and vote for it.
+    fn write_only_on_a(&mut self, key: usize) {
+        self.sign_put(0, key);
+        self.exchange(0, &[A]);
+    }
+}
+
+/// C answers first, with an older record. Meanwhile a get asks A, C and a liar.
+pub fn mended_from_the_last_copy(world: &mut World) {
+    world.turn_liar(L, "amnesiac");
+    world.perform(0, Put, 1, ALL);
+    save_on_a_and_b(world);
+    let before = world.incarnation(A);
+    world.part(A, &[B, L]);
+    world.damage_in_sight(A, 1);
+    world.perform(2, Update, 0, &[A, C, L]);
+    world.expect(world.users[2].is_idle(), "A did not vote on another key");
+    world.perform(1, Get, 1, &[A, C, L]);
+    world.join(A, &[B]);
+    world.pause();
+    world.expect(!world.has_damage(A), "A did not mend its record");
+    world.expect(world.incarnation(A) == before, "A merged for a record that B had");
+}
+
+/// The only record that C lacks is unreadable on A, and a get asks A, C and a liar.
+pub fn unreadable_is_not_absent(world: &mut World) {
+    world.turn_liar(L, "amnesiac");
+    save_on_a_and_b(world);
+    world.part(A, &[B, L]);
+    world.damage_in_sight(A, 1);
+    world.perform(1, Get, 1, &[A, C, L]);
+}
+
+/// A's vote is on its way when its record, the only copy, is damaged.
+pub fn vote_outlives_its_record(world: &mut World) {
+    world.write_only_on_a(0);
+    world.damage_in_sight(A, 0);
+    world.wait_for_giving_up();
+    world.expect(!world.has_damage(A) && world.incarnation(A).is_some(), "A did not recover");
+    world.talk(0, &[B, C]);
+}
+
+/// A's cursors are past a saved record, which a record that only A holds has replaced there.
+pub fn saved_record_under_a_lost_one(world: &mut World, is_killed: bool) {
+    world.perform(0, Put, 0, ALL);
+    settle_cursors(world, ALL);
+    world.write_only_on_a(0);
+    world.stop_user(0);
+    world.damage_in_sight(A, 0);
+    if is_killed {
+        world.part(A, &[B, C, D]);
+        world.wait_for_giving_up();
+        world.servers[&A].store.image.borrow_mut().compact();
+        world.kill(&[A]);
+        world.join(A, &[B, C, D]);
+    }
+    world.wait_for_giving_up();
+    world.expect(world.stamp(A, 0) == world.stamp(B, 0), "A did not get the saved record back");
+}
+
+/// Only A has stored a chosen proposal, and so has dropped it. The other honest acceptor is slow.
+pub fn successor_is_lost(world: &mut World) {
+    world.turn_liar(L, "hidden-proposals");
+    (1..3).for_each(|user| world.talk(user, &[]));
+    world.begin(0, Update, 0);
+    for _ in 0..10 {
+        if !world.oracle.has_stored(world.plan.generation) {
+            world.exchange(0, &[A, B, L]);
+        }
+    }
+    world.exchange(0, &[A]);
+    world.stop_user(0);
+    world.expect(world.stamp(A, 0) != world.stamp(B, 0), "A did not store the successor alone");
+    world.damage_in_sight(A, 0);
+    world.wait_for_giving_up();
+    world.perform(1, Update, 0, &[A, C, L]);
+}
+
+/// A merges after a reboot, and can't compare the saved record with its own.
+pub fn merge_meets_damage(world: &mut World) {
+    world.perform(0, Update, 0, ALL);
+    world.perform(0, Update, 0, &[B, C, D]);
+    world.stop_user(0);
+    world.damage(A, 0);
+    world.reboot(A, 0);
+    world.wait_for_giving_up();
+}
+
+/// Nobody has A's record, and D is down. A must go on voting, or the group would stop.
+pub fn nobody_has_it_while_one_is_down(world: &mut World) {
+    world.write_only_on_a(0);
+    world.stop_user(0);
+    world.stop_server(D);
+    world.damage_in_sight(A, 0);
+    world.wait_for_giving_up();
+    world.perform(1, Put, 1, &[A, B, C]);
+    world.expect(world.users[1].is_idle(), "one damaged record stopped the group");
+}
+
+/// The first new owner to adopt a record loses it, and can then reach only the other new owners.
+pub fn adopted_record_is_lost(world: &mut World) {
+    let (first, others) = (NEWCOMERS[0], &NEWCOMERS[1..]);
+    world.begin_change(ALL);
+    others.iter().for_each(|&other| world.part(other, ALL));
+    world.deafen(others, first);
+    world.perform(0, Put, 0, ALL);
+    world.switch();
+    world.run_for(SECOND);
+    world.expect(world.stamp(first, 0) == world.stamp(A, 0), "the record was not adopted");
+    world.part(first, ALL);
+    world.damage_in_sight(first, 0);
+    world.wait_for_giving_up();
+}
