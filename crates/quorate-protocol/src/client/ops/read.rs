@@ -247,10 +247,12 @@ impl Read {
         Progress::Waiting
     }
 
-    /// Its key, if it had to write back, and was shown more than one record.
+    /// Its key, if that counts as contended: it had to write back, and was shown more than one record.
+    /// A race that an ordinary read settled in two rounds does not count.
     pub(crate) fn raced(&self) -> Option<Id> {
-        let raced =
-            !self.written.is_empty() && self.responses.shown_whole(contended::LONGEST_VALUE) > 1;
+        let raced = (self.is_contended || self.rounds > 2)
+            && !self.written.is_empty()
+            && self.responses.shown_whole(contended::LONGEST_VALUE) > 1;
         raced.then_some(self.responses.key.id)
     }
 

@@ -1,7 +1,7 @@
 //! The keys on which reads have lately raced one write after another.
 //!
-//! A read ends in two rounds if its first brings 2f+1 answers that it can order. Asking only 2f+1
-//! members, for fingerprints, does not ensure that: one liar or laggard leaves it short, and by the
+//! A read ends in two rounds if its first brings 2f+1 answers that it can order. Asking
+//! for fingerprints does not ensure that: one liar or laggard leaves it short, and by the
 //! second round the others have moved on. So reads of these keys ask everyone for the whole record.
 
 use crate::record::Id;
