@@ -188,6 +188,7 @@ impl Plan {
             client: client::Tuning {
                 min_hedge: env.one_of([latency, 2 * MILLISECOND, 8 * latency]),
                 batch_items: env.one_of([1, 2, 64, 64]),
+                large_lookup: env.one_of([1, 256]),
                 ..Default::default()
             },
             replica: replica::Tuning {

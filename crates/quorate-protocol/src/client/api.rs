@@ -159,6 +159,9 @@ pub struct Tuning {
     pub min_hedge: Micros,
     /// The most items under one signature. Each doubling adds 24 bytes to a record's proof.
     pub batch_items: usize,
+    /// A lookup of this many keys may ask only the best 2f+1 members. A smaller one asks them all, so
+    /// that a member that stalls does not hold up the next.
+    pub large_lookup: usize,
     /// Operations beyond this many in flight are refused.
     pub max_in_flight: usize,
     /// The bounds on what it holds.
@@ -170,6 +173,7 @@ impl Default for Tuning {
         Self {
             min_hedge: 3 * MILLISECOND,
             batch_items: 64,
+            large_lookup: 256,
             max_in_flight: 1 << 17,
             limits: Limits::default(),
         }

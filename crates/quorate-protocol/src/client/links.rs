@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use super::policy::fanout::Fanout;
 use super::policy::flow::Delay;
 use super::policy::ranking::Ranking;
 use super::policy::repute::Repute;
@@ -123,6 +124,7 @@ pub(crate) struct Group {
     /// In the map's order.
     pub(crate) links: Vec<Link>,
     pub(crate) ranking: Ranking,
+    pub(crate) fanout: Fanout,
     /// Changes whenever a link's standing or era does.
     pub(crate) serial: u64,
     ranked: Option<Micros>,
@@ -166,8 +168,8 @@ impl Links {
                 Link::new(node)
             }));
         }
-        self.groups
-            .insert(group, Group { links, ranking: Ranking::default(), serial: 0, ranked: None });
+        let (ranking, fanout) = Default::default();
+        self.groups.insert(group, Group { links, ranking, fanout, serial: 0, ranked: None });
         self.review(group);
     }
 

@@ -9,7 +9,7 @@ use quorate_protocol::incarnation::Standing;
 use quorate_protocol::record::{Fingerprint, Key, Stamp, Version};
 use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
-use quorate_protocol::wire::{Cell, Found, Lookup, MAX_LOOKUP, Reply, Request, RequestId};
+use quorate_protocol::wire::{Cell, Found, Lookup, MAX_LOOKUP, Refusal, Reply, Request, RequestId};
 
 use crate::group::{Group, Plain, client, id};
 use crate::rotations::decree;
@@ -167,6 +167,46 @@ fn returns_old_record(closes_first: bool) -> bool {
 fn a_column_from_before_its_member_closed_the_generation_binds_no_old_record() {
     assert!(returns_old_record(true));
     assert!(!returns_old_record(false));
+}
+
+const LARGE: usize = 300;
+
+/// Begins a large batch of gets. Returns its request, and the members that are asked.
+fn begin_large(scene: &mut Scene) -> (RequestId, Vec<usize>) {
+    scene.ended.clear();
+    (1..=LARGE).for_each(|token| scene.submit(token as Token, Operation::Get));
+    let lookups = scene.poll();
+    (lookups[0].1, lookups.iter().map(|lookup| lookup.0).collect())
+}
+
+/// Two of the three members that a large lookup asks give the truth, and the third does `spoil`.
+fn assert_lookup_widens(spoil: impl FnOnce(&mut Scene, usize, RequestId)) {
+    let mut scene = Scene::new();
+    scene.serve(SECOND / 10, |_| MILLISECOND, |_| {});
+    let (request, asked) = begin_large(&mut scene);
+    assert_eq!(asked.len(), 3);
+    asked[1..].iter().for_each(|&member| scene.hear(member, absent(request, LARGE)));
+    spoil(&mut scene, asked[0], request);
+    let [(fourth, again, _)] = scene.poll()[..] else { panic!("one more member is needed") };
+    assert!(again == request && !asked.contains(&fourth) && scene.ended.is_empty());
+    scene.hear(fourth, absent(request, LARGE));
+    scene.poll();
+    assert_eq!(scene.ended.len(), LARGE);
+    assert_eq!(begin_large(&mut scene).1.len(), 4, "the next lookup runs the same risk");
+}
+
+#[test]
+fn a_large_lookup_asks_only_a_quorum_until_one_of_those_fails_it() {
+    assert_lookup_widens(|scene, _, _| scene.group.now += 20 * MILLISECOND);
+    assert_lookup_widens(|scene, member, request| scene.hear(member, absent(request, LARGE - 1)));
+    assert_lookup_widens(|scene, member, request| {
+        scene.hear(member, Reply::Refused { request, why: Refusal::Overloaded })
+    });
+    assert_lookup_widens(|scene, member, request| {
+        let fingerprints = vec![Fingerprint([1; 24]); LARGE];
+        let found = Box::new(Found { fingerprints, ..Found::default() });
+        scene.hear(member, Reply::Found { request, found })
+    });
 }
 
 const DELAY: Micros = 40 * MILLISECOND;

@@ -1,6 +1,7 @@
 //! The first round of a batch of gets and puts, or of updates.
 //!
-//! Every member is asked for every fingerprint, and the best 2f+1 each for a share of the values. A
+//! The best 2f+1 members are each asked for every fingerprint and a share of the values. The others
+//! are asked for the fingerprints too, unless the lookup is [narrow](crate::client::policy::fanout). A
 //! key on which the members agree is settled here. Any other *leaves* the batch with the answers so
 //! far, and goes on alone as a [`Read`](super::read::Read), a [`Probe`] or a
 //! [`Prepare`](super::prepare::Prepare).
@@ -16,6 +17,7 @@ use super::proposer::Attempt;
 use super::round::Round;
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
+use crate::client::policy::fanout::is_too_split;
 use crate::client::policy::ranking::source_of;
 use crate::client::policy::retention::weight_of_cell;
 use crate::client::{Cipher, Progress};
@@ -82,6 +84,10 @@ pub(crate) struct Lookup {
     /// For each member, the reads whose values it is to give.
     shares: SmallVec<[(u16, u16); 10]>,
     columns: SmallVec<[Option<Column>; 10]>,
+    /// In a large lookup, the best 2f+1 members, until their columns have been compared.
+    best: SmallVec<[usize; 10]>,
+    /// Whether only those have been asked.
+    is_narrow: bool,
     sent: Micros,
     /// When to do without the last members. Set once a quorum has answered.
     give_up_at: Option<Micros>,
@@ -97,7 +103,7 @@ impl Lookup {
         probes: Vec<Probe>,
         prepares: Option<Prepares>,
     ) -> Self {
-        let quorum = cx.quorum();
+        let (now, quorum, large_lookup) = (cx.now.steady, cx.quorum(), cx.tuning.large_lookup);
         let ranking = &cx.group(round.group).ranking;
         let (patience, size) = (ranking.signal.patience() as u32, round.seats.len());
         let sources = &ranking.places[..quorum.min(ranking.places.len())];
@@ -117,6 +123,11 @@ impl Lookup {
             });
             (ids[number], readers[number]) = read;
         }
+        let is_large = prepares.is_none()
+            && sources.len() == quorum
+            && ids.len() + probes.len() >= large_lookup;
+        let best = if is_large { sources.into() } else { SmallVec::new() };
+        let is_narrow = is_large && cx.group(round.group).fanout.next_is_narrow(now);
         let questions = probes.iter().map(|probe| probe.question(cx)).collect();
         let asked = wire::Lookup { reads: ids, probes: questions, patience, prepares };
         Self {
@@ -127,7 +138,9 @@ impl Lookup {
             probes: probes.into_iter().map(Some).collect(),
             shares,
             columns: (0..size).map(|_| None).collect(),
-            sent: cx.now.steady,
+            best,
+            is_narrow,
+            sent: now,
             give_up_at: None,
             follow_ups: None,
         }
@@ -209,7 +222,12 @@ impl Lookup {
     }
 
     fn ask(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) {
-        for place in round.recruits(cx) {
+        let mut recruits = round.recruits(cx);
+        // A narrow lookup that has lost a column since they were compared needs the others after all.
+        self.is_narrow &=
+            !self.best.is_empty() || self.columns.iter().flatten().count() >= cx.quorum();
+        recruits.retain(|place| !self.is_narrow || self.best.contains(place));
+        for place in recruits {
             // If no member had a session when the batch began, the first gives every value.
             if self.shares.iter().all(|&(_, end)| end == 0) {
                 self.shares[place] = (0, self.readers.len() as u16);
@@ -217,6 +235,51 @@ impl Lookup {
             let (lookup, values) = (self.asked.clone(), self.shares[place]);
             round.ask(cx, place, Request::Lookup { request: round.request, lookup, values });
         }
+    }
+
+    /// On how many keys the best members differ from the first of them, or raise a probe, at most.
+    /// It is known once they have all answered.
+    fn disagreements(&self) -> Option<usize> {
+        let of = |place: &usize| self.columns[*place].as_ref().map(|column| &column.found);
+        let columns: SmallVec<[&Found; 10]> = self.best.iter().map(of).collect::<Option<_>>()?;
+        let count = |found: &&Found| {
+            let pairs = found.fingerprints.iter().zip(&columns[0].fingerprints);
+            let reads =
+                found.cells.partition_point(|cell| usize::from(cell.0) < self.readers.len());
+            pairs.filter(|(own, first)| own != first).count() + found.cells.len() - reads
+        };
+        columns.iter().map(count).max()
+    }
+
+    /// Finds out whether the best 2f+1 are enough. If not, a narrow lookup goes on to the others, who
+    /// take over the shares of the members that have failed.
+    fn review_fanout(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round, late: bool) {
+        if self.best.is_empty() {
+            return;
+        }
+        let (now, mut others) = (cx.now.steady, round.recruits(cx));
+        let has_failed = |place: &usize| {
+            let is_expected = round.seats[*place].outstanding > 0 || others.contains(place);
+            self.is_narrow && self.columns[*place].is_none() && (late || !is_expected)
+        };
+        let failed: SmallVec<[usize; 10]> = self.best.iter().copied().filter(has_failed).collect();
+        if failed.is_empty() {
+            let Some(disagreements) = self.disagreements() else { return };
+            if !is_too_split(disagreements, self.asked.len()) {
+                return self.best.clear();
+            }
+        }
+        others.retain(|place| !self.best.contains(place));
+        let group = cx.group(round.group);
+        group.fanout.fell_short(now, group.ranking.hedge());
+        for (&place, other) in failed.iter().zip(others) {
+            self.shares.swap(place, other);
+            group.links[place].repute.failed_values(1, 1, group.ranking.slack);
+        }
+        if std::mem::take(&mut self.is_narrow) {
+            self.give_up_at = failed.is_empty().then_some(now + group.ranking.hedge());
+        }
+        self.best.clear();
     }
 
     fn source(&self, number: usize) -> Option<usize> {
@@ -348,6 +411,7 @@ impl Lookup {
         round: &mut Round,
         late: bool,
     ) -> Progress {
+        self.review_fanout(cx, round, late);
         self.ask(cx, round);
         if self.columns.iter().flatten().count() < cx.quorum() {
             return Progress::Waiting;

@@ -2,6 +2,7 @@
 
 pub(super) mod contended;
 pub(super) mod dispatch;
+pub(super) mod fanout;
 pub(super) mod flow;
 pub(super) mod ranking;
 pub(super) mod repute;

@@ -1,0 +1,46 @@
+# Bringing the get toward its floor
+
+A get cost 14 to 20 µs of CPU over all processes, against 4.9 for a prototype with the same cryptography. With no liars, the replicas' index took
+2.4 µs of 13.6, reading the value 3.7, the client's thread 3.8, and the caller's thread 2.0.
+
+The figures here are CPU µs an operation, from `quorate-lab bench` through the library: ten replicas, a million keys of 300 B and 8,192 in flight.
+They come from a busy machine and a build without LTO. Each comparison alternates its variants against one running cluster, and gaps under
+about 5% are noise. [sealing.md](sealing.md) has the change of cipher library.
+
+## A large lookup asks only 2f+1
+
+Every member looked up every key, though 2f+1 fingerprints settle it. A lookup of 256 keys or more now asks the best 2f+1 first.
+
+| Workload | Liars | Ask all | Ask 2f+1 |
+|---|---|---|---|
+| Gets | None | 14.1, 14.4 | 12.5, 12.6 |
+| Gets | Three, `mixed` | 14.8, 14.4 | 13.1, 15.0 |
+| Five to one, uniform | None | 30.8, 29.6 | 30.1, 29.6 |
+
+Requests shrank from 160 to 115 B a get, and replies from 636 to 568 B. The gain in the mix is within the noise, since puts dominate it.
+
+- **A key on which any of the 2f+1 differs needs a second round**, where ten answers would have outvoted the odd one. Such a key costs
+  an estimated 40 µs, and the saving is 1.6 µs a key. So the client compares the best members' columns in every large lookup, and asks all
+  while more than one key in 64 differs. On Zipf keys with puts it therefore asks all.
+- **A member that fails is replaced in the batch.** The same lookup goes to another member with the failed one's share of the values. Before, a
+  silent member's share went on as about 150 single reads.
+- **Small lookups still ask all.** The window opens when a quorum has answered, so with 2f+1 asked, a member that stalls would hold up the next
+  batch too. Under light load that matters more than the CPU.
+- Giving each key to seven of the ten would spread the work evenly. It was turned down on paper: one silent liar would delay 70% of every batch.
+
+The first version waited for ever for one of the best whose answers had stopped counting. Half of the simulator's seeds now treat every lookup as
+large, and 8 of 2,000 found that.
+
+## Fewer keys count as contended
+
+A client reads a contended key alone, and asks all ten for the whole record ([hot-keys.md](hot-keys.md)). A key became contended for 250 ms after one race. On Zipf keys at full
+load many keys race that often, though few do in any one batch. The table is for five gets to one put, with no liars.
+
+| A key becomes contended | CPU µs | Replies, B an operation | Reads of three rounds or more |
+|---|---|---|---|
+| After any race, as before | 32.1, 29.4 | 912 | 0.08% |
+| **After a race that took three rounds. Any race then keeps it so** | 31.0, 29.6 | 832 | 0.13% |
+| After a race that took three rounds, each time anew | 29.8, 28.4 | 809 | 0.23% |
+| Never | 30.8, 24.4 | 774 | 0.24% |
+
+Only the bytes are clear of the noise. The second row keeps a hot key's reads to two rounds after the first, which the last two don't.
