@@ -2,7 +2,7 @@
 //! notice, or report damage. It may not show anything else.
 #![no_main]
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use quorate_fuzz::Edit;
 use quorate_fuzz::keys::{CREDENTIAL, KEYS, MAP, NAMESPACE, WRITER};
@@ -27,7 +27,7 @@ static COMMITS: LazyLock<Vec<Commit>> = LazyLock::new(|| {
             (Key { namespace: NAMESPACE, id }, batch.items.remove(0).ciphertext);
         let mut rng = rand::rngs::ChaCha8Rng::seed_from_u64(0);
         let records = verifier.records(vec![Record { key, version, ciphertext, proof }], &mut rng);
-        let records = records.unwrap().into_iter().map(Arc::new).collect();
+        let records = records.unwrap().into_iter().map(Into::into).collect();
         Commit { records, notes: vec![(vec![number], Some(vec![number]))], ..Commit::default() }
     };
     (0..8).map(commit).collect()
@@ -54,7 +54,7 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     let notes = store.reader.notes().unwrap_or_default();
     drop(store.reader.feed(0, 100));
     for (number, commit) in COMMITS.iter().enumerate() {
-        let written = &commit.records[0].record;
+        let written = &commit.records[0].record();
         match store.reader.record(&written.key) {
             Ok(Some(record)) => assert_eq!(record, *written),
             Ok(None) => assert!(store.damaged || number >= notes.len(), "a record vanished"),

@@ -36,6 +36,7 @@ impl fmt::Display for NodeId {
 }
 
 /// The slot of `id`: its first 12 bits.
+#[inline]
 pub fn slot(id: &Id) -> usize {
     usize::from(u16::from_be_bytes([id.0[0], id.0[1]]) >> 4)
 }
@@ -53,6 +54,7 @@ impl SlotSet {
     }
 
     /// Whether `slot` is a member.
+    #[inline]
     pub fn contains(&self, slot: usize) -> bool {
         self.0[slot / 64] >> (slot % 64) & 1 == 1
     }

@@ -64,18 +64,23 @@ impl Tree {
     }
 
     /// The path of the leaf at `index`.
-    pub fn path(&self, mut index: usize) -> Path {
-        let depth = self.leaves.next_power_of_two().ilog2() as usize;
-        let mut path = Path { sides: 0, siblings: Vec::with_capacity(depth) };
+    pub fn path(&self, index: usize) -> Path {
+        let mut siblings = Vec::with_capacity(self.leaves.next_power_of_two().ilog2() as usize);
+        Path { sides: self.climb(index, |sibling| siblings.push(*sibling)), siblings }
+    }
+
+    /// Visits the [`Path::siblings`] of the leaf at `index`, and returns its [`Path::sides`].
+    pub fn climb<'a>(&'a self, mut index: usize, mut visit: impl FnMut(&'a Digest)) -> u16 {
         let (mut start, mut width) = (0, self.leaves);
+        let (mut sides, mut depth) = (0, 0);
         while width > 1 {
             if index ^ 1 < width {
-                path.sides |= (index as u16 & 1) << path.siblings.len();
-                path.siblings.push(self.nodes[start + (index ^ 1)]);
+                (sides, depth) = (sides | (index as u16 & 1) << depth, depth + 1);
+                visit(&self.nodes[start + (index ^ 1)]);
             }
             (start, width, index) = (start + width, width.div_ceil(2), index / 2);
         }
-        path
+        sides
     }
 }
 

@@ -1,16 +1,18 @@
 //! What a replica needs of its disk.
 
-use std::sync::Arc;
+mod held;
+
 use std::task::Poll;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::crypto::Verified;
+pub use held::Held;
+
 use crate::map::SlotSet;
 use crate::merkle::MAX_DEPTH;
-use crate::record::{Fingerprint, Hashed, Height, Key, Namespace, Record, Version};
+use crate::record::{Fingerprint, Height, Key, Namespace, Record, Version};
 
 /// A place in a store's change feed. The feed starts at 0.
 pub type Position = u64;
@@ -214,7 +216,7 @@ pub struct Commit {
     /// Each replaces its key's current record, and is higher, or the same if that is unreadable.
     /// No key occurs twice.
     /// Records of one writer's batch are mostly adjacent.
-    pub records: Vec<Arc<Verified<Hashed>>>,
+    pub records: Vec<Held>,
     /// Small named values, to set or to delete, in order. Few are live at once, but they change
     /// often, and one may be as long as a record.
     pub notes: Vec<(Vec<u8>, Option<Vec<u8>>)>,
@@ -229,7 +231,7 @@ pub struct Commit {
 impl Commit {
     /// Its records, in the order in which a store writes them.
     pub fn record_refs(&self) -> impl Iterator<Item = RecordRef<'_>> {
-        self.records.iter().map(|hashed| RecordRef::new(&hashed.record, hashed.fingerprint))
+        self.records.iter().map(Held::as_ref)
     }
 }
 

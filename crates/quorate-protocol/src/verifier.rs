@@ -127,9 +127,10 @@ impl Verifier {
                 .is_some_and(|member| version.generation <= member.generation)
     }
 
-    /// Whether `writer` may sign under `id`. A register has one record, so it is no place for data.
-    pub(crate) fn reaches(&self, writer: &Holder, id: &Id) -> bool {
-        *id == REGISTER_ID || !self.writer(writer).is_some_and(Credential::is_for_register)
+    /// Whether `writer` may sign under `ids`. A register has one record, so it is no place for data.
+    pub(crate) fn reaches(&self, writer: &Holder, ids: impl IntoIterator<Item = Id>) -> bool {
+        !self.writer(writer).is_some_and(Credential::is_for_register)
+            || ids.into_iter().all(|id| id == REGISTER_ID)
     }
 
     /// Whether `signer` is known as a writer that may sign this version of `key`. An honest replica
@@ -138,7 +139,7 @@ impl Verifier {
     pub(crate) fn admits(&self, key: &Key, signer: PublicKey, version: &Version) -> bool {
         let writer = Holder { namespace: key.namespace, key: signer };
         self.writer(&writer).is_some()
-            && self.reaches(&writer, &key.id)
+            && self.reaches(&writer, [key.id])
             && self.permits(&writer, version)
     }
 

@@ -72,7 +72,9 @@ impl Memory {
     /// Takes note of a record that is about to be overwritten.
     pub fn keep_record(&mut self, record: Record, as_previous: bool) {
         let (key, bytes) = (record.key, record.ciphertext.len());
-        let hashed = Hashed::from(record);
+        // The ciphertext may share a whole batch's buffer.
+        let hashed =
+            Hashed::from(Record { ciphertext: record.ciphertext.to_vec().into(), ..record });
         if self.oldest.wants(&key) {
             self.oldest.put(key, hashed.clone(), bytes);
         }
@@ -95,7 +97,7 @@ impl Memory {
                 self.earlier_proposal.put(key, last.clone(), last.ciphertext.len());
             }
             let proof = Proof { signer, signature: batch.signature, path: tree.path(index) };
-            let ciphertext = item.ciphertext.clone();
+            let ciphertext = item.ciphertext.to_vec().into();
             let proposal = Proposal { key, bid, version: item.version, ciphertext, proof };
             self.last_proposal.put(key, proposal, item.ciphertext.len());
         }

@@ -3,14 +3,12 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::task::Poll;
 
-use quorate_protocol::crypto::Verified;
 use quorate_protocol::map::{SlotSet, slot};
-use quorate_protocol::record::{Fingerprint, Hashed, Height, Key, Namespace, Record, Stamp};
+use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record, Stamp};
 use quorate_protocol::storage::{
-    self, Commit, Damaged, FeedPage, Position, Retain, Space, Storage, Usage,
+    self, Commit, Damaged, FeedPage, Held, Position, Retain, Space, Storage, Usage,
 };
 use rand::{Rng, RngExt};
 
@@ -19,7 +17,7 @@ use quorate_protocol::time::Micros;
 /// All that a disk holds. A clone is a snapshot.
 #[derive(Clone, Default)]
 pub struct Image {
-    records: BTreeMap<Key, (Position, Arc<Verified<Hashed>>)>,
+    records: BTreeMap<Key, (Position, Held)>,
     feed: BTreeMap<Position, (Key, Fingerprint)>,
     end: Position,
     notes: BTreeMap<Vec<u8>, Rc<[u8]>>,
@@ -30,14 +28,14 @@ pub struct Image {
     /// Records in damaged blocks, and whether the store has found that out since it opened.
     bad_blocks: BTreeMap<Key, Cell<bool>>,
     /// Discarded records, which a restart may bring back until the next compaction.
-    discarded: Vec<Arc<Verified<Hashed>>>,
+    discarded: Vec<Held>,
     /// Whether damage has been dropped since the last commit.
     salvaged: bool,
 }
 
 impl Image {
     pub fn stamp(&self, key: &Key) -> Stamp {
-        self.records.get(key).map_or(Stamp::ABSENT, |(_, record)| record.stamp)
+        self.records.get(key).map_or(Stamp::ABSENT, |(_, record)| *record.stamp())
     }
 
     /// Damages the block that holds `key`, and up to `more` records after it.
@@ -85,10 +83,10 @@ impl Image {
         self.records.keys().copied().collect()
     }
 
-    fn append(&mut self, record: Arc<Verified<Hashed>>) {
-        self.bad_blocks.remove(&record.record.key);
-        self.feed.insert(self.end, (record.record.key, record.fingerprint));
-        self.records.insert(record.record.key, (self.end, record));
+    fn append(&mut self, record: Held) {
+        self.bad_blocks.remove(&record.key());
+        self.feed.insert(self.end, (record.key(), record.fingerprint()));
+        self.records.insert(record.key(), (self.end, record));
         self.end += 1;
     }
 
@@ -125,14 +123,14 @@ impl Image {
         };
         self.records.retain(|key, _| !is_hidden(key));
         self.feed.retain(|_, (key, _)| !is_hidden(key));
-        self.discarded.retain(|held| !is_hidden(&held.record.key));
+        self.discarded.retain(|held| !is_hidden(&held.key()));
         self.bad_blocks.retain(|key, _| self.records.contains_key(key));
     }
 
     /// Drops the records of old generations.
     fn sweep(&mut self) {
         self.records.retain(|key, (_, held)| match self.rules.get(&key.namespace) {
-            Some(Retain::From(oldest)) => held.stamp.version.generation >= *oldest,
+            Some(Retain::From(oldest)) => held.stamp().version.generation >= *oldest,
             _ => true,
         });
         self.bad_blocks.retain(|key, _| self.records.contains_key(key));
@@ -160,7 +158,7 @@ impl Image {
     /// That takes the rotten record and whatever lay near it.
     pub fn reopen(&mut self, rng: &mut impl Rng) -> bool {
         for record in std::mem::take(&mut self.discarded) {
-            let key = record.record.key;
+            let key = record.key();
             if !self.records.contains_key(&key) {
                 self.append(record);
                 self.bad_blocks.insert(key, Cell::default());
@@ -183,18 +181,18 @@ impl Image {
     }
 
     /// Reads a record, which finds any damage to its block.
-    fn read(&self, key: &Key) -> Result<Option<&Hashed>, Damaged> {
+    fn read(&self, key: &Key) -> Result<Option<&Held>, Damaged> {
         self.bad_blocks.get(key).inspect(|is_found| is_found.set(true));
         self.look_up(key)
     }
 
     /// Finds a record in the index.
-    fn look_up(&self, key: &Key) -> Result<Option<&Hashed>, Damaged> {
+    fn look_up(&self, key: &Key) -> Result<Option<&Held>, Damaged> {
         self.check_intact(key)?;
         if self.is_unreadable(key) {
             return Err(Damaged::Record(*key));
         }
-        Ok(self.records.get(key).map(|(_, record)| &***record))
+        Ok(self.records.get(key).map(|(_, record)| record))
     }
 }
 
@@ -221,17 +219,17 @@ impl Store {
 
 impl Storage for Store {
     fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
-        Ok(self.image.borrow().look_up(key)?.map(|held| held.fingerprint))
+        Ok(self.image.borrow().look_up(key)?.map(|held| held.fingerprint()))
     }
 
     fn unreadable(&self) -> Vec<(Key, Fingerprint)> {
         let image = self.image.borrow();
         let found = image.bad_blocks.keys().filter(|key| image.is_unreadable(key));
-        found.map(|key| (*key, image.records[key].1.fingerprint)).collect()
+        found.map(|key| (*key, image.records[key].1.fingerprint())).collect()
     }
 
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
-        Ok(self.image.borrow().read(key)?.map(|held| held.record.clone()))
+        Ok(self.image.borrow().read(key)?.map(|held| held.record()))
     }
 
     fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
@@ -250,7 +248,7 @@ impl Storage for Store {
     fn is_surely_below(&self, key: &Key, height: Height) -> bool {
         let image = self.image.borrow();
         let held = image.records.get(key);
-        self.shortcuts && held.is_none_or(|(_, held)| held.stamp.version.height() < height)
+        self.shortcuts && held.is_none_or(|(_, held)| held.stamp().version.height() < height)
     }
 
     fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {
@@ -279,7 +277,7 @@ impl Storage for Store {
 
     fn size(&self, key: &Key) -> Option<u64> {
         let image = self.image.borrow();
-        image.records.get(key).map(|(_, held)| storage::size(held.record.ciphertext.len()))
+        image.records.get(key).map(|(_, held)| storage::size(held.ciphertext().len()))
     }
 
     fn usage(&self, namespace: &Namespace) -> Usage {

@@ -279,7 +279,7 @@ impl World {
         }
         let mut keys = BTreeSet::new();
         for held in commit.records.iter().filter(|_| !server.liar) {
-            let (key, stamp) = (held.record.key, held.stamp);
+            let (key, stamp) = (held.key(), *held.stamp());
             let image = server.store.image.borrow();
             let is_mend = image.is_bad(&key) && stamp == image.stamp(&key);
             self.env.add("replica: mended a record", is_mend.into());

@@ -1,7 +1,5 @@
 //! Drives a replica as the real server does: its sessions, its commits and its marker.
 
-use std::sync::Arc;
-
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::incarnation::{Condition, Incarnation, Standing};
 use quorate_protocol::map::{GroupId, Map, NodeId};
@@ -412,8 +410,7 @@ impl World {
             Stage::Marked => {
                 server.apply(&flight.commit, self.plan.eager_compaction);
                 let Commit { records, notes, .. } = &flight.commit;
-                let stamps =
-                    records.iter().map(Arc::as_ref).map(|r| (r.record.key.id, r.fingerprint));
+                let stamps = records.iter().map(|r| (r.key().id, r.fingerprint()));
                 let line =
                     format_args!("commits {:?}, {} notes", Vec::from_iter(stamps), notes.len());
                 self.env.trace(Host::Server(index), line);

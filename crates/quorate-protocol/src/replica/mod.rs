@@ -166,11 +166,11 @@ impl<S: Storage> Replica<S> {
         self.review_damage();
         self.acceptor.expire(self.now.steady, self.tuning.proposal_memory);
         self.marked_feed_end = self.flying_feed_end;
-        self.receipts.add(self.records.storage.feed_end(), stage.receipts, &stage.commit.records);
-        for held in stage.commit.records {
-            self.acceptor.supersede(self.now.steady, held.record.key, &held.stamp);
-            self.records.landed(self.now.steady, held);
+        self.receipts.add(self.records.storage.feed_end(), stage.receipts, stage.records.records());
+        for held in stage.records.records() {
+            self.acceptor.supersede(self.now.steady, held.key(), held.stamp());
         }
+        self.records.landed(self.now.steady, stage.records);
         self.stage_proposals();
         let mut votes = Vec::new();
         for waiter in stage.waiters {

@@ -93,7 +93,7 @@ impl<S: Storage> Replica<S> {
             checkpoints: Default::default(),
             verifier: Verifier::new(state.map.cluster, seed),
             receipts: Receipts::new(storage.feed_end()),
-            records: Records::new(storage, seed),
+            records: Records::new(storage, staging.hasher.clone()),
             queries: Vec::new(),
             inbound: Inbound::default(),
             cold: Cold::new(&tuning.limits),

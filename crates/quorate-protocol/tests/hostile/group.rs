@@ -47,7 +47,7 @@ impl Memory {
         let mut contents = self.0.borrow_mut();
         let Contents { log, places, slots, rules, space, notes, unreadable, .. } = &mut *contents;
         if let Some(Space { reserve_left, .. }) = space {
-            let records = commit.records.iter().map(|held| held.record.ciphertext.len() + 200);
+            let records = commit.records.iter().map(|held| held.ciphertext().len() + 200);
             let is_new = |(name, _): &&(Vec<u8>, _)| !notes.contains_key(name);
             let added = commit.notes.iter().filter(is_new).flat_map(|(_, value)| value);
             let lasting = added.map(Vec::len);
@@ -58,9 +58,9 @@ impl Memory {
             places.remove(key);
         }
         for held in commit.records {
-            unreadable.remove(&held.record.key);
-            places.insert(held.record.key, log.len());
-            log.push((held.record.clone(), held.fingerprint));
+            unreadable.remove(&held.key());
+            places.insert(held.key(), log.len());
+            log.push((held.record(), held.fingerprint()));
         }
         *slots = commit.keep_only.or(slots.take());
         for (namespace, mut rule) in commit.retain {
@@ -415,7 +415,7 @@ impl Group {
             }
             Output::Commit(commit, _) => {
                 self.most_notes = self.most_notes.max(commit.notes.len());
-                let bytes = commit.records.iter().map(|held| held.record.ciphertext.len()).sum();
+                let bytes = commit.records.iter().map(|held| held.ciphertext().len()).sum();
                 self.largest_commit = self.largest_commit.max(bytes);
                 self.disks[from].commit(commit);
                 match self.commit_time {

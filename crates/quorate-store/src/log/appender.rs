@@ -243,7 +243,8 @@ impl Appender {
         }
         let rules = Change { keep_only: commit.keep_only.clone(), retain: commit.retain.clone() };
         let meta = Meta { notes: (&commit.notes).into(), rules, ..Meta::default() };
-        let records = commit.records.iter().map(|hashed| (&hashed.record, hashed.fingerprint));
+        let owned = Vec::from_iter(commit.records.iter().map(|h| (h.record(), h.fingerprint())));
+        let records = owned.iter().map(|(record, fingerprint)| (record, *fingerprint));
         let state = self.state.clone();
         let bytes = self.append(claim, &meta, records.clone(), &mut || {
             on_durable().map(|()| state.namespaces.cover(records.clone().map(|(record, _)| record)))

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_protocol::batch::{Batch, Item};
 use quorate_protocol::credential::{Admission, Credential, Grant, Role};
-use quorate_protocol::crypto::{Cluster, Digest, HashDomain, SecretKey, Signed, Verified};
-use quorate_protocol::record::{Hashed, Id, Key, Namespace, Proof, Record, Version};
+use quorate_protocol::crypto::{Cluster, Digest, HashDomain, SecretKey, Signed};
+use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
 use quorate_protocol::rotation::{Decree, Member, Rotation};
+use quorate_protocol::storage::Held;
 use quorate_protocol::verifier::Verifier;
 
 pub const NAMESPACE: Namespace = Namespace([7; 8]);
@@ -59,10 +60,7 @@ impl Author {
     }
 
     /// Signs one batch, given each record's key number and ciphertext length.
-    pub fn batch(
-        &mut self,
-        writes: impl IntoIterator<Item = (u64, usize)>,
-    ) -> Vec<Arc<Verified<Hashed>>> {
+    pub fn batch(&mut self, writes: impl IntoIterator<Item = (u64, usize)>) -> Vec<Held> {
         let item = |(number, length)| {
             self.counter += 1;
             let version = Version {
@@ -88,6 +86,6 @@ impl Author {
         };
         let records = batch.items.into_iter().enumerate().map(record).collect();
         let verified = self.verifier.records(records, &mut rand::rng()).unwrap();
-        verified.into_iter().map(Arc::new).collect()
+        verified.into_iter().map(Held::from).collect()
     }
 }

@@ -72,7 +72,7 @@ fn a_value_with_a_flipped_bit_reports_damage() {
     Model::default().commit(&mut store, &commit);
     for (name, bytes) in Image::of(dir.path()).data_files() {
         let mut bytes = bytes.clone();
-        let at = memchr::memmem::find(&bytes, &commit.records[0].record.ciphertext).unwrap();
+        let at = memchr::memmem::find(&bytes, commit.records[0].ciphertext()).unwrap();
         bytes[at + 100] ^= 1;
         std::fs::write(dir.path().join(name), bytes).unwrap();
     }

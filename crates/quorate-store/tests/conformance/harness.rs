@@ -35,14 +35,14 @@ pub struct Model {
 
 impl Model {
     pub fn apply(&mut self, commit: &Commit) {
-        self.records.extend(commit.records.iter().map(|h| (h.record.key, h.record.clone())));
+        self.records.extend(commit.records.iter().map(|h| (h.key(), h.record())));
         for (name, value) in commit.notes.clone() {
             match value {
                 Some(value) => self.notes.insert(name, value),
                 None => self.notes.remove(&name),
             };
         }
-        let generations = commit.records.iter().map(|held| held.record.version.generation);
+        let generations = commit.records.iter().map(|held| held.stamp().version.generation);
         self.generation = generations.fold(self.generation, u32::max);
         self.slots = commit.keep_only.clone().or(self.slots.take());
         for &(namespace, mut rule) in &commit.retain {

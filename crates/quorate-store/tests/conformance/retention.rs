@@ -128,7 +128,7 @@ fn no_namespaces_generation_or_clock_spoils_anothers_bound() {
         let next = Height { generation: 1, counter: author.counter + 1 };
         assert!((0..10).all(|n| store.reader.is_surely_below(&key(n), next)));
         for held in &commit.records {
-            let (key, height) = (&held.record.key, held.record.version.height());
+            let (key, height) = (&held.key(), held.stamp().version.height());
             assert!(!store.reader.is_surely_below(key, height));
             assert!(store.reader.is_surely_below(key, Height { counter: u64::MAX, ..height }));
         }

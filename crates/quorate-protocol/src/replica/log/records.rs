@@ -4,18 +4,20 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::task::Poll;
 
+use ahash::RandomState;
 use bytes::Bytes;
 
-use super::staging::Held;
+use super::memtable::{HashedKey, Memtable};
 use crate::record::{Fingerprint, Height, Key, Proof, Record, Stamp, Version};
-use crate::storage::{Damaged, Storage};
-use crate::table::{Table, table};
+use crate::storage::{Damaged, Held, Storage};
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Answer, Want};
 
 /// For this long after it lands, other replicas may still lack a record. So a read gets all of it,
 /// and can write it back in its second round.
 const FRESH_FOR: Micros = 10 * MILLISECOND;
+/// About the most tables that a search of fresh records visits. Commits that come closer share one.
+const FRESH_TABLES: Micros = 4;
 /// Longer ciphertexts are not worth sending unasked.
 const FRESH_BYTES: usize = 4096;
 /// Far more than the updates that are between their accept and their store.
@@ -32,6 +34,16 @@ pub(crate) enum Need {
     Outrank(Height),
 }
 
+impl Need {
+    /// The height below which a record need not be read.
+    fn height(self) -> Option<Height> {
+        match self {
+            Self::Header(height) | Self::Outrank(height) => Some(height),
+            Self::Record | Self::Version => None,
+        }
+    }
+}
+
 fn answer_with(record: Option<Record>, want: Want) -> Answer {
     match record {
         None => Answer::Absent,
@@ -44,10 +56,19 @@ fn place(fingerprint: &Fingerprint) -> usize {
     usize::from(u16::from_le_bytes([fingerprint.0[0], fingerprint.0[1]])) % KNOWN_VERSIONS
 }
 
+/// The records of one commit or more. They are dropped together, so none costs anything to expire.
+struct Fresh {
+    records: Memtable,
+    first_landed: Micros,
+    last_landed: Micros,
+}
+
 pub(crate) struct Records<S> {
     pub(crate) storage: S,
-    fresh: Table<Key, Held>,
-    landed: VecDeque<(Micros, Held)>,
+    /// Oldest first.
+    fresh: VecDeque<Fresh>,
+    /// The same as staging's, which made the tables.
+    hasher: RandomState,
     /// The versions that some fingerprints stand for. A fingerprint covers its key and version, so
     /// these never go out of date, and the index says which of them is current. The key is kept too,
     /// or a writer could search for a fingerprint that any record of another namespace has.
@@ -56,11 +77,11 @@ pub(crate) struct Records<S> {
 }
 
 impl<S: Storage> Records<S> {
-    pub(crate) fn new(storage: S, seed: u64) -> Self {
+    pub(crate) fn new(storage: S, hasher: RandomState) -> Self {
         Self {
             storage,
-            fresh: table(seed),
-            landed: VecDeque::new(),
+            fresh: VecDeque::new(),
+            hasher,
             versions: vec![None; KNOWN_VERSIONS],
             bytes_read: Cell::new(0),
         }
@@ -80,22 +101,29 @@ impl<S: Storage> Records<S> {
         Ok(self.counted(self.storage.record(key)?))
     }
 
-    /// Notes a record that has just become durable.
-    pub(crate) fn landed(&mut self, now: Micros, held: Held) {
-        if held.record.ciphertext.len() <= FRESH_BYTES {
-            self.fresh.insert(held.record.key, held.clone());
-            self.landed.push_back((now, held));
-        } else {
-            self.fresh.remove(&held.record.key);
+    /// Notes the records of a commit that has just become durable.
+    pub(crate) fn landed(&mut self, now: Micros, records: Memtable) {
+        match self.fresh.back_mut() {
+            _ if records.records().is_empty() => {}
+            Some(newest) if now < newest.first_landed + FRESH_FOR / FRESH_TABLES => {
+                for held in records.records() {
+                    newest.records.offer(&HashedKey::new(&self.hasher, held.key()), held.clone());
+                }
+                newest.last_landed = now;
+            }
+            _ => self.fresh.push_back(Fresh { records, first_landed: now, last_landed: now }),
         }
     }
 
     pub(crate) fn expire(&mut self, now: Micros) {
-        while let Some((_, old)) = self.landed.pop_front_if(|(at, _)| *at + FRESH_FOR <= now) {
-            if self.fresh.get(&old.record.key).is_some_and(|held| Held::ptr_eq(held, &old)) {
-                self.fresh.remove(&old.record.key);
-            }
-        }
+        while self.fresh.pop_front_if(|oldest| oldest.last_landed + FRESH_FOR <= now).is_some() {}
+    }
+
+    /// The record of `key`, if it has just landed.
+    pub(crate) fn recent(&self, key: &Key) -> Option<&Held> {
+        self.fresh.front()?;
+        let key = HashedKey::new(&self.hasher, *key);
+        self.fresh.iter().rev().find_map(|fresh| fresh.records.get(&key))
     }
 
     /// Notes a record that a writer expects this replica to hold. A false one is never looked up.
@@ -114,8 +142,8 @@ impl<S: Storage> Records<S> {
     }
 
     /// The record of `key`, if it is so new that other replicas may lack it.
-    pub(crate) fn fresh(&self, key: &Key) -> Option<&Record> {
-        self.fresh.get(key).map(|held| &held.record)
+    pub(crate) fn fresh(&self, key: &Key) -> Option<&Held> {
+        self.recent(key).filter(|held| held.ciphertext().len() <= FRESH_BYTES)
     }
 
     pub(crate) fn try_record(
@@ -147,14 +175,11 @@ impl<S: Storage> Records<S> {
     /// starts on the record.
     pub(crate) fn has(&mut self, key: &Key, need: Need, may_load: bool) -> Result<bool, Damaged> {
         let is_met = match need {
-            Need::Header(height) | Need::Outrank(height)
-                if self.storage.is_surely_below(key, height) =>
-            {
-                true
-            }
-            _ if self.fresh.contains_key(key) => true,
+            _ if need.height().is_some_and(|at| self.storage.is_surely_below(key, at)) => true,
+            Need::Record => self.fresh(key).is_some(),
+            _ if self.recent(key).is_some() => true,
             Need::Version | Need::Outrank(_) => self.known_version(key)?.is_some(),
-            Need::Record | Need::Header(_) => false,
+            Need::Header(_) => false,
         };
         if is_met {
             return Ok(true);
@@ -172,15 +197,32 @@ impl<S: Storage> Records<S> {
 
     pub(crate) fn has_all(
         &mut self,
-        mut needs: impl Iterator<Item = (Key, Need)>,
+        needs: impl Iterator<Item = (Key, Need)>,
         may_load: bool,
     ) -> Result<bool, Damaged> {
-        needs.try_fold(true, |so_far, (key, need)| Ok(self.has(&key, need, may_load)? && so_far))
+        let mut needs = Vec::from_iter(needs);
+        let heights = needs.iter().filter_map(|(key, need)| Some((*key, need.height()?)));
+        let mut is_met = self.are_surely_below(heights);
+        needs.retain(|(_, need)| need.height().is_none() || is_met.next() != Some(true));
+        let has = |so_far, (key, need)| Ok(self.has(&key, need, may_load)? && so_far);
+        needs.into_iter().try_fold(true, has)
+    }
+
+    /// [`Storage::is_surely_below`] of each key and height, in order.
+    pub(crate) fn are_surely_below(
+        &self,
+        heights: impl Iterator<Item = (Key, Height)>,
+    ) -> std::vec::IntoIter<bool> {
+        let mut column = Vec::with_capacity(heights.size_hint().1.unwrap_or(0));
+        column.extend(heights);
+        let mut answers = Vec::with_capacity(column.len());
+        self.storage.are_surely_below(&column, &mut answers);
+        answers.into_iter()
     }
 
     pub(crate) fn version(&self, key: &Key) -> Result<Version, Damaged> {
-        if let Some(held) = self.fresh.get(key) {
-            return Ok(held.stamp.version);
+        if let Some(held) = self.recent(key) {
+            return Ok(held.stamp().version);
         }
         Ok(match self.known_version(key)? {
             Some(version) => version,
@@ -202,8 +244,8 @@ impl<S: Storage> Records<S> {
     }
 
     pub(crate) fn answer(&self, key: &Key, want: Want) -> Result<Answer, Damaged> {
-        if let Some(held) = self.fresh.get(key) {
-            return Ok(Answer::Record(Box::new(held.record.clone())));
+        if let Some(held) = self.fresh(key) {
+            return Ok(Answer::Record(Box::new(held.record())));
         }
         Ok(match want {
             Want::Fingerprint => {
@@ -220,7 +262,7 @@ impl<S: Storage> Records<S> {
         want: Want,
         may_load: bool,
     ) -> Result<Poll<Answer>, Damaged> {
-        if want == Want::Fingerprint || self.fresh.contains_key(key) {
+        if want == Want::Fingerprint || self.fresh(key).is_some() {
             return self.answer(key, want).map(Poll::Ready);
         }
         Ok(self.try_record(key, may_load)?.map(|record| answer_with(record, want)))
@@ -233,10 +275,8 @@ impl<S: Storage> Records<S> {
         height: Height,
     ) -> Result<Option<(Stamp, Proof)>, Damaged> {
         let reaches = |version: &Version| version.height() >= height;
-        Ok(match self.fresh.get(key) {
-            Some(held) => {
-                reaches(&held.stamp.version).then(|| (held.stamp, held.record.proof.clone()))
-            }
+        Ok(match self.recent(key) {
+            Some(held) => reaches(&held.stamp().version).then(|| (*held.stamp(), held.proof())),
             None if self.storage.is_surely_below(key, height) => None,
             None => (self.read(key)?)
                 .filter(|record| reaches(&record.version))
@@ -246,8 +286,8 @@ impl<S: Storage> Records<S> {
 
     /// Whether the record of `key` is lower than `stamp`.
     pub(crate) fn is_below(&self, key: &Key, stamp: &Stamp) -> Result<bool, Damaged> {
-        if let Some(held) = self.fresh.get(key) {
-            return Ok(held.stamp < *stamp);
+        if let Some(held) = self.recent(key) {
+            return Ok(held.stamp() < stamp);
         }
         if self.storage.is_surely_below(key, stamp.version.height()) {
             return Ok(true);

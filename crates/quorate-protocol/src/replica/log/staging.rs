@@ -1,9 +1,10 @@
 //! Group commit: one commit is on its way to the disk while the next one fills.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use crate::crypto::Verified;
+use ahash::RandomState;
+
+use super::memtable::{HashedKey, Memtable};
 use crate::incarnation::Condition;
 use crate::map::SlotSet;
 use crate::record::{Fingerprint, Hashed, Key, Namespace, Stamp};
@@ -13,8 +14,8 @@ use crate::replica::session::budget::Account;
 use crate::replica::state::{Commits, Identity, Name, State};
 use crate::replica::{Marker, Output, SessionId};
 use crate::rotation::{Checkpoint, Rank};
-use crate::storage::{Commit, Retain, size};
-use crate::table::{Table, table};
+use crate::storage::{Commit, Held, Retain, size};
+use crate::table::hasher;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::wire::RequestId;
 
@@ -31,7 +32,6 @@ const BUSY_INTERVALS: Micros = 3;
 const BUSY_BATCHES: usize = 6;
 
 pub(crate) type Note = (Vec<u8>, Option<Vec<u8>>);
-pub(crate) type Held = Arc<Verified<Hashed>>;
 
 /// Something to do once a commit is durable.
 pub(crate) enum Waiter {
@@ -84,13 +84,14 @@ impl Waiter {
 
 /// One commit, and what waits for it.
 pub(crate) struct Stage {
+    /// All of the commit but its records.
     pub(crate) commit: Commit,
+    pub(crate) records: Memtable,
     pub(crate) waiters: Vec<Waiter>,
     /// The state that takes effect with it.
     pub(crate) state: Option<State>,
-    /// Cover its records.
+    /// The receipts that cover its records.
     pub(crate) receipts: Vec<Fingerprint>,
-    places: Table<Key, usize>,
     /// Where the notes that a later one replaces are in the commit.
     replaceable: BTreeMap<Vec<u8>, usize>,
     bytes: usize,
@@ -103,29 +104,21 @@ pub(crate) struct Stage {
 }
 
 impl Stage {
-    fn new(seed: u64) -> Self {
+    fn new(records: usize) -> Self {
         // Whatever is staged has been found room, if need be in the reserve.
-        let (commit, places) = (Commit { is_essential: true, ..Commit::default() }, table(seed));
+        let commit = Commit { is_essential: true, ..Commit::default() };
         Self {
             commit,
             waiters: Vec::new(),
             state: None,
             receipts: Vec::new(),
-            places,
+            records: Memtable::with_capacity(records),
             replaceable: BTreeMap::new(),
             bytes: 0,
             client_bytes: 0,
             sizes: BTreeMap::new(),
             due: Micros::MAX,
         }
-    }
-
-    fn held(&self, key: &Key) -> Option<&Held> {
-        self.places.get(key).map(|&place| &self.commit.records[place])
-    }
-
-    fn stamp(&self, key: &Key) -> Option<&Stamp> {
-        self.held(key).map(|held| &held.stamp)
     }
 }
 
@@ -140,13 +133,14 @@ pub(crate) struct Staging {
     started: Micros,
     /// Set while the disk is full: when to try the commit in flight again.
     retry: Option<Micros>,
-    seed: u64,
+    /// Hashes the keys of every stage's records.
+    pub(crate) hasher: RandomState,
 }
 
 impl Staging {
     pub(crate) fn new(commits: Commits, marked: u64, seed: u64) -> Self {
-        let open = Stage::new(seed);
-        Self { open, flying: None, commits, marked, hold_until: 0, started: 0, retry: None, seed }
+        let (open, hasher) = (Stage::new(0), hasher(seed));
+        Self { open, flying: None, commits, marked, hold_until: 0, started: 0, retry: None, hasher }
     }
 
     fn stages(&self) -> impl Iterator<Item = &Stage> {
@@ -155,7 +149,8 @@ impl Staging {
 
     /// The highest record of `key` that is on its way to the disk.
     pub(crate) fn held(&self, key: &Key) -> Option<&Held> {
-        self.stages().find_map(|stage| stage.held(key))
+        let key = HashedKey::new(&self.hasher, *key);
+        self.stages().find_map(|stage| stage.records.get(&key))
     }
 
     /// The [`size`] of the records of `namespace` that are on their way to the disk.
@@ -164,7 +159,7 @@ impl Staging {
     }
 
     pub(crate) fn stamp(&self, key: &Key) -> Option<&Stamp> {
-        self.held(key).map(|held| &held.stamp)
+        self.held(key).map(Held::stamp)
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -229,19 +224,31 @@ impl Staging {
         }
     }
 
-    /// Adds a record that is higher than any other of its key. Whoever needs it soon must wait for it.
-    pub(crate) fn record(&mut self, now: Micros, record: Held) {
-        let Stage { commit, places, bytes, sizes, .. } = &mut self.open;
-        *sizes.entry(record.record.key.namespace).or_default() +=
-            size(record.record.ciphertext.len());
-        *bytes += record.record.ciphertext.len() + size_of::<Hashed>();
-        let place = *places.entry(record.record.key).or_insert(commit.records.len());
-        match commit.records.get_mut(place) {
-            Some(lower) => *lower = record,
-            None => commit.records.push(record),
+    /// Adds those of a namespace's `records` that outrank what is staged of their keys. They must
+    /// outrank what is on the disk. Whoever needs one soon must wait for it.
+    pub(crate) fn records(
+        &mut self,
+        now: Micros,
+        namespace: Namespace,
+        records: impl IntoIterator<Item = Held>,
+    ) {
+        let (open, mut added) = (&mut self.open, 0);
+        for record in records {
+            let (key, length) =
+                (HashedKey::new(&self.hasher, record.key()), record.ciphertext().len());
+            let flying = self.flying.as_ref().and_then(|(stage, _)| stage.records.get(&key));
+            if flying.is_none_or(|flying| flying.stamp() < record.stamp())
+                && open.records.offer(&key, record)
+            {
+                added += size(length);
+                open.bytes += length + size_of::<Hashed>();
+            }
         }
-        self.open.due =
-            if *bytes < REPAIR_BYTES { self.open.due.min(now + REPAIR_LINGER) } else { 0 };
+        if added > 0 {
+            *open.sizes.entry(namespace).or_default() += added;
+            open.due =
+                if open.bytes < REPAIR_BYTES { open.due.min(now + REPAIR_LINGER) } else { 0 };
+        }
     }
 
     pub(crate) fn receipt(&mut self, receipt: Fingerprint) {
@@ -296,8 +303,11 @@ impl Staging {
 
     /// Waits until the first staged record of `key` that reaches `stamp` is durable.
     pub(crate) fn wait_for(&mut self, key: &Key, stamp: &Stamp, waiter: Waiter) {
+        let key = HashedKey::new(&self.hasher, *key);
         match &mut self.flying {
-            Some((stage, _)) if stage.stamp(key) >= Some(stamp) => stage.waiters.push(waiter),
+            Some((stage, _)) if stage.records.get(&key).map(Held::stamp) >= Some(stamp) => {
+                stage.waiters.push(waiter)
+            }
             _ => self.wait(waiter),
         }
     }
@@ -315,8 +325,8 @@ impl Staging {
     pub(crate) fn launch(&mut self, now: Micros, name: u64, identity: &Identity) -> Output {
         self.retry = self.retry.and(Some(Micros::MAX));
         let (stage, marker) = self.flying.get_or_insert_with(|| {
-            let mut stage = std::mem::replace(&mut self.open, Stage::new(self.seed));
-            self.open.places.reserve(stage.places.len());
+            let next = Stage::new(self.open.records.records().len());
+            let mut stage = std::mem::replace(&mut self.open, next);
             self.commits = Commits { last: name, previous: self.commits.last };
             stage.commit.notes.push(Name::Commits.set(&self.commits));
             self.started = now;
@@ -325,7 +335,10 @@ impl Staging {
             }
             (stage, identity.marker(self.marked))
         });
-        Output::Commit(stage.commit.clone(), *marker)
+        Output::Commit(
+            Commit { records: stage.records.records().to_vec(), ..stage.commit.clone() },
+            *marker,
+        )
     }
 
     /// Takes the commit that is now durable. If several requests shared it, the next one is held

@@ -54,19 +54,23 @@ impl<S: Storage> Replica<S> {
     }
 
     fn change(&self, key: &Key, length: usize) -> Change {
-        let staged = self.staging.held(key).map(|staged| size(staged.record.ciphertext.len()));
+        let staged = self.staging.held(key).map(|staged| size(staged.ciphertext().len()));
         Change::of(staged.or_else(|| self.records.storage.size(key)), size(length))
     }
 
     /// Refuses a put's probe if the put would grow a full namespace. Its client then signs nothing.
     pub(crate) fn check_growth(&mut self, key: &Key, length: usize) -> Result<(), Refusal> {
-        let (occupancy, bytes) = (self.occupancy(key.namespace), size(length));
-        let shortage = occupancy.shortage(bytes);
-        let has_plenty = shortage.is_none() && occupancy.room.free > PLENTY;
-        if has_plenty || self.change(key, length) != Change::Grows {
+        if self.has_plenty(key.namespace, length) || self.change(key, length) != Change::Grows {
             return Ok(());
         }
-        shortage.map_or_else(|| self.expected.add(&occupancy, bytes), Err)
+        let (occupancy, bytes) = (self.occupancy(key.namespace), size(length));
+        occupancy.shortage(bytes).map_or_else(|| self.expected.add(&occupancy, bytes), Err)
+    }
+
+    /// Whether [`Self::check_growth`] passes every key of `namespace`, up to this `length`.
+    pub(crate) fn has_plenty(&self, namespace: Namespace, length: usize) -> bool {
+        let occupancy = self.occupancy(namespace);
+        occupancy.shortage(size(length)).is_none() && occupancy.room.free > PLENTY
     }
 
     /// Tells a proposer whether its namespace is full, if that is news to its session.

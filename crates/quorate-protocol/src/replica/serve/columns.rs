@@ -109,11 +109,15 @@ impl<S: Storage> Replica<S> {
                 }
             }
         }
-        let may_probe = !probes.is_empty()
-            && self.sessions.get(asked.session).is_some_and(|open| open.is_admitted)
+        let Some(longest) = probes.iter().map(|probe| probe.length).max() else { return Ok(()) };
+        let may_probe = self.sessions.get(asked.session).is_some_and(|open| open.is_admitted)
             && !self.waits_for_credential(&asked.holder);
-        for (number, probe) in (reads.len() as u16..).zip(probes) {
-            let cell = match may_probe {
+        let has_plenty = self.has_plenty(namespace, longest as usize);
+        let heights = probes.iter().map(|probe| (Key { namespace, id: probe.id }, probe.height));
+        let probes = probes.iter().zip(self.records.are_surely_below(heights));
+        for (number, (probe, is_below)) in (reads.len() as u16..).zip(probes) {
+            let cell = match may_probe && self.check_serves(&probe.id).is_ok() {
+                true if is_below && has_plenty => None,
                 true => match self.fill_probe(asked, probe, draft) {
                     Err(Setback::Damaged(Damaged::Record(_))) => Some(Cell::Deferred),
                     cell => cell?,
@@ -130,7 +134,7 @@ impl<S: Storage> Replica<S> {
         let is_wanted = (asked.values.0..asked.values.1).contains(&number);
         let (cell, bytes) = match self.records.fresh(key) {
             Some(record) if draft.room > 0 => {
-                let record = Box::new(record.clone());
+                let record = Box::new(record.record());
                 self.sessions.introduce(asked.session, record.writer(), &self.verifier);
                 let bytes = record.ciphertext.len();
                 (Cell::Record(record), bytes)
@@ -167,9 +171,6 @@ impl<S: Storage> Replica<S> {
     ) -> Outcome<Option<Cell>> {
         let key = Key { namespace: asked.holder.namespace, id: probe.id };
         let (mut header, read_before) = (None, self.records.bytes_read());
-        if self.check_serves(&key.id).is_err() {
-            return Ok(Some(Cell::Deferred));
-        }
         if !self.records.storage.is_surely_below(&key, probe.height) {
             if draft.room == 0
                 || !self.records.has(&key, Need::Header(probe.height), self.cold.may_load())?

@@ -14,7 +14,7 @@ use crate::record::{Fingerprint, Hashed, Key, Namespace, Stamp};
 use crate::replica::log::staging::Waiter;
 use crate::replica::session::budget::{Account, Level};
 use crate::replica::{Outcome, Replica, SessionId};
-use crate::storage::{Damaged, Storage};
+use crate::storage::{Damaged, Held, Storage};
 use crate::wire::{Denial, Refusal, Reply, RequestId};
 
 /// A batch whose signature is checked, with the others', just before the next commit.
@@ -183,7 +183,9 @@ impl<S: Storage> Replica<S> {
         let Unchecked { request, writer, batch, stamps, tree, bytes, .. } = unchecked;
         // The map may have changed since the batch arrived.
         batch.items.iter().try_for_each(|item| self.check_serves(&item.id))?;
-        batch.items.iter().try_for_each(|item| self.check_generation(&writer, &item.version))?;
+        for same in batch.items.chunk_by(|a, b| a.version.generation == b.version.generation) {
+            self.check_generation(&writer, &same[0].version)?;
+        }
         // So may the rotation, and the writer's credential may have gone with it.
         self.verifier.writer(&writer).ok_or(Refusal::Inapplicable)?;
         if self.staging.is_disk_full() {
@@ -198,13 +200,7 @@ impl<S: Storage> Replica<S> {
             self.staging.receipt(receipt);
         }
         let outbid = self.accept(&batch)?;
-        for (index, (item, &stamp)) in (0..).zip(batch.batch.items.iter().zip(&batch.stamps)) {
-            if item.bid.is_none() {
-                let entry = BatchEntry { batch: batch.clone(), index };
-                let (record, fingerprint) = (entry.record(), entry.fingerprint());
-                self.stage_covered(Verified(Hashed { record, stamp, fingerprint }))?;
-            }
-        }
+        self.stage_records(&batch)?;
         if has_records {
             self.followers.seen_batches.insert(receipt);
         }
@@ -214,23 +210,37 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
+    /// Stages those records of `batch` that are the highest of their keys.
+    fn stage_records(&mut self, batch: &Arc<Verified<HashedBatch>>) -> Result<(), Damaged> {
+        let items = (0..).zip(batch.batch.items.iter().zip(&batch.stamps));
+        let records = items.filter(|(_, (item, _))| item.bid.is_none());
+        // A put's counter is the time, which the store can mostly compare without finding the key.
+        let is_put = |stamp: &Stamp| stamp.version.step == 0;
+        let puts = records.clone().filter(|(_, (_, stamp))| is_put(stamp));
+        let heights = puts.map(|(index, (item, _))| (batch.key(index), item.version.height()));
+        let mut is_surely_below = self.records.are_surely_below(heights);
+        let mut higher = Vec::with_capacity(batch.stamps.len());
+        for (index, (_, stamp)) in records {
+            if is_put(stamp) && is_surely_below.next() == Some(true)
+                || self.is_highest(&batch.key(index), stamp)?
+            {
+                higher.push(Held::Batched(BatchEntry { batch: batch.clone(), index }));
+            }
+        }
+        self.staging.records(self.now.steady, batch.writer.namespace, higher);
+        Ok(())
+    }
+
     /// Stages `record` if it is the highest of its key, and returns whether it is.
     pub(crate) fn stage(&mut self, record: Verified<Hashed>) -> Result<bool, Damaged> {
         // A peer that has had the whole of its batch has this record.
         let root = record.record.proof.path.root(record.stamp.leaf(&record.record.key));
         let receipt = Fingerprint::of(&batch_leaf(&root.expect("its path has been checked")));
-        let is_highest = self.stage_covered(record)?;
+        let key = record.record.key;
+        let is_highest = self.is_highest(&key, &record.stamp)?;
         if is_highest {
+            self.staging.records(self.now.steady, key.namespace, [record.into()]);
             self.staging.receipt(receipt);
-        }
-        Ok(is_highest)
-    }
-
-    /// The same, for a record that its batch's receipt covers.
-    fn stage_covered(&mut self, record: Verified<Hashed>) -> Result<bool, Damaged> {
-        let is_highest = self.is_highest(&record.record.key, &record.stamp)?;
-        if is_highest {
-            self.staging.record(self.now.steady, Arc::new(record));
         }
         Ok(is_highest)
     }

@@ -159,7 +159,7 @@ impl<S: Storage> Replica<S> {
             }
             Request::Write { request, batch }
                 if writes
-                    && batch.items.iter().all(|item| self.verifier.reaches(&holder, &item.id)) =>
+                    && self.verifier.reaches(&holder, batch.items.iter().map(|item| item.id)) =>
             {
                 self.write(session, request, holder, batch)
             }

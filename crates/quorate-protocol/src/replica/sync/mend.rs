@@ -9,7 +9,6 @@
 //! so that merge only has to fetch the discarded keys again from each peer.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use super::effort;
 use super::peers::{Follower, Step};
@@ -149,7 +148,7 @@ impl<S: Storage> Replica<S> {
                 continue;
             }
             if self.admit_record(&key, length, Source::Merge).is_ok() {
-                self.staging.record(self.now.steady, Arc::new(copy));
+                self.staging.records(self.now.steady, key.namespace, [copy.into()]);
                 self.staging.hurry();
             } else {
                 follower.mend_after = self.now.steady + RETRY;
@@ -178,7 +177,7 @@ impl<S: Storage> Replica<S> {
             wanted.deadline.is_some_and(|deadline| deadline <= self.now.steady)
                 && owners.count() >= enough
                 && self.staging.stamp(key).is_none()
-                && self.records.fresh(key).is_none()
+                && self.records.recent(key).is_none()
         };
         self.mending.wanted.iter().filter(is_hopeless).map(|(key, _)| *key).collect()
     }

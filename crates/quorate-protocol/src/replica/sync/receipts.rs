@@ -7,8 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use crate::record::{Fingerprint, Key};
-use crate::replica::log::staging::Held;
-use crate::storage::Position;
+use crate::storage::{Held, Position};
 
 const MAX_RECEIPTS: usize = 1 << 16;
 const MAX_ENTRIES: usize = 1 << 17;
@@ -44,7 +43,7 @@ impl Receipts {
         receipts.dedup();
         self.receipts += receipts.len();
         self.entries += records.len();
-        let entries = records.iter().map(|held| (held.record.key, held.fingerprint)).collect();
+        let entries = records.iter().map(|held| (held.key(), held.fingerprint())).collect();
         self.commits.push_back(Account { end, receipts: receipts.into(), entries });
         while self.entries > MAX_ENTRIES {
             self.entries -= std::mem::take(&mut self.commits[self.stripped].entries).len();
