@@ -3,6 +3,7 @@
 mod accept;
 mod connection;
 mod dial;
+mod encoded;
 mod ready;
 mod room;
 mod shares;
@@ -28,6 +29,7 @@ use crate::tls::Tls;
 use accept::Listener;
 use connection::{Connection, Phase};
 use dial::Dialler;
+use encoded::EncodedWrite;
 use ready::{Queues, RoundRobin, Usage};
 use room::Places;
 use shares::Account;
@@ -93,6 +95,8 @@ pub struct Endpoint {
     /// Endings to report, at the end of the current poll or in the next.
     ended: Vec<Event>,
     buffered: usize,
+    /// The last write that was queued since the last flush.
+    last_write: Option<EncodedWrite>,
 }
 
 impl Endpoint {
@@ -119,6 +123,7 @@ impl Endpoint {
             woke: Instant::now(),
             ended: Vec::new(),
             buffered: 0,
+            last_write: None,
         })
     }
 
@@ -139,9 +144,12 @@ impl Endpoint {
 
     /// Queues a request, or drops it if there is no open session.
     pub fn send(&mut self, id: NodeId, request: &Request) {
-        if let Some(connection) = self.dialler.connection(id) {
-            self.queue(connection, request);
-        }
+        let Some(connection) = self.dialler.connection(id) else { return };
+        let Some(write) = EncodedWrite::of(request, &mut self.last_write) else {
+            return self.queue(connection, request);
+        };
+        self.queue(connection, &write);
+        self.last_write = Some(write);
     }
 
     /// Queues a reply, or drops it if the session has ended.
@@ -177,6 +185,7 @@ impl Endpoint {
     /// Sends what is queued. What a socket can't take yet goes out during later polls, and
     /// most of what is queued for a large crowd in later flushes.
     pub fn flush(&mut self) {
+        self.last_write = None;
         // Twice what a turn takes in, so that the backlog can't grow.
         let mut slice = 0..2 * self.limits.crowd_per_turn;
         while let Some(id) = (self.dirty.regulars.pop_front())
