@@ -172,7 +172,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             min_hedge: 3 * MILLISECOND,
-            batch_items: 64,
+            batch_items: crate::batch::MAX_ITEMS,
             large_lookup: 256,
             max_in_flight: 1 << 17,
             limits: Limits::default(),
