@@ -147,6 +147,10 @@ impl Env {
         ((1 << bits) + self.up_to(1 << bits)).min(most).max(least)
     }
 
+    pub fn exponential(&mut self, mean: Micros) -> Micros {
+        (-(1.0 - self.rng.random::<f64>()).ln() * mean as f64) as Micros
+    }
+
     pub fn pick<T: Clone>(&mut self, choices: &[T]) -> Option<T> {
         choices.choose(&mut self.rng).cloned()
     }

@@ -5,6 +5,7 @@
 
 mod audits;
 mod bounds;
+mod capacity;
 mod careless;
 mod command;
 mod directed;

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use quorate_protocol::map::NodeId;
-use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
+use super::capacity::Capacity;
 use super::env::{Env, Host, Task};
 
 /// Names a session.
@@ -31,6 +32,18 @@ pub enum Packet {
     Close,
 }
 
+impl Packet {
+    /// Its length on the wire.
+    pub fn bytes(&self) -> u64 {
+        let length = match self {
+            Self::Open | Self::Close => Ok(0),
+            Self::Request(request) => borsh::object_length(request),
+            Self::Reply(reply) => borsh::object_length(reply),
+        };
+        4 + length.expect("a message can be encoded") as u64
+    }
+}
+
 /// A packet that has reached a host.
 pub struct Arrival {
     pub wire: Wire,
@@ -50,6 +63,10 @@ struct Side {
     gone: bool,
     /// On their way to this side, each with its earliest time.
     inbound: VecDeque<(Micros, Packet)>,
+    /// With a capacity: when the last of them set out and its delay, and how far the link's time has
+    /// been taken, in thousandths of a microsecond.
+    last: (Micros, Micros),
+    taken_until: u64,
 }
 
 struct Session {
@@ -71,6 +88,11 @@ pub struct Weather {
 
 pub struct Network {
     pub weather: Weather,
+    pub capacity: Option<Capacity>,
+    /// Nothing that is sent now leaves before this.
+    pub departure: Micros,
+    /// How many packets have been sent.
+    pub posted: u64,
     sessions: BTreeMap<Wire, Session>,
     next_wire: Wire,
     /// The servers that each host keeps dialling, and the session if there is one.
@@ -80,9 +102,9 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(weather: Weather) -> Self {
+    pub fn new(weather: Weather, capacity: Option<Capacity>) -> Self {
         let (sessions, links, stalls) = Default::default();
-        Self { weather, sessions, next_wire: 0, links, stalls }
+        Self { weather, capacity, departure: 0, posted: 0, sessions, next_wire: 0, links, stalls }
     }
 
     fn delay(&self, env: &mut Env) -> Micros {
@@ -105,7 +127,23 @@ impl Network {
     }
 
     fn post(&mut self, env: &mut Env, wire: Wire, to: End, packet: Packet) {
-        let delay = self.delay(env);
+        let mut delay = self.delay(env);
+        self.posted += 1;
+        if let Some((capacity, session)) = self.capacity.as_ref().zip(self.sessions.get_mut(&wire))
+        {
+            let (from, departure) =
+                (session.sides[to.other() as usize].host, self.departure.max(env.now));
+            let side = &mut session.sides[to as usize];
+            // What one turn sends to one host travels together.
+            if side.last.0 != departure {
+                side.last = (departure, delay);
+            }
+            side.taken_until = side.taken_until.max(1000 * departure)
+                + packet.bytes() * 1000 * MILLISECOND / capacity.bytes_per_millisecond;
+            delay = side.taken_until / 1000 - env.now
+                + capacity.distance(from, side.host)
+                + side.last.1;
+        }
         self.push(env, wire, to, packet, delay);
     }
 
@@ -131,7 +169,14 @@ impl Network {
         let Some(link @ None) = self.links.get_mut(&(host, node)) else { return };
         self.next_wire += 1;
         *link = Some(self.next_wire);
-        let side = |host| Side { host, open: false, gone: false, inbound: VecDeque::new() };
+        let side = |host| Side {
+            host,
+            open: false,
+            gone: false,
+            inbound: VecDeque::new(),
+            last: (0, 0),
+            taken_until: 0,
+        };
         let session = Session { node, sides: [side(host), side(acceptor)], broken: false };
         self.sessions.insert(self.next_wire, session);
         self.post(env, self.next_wire, End::Acceptor, Packet::Open);

@@ -5,6 +5,7 @@ use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::{client, replica};
 
 use super::bounds;
+use super::capacity::Capacity;
 use super::env::Env;
 use super::nemesis::Fault;
 use super::network::Weather;
@@ -34,6 +35,7 @@ pub struct Plan {
     /// How many times a client dies with its updates half done.
     pub abandonments: usize,
     pub weather: Weather,
+    pub capacity: Option<Capacity>,
     /// The usual time of an fsync.
     pub fsync: Micros,
     /// The kinds of fault that strike.
@@ -76,6 +78,8 @@ impl Plan {
             1 => plan.for_duels(env),
             _ => plan,
         };
+        let capacity = env.chance(0.15).then(|| Capacity::draw(env, plan.weather.latency));
+        let plan = Self { capacity, ..plan };
         if env.chance(0.3) { plan.within_small_bounds(env) } else { plan }
     }
 
@@ -165,6 +169,7 @@ impl Plan {
             mix: env.one_of([[2, 2, 2], [1, 0, 4], [1, 1, 4], [3, 2, 0], [4, 1, 1]]),
             hasty: env.one_of([0.0, 0.0, 0.1, 0.4]),
             abandonments: 0,
+            capacity: None,
             weather: Weather {
                 latency,
                 stragglers: env.one_of([0.0, 0.01, 0.05, 0.2]),

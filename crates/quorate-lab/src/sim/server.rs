@@ -76,6 +76,7 @@ pub struct Server {
     pub marker: Option<Marker>,
     /// The disk and the marker after each commit.
     pub snapshots: Vec<(Image, Option<Marker>)>,
+    pub keeps_snapshots: bool,
     pub full_until: Micros,
     /// Since when it has voted with an unreadable record, beside a dead member.
     stuck_since: Option<Micros>,
@@ -109,6 +110,7 @@ impl Server {
             store,
             marker: None,
             snapshots: vec![(image, None)],
+            keeps_snapshots: true,
             full_until: 0,
             stuck_since: None,
             machine: None,
@@ -138,7 +140,9 @@ impl Server {
         if was_damaged && !image.is_damaged() && self.serves().is_some() {
             self.amnesia = Amnesia::None;
         }
-        self.snapshots.push((image.undamaged(), self.marker));
+        if self.keeps_snapshots {
+            self.snapshots.push((image.undamaged(), self.marker));
+        }
     }
 }
 
@@ -341,7 +345,7 @@ impl World {
         let host = Host::Server(index);
         match output {
             Output::Reply(wire, reply) => {
-                if !self.servers[&index].liar {
+                if !self.servers[&index].liar && self.trial.is_none() {
                     self.observe_reply(index, wire, &reply);
                 }
                 self.network.reply(&mut self.env, wire, reply);
@@ -378,7 +382,9 @@ impl World {
     }
 
     fn begin_commit(&mut self, index: usize, commit: Commit, marker: Marker) {
-        self.check_commit(index, &commit);
+        if self.trial.is_none() {
+            self.check_commit(index, &commit);
+        }
         let server = self.server(index);
         server.commits += 1;
         // Once it may vote on the empty directory, the real disk is an old one.

@@ -18,6 +18,7 @@ use super::plan::Plan;
 use super::rotation::Rotator;
 use super::server::{Server, TWIN};
 use super::tenant::Tenant;
+use super::trial::Trial;
 use super::user::User;
 
 /// A run that takes more steps than this is going round in circles.
@@ -35,6 +36,9 @@ pub struct Process {
     /// When it was started. Its steady clock counts from then.
     pub born: Micros,
     poll_at: Option<Micros>,
+    /// With a capacity: the packets that it has taken since its last turn, and when it next stalls.
+    pub taken: u64,
+    pub next_stall: Micros,
 }
 
 pub struct World {
@@ -51,6 +55,8 @@ pub struct World {
     pub rotator: Option<Rotator>,
     pub lister: Option<Lister>,
     pub tenant: Option<Tenant>,
+    /// Present if the users carry a steady load, which the oracle does not follow.
+    pub trial: Option<Trial>,
     pub oracle: Oracle,
     pub keys: Vec<Key>,
     pub steps: u64,
@@ -62,7 +68,7 @@ impl World {
         let namespace = Namespace(env.rng.random());
         let keys = (0..plan.keys).map(|_| Key { namespace, id: Id(env.rng.random()) }).collect();
         let mut world = Self {
-            network: Network::new(plan.weather),
+            network: Network::new(plan.weather, plan.capacity.clone()),
             processes: BTreeMap::new(),
             servers: BTreeMap::new(),
             users: Vec::new(),
@@ -72,6 +78,7 @@ impl World {
             rotator: None,
             lister: None,
             tenant: None,
+            trial: None,
             oracle: Oracle::default(),
             keys,
             steps: 0,
@@ -106,6 +113,9 @@ impl World {
 
     /// Has `host` polled after the burst of events that it is in.
     pub fn poll_soon(&mut self, host: Host) {
+        if self.plan.capacity.is_some() {
+            return self.poll_by(host, self.env.now + 1);
+        }
         let burst = self.env.one_of([0, self.plan.weather.latency / 2]);
         let time = self.env.now + self.env.up_to(burst);
         self.poll_by(host, time);
@@ -129,7 +139,7 @@ impl World {
     /// Runs until `done` holds, a check fails, or `most` has passed. Returns whether it held.
     pub fn run_until(&mut self, most: Micros, done: impl Fn(&Self) -> bool) -> bool {
         let limit = self.env.now + most;
-        while self.oracle.finding.is_none() && self.steps < MAX_STEPS {
+        while self.oracle.finding.is_none() && (self.steps < MAX_STEPS || self.trial.is_some()) {
             if done(self) {
                 return true;
             }
@@ -183,12 +193,13 @@ impl World {
             return;
         }
         self.process(host).poll_at = None;
-        match host {
-            Host::Server(index) => self.poll_server(index),
-            Host::User(index) => self.poll_user(index),
-            Host::Operator => self.poll_operator(),
-            Host::Lister => self.poll_lister(),
-        }
+        self.take_turn(host, |world| match host {
+            Host::Server(index) => world.poll_server(index),
+            Host::User(index) if world.trial.is_some() => world.poll_loaded_user(index),
+            Host::User(index) => world.poll_user(index),
+            Host::Operator => world.poll_operator(),
+            Host::Lister => world.poll_lister(),
+        });
     }
 
     fn dial(&mut self, host: Host, node: NodeId) {
@@ -203,6 +214,8 @@ impl World {
         let Some(arrival) = self.network.deliver(&mut self.env, (wire, end), awake) else { return };
         let Arrival { from, to, ref packet, .. } = arrival;
         self.env.trace(to, format_args!("<- {from} w{wire} {}", super::trace::Brief(packet)));
+        self.process(to).taken += 1;
+        self.trial.iter_mut().for_each(|trial| trial.count(&arrival));
         let springs = matches!(packet, Packet::Reply(reply) if self.nemesis.springs(to, reply));
         match to {
             Host::Server(index) => self.server_receives(index, arrival),

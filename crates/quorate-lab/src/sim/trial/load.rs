@@ -23,7 +23,6 @@ pub struct Flight {
 }
 
 pub struct Load {
-    pub client: Client<Transparent>,
     /// By token.
     pub flights: Vec<Flight>,
     pub in_flight: usize,
@@ -32,12 +31,12 @@ pub struct Load {
 }
 
 impl Load {
-    pub fn new(client: Client<Transparent>, steps: Steps, value_bytes: usize) -> Self {
+    pub fn new(steps: Steps, value_bytes: usize) -> Self {
         let value = vec![0; value_bytes + OVERHEAD];
-        Self { client, flights: Vec::new(), in_flight: 0, steps, value }
+        Self { flights: Vec::new(), in_flight: 0, steps, value }
     }
 
-    fn submit(&mut self, now: Now, flight: Flight) {
+    fn submit(&mut self, client: &mut Client<Transparent>, now: Now, flight: Flight) {
         let value = self.value.clone();
         let operation = match flight.kind {
             "get" => Operation::Get,
@@ -46,31 +45,41 @@ impl Load {
         };
         let digest = Digest::of(HashDomain::Checked, &flight.key);
         let id = Id(*digest.0.first_chunk().expect("a digest is longer than an id"));
-        self.client.submit(now, self.flights.len() as Token, id, operation, now.steady + DEADLINE);
+        client.submit(now, self.flights.len() as Token, id, operation, now.steady + DEADLINE);
         self.flights.push(flight);
         self.in_flight += 1;
     }
 
-    pub fn preload(&mut self, now: Now, key: u32) {
-        self.submit(now, Flight { kind: "put", key, due: 0, took: None, then_swap: false });
+    pub fn preload(&mut self, client: &mut Client<Transparent>, now: Now, key: u32) {
+        self.submit(client, now, Flight { kind: "put", key, due: 0, took: None, then_swap: false });
     }
 
     /// Submits the workload's next step, and says how many operations that stands for.
-    pub fn draw(&mut self, now: Now, due: Micros) -> u64 {
+    pub fn draw(&mut self, client: &mut Client<Transparent>, now: Now, due: Micros) -> u64 {
         let (key, step) = (self.steps.index(), self.steps.step());
         let kind = if step == Step::Put { "put" } else { "get" };
         let then_swap = step == Step::GetThenSwap;
-        self.submit(now, Flight { kind, key, due, took: None, then_swap });
+        self.submit(client, now, Flight { kind, key, due, took: None, then_swap });
         1 + u64::from(then_swap)
     }
 
-    pub fn land(&mut self, now: Now, token: Token, succeeded: bool) {
+    pub fn land(
+        &mut self,
+        client: &mut Client<Transparent>,
+        now: Now,
+        token: Token,
+        succeeded: bool,
+    ) {
         self.in_flight -= 1;
         let flight = &mut self.flights[token as usize];
         flight.took = succeeded.then_some(now.steady - flight.due);
         if flight.then_swap {
             let (key, due) = (flight.key, now.steady);
-            self.submit(now, Flight { kind: "swap", key, due, took: None, then_swap: false });
+            self.submit(
+                client,
+                now,
+                Flight { kind: "swap", key, due, took: None, then_swap: false },
+            );
         }
     }
 }

@@ -1,12 +1,12 @@
 //! Steady load on one group in virtual time, for comparing how clients choose replicas.
 //!
-//! The clients, replicas and liars are the real state machines. The network, disks and processors
-//! are a rough model, so counts of messages and rounds are true to life and times only nearly so.
+//! It runs on the simulator's cluster, with a [capacity](super::capacity). That is a rough model, so
+//! counts of messages and rounds are true to life and times only nearly so.
 
 mod load;
+mod run;
 #[cfg(test)]
 mod tests;
-mod world;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use quorate_protocol::time::{MILLISECOND, Micros};
 use rayon::prelude::*;
 
-use self::world::World;
+pub(super) use self::run::Trial;
 use crate::attack::Script;
 use crate::bench::latency::Latencies;
 use crate::bench::workload::Workload;
@@ -110,7 +110,7 @@ impl Args {
         let script = if attack == "none" { Script::default() } else { load_script(attack)? };
         let mut workload = Workload::load(self.workload.as_deref())?;
         workload.keys = self.keys.unwrap_or(workload.keys);
-        World::new(self, &workload, &script)?.run()
+        run::run(self, &workload, script)
     }
 
     /// Runs the trials, and prints a line for each.
