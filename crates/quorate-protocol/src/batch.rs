@@ -1,5 +1,7 @@
 //! A writer's batch: records and proposals for one group, under one signature.
 
+mod codec;
+
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -64,6 +66,7 @@ pub fn is_well_formed(version: &Version, bid: Option<&Bid>, ciphertext: &[u8]) -
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
     /// From 1 to [`MAX_ITEMS`].
+    #[borsh(serialize_with = "codec::write_items", deserialize_with = "codec::read_items")]
     pub items: Vec<Item>,
     /// Over the [`BatchRoot`] of the items' leaves.
     pub signature: Signature,
