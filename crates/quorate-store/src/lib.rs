@@ -142,7 +142,8 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// The first damage that a read or the scrub has found since the store opened. Cheap to poll.
+    /// The first damage that a read or the scrub has found since the store opened, other than
+    /// that of [single records](Storage::unreadable). Cheap to poll.
     ///
     /// To repair it, drop the store and open it again: that salvages the rest, and sets
     /// [`Opened::damaged`].
@@ -156,7 +157,10 @@ impl Reader {
     }
 
     fn watch<T>(&self, result: Result<T, Damaged>) -> Result<T, Damaged> {
-        result.inspect_err(|damage| self.directory.report(damage))
+        if let Err(damage @ Damaged::Store(_)) = &result {
+            self.directory.report(damage);
+        }
+        result
     }
 }
 
@@ -223,6 +227,10 @@ impl Storage for Reader {
 
     fn space(&self) -> Space {
         self.source.space()
+    }
+
+    fn unreadable(&self) -> Vec<(Key, Fingerprint)> {
+        self.source.unreadable()
     }
 
     fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {

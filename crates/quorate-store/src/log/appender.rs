@@ -249,6 +249,7 @@ impl Appender {
         let bytes = self.append(claim, &meta, records.clone(), &mut || {
             on_durable().map(|()| state.namespaces.cover(records.clone().map(|(record, _)| record)))
         })?;
+        state.discard(&commit.discard);
         self.commit_bytes = (self.commit_bytes * 7 + bytes) / 8;
         self.publish(false);
         Ok(())

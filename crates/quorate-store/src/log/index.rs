@@ -367,6 +367,16 @@ impl Index {
         .is_some()
     }
 
+    /// Puts [`Fingerprint::NO_ANSWER`] in place of the key's fingerprint, if its record is at
+    /// `location`. Returns the true one, unless that was hidden already.
+    pub fn hide_fingerprint(&self, key: &Key, location: Location) -> Option<Fingerprint> {
+        let digest = self.digest(key);
+        let mut shard = self.shard(digest).lock();
+        let at = shard.find(digest).ok().filter(|&at| shard.cells[at].location.0 == location.0)?;
+        let old = std::mem::replace(&mut shard.cells[at].fingerprint, Fingerprint::NO_ANSWER.0);
+        Some(Fingerprint(old)).filter(|old| *old != Fingerprint::NO_ANSWER)
+    }
+
     pub fn count(&self, new_keys: u64) {
         self.keys.fetch_add(new_keys, Relaxed);
     }

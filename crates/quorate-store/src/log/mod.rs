@@ -20,6 +20,7 @@ mod scrub;
 mod segment;
 mod state;
 mod summary;
+mod unreadable;
 
 use std::io;
 use std::sync::Arc;

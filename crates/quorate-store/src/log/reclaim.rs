@@ -1,7 +1,7 @@
 //! Background upkeep: sweeps dropped records, writes summaries, and compacts the emptiest segments
 //! and all those of the format `log-1`.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::{Duration, Instant};
@@ -17,7 +17,7 @@ use super::budget::{self, Pressure};
 use super::frame::Meta;
 use super::retention::Scope;
 use super::room::{self, Claim};
-use super::segment::{self, Segment};
+use super::segment::Segment;
 use super::state::State;
 use super::summary::Entry;
 use crate::CommitError;
@@ -71,24 +71,6 @@ struct Reclaimer<'a> {
 struct Buffers {
     blocks: Vec<u8>,
     ciphertexts: BytesMut,
-}
-
-impl Buffers {
-    /// Reads the records of `entries`. Their blocks are mostly garbage, so they pass through a buffer
-    /// that is small enough to stay in the processor's cache, and only the records are kept.
-    fn read(&mut self, victim: &Segment, entries: &[Entry]) -> Result<Vec<Record>, Damaged> {
-        let mut records = Vec::with_capacity(entries.len());
-        self.ciphertexts.reserve(entries.iter().map(|entry| entry.size.bytes() as usize).sum());
-        for run in segment::runs(entries) {
-            let span = victim.span(run, victim.length(), std::mem::take(&mut self.blocks))?;
-            for record in span.records(run)? {
-                self.ciphertexts.extend_from_slice(&record.ciphertext);
-                records.push(Record { ciphertext: self.ciphertexts.split().freeze(), ..record });
-            }
-            self.blocks = span.bytes.into();
-        }
-        Ok(records)
-    }
 }
 
 pub(super) fn spawn(log: Arc<Log>) -> io::Result<Background> {
@@ -151,6 +133,7 @@ fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appende
     // A store that is only opened stays as it is. Moved records may grow, so they need room.
     let may_migrate = appender.commit_bytes > 0 && pressure < Pressure::Low;
     live == 0
+        || segment.has_bad_block.load(Acquire)
         || (segment.name.is_log1() && may_migrate)
         || segment.dropped.load(Acquire) * DROPPED_SHARE >= all
         || (pressure >= Pressure::Due && cost() * 100 <= segment.length() * MAX_LIVE_PERCENT)
@@ -161,12 +144,28 @@ fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appende
 
 /// The emptiest segment that is worth compacting. The newest is the last resort, and only for
 /// dropped records or a disk that is nearly full.
+///
+/// One with a bad block comes first, since that finds any others in it. The newest is thereby sealed,
+/// so that the next open does not read its bad frame.
 fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
+    let mut unreadable = BTreeMap::<usize, u64>::new();
+    for (.., location) in state.unreadable_records() {
+        *unreadable.entry(location.place()).or_default() += location.size().bytes();
+    }
     let (pressure, segments) = (pressure(state, appender), state.segments.read());
     let (newest, sealed) = segments.order.split_last()?;
-    let worthwhile =
-        sealed.iter().filter(|segment| is_worth_compacting(segment, pressure, appender));
-    let emptiest = worthwhile.min_by_key(|s| (s.live_bytes() << 20) / s.length().max(1));
+    if newest.has_bad_block.load(Acquire) {
+        return Some(newest.clone());
+    }
+    let worthwhile = (sealed.iter())
+        .filter(|segment| unreadable.get(&segment.place).is_none_or(|&n| n < segment.live_size()))
+        .filter(|segment| is_worth_compacting(segment, pressure, appender));
+    let emptiest = worthwhile.min_by_key(|segment| {
+        (
+            !segment.has_bad_block.load(Acquire),
+            (segment.live_bytes() << 20) / segment.length().max(1),
+        )
+    });
     let gain = match pressure >= Pressure::Low {
         true => newest.length().saturating_sub(appender.checkpoint_bytes + newest.live_bytes()),
         false => newest.dropped.load(Acquire),
@@ -202,6 +201,10 @@ impl Reclaimer<'_> {
             return Ok(false);
         };
         self.compact(&victim)?;
+        if victim.live_size() > 0 {
+            return Ok(true);
+        }
+        self.retire(&victim)?;
         if let Err(error) = self.keep_as_spare(victim).and(self.remove_retired()) {
             self.warn(&error);
         }
@@ -256,16 +259,16 @@ impl Reclaimer<'_> {
         Ok(())
     }
 
-    /// Moves a segment's current records to the end of the log, and takes it out of the log.
+    /// Moves a segment's current records to the end of the log, apart from unreadable ones.
     fn compact(&mut self, victim: &Segment) -> Result<(), Interrupted> {
         let (mut run, mut bytes) = (Vec::<(usize, Entry)>::new(), 0);
         let mut quota = self.log.take_turn(|appender| next_move(appender));
         for page in victim.pages().take_while(|_| victim.live_bytes() > 0) {
-            for (ordinal, entry) in current(victim, page)? {
+            for (ordinal, entry) in victim.current(page)? {
                 let spread = run.first().map_or(0, |(_, first)| entry.offset - first.offset);
                 if bytes >= quota || spread as usize >= quota.max(MIN_MOVE) * MAX_SPREAD {
                     let began = Instant::now();
-                    quota = self.relocate(victim, &run, None)?;
+                    quota = self.relocate(victim, &run)?;
                     run.clear();
                     bytes = 0;
                     let is_overdue =
@@ -276,41 +279,50 @@ impl Reclaimer<'_> {
                 bytes += entry.size.bytes() as usize;
             }
         }
-        self.relocate(victim, &run, Some(victim.name.number)).map(drop)
+        if run.is_empty() { Ok(()) } else { self.relocate(victim, &run).map(drop) }
     }
 
     /// Appends those of `run` that are still current. Returns how many bytes to move next.
-    fn relocate(
-        &mut self,
-        victim: &Segment,
-        run: &[(usize, Entry)],
-        retired: Option<u64>,
-    ) -> Result<usize, Interrupted> {
-        let entries: Vec<Entry> = run.iter().map(|(_, entry)| *entry).collect();
-        let records = self.buffers.read(victim, &entries)?;
+    fn relocate(&mut self, victim: &Segment, run: &[(usize, Entry)]) -> Result<usize, Interrupted> {
+        // The blocks are mostly garbage, so they pass through a buffer that is small enough to stay
+        // in the processor's cache, and only the records are kept.
+        let (Buffers { blocks, ciphertexts }, mut records) = (&mut self.buffers, Vec::new());
+        ciphertexts.reserve(run.iter().map(|(_, entry)| entry.size.bytes() as usize).sum());
+        self.state.read_entries(victim, run, blocks, &mut |&listed, record| {
+            ciphertexts.extend_from_slice(&record.ciphertext);
+            records.push((listed, Record { ciphertext: ciphertexts.split().freeze(), ..record }));
+        })?;
         let quota = self.log.take_turn(|appender| {
             // Moving a dropped record would take it past the positions that its rule covers.
             self.state.sweep(victim, run.iter().map(|(ordinal, entry)| (*ordinal, entry)));
             let live = victim.live.lock();
-            let moving: Vec<(&Record, _)> = (records.iter().zip(run))
-                .filter(|(_, (ordinal, _))| !live.is_released(*ordinal))
-                .map(|(record, (_, entry))| (record, entry.fingerprint))
+            let moving: Vec<(&Record, _)> = (records.iter())
+                .filter(|((ordinal, _), _)| !live.is_released(*ordinal))
+                .map(|((_, entry), record)| (record, entry.fingerprint))
                 .collect();
             drop(live);
-            let meta = Meta { retired, ..Meta::default() };
+            let meta = Meta::default();
             let moved =
                 appender.append(Claim::Compaction, &meta, moving.into_iter(), &mut || Ok(()))?;
             appender.room.moved += moved as u64;
             appender.room.survey();
             appender.publish(false);
-            if retired.is_some() {
-                assert_eq!(victim.live_bytes(), 0, "compaction left a record behind");
-                self.state.segments.write().remove(victim);
-                appender.retired.push(victim.name);
-            }
             Ok::<_, CommitError>(next_move(appender))
         })?;
         Ok(quota)
+    }
+
+    /// Takes a segment that has no current record out of the log.
+    fn retire(&self, victim: &Segment) -> Result<(), CommitError> {
+        self.log.take_turn(|appender| {
+            let meta = Meta { retired: Some(victim.name.number), ..Meta::default() };
+            let records = std::iter::empty();
+            let length = appender.append(Claim::Compaction, &meta, records, &mut || Ok(()))?;
+            appender.room.moved += length as u64;
+            self.state.segments.write().remove(victim);
+            appender.retired.push(victim.name);
+            Ok(())
+        })
     }
 
     /// Keeps a retired segment's file for the next segment to overwrite, if that is of use.
@@ -318,8 +330,8 @@ impl Reclaimer<'_> {
         let dir = &self.state.directory;
         let (path, bytes) = (dir.path.join(retired.name.to_string()), retired.disk_bytes());
         // A reader that still holds it must find it unchanged.
-        let is_unread = Arc::into_inner(retired).is_some();
-        if is_unread && self.log.take_turn(|appender| appender.wants_spare(bytes)) {
+        let is_fit = Arc::into_inner(retired).is_some_and(|own| !own.has_bad_block.into_inner());
+        if is_fit && self.log.take_turn(|appender| appender.wants_spare(bytes)) {
             fs::rename(path, dir.path.join(SPARE))?;
             self.log.take_turn(|appender| appender.room.has_spare = true);
         }
@@ -341,10 +353,4 @@ impl Reclaimer<'_> {
         }
         result
     }
-}
-
-/// The current records among these, with their ordinals.
-fn current(segment: &Segment, page: Range<usize>) -> Result<Vec<(usize, Entry)>, Damaged> {
-    let entries = segment.entries(page.clone())?;
-    Ok(page.zip(entries).filter(|(_, entry)| !entry.is_hole).collect())
 }

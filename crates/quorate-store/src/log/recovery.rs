@@ -54,6 +54,7 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
     let state = State {
         showing: ().into(),
         end: order.last().map_or(0, |newest| newest.end()).into(),
+        unreadable: Default::default(),
         segments: segments.into(),
         rules: Rules::new(std::mem::take(&mut ledger.retention)),
         index: Index::new(),
@@ -286,15 +287,15 @@ fn read_sealed(
 
 /// Turns the entries of unreadable blocks into holes, and says whether there were any.
 fn drop_damaged(segment: &Segment, trailer: &Trailer, entries: &mut [Entry]) -> bool {
-    let present: Vec<Entry> = entries.iter().copied().filter(|entry| !entry.is_hole).collect();
-    let mut bad = Vec::new();
-    for run in segment::runs(&present) {
+    let present = entries.iter().copied().enumerate().filter(|(_, entry)| !entry.is_hole);
+    let mut is_damaged = false;
+    for run in segment::runs(&Vec::from_iter(present)) {
         let span = segment.span(run, trailer.length, Vec::new());
-        let offsets = segment::blocks(run).map(|block| block[0].offset);
-        bad.extend(offsets.filter(|&at| !span.as_ref().is_ok_and(|span| span.block(at).is_ok())));
+        for (ordinal, Entry { key, offset, .. }) in run {
+            if !span.as_ref().is_ok_and(|span| span.record(key, *offset).is_ok()) {
+                (entries[*ordinal], is_damaged) = (Entry::hole(*offset), true);
+            }
+        }
     }
-    for entry in entries.iter_mut().filter(|entry| bad.binary_search(&entry.offset).is_ok()) {
-        *entry = Entry::hole(entry.offset);
-    }
-    !bad.is_empty()
+    is_damaged
 }

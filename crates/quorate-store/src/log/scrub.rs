@@ -16,7 +16,7 @@ pub fn spawn(state: Arc<State>, rate: u64) -> io::Result<Background> {
             pacer.rest_between_scrubs(rate)?;
             let segments = Vec::from_iter(state.segments.read().order.iter().map(Arc::downgrade));
             for segment in segments {
-                if let Err(damage) = check(&segment, pacer, rate)? {
+                if let Err(damage) = check(&state, &segment, pacer, rate)? {
                     state.directory.report(&damage);
                     return Ok(());
                 }
@@ -27,28 +27,27 @@ pub fn spawn(state: Arc<State>, rate: u64) -> io::Result<Background> {
 
 /// It holds the segment only while it reads, since holding a retired one keeps its space in use.
 fn check(
+    state: &State,
     segment: &Weak<Segment>,
     pacer: &Pacer,
     rate: u64,
 ) -> Result<Result<(), Damaged>, Stopped> {
     let pages = segment.upgrade().map(|segment| segment.pages());
+    let mut buffer = Vec::new();
     for page in pages.into_iter().flatten() {
         pacer.spend(summary::size(page.len()), rate)?;
-        let mut entries = match segment.upgrade().map(|segment| segment.entries(page)) {
+        let entries = match segment.upgrade().map(|segment| segment.current(page)) {
             Some(Ok(entries)) => entries,
             Some(Err(damage)) => return Ok(Err(damage)),
             None => break,
         };
-        entries.retain(|entry| !entry.is_hole);
         for run in segment::runs(&entries) {
-            let checked = segment.upgrade().map_or(Ok(0), |segment| {
-                let span = segment.span(run, segment.length(), Vec::new())?;
-                segment::blocks(run).try_for_each(|block| span.block(block[0].offset).map(drop))?;
-                Ok(span.bytes.len() as u64)
-            });
-            match checked {
-                Ok(bytes) => pacer.spend(bytes, rate)?,
-                Err(damage) => return Ok(Err(damage)),
+            let read =
+                |segment: Arc<_>| state.read_entries(&segment, run, &mut buffer, &mut |_, _| {});
+            match segment.upgrade().map(read) {
+                Some(Ok(())) => pacer.spend(buffer.len() as u64, rate)?,
+                Some(Err(damage)) => return Ok(Err(damage)),
+                None => break,
             }
         }
     }

@@ -44,6 +44,8 @@ pub struct Segment {
     pub totals: Mutex<Totals>,
     /// The sizes of its records that the retention rules drop, current or not.
     pub dropped: AtomicU64,
+    /// One of its records has been found unreadable.
+    pub has_bad_block: AtomicBool,
     /// Its entries, until they are on disk and too old to be in demand.
     recent: Mutex<Option<Vec<Entry>>>,
 }
@@ -60,6 +62,7 @@ impl Segment {
             summarized: false.into(),
             totals: Mutex::default(),
             dropped: 0.into(),
+            has_bad_block: false.into(),
             recent: Mutex::new(Some(Vec::new())),
         }
     }
@@ -143,7 +146,14 @@ impl Segment {
         Ok(self.with_holes(range, entries))
     }
 
-    /// The same, but it has the kernel fetch in the background whatever is not in its cache.
+    /// The current records among these, with their ordinals.
+    pub fn current(&self, range: Range<usize>) -> Result<Vec<(usize, Entry)>, Damaged> {
+        let entries = self.entries(range.clone())?;
+        Ok(range.zip(entries).filter(|(_, entry)| !entry.is_hole).collect())
+    }
+
+    /// Like [`Segment::entries`], but it has the kernel fetch in the background whatever is not in
+    /// its cache.
     pub fn try_entries(&self, range: Range<usize>) -> Result<Poll<Vec<Entry>>, Damaged> {
         let entries = match self.recent(range.clone()) {
             Some(entries) => entries,
@@ -299,19 +309,18 @@ impl Segment {
 
     fn extract(&self, key: &Key, location: Location, bytes: Vec<u8>) -> Result<Record, Damaged> {
         let span = Span { segment: self, start: location.offset(), bytes: bytes.into() };
-        let record = span.block(span.start)?.seek(key);
-        record.ok_or_else(|| self.bad_checksum(span.start.into()))
+        span.record(key, span.start)
     }
 
     /// Reads the blocks of `entries`, which must be in order, free of holes, and not empty, into
     /// `buffer`. The frames end at `length`.
     pub fn span(
         &self,
-        entries: &[Entry],
+        entries: &[(usize, Entry)],
         length: u64,
         buffer: Vec<u8>,
     ) -> Result<Span<'_>, Damaged> {
-        let (start, last) = (entries[0].offset, entries[entries.len() - 1]);
+        let (start, last) = (entries[0].1.offset, entries[entries.len() - 1].1);
         let end = length.min(u64::from(last.offset) + block::extent(last.size));
         Ok(Span { segment: self, start, bytes: self.read(start.into()..end, buffer)?.into() })
     }
@@ -338,13 +347,8 @@ fn chunks(length: u64, count: usize, range: &Range<usize>) -> Range<u64> {
 }
 
 /// Cuts `entries` into runs that are each worth one read.
-pub fn runs(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
-    entries.chunk_by(|a, b| a.offset / SPAN == b.offset / SPAN)
-}
-
-/// Cuts `entries` into those of one block.
-pub fn blocks(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
-    entries.chunk_by(|a, b| a.offset == b.offset)
+pub fn runs(entries: &[(usize, Entry)]) -> impl Iterator<Item = &[(usize, Entry)]> {
+    entries.chunk_by(|(_, a), (_, b)| a.offset / SPAN == b.offset / SPAN)
 }
 
 /// Some of a segment's bytes.
@@ -355,23 +359,11 @@ pub struct Span<'a> {
 }
 
 impl Span<'_> {
-    pub fn block(&self, offset: u32) -> Result<Block<'_>, Damaged> {
+    /// The record of `key`, in the block at `offset`.
+    pub fn record(&self, key: &Key, offset: u32) -> Result<Record, Damaged> {
         let seed = self.segment.name.seed(offset.into());
         let block = Block::open(&self.bytes, (offset - self.start) as usize, seed);
-        block.ok_or_else(|| self.segment.bad_checksum(offset.into()))
-    }
-
-    /// The records of `entries`, which are in order.
-    pub fn records(&self, entries: &[Entry]) -> Result<Vec<Record>, Damaged> {
-        let mut records = Vec::with_capacity(entries.len());
-        for entries in blocks(entries) {
-            let offset = entries[0].offset;
-            let mut block = self.block(offset)?;
-            for entry in entries {
-                let record = block.seek(&entry.key);
-                records.push(record.ok_or_else(|| self.segment.bad_checksum(offset.into()))?);
-            }
-        }
-        Ok(records)
+        let record = block.and_then(|mut block| block.seek(key));
+        record.ok_or_else(|| self.segment.bad_checksum(offset.into()))
     }
 }

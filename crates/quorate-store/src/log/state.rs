@@ -17,8 +17,9 @@ use quorate_protocol::storage::{Damaged, FeedPage, Position, Space, Storage, Usa
 use super::index::{Index, Location};
 use super::namespaces::{Changes, Namespaces};
 use super::retention::{Change, Rules};
-use super::segment::Segment;
+use super::segment::{self, Segment};
 use super::summary::{Entry, Summary};
+use super::unreadable::Unreadable;
 use crate::Stats;
 use crate::directory::Directory;
 
@@ -31,6 +32,7 @@ pub struct State {
     pub showing: Mutex<()>,
     /// The feed's end, as of the last commit that was shown whole.
     pub end: AtomicU64,
+    pub unreadable: Unreadable,
     pub segments: RwLock<Segments>,
     pub rules: Rules,
     pub index: Index,
@@ -162,7 +164,7 @@ impl State {
     }
 
     /// The key's current record, unless it is dropped and only waits to be swept.
-    fn find(&self, key: &Key) -> Option<(Fingerprint, Location)> {
+    pub fn find(&self, key: &Key) -> Option<(Fingerprint, Location)> {
         if !self.rules.is_sweeping() {
             return self.index.get(key);
         }
@@ -181,10 +183,53 @@ impl State {
         })
     }
 
-    fn locate(&self, key: &Key) -> Option<(Arc<Segment>, Location)> {
-        let segments = self.segments.read();
-        let (_, location) = self.find_in(&segments, key)?;
-        Some((segments.at(location).clone(), location))
+    /// Reads the key's current record with `read`, and marks it as unreadable if that fails.
+    fn read<T>(
+        &self,
+        key: &Key,
+        read: impl Fn(&Segment, Location) -> Result<T, Damaged>,
+    ) -> Result<Option<T>, Damaged> {
+        loop {
+            let segments = self.segments.read();
+            let (segment, location) = match self.find_in(&segments, key) {
+                None => return Ok(None),
+                Some((Fingerprint::NO_ANSWER, _)) => return Err(Damaged::Record(*key)),
+                Some((_, location)) => (segments.at(location).clone(), location),
+            };
+            drop(segments);
+            match read(&segment, location) {
+                Ok(found) => return Ok(Some(found)),
+                Err(cause) => self.mark_unreadable(&segment, (key, location), cause)?,
+            }
+        }
+    }
+
+    /// Reads the records of a segment's `entries`, which come with their ordinals, in order, through
+    /// `buffer`. It marks those that it can't read, and calls `visit` with the others.
+    pub fn read_entries(
+        &self,
+        segment: &Segment,
+        entries: &[(usize, Entry)],
+        buffer: &mut Vec<u8>,
+        visit: &mut impl FnMut(&(usize, Entry), Record),
+    ) -> Result<(), Damaged> {
+        for run in segment::runs(entries) {
+            let span = segment.span(run, segment.length(), std::mem::take(buffer));
+            for listed @ (ordinal, entry) in run {
+                let location = segment.location(*ordinal, entry);
+                let record = match &span {
+                    Ok(span) => span.record(&entry.key, entry.offset),
+                    // One bad sector fails the whole read.
+                    Err(_) => segment.record(&entry.key, location),
+                };
+                match record {
+                    Ok(record) => visit(listed, record),
+                    Err(cause) => self.mark_unreadable(segment, (&entry.key, location), cause)?,
+                }
+            }
+            *buffer = span.map_or_else(|_| Vec::new(), |span| span.bytes.into());
+        }
+        Ok(())
     }
 
     /// The entries of the feed's page at `from`, or else the empty page at its end.
@@ -228,9 +273,16 @@ impl State {
     }
 }
 
+fn transpose<T>(found: Option<Poll<T>>) -> Poll<Option<T>> {
+    found.map_or(Poll::Ready(None), |poll| poll.map(Some))
+}
+
 impl Storage for State {
     fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
-        Ok(self.find(key).map(|(fingerprint, _)| fingerprint))
+        match self.find(key) {
+            Some((Fingerprint::NO_ANSWER, _)) => Err(Damaged::Record(*key)),
+            found => Ok(found.map(|(fingerprint, _)| fingerprint)),
+        }
     }
 
     fn fingerprints(
@@ -252,17 +304,15 @@ impl Storage for State {
     }
 
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
-        self.locate(key).map(|(segment, location)| segment.record(key, location)).transpose()
+        self.read(key, |segment, location| segment.record(key, location))
     }
 
     fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
-        let Some((segment, location)) = self.locate(key) else { return Ok(Poll::Ready(None)) };
-        Ok(segment.try_record(key, location)?.map(Some))
+        self.read(key, |segment, location| segment.try_record(key, location)).map(transpose)
     }
 
     fn try_value(&self, key: &Key) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {
-        let Some((segment, location)) = self.locate(key) else { return Ok(Poll::Ready(None)) };
-        Ok(segment.try_value(key, location)?.map(Some))
+        self.read(key, |segment, location| segment.try_value(key, location)).map(transpose)
     }
 
     fn prefetch(&self, keys: &[Key]) {
@@ -330,6 +380,11 @@ impl Storage for State {
 
     fn space(&self) -> Space {
         *self.space.lock()
+    }
+
+    fn unreadable(&self) -> Vec<(Key, Fingerprint)> {
+        let records = self.unreadable_records().into_iter();
+        records.map(|(key, fingerprint, _)| (key, fingerprint)).collect()
     }
 
     fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {

@@ -84,7 +84,11 @@ impl Author {
             ciphertext: item.ciphertext,
             proof: Proof { signer, signature, path: tree.path(index) },
         };
-        let records = batch.items.into_iter().enumerate().map(record).collect();
+        self.verify(batch.items.into_iter().enumerate().map(record).collect())
+    }
+
+    /// Checks records that an author of this namespace signed.
+    pub fn verify(&mut self, records: Vec<Record>) -> Vec<Arc<Verified<Hashed>>> {
         let verified = self.verifier.records(records, &mut rand::rng()).unwrap();
         verified.into_iter().map(Held::from).collect()
     }

@@ -3,7 +3,7 @@
 use std::task::Poll;
 
 use quorate_protocol::record::{Key, MAX_CIPHERTEXT};
-use quorate_protocol::storage::{Commit, Retain, Storage};
+use quorate_protocol::storage::{Commit, Damaged, Retain, Storage};
 use quorate_store::Reader;
 
 use crate::author::{Author, NAMESPACE, OTHER, key};
@@ -76,6 +76,6 @@ fn a_value_with_a_flipped_bit_reports_damage() {
         bytes[at + 100] ^= 1;
         std::fs::write(dir.path().join(name), bytes).unwrap();
     }
-    assert!(store.reader.try_value(&key(0)).is_err());
-    assert!(store.reader.damage().is_some());
+    assert_eq!(store.reader.try_value(&key(0)), Err(Damaged::Record(key(0))));
+    assert_eq!(store.reader.unreadable(), [(key(0), commit.records[0].fingerprint)]);
 }

@@ -10,9 +10,10 @@ use quorate_store::Options;
 
 use crate::author::Author;
 use crate::harness::{Image, Model, eventually, listing, open, options, puts};
+use crate::unreadable::mend;
 
 /// A closed store of several files, none of which needs compacting.
-fn filled() -> (Image, Model) {
+pub fn filled() -> (Image, Model) {
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
     let (mut store, mut model) = (open(dir.path()), Model::default());
     for start in (0..100).step_by(5) {
@@ -27,7 +28,7 @@ fn filled() -> (Image, Model) {
 /// Checks that a store either holds all of `model` or owns up, and that it can then be refilled.
 /// Returns how many records it lost, if it owned up.
 fn check_honest(dir: &Path, model: &Model) -> Option<usize> {
-    let store = open(dir);
+    let mut store = open(dir);
     if !store.damaged {
         for (key, record) in &model.records {
             assert!(store.reader.record(key).map_or(true, |found| found.as_ref() == Some(record)));
@@ -35,8 +36,9 @@ fn check_honest(dir: &Path, model: &Model) -> Option<usize> {
         assert!(store.reader.notes().map_or(true, |n| BTreeMap::from_iter(n) == model.notes));
         let _ = store.reader.feed(0, usize::MAX);
         if store.reader.damage().is_none() {
+            let lost = mend(&mut store, model);
             model.check(&store.reader);
-            return None;
+            return (lost > 0).then_some(lost);
         }
     }
     drop(store);
@@ -97,16 +99,18 @@ fn damage_among_the_latest_commits_is_not_read_as_the_end() {
 }
 
 #[test]
-fn the_scrub_finds_damage_and_the_next_open_honours_it() {
+fn the_scrub_finds_a_bad_summary_and_the_next_open_honours_it() {
     let (image, model) = filled();
     let dir = image.restore();
     let scrubbing = Options { scrub_bytes_per_second: 1 << 30, ..options() };
     let mut store = quorate_store::open(&dir, scrubbing).unwrap();
     assert!(!store.damaged && store.reader.damage().is_none());
-    let holding = |bytes: &Vec<u8>| bytes.windows(200).position(|window| window == [3; 200]);
-    let (name, at) = image.data_files().find_map(|(n, bytes)| Some((n, holding(bytes)?))).unwrap();
+    let (name, bytes) = image.data_files().next().unwrap();
+    let value = bytes.windows(200).position(|window| window == [3; 200]).unwrap();
     let file = File::options().write(true).open(dir.path().join(name)).unwrap();
-    file.write_all_at(b"rot", at as u64 + 9).unwrap();
+    for at in [bytes.len() - 200, value + 9] {
+        file.write_all_at(b"rot", at as u64).unwrap();
+    }
     eventually(|| store.reader.damage().is_some());
     // A commit clears only the damage that was there at the open.
     store.writer.commit(&Commit::default(), || Ok(())).unwrap();

@@ -13,4 +13,5 @@ mod model;
 mod retention;
 mod space;
 mod strays;
+mod unreadable;
 mod upgrade;
