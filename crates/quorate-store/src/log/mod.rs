@@ -3,7 +3,6 @@
 mod appender;
 mod block;
 mod budget;
-mod cells;
 mod frame;
 mod index;
 mod ledger;
@@ -20,7 +19,9 @@ mod scrub;
 mod segment;
 mod state;
 mod summary;
+mod table;
 mod unreadable;
+mod words;
 
 use std::io;
 use std::sync::Arc;

@@ -12,7 +12,7 @@ use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::storage::{Damaged, Storage};
 
 use super::frame::{self, Scan};
-use super::index::{Index, Loader};
+use super::index::{Index, Loader, Loading};
 use super::ledger::{Ledger, Verdict};
 use super::log1;
 use super::namespaces::{Delta, Namespaces};
@@ -67,8 +67,9 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
         tracing::info!("upgrading the store from the format log-1, which reads all of it once");
     }
     let (taken, suspect) = (AtomicUsize::new(0), directory.is_flagged());
+    let loading = Loading::new(&state.index, ledger.keys);
     let load = || -> io::Result<()> {
-        let mut loader = Loader::new(&state.index, ledger.keys);
+        let mut loader = loading.loader();
         // Newest first, so that a superseded record mostly belongs to the segment in hand.
         while let Some(at) = order.len().checked_sub(taken.fetch_add(1, Relaxed) + 1) {
             let (segment, mut stored) = (&order[at], None);
@@ -89,7 +90,7 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
         let loaders: Vec<_> = (0..threads).map(|_| scope.spawn(load)).collect();
         loaders.into_iter().try_for_each(|loader| loader.join().expect("loading doesn't panic"))
     })?;
-    state.index.settle();
+    loading.finish();
     state.namespaces.settle();
     Ok((state, retired))
 }

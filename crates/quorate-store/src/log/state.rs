@@ -115,16 +115,18 @@ impl State {
     fn admit(&self, segment: &Segment, entries: &[Entry]) {
         let mut ordinal = segment.live.lock().extend(entries);
         let (mut losers, mut changes) = (Vec::with_capacity(entries.len()), Changes::default());
-        self.index.visit(entries, Entry::key, |entry, digest| {
-            let new = segment.location(ordinal, entry);
+        let record = |entry: &Entry| {
             ordinal += 1;
-            changes.of(entry.key.namespace).add(entry.size);
-            if let Some(loser) = self.index.offer(digest, entry.fingerprint, new) {
-                changes.of(entry.key.namespace).remove(loser.size());
+            (entry.fingerprint, segment.location(ordinal - 1, entry))
+        };
+        self.index.set_all(entries, Entry::key, record, |entry, loser| {
+            let change = changes.of(entry.key.namespace);
+            change.add(entry.size);
+            if let Some(loser) = loser {
+                change.remove(loser.size());
                 losers.push(loser);
             }
         });
-        self.index.count((entries.len() - losers.len()) as u64);
         self.namespaces.adjust(&changes);
         self.release(losers);
     }
@@ -317,7 +319,7 @@ impl Storage for State {
 
     fn prefetch(&self, keys: &[Key]) {
         if keys.len() > 1 {
-            self.index.visit(keys, |key| key, |_, _| {});
+            self.index.prefetch(keys);
         }
     }
 

@@ -1,0 +1,265 @@
+//! One of the index's hash tables.
+//!
+//! It uses linear probing, with the cells kept in hash order. Searches stay short when it is nearly
+//! full, and resizing is one sequential pass, so it can afford to grow by a twentieth at a time. The
+//! first 32 bits of each hash, its *tag*, lie apart from the cells. A search therefore reads a line
+//! or two of tags and one cell, however far that is from its home.
+
+use bytemuck::{Pod, Zeroable};
+use prefetch_index::prefetch_index;
+
+use super::index::Location;
+use super::words::Words;
+
+/// The tag of an empty cell. It sorts after every key's, so it ends a search.
+const EMPTY: u32 = u32::MAX;
+/// How many tags a search compares at once, with no branch.
+const WINDOW: usize = 8;
+const CELL_WORDS: usize = size_of::<Cell>() / size_of::<u64>();
+const SLOT_BYTES: usize = size_of::<u32>() + size_of::<Cell>();
+
+/// The part of a key's hash that a table holds.
+#[derive(Clone, Copy, Default)]
+pub struct Hash {
+    tag: u32,
+    rest: u64,
+}
+
+impl Hash {
+    pub fn new(tag: u32, rest: u64) -> Self {
+        Self { tag: tag.min(EMPTY - 1), rest }
+    }
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Cell {
+    rest: u64,
+    pub fingerprint: [u8; 24],
+    pub location: Location,
+}
+
+const _: () = assert!(SLOT_BYTES == 44);
+
+#[derive(Default)]
+#[repr(align(32))]
+pub struct Table {
+    /// The tags and then the cells: of the homes, and of whatever spilled past the last home.
+    words: Words,
+    homes: u32,
+    keys: u32,
+}
+
+impl Table {
+    fn new(homes: u32, slots: usize) -> Self {
+        let words = Words::zeroed(slots.next_multiple_of(2) * SLOT_BYTES / size_of::<u64>());
+        let mut table = Self { words, homes, keys: 0 };
+        table.columns_mut().0.fill(EMPTY);
+        table
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.words)
+    }
+
+    pub fn keys(&self) -> usize {
+        self.keys as usize
+    }
+
+    #[inline]
+    fn columns(&self) -> (&[u32], &[Cell]) {
+        let (tags, cells) = self.words.split_at(self.bytes() / SLOT_BYTES / 2);
+        (bytemuck::cast_slice(tags), bytemuck::cast_slice(cells))
+    }
+
+    #[inline]
+    fn columns_mut(&mut self) -> (&mut [u32], &mut [Cell]) {
+        let tag_words = self.bytes() / SLOT_BYTES / 2;
+        let (tags, cells) = self.words.split_at_mut(tag_words);
+        (bytemuck::cast_slice_mut(tags), bytemuck::cast_slice_mut(cells))
+    }
+
+    #[inline]
+    fn home(&self, tag: u32) -> usize {
+        ((u64::from(tag) * u64::from(self.homes)) >> 32) as usize
+    }
+
+    /// The first slot whose tag is not below `tag`. From the home on, lower tags are all adjacent.
+    #[inline]
+    fn first_slot(&self, tags: &[u32], tag: u32) -> usize {
+        let mut at = self.home(tag);
+        while let Some(window) = tags.get(at..at + WINDOW) {
+            let lower = window.iter().map(|&other| u32::from(other < tag)).sum::<u32>() as usize;
+            at += lower;
+            if lower < WINDOW {
+                return at;
+            }
+        }
+        at + tags[at..].iter().take_while(|&&other| other < tag).count()
+    }
+
+    /// Where the key is, or where it belongs.
+    #[inline]
+    fn search(&self, hash: Hash) -> Result<usize, usize> {
+        let (tags, cells) = self.columns();
+        let mut at = self.first_slot(tags, hash.tag);
+        while tags.get(at) == Some(&hash.tag) {
+            if cells[at].rest == hash.rest {
+                return Ok(at);
+            }
+            at += 1;
+        }
+        Err(at)
+    }
+
+    #[inline]
+    pub fn get(&self, hash: Hash) -> Option<&Cell> {
+        self.search(hash).ok().map(|at| &self.columns().1[at])
+    }
+
+    pub fn get_mut(&mut self, hash: Hash) -> Option<&mut Cell> {
+        self.search(hash).ok().map(|at| &mut self.columns_mut().1[at])
+    }
+
+    /// Sets the key's record, unless `keep` prefers its old location. Returns the location that lost.
+    /// The caller must resize the table if it [is crowded](Table::is_crowded).
+    #[inline]
+    pub fn offer(
+        &mut self,
+        hash: Hash,
+        (fingerprint, location): ([u8; 24], Location),
+        keep: impl Fn(Location) -> bool,
+    ) -> Option<Location> {
+        let cell = Cell { rest: hash.rest, fingerprint, location };
+        match self.search(hash).map(|at| &mut self.columns_mut().1[at]) {
+            Ok(old) if keep(old.location) => Some(location),
+            Ok(old) => Some(std::mem::replace(old, cell).location),
+            Err(at) => {
+                self.insert_at(at, hash.tag, cell);
+                None
+            }
+        }
+    }
+
+    fn insert_at(&mut self, at: usize, tag: u32, cell: Cell) {
+        let tags = self.columns().0;
+        let gap = at + tags[at..].iter().take_while(|&&tag| tag != EMPTY).count();
+        if gap == tags.len() {
+            self.spill();
+        }
+        let (tags, cells) = self.columns_mut();
+        tags.copy_within(at..gap, at + 1);
+        cells.copy_within(at..gap, at + 1);
+        (tags[at], cells[at]) = (tag, cell);
+        self.keys += 1;
+    }
+
+    /// Removes the key if its record is at `location`, and says whether it was.
+    pub fn remove(&mut self, hash: Hash, location: Location) -> bool {
+        let (tags, cells) = self.columns();
+        let Some(at) = self.search(hash).ok().filter(|&at| cells[at].location == location) else {
+            return false;
+        };
+        let is_displaced = |&slot: &usize| tags[slot] != EMPTY && self.home(tags[slot]) < slot;
+        let last = at + (at + 1..tags.len()).take_while(is_displaced).count();
+        let (tags, cells) = self.columns_mut();
+        tags.copy_within(at + 1..=last, at);
+        cells.copy_within(at + 1..=last, at);
+        tags[last] = EMPTY;
+        self.keys -= 1;
+        true
+    }
+
+    /// Adds room after the last home.
+    fn spill(&mut self) {
+        let (tags, cells) = self.columns();
+        let mut longer = Self::new(self.homes, tags.len() + self.homes as usize / 256 + 1);
+        let (new_tags, new_cells) = longer.columns_mut();
+        new_tags[..tags.len()].copy_from_slice(tags);
+        new_cells[..cells.len()].copy_from_slice(cells);
+        self.words = longer.words;
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.keys() * 100 > self.homes as usize * 93
+    }
+
+    pub fn is_sparse(&self) -> bool {
+        (self.keys() + 1) * 100 < self.homes as usize * 86
+    }
+
+    /// A copy with room for `keys`, which must be no fewer than it has.
+    pub fn resized(&self, keys: usize) -> Self {
+        let homes = (keys * 100).div_ceil(88) as u32;
+        let scale = Self { homes, ..Self::default() };
+        let (tags, cells) = self.columns();
+        let slots = (tags.iter().zip(cells).filter(|(tag, _)| **tag != EMPTY)).scan(
+            0,
+            |free, (&tag, cell)| {
+                *free = scale.home(tag).max(*free) + 1;
+                Some((*free - 1, tag, cell))
+            },
+        );
+        let end = slots.clone().last().map_or(0, |(at, ..)| at + 1);
+        let mut table = Self::new(homes, end.max((homes + (homes / 128).min(64)) as usize));
+        let (new_tags, new_cells) = table.columns_mut();
+        slots.for_each(|(at, tag, cell)| (new_tags[at], new_cells[at]) = (tag, *cell));
+        Self { keys: self.keys, ..table }
+    }
+}
+
+/// Brings the tags and then the cells of several searches into the processor's cache. A search is
+/// mostly a wait for memory, and this overlaps those waits.
+#[inline]
+pub fn prefetch<'a>(searches: impl Iterator<Item = (&'a Table, Hash)> + Clone) {
+    searches.clone().for_each(|(table, _)| prefetch_index(std::slice::from_ref(table), 0));
+    for (table, hash) in searches.clone() {
+        let (tags, home) = (table.columns().0, table.home(hash.tag));
+        prefetch_index(tags, home);
+        prefetch_index(tags, home + 2 * WINDOW - 1);
+    }
+    for (table, hash) in searches {
+        let (tags, cells) = table.columns();
+        let (words, at) = (bytemuck::cast_slice::<_, u64>(cells), table.first_slot(tags, hash.tag));
+        prefetch_index(words, at * CELL_WORDS);
+        prefetch_index(words, (at + 1) * CELL_WORDS - 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use proptest::prelude::*;
+
+    use super::super::index::Size;
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_table_acts_as_a_map(
+            steps in prop::collection::vec((any::<u8>(), 0..3_u64, any::<bool>()), 0..2000),
+            crowded: bool,
+        ) {
+            let (mut table, mut model) = (Table::default(), HashMap::new());
+            for (step, (high, rest, add)) in (0..).zip(steps) {
+                let tag = if crowded { u32::MAX - u32::from(high) } else { u32::from(high) << 24 };
+                let hash = Hash::new(tag, rest);
+                let (key, new) = ((hash.tag, rest), Location::new(0, step, 0, Size::of(0)));
+                let old = model.get(&key).copied();
+                prop_assert_eq!(table.get(hash).map(|cell| cell.location), old);
+                prop_assert!(!table.remove(hash, new));
+                if add {
+                    let replaced = table.offer(hash, ([0; 24], new), |_| false);
+                    prop_assert_eq!(replaced, model.insert(key, new));
+                } else if let Some(old) = model.remove(&key) {
+                    prop_assert!(table.remove(hash, old));
+                }
+                if table.is_crowded() || table.is_sparse() {
+                    table = table.resized(table.keys());
+                }
+            }
+            prop_assert_eq!(table.keys(), model.len());
+        }
+    }
+}
