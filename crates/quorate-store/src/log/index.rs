@@ -1,9 +1,11 @@
 //! The in-memory index: 44 bytes a key, in tables that are 86% to 93% full.
 //!
-//! It holds a hash of each key and not the key. The hash is SipHash under a secret drawn at every
-//! open, so a client can't aim for a collision or crowd a table, and 108 of its bits tell keys
-//! apart: 12 pick the table and 96 are stored. Among 500 million keys, the chance that any two
-//! collide is about 2^-50.
+//! It holds a hash of each key and not the key. The hash is 96 bits of SipHash under a secret drawn at
+//! every open, so a client can't aim for a collision or crowd a table. Among 500 million keys, the
+//! chance that any two collide is about 2^-39.
+//!
+//! The tables are split one at a time as keys are added, as in Litwin's linear hashing. So each stays
+//! large enough for huge pages, and small enough to resize between two commits.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,14 +15,10 @@ use quorate_protocol::record::{Fingerprint, Key};
 use quorate_protocol::storage;
 use siphasher::sip128::SipHasher13;
 
-use super::table::{self, Hash, Table};
+use super::table::{self, Hash, OVERLAP, Table};
 
-/// Enough that regrowing one copies only 6 MB at 500 million keys.
-const TABLES: usize = 1 << 12;
-/// How many lookups overlap their waits for memory.
-const OVERLAP: usize = 64;
-/// Enough for one table's part of a full segment, which is 64 records on average.
-const LOAD_ROOM: usize = 96;
+/// The average that tables are split at. They then take from 3 to 13 MB.
+const KEYS_PER_TABLE: usize = 1 << 17;
 
 /// How many segments can be open.
 pub const MAX_SEGMENTS: usize = 1 << 17;
@@ -88,18 +86,28 @@ impl Location {
     }
 }
 
-/// A key's table, and the rest of its hash.
-type Digest = (usize, Hash);
-
 pub struct Index {
     hasher: SipHasher13,
     /// One lock serves a whole column of lookups. It is held for writing only over cells that are
     /// already in the processor's cache, and never while a table is resized.
-    tables: RwLock<Box<[Table]>>,
+    tables: RwLock<Vec<Table>>,
     keys: AtomicU64,
 }
 
-type Writing<'a> = RwLockUpgradableReadGuard<'a, Box<[Table]>>;
+type Writing<'a> = RwLockUpgradableReadGuard<'a, Vec<Table>>;
+
+/// Which of this many `tables` has the key. The first few have been split, and the rest have not.
+#[inline]
+fn route(hash: Hash, tables: usize) -> usize {
+    let span = tables.next_power_of_two();
+    let at = hash.route() & (span - 1);
+    if at < tables { at } else { at - span / 2 }
+}
+
+#[inline]
+fn table_of(tables: &[Table], hash: Hash) -> &Table {
+    &tables[route(hash, tables.len())]
+}
 
 /// Readers go on with the old table while the new one is built.
 fn resize(tables: &mut Writing, at: usize) {
@@ -107,58 +115,66 @@ fn resize(tables: &mut Writing, at: usize) {
     drop(tables.with_upgraded(|tables| std::mem::replace(&mut tables[at], resized)));
 }
 
-fn prefetch(tables: &[Table], digests: &[Digest]) {
-    table::prefetch(digests.iter().map(|&(table, hash)| (&tables[table], hash)));
+fn split_next(tables: &mut Writing) {
+    let bit = 1 << tables.len().ilog2();
+    let at = tables.len() - bit;
+    let [low, high] = tables[at].split(bit);
+    drop(tables.with_upgraded(|tables| {
+        tables.push(high);
+        std::mem::replace(&mut tables[at], low)
+    }));
+}
+
+fn prefetch(tables: &[Table], hashes: &[Hash]) {
+    table::prefetch(hashes.iter().map(|&hash| (table_of(tables, hash), hash)));
 }
 
 impl Index {
     pub fn new() -> Self {
         let hasher = SipHasher13::new_with_key(&rand::random());
-        let tables = RwLock::new((0..TABLES).map(|_| Table::default()).collect());
+        let tables = RwLock::new(vec![Table::default()]);
         Self { hasher, tables, keys: AtomicU64::new(0) }
     }
 
     #[inline]
-    fn digest(&self, key: &Key) -> Digest {
+    fn hash(&self, key: &Key) -> Hash {
         let mut bytes = [0; 24];
         bytes[..8].copy_from_slice(&key.namespace.0);
         bytes[8..].copy_from_slice(&key.id.0);
         let hash = self.hasher.hash(&bytes);
-        ((hash.h2 >> 32) as usize % TABLES, Hash::new(hash.h2 as u32, hash.h1))
+        Hash::new(hash.h2 as u32, hash.h1)
     }
 
-    /// Calls `visit` with each run of `items` that is worth overlapping, and its keys' digests.
+    /// Calls `visit` with each run of `items` that is worth overlapping, and its keys' hashes.
     fn in_runs<T>(
         &self,
         items: &[T],
         key: impl Fn(&T) -> &Key,
-        mut visit: impl FnMut(&[T], &[Digest]),
+        mut visit: impl FnMut(&[T], &[Hash]),
     ) {
-        let mut digests = [Digest::default(); OVERLAP];
+        let mut hashes = [Hash::default(); OVERLAP];
         for items in items.chunks(OVERLAP) {
-            digests.iter_mut().zip(items).for_each(|(one, item)| *one = self.digest(key(item)));
-            visit(items, &digests[..items.len()]);
+            hashes.iter_mut().zip(items).for_each(|(one, item)| *one = self.hash(key(item)));
+            visit(items, &hashes[..items.len()]);
         }
     }
 
     pub fn get(&self, key: &Key) -> Option<(Fingerprint, Location)> {
-        let (table, hash) = self.digest(key);
-        self.tables.read()[table]
-            .get(hash)
-            .map(|cell| (Fingerprint(cell.fingerprint), cell.location))
+        let (hash, tables) = (self.hash(key), self.tables.read());
+        table_of(&tables, hash).get(hash).map(|cell| (Fingerprint(cell.fingerprint), cell.location))
     }
 
     /// Brings the keys' cells into the processor's cache.
     pub fn prefetch(&self, keys: &[Key]) {
-        self.in_runs(keys, |key| key, |_, digests| prefetch(&self.tables.read(), digests));
+        self.in_runs(keys, |key| key, |_, hashes| prefetch(&self.tables.read(), hashes));
     }
 
     /// Appends the fingerprint of each key.
     pub fn fingerprints(&self, keys: &[Key], out: &mut Vec<Option<Fingerprint>>) {
-        let look_up = |_: &[Key], digests: &[Digest]| {
+        let look_up = |_: &[Key], hashes: &[Hash]| {
             let tables = self.tables.read();
-            prefetch(&tables, digests);
-            let cells = digests.iter().map(|&(table, hash)| tables[table].get(hash));
+            prefetch(&tables, hashes);
+            let cells = hashes.iter().map(|&hash| table_of(&tables, hash).get(hash));
             out.extend(cells.map(|cell| cell.map(|cell| Fingerprint(cell.fingerprint))));
         };
         self.in_runs(keys, |key| key, look_up);
@@ -174,10 +190,11 @@ impl Index {
         mut replaced: impl FnMut(&T, Option<Location>),
     ) {
         let (mut tables, mut grown) = (self.tables.upgradable_read(), Vec::new());
-        self.in_runs(items, key, |items, digests| {
-            prefetch(&tables, digests);
+        self.in_runs(items, key, |items, hashes| {
+            prefetch(&tables, hashes);
             tables.with_upgraded(|tables| {
-                for (item, &(table, hash)) in items.iter().zip(digests) {
+                for (item, &hash) in items.iter().zip(hashes) {
+                    let table = route(hash, tables.len());
                     let (fingerprint, location) = record(item);
                     let old = tables[table].offer(hash, (fingerprint.0, location), |_| false);
                     grown.extend(old.is_none().then_some(table));
@@ -190,12 +207,16 @@ impl Index {
                     resize(&mut tables, table);
                 }
             }
+            if self.keys() as usize > tables.len() * KEYS_PER_TABLE {
+                split_next(&mut tables);
+            }
         });
     }
 
     /// Removes the key if its record is at `location`, and says whether it was.
     pub fn remove(&self, key: &Key, location: Location) -> bool {
-        let ((table, hash), mut tables) = (self.digest(key), self.tables.upgradable_read());
+        let (hash, mut tables) = (self.hash(key), self.tables.upgradable_read());
+        let table = route(hash, tables.len());
         let is_removed = tables[table].get(hash).is_some_and(|cell| cell.location == location)
             && tables.with_upgraded(|tables| tables[table].remove(hash, location));
         self.keys.fetch_sub(is_removed.into(), Relaxed);
@@ -208,7 +229,8 @@ impl Index {
     /// Puts [`Fingerprint::NO_ANSWER`] in place of the key's fingerprint, if its record is at
     /// `location`. Returns the true one, unless that was hidden already.
     pub fn hide_fingerprint(&self, key: &Key, location: Location) -> Option<Fingerprint> {
-        let ((table, hash), mut tables) = (self.digest(key), self.tables.write());
+        let (hash, mut tables) = (self.hash(key), self.tables.write());
+        let table = route(hash, tables.len());
         let cell = tables[table].get_mut(hash).filter(|cell| cell.location == location)?;
         let old = std::mem::replace(&mut cell.fingerprint, Fingerprint::NO_ANSWER.0);
         Some(Fingerprint(old)).filter(|old| *old != Fingerprint::NO_ANSWER)
@@ -232,27 +254,34 @@ impl Index {
 pub struct Loading<'a> {
     index: &'a Index,
     tables: Box<[Mutex<Table>]>,
-    /// How many keys a table is expected to end with.
-    share: usize,
+    /// How many keys it is expected to end with.
+    keys: usize,
 }
 
 impl<'a> Loading<'a> {
     /// For an empty index that will have about this many `keys`.
     pub fn new(index: &'a Index, keys: u64) -> Self {
-        let tables = (0..TABLES).map(|_| Mutex::default()).collect();
-        Self { index, tables, share: keys as usize / TABLES }
+        let keys = keys as usize;
+        let tables = (0..keys.div_ceil(KEYS_PER_TABLE).max(1)).map(|_| Mutex::default()).collect();
+        Self { index, tables, keys }
+    }
+
+    /// How many keys a table is expected to end with.
+    fn share(&self, table: usize) -> usize {
+        let span = self.tables.len().next_power_of_two();
+        let is_whole = table < span / 2 && table + span / 2 >= self.tables.len();
+        (self.keys / span) << u32::from(is_whole)
     }
 
     pub fn loader(&self) -> Loader<'_> {
-        let waiting = (0..TABLES).map(|_| Vec::with_capacity(self.share.min(LOAD_ROOM))).collect();
-        Loader { loading: self, waiting }
+        Loader { loading: self, waiting: self.tables.iter().map(|_| Vec::new()).collect() }
     }
 
     /// Gives the tables to the index, without the room that loading did not need.
     pub fn finish(self) {
         let trim =
             |table: Table| if table.is_sparse() { table.resized(table.keys()) } else { table };
-        let tables = Box::from_iter(self.tables.into_iter().map(Mutex::into_inner).map(trim));
+        let tables = Vec::from_iter(self.tables.into_iter().map(Mutex::into_inner).map(trim));
         self.index.keys.store(tables.iter().map(|table| table.keys() as u64).sum(), Relaxed);
         *self.index.tables.write() = tables;
     }
@@ -272,7 +301,8 @@ struct Waiting {
 
 impl Loader<'_> {
     pub fn push(&mut self, key: &Key, fingerprint: Fingerprint, location: Location, label: u32) {
-        let (table, hash) = self.loading.index.digest(key);
+        let hash = self.loading.index.hash(key);
+        let table = route(hash, self.waiting.len());
         self.waiting[table].push(Waiting { hash, record: (fingerprint.0, location), label });
     }
 
@@ -282,16 +312,17 @@ impl Loader<'_> {
         let mut losers = Vec::new();
         // Loaders would follow each other from lock to lock, so a busy table is left until last.
         for wait in [false, true] {
-            for (table, waiting) in self.loading.tables.iter().zip(&mut self.waiting) {
+            for (at, waiting) in self.waiting.iter_mut().enumerate() {
+ let table = &self.loading.tables[at];
                 if waiting.is_empty() || (!wait && table.is_locked()) {
                     continue;
                 }
                 let mut table = table.lock();
                 // Sized on first use, so that the loaders share the work of getting its memory.
                 if table.keys() == 0 {
-                    *table = table.resized(self.loading.share);
+                    *table = table.resized(self.loading.share(at));
                 }
-                for run in waiting.chunks(2 * OVERLAP) {
+                for run in waiting.chunks(OVERLAP) {
                     table::prefetch(run.iter().map(|one| (&*table, one.hash)));
                     for &Waiting { hash, record, label } in run {
                         let loser = table.offer(hash, record, |old| old > record.1);
@@ -355,14 +386,15 @@ mod tests {
     }
 
     #[test]
-    fn a_key_takes_at_most_52_bytes() {
+    fn a_key_takes_at_most_52_bytes_and_survives_every_split() {
         let index = Index::new();
-        for n in 1..=3_000_000_u128 {
-            let key = Key { namespace: Namespace([1; 8]), id: Id(n.to_le_bytes()) };
-            index.set_all(&[key], |key| key, |_| (Fingerprint([0; 24]), Location(1)), |_, _| {});
-            if n >= 1_000_000 && n % 100_000 == 0 {
-                assert!(u128::from(index.bytes()) <= 52 * n, "{} at {n}", index.bytes());
-            }
+        let key = |n: u32| Key { namespace: Namespace([1; 8]), id: Id(u128::from(n).to_le_bytes()) };
+        let record = |n: u32| (Fingerprint([0; 24]), Location(n.into()));
+        for keys in (1000..=1_500_000).step_by(1000) {
+            let added = Vec::from_iter((keys - 1000..keys).map(|n| (key(n), n)));
+            index.set_all(&added, |(key, _)| key, |(_, n)| record(*n), |_, old| assert!(old.is_none()));
+            assert!(index.bytes() <= 52 * u64::from(keys), "{} at {keys}", index.bytes());
         }
+        assert!((0..1_500_000).all(|n| index.get(&key(n)) == Some(record(n))));
     }
 }

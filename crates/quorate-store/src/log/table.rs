@@ -15,10 +15,11 @@ use super::words::Words;
 const EMPTY: u32 = u32::MAX;
 /// How many tags a search compares at once, with no branch.
 const WINDOW: usize = 8;
-const CELL_WORDS: usize = size_of::<Cell>() / size_of::<u64>();
+/// How many searches overlap their waits for memory.
+pub const OVERLAP: usize = 64;
 const SLOT_BYTES: usize = size_of::<u32>() + size_of::<Cell>();
 
-/// The part of a key's hash that a table holds.
+/// A key, as the index knows it.
 #[derive(Clone, Copy, Default)]
 pub struct Hash {
     tag: u32,
@@ -28,6 +29,11 @@ pub struct Hash {
 impl Hash {
     pub fn new(tag: u32, rest: u64) -> Self {
         Self { tag: tag.min(EMPTY - 1), rest }
+    }
+
+    /// The bits that pick a key's table. They are independent of its tag.
+    pub fn route(self) -> usize {
+        self.rest as usize
     }
 }
 
@@ -42,7 +48,6 @@ pub struct Cell {
 const _: () = assert!(SLOT_BYTES == 44);
 
 #[derive(Default)]
-#[repr(align(32))]
 pub struct Table {
     /// The tags and then the cells: of the homes, and of whatever spilled past the last home.
     words: Words,
@@ -79,15 +84,10 @@ impl Table {
         (bytemuck::cast_slice_mut(tags), bytemuck::cast_slice_mut(cells))
     }
 
-    #[inline]
-    fn home(&self, tag: u32) -> usize {
-        ((u64::from(tag) * u64::from(self.homes)) >> 32) as usize
-    }
-
     /// The first slot whose tag is not below `tag`. From the home on, lower tags are all adjacent.
     #[inline]
     fn first_slot(&self, tags: &[u32], tag: u32) -> usize {
-        let mut at = self.home(tag);
+        let mut at = home(tag, self.homes);
         while let Some(window) = tags.get(at..at + WINDOW) {
             let lower = window.iter().map(|&other| u32::from(other < tag)).sum::<u32>() as usize;
             at += lower;
@@ -160,7 +160,7 @@ impl Table {
         let Some(at) = self.search(hash).ok().filter(|&at| cells[at].location == location) else {
             return false;
         };
-        let is_displaced = |&slot: &usize| tags[slot] != EMPTY && self.home(tags[slot]) < slot;
+        let is_displaced = |&slot: &usize| tags[slot] != EMPTY && home(tags[slot], self.homes) < slot;
         let last = at + (at + 1..tags.len()).take_while(is_displaced).count();
         let (tags, cells) = self.columns_mut();
         tags.copy_within(at + 1..=last, at);
@@ -190,39 +190,74 @@ impl Table {
 
     /// A copy with room for `keys`, which must be no fewer than it has.
     pub fn resized(&self, keys: usize) -> Self {
-        let homes = (keys * 100).div_ceil(88) as u32;
-        let scale = Self { homes, ..Self::default() };
+        self.subset(keys, |_| true)
+    }
+
+    /// The keys whose [route](Hash::route) lacks `bit`, and those whose route has it.
+    pub fn split(&self, bit: usize) -> [Self; 2] {
+        [0, bit].map(|side| {
+            let is_taken = |hash: Hash| hash.route() & bit == side;
+            self.subset(self.slots().filter(|(hash, _)| is_taken(*hash)).count(), is_taken)
+        })
+    }
+
+    fn slots(&self) -> impl Iterator<Item = (Hash, &Cell)> {
         let (tags, cells) = self.columns();
-        let slots = (tags.iter().zip(cells).filter(|(tag, _)| **tag != EMPTY)).scan(
-            0,
-            |free, (&tag, cell)| {
-                *free = scale.home(tag).max(*free) + 1;
-                Some((*free - 1, tag, cell))
-            },
-        );
-        let end = slots.clone().last().map_or(0, |(at, ..)| at + 1);
-        let mut table = Self::new(homes, end.max((homes + (homes / 128).min(64)) as usize));
-        let (new_tags, new_cells) = table.columns_mut();
-        slots.for_each(|(at, tag, cell)| (new_tags[at], new_cells[at]) = (tag, *cell));
-        Self { keys: self.keys, ..table }
+        let full = tags.iter().zip(cells).filter(|(tag, _)| **tag != EMPTY);
+        full.map(|(&tag, cell)| (Hash { tag, rest: cell.rest }, cell))
+    }
+
+    fn subset(&self, room: usize, is_taken: impl Fn(Hash) -> bool) -> Self {
+        let homes = (room * 100).div_ceil(88) as u32;
+        let mut table = Self::new(homes, (homes + (homes / 128).min(256)) as usize);
+        let mut slots = self.slots().filter(|(hash, _)| is_taken(*hash)).peekable();
+        let (mut free, mut keys) = (0, 0);
+        loop {
+            let (tags, cells) = table.columns_mut();
+            while let Some(&(Hash { tag, .. }, cell)) = slots.peek()
+                && let at = home(tag, homes).max(free)
+                && at < tags.len()
+            {
+                (tags[at], cells[at], free, keys) = (tag, *cell, at + 1, keys + 1);
+                slots.next();
+            }
+            if slots.peek().is_none() {
+                return Self { keys, ..table };
+            }
+            table.spill();
+        }
     }
 }
 
-/// Brings the tags and then the cells of several searches into the processor's cache. A search is
-/// mostly a wait for memory, and this overlaps those waits.
+#[inline]
+fn home(tag: u32, homes: u32) -> usize {
+    ((u64::from(tag) * u64::from(homes)) >> 32) as usize
+}
+
+/// Brings the tags and then the cells of up to [`OVERLAP`] searches into the processor's cache. A
+/// search is mostly a wait for memory, and this overlaps those waits.
+///
+/// A prefetch holds up later instructions until its page is translated. So the addresses are worked
+/// out first, and the prefetches have loops of their own.
 #[inline]
 pub fn prefetch<'a>(searches: impl Iterator<Item = (&'a Table, Hash)> + Clone) {
-    searches.clone().for_each(|(table, _)| prefetch_index(std::slice::from_ref(table), 0));
-    for (table, hash) in searches.clone() {
-        let (tags, home) = (table.columns().0, table.home(hash.tag));
-        prefetch_index(tags, home);
-        prefetch_index(tags, home + 2 * WINDOW - 1);
+    let mut runs: [&[u32]; OVERLAP] = [&[]; OVERLAP];
+    let mut count = 0;
+    for (run, (table, hash)) in runs.iter_mut().zip(searches.clone()) {
+        (*run, count) = (&table.columns().0[home(hash.tag, table.homes)..], count + 1);
     }
-    for (table, hash) in searches {
+    prefetch_ends(&runs[..count], 2 * WINDOW);
+    for (run, (table, hash)) in runs.iter_mut().zip(searches) {
         let (tags, cells) = table.columns();
-        let (words, at) = (bytemuck::cast_slice::<_, u64>(cells), table.first_slot(tags, hash.tag));
-        prefetch_index(words, at * CELL_WORDS);
-        prefetch_index(words, (at + 1) * CELL_WORDS - 1);
+        *run = bytemuck::cast_slice(&cells[table.first_slot(tags, hash.tag)..]);
+    }
+    prefetch_ends(&runs[..count], size_of::<Cell>() / size_of::<u32>());
+}
+
+fn prefetch_ends(runs: &[&[u32]], length: usize) {
+    for run in runs {
+        prefetch_index(run, 0);
+        prefetch_index(run, length - 1);
     }
 }
 
@@ -254,6 +289,11 @@ mod tests {
                     prop_assert_eq!(replaced, model.insert(key, new));
                 } else if let Some(old) = model.remove(&key) {
                     prop_assert!(table.remove(hash, old));
+                }
+                if step == 1000 {
+                    let [even, _] = table.split(1);
+                    table = even;
+                    model.retain(|(_, rest), _| rest % 2 == 0);
                 }
                 if table.is_crowded() || table.is_sparse() {
                     table = table.resized(table.keys());
