@@ -5,18 +5,17 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use quorate_protocol::record::{Fingerprint, Record};
 use quorate_protocol::storage::{Commit, Storage};
 use rustix::io::Errno;
 
 use super::budget::Pressure;
-use super::frame::{self, Checkpoint, Meta};
+use super::frame::{Checkpoint, Frame, Meta};
 use super::index::{MAX_OFFSET, MAX_SEGMENTS};
 use super::retention::Change;
 use super::room::{self, Claim, Room};
 use super::segment::Segment;
 use super::state::{self, State};
-use super::summary::{self, Summary};
+use super::summary;
 use crate::name::{DRAFT, Name, SPARE};
 use crate::{CommitError, MAX_COMMIT_BYTES, Options};
 
@@ -42,7 +41,8 @@ pub struct Appender {
     /// The active segment is sealed once it is this long.
     pub limit: u64,
     min_limit: u64,
-    buffer: Vec<u8>,
+    /// The buffers of the last commit.
+    frame: Frame,
     /// A write or a sync has failed.
     failed: bool,
     /// Why commits are being refused, if it is not for lack of space.
@@ -62,8 +62,7 @@ pub struct Appender {
 struct Draft {
     name: Name,
     place: usize,
-    frame: Vec<u8>,
-    summary: Summary,
+    frame: Frame,
 }
 
 impl Draft {
@@ -83,9 +82,10 @@ impl Draft {
         };
         let notes = state.notes.lock().iter().map(|(k, v)| (k.clone(), Some(v.clone()))).collect();
         let meta = Meta { checkpoint: Some(checkpoint), notes, ..Meta::default() };
-        let mut frame = Vec::new();
-        let summary = frame::encode(&mut frame, (name, 0, name.first), &meta, std::iter::empty());
-        Self { name, place: segments.free_place(), frame, summary }
+        let mut frame = Frame::default();
+        frame.begin(&meta);
+        frame.place(name, 0, name.first);
+        Self { name, place: segments.free_place(), frame }
     }
 
     /// Puts its file in place. If that fails, the log is unchanged.
@@ -94,7 +94,7 @@ impl Draft {
         let path = dir.join(if in_spare { SPARE } else { DRAFT });
         let file =
             File::options().read(true).write(true).create(true).truncate(!in_spare).open(&path)?;
-        file.write_all_at(&self.frame, 0)?;
+        file.write_all_at(&self.frame.bytes, 0)?;
         file.sync_all()?;
         fs::rename(path, dir.join(self.name.to_string()))?;
         Ok(file)
@@ -105,7 +105,7 @@ impl Draft {
         state.directory.sync()?;
         let segment = Arc::new(Segment::new(self.name, self.place, file));
         segment.expect_random_reads();
-        segment.extend(&self.summary, self.frame.len() as u64);
+        segment.extend(&self.frame.summary, self.frame.bytes.len() as u64);
         state.segments.write().push(segment.clone());
         Ok(segment)
     }
@@ -124,7 +124,7 @@ impl Appender {
             checkpoint_bytes: 0,
             limit: 0,
             min_limit: options.min_segment_bytes,
-            buffer: Vec::new(),
+            frame: Frame::default(),
             failed: false,
             obstacle: None,
             rolled: false,
@@ -198,7 +198,7 @@ impl Appender {
         if draft.place == MAX_SEGMENTS {
             return Err(CommitError::Full);
         }
-        let length = draft.frame.len() as u64;
+        let length = draft.frame.bytes.len() as u64;
         let file = self.room.spend(claim, length, |in_spare| draft.write(&self.state, in_spare));
         let file = file.map_err(|error| self.refusal(error))?;
         self.active = draft.install(&self.state, file)?;
@@ -243,13 +243,15 @@ impl Appender {
         }
         let rules = Change { keep_only: commit.keep_only.clone(), retain: commit.retain.clone() };
         let meta = Meta { notes: (&commit.notes).into(), rules, ..Meta::default() };
-        let owned = Vec::from_iter(commit.records.iter().map(|h| (h.record(), h.fingerprint())));
-        let records = owned.iter().map(|(record, fingerprint)| (record, *fingerprint));
-        let state = self.state.clone();
-        let bytes = self.append(claim, &meta, records.clone(), &mut || {
-            on_durable().map(|()| state.namespaces.cover(records.clone().map(|(record, _)| record)))
-        })?;
-        state.discard(&commit.discard);
+        let mut frame = std::mem::take(&mut self.frame);
+        frame.begin(&meta);
+        commit.record_refs().for_each(|record| frame.push(&record));
+        let appended = self.append(claim, &meta, &mut frame, on_durable);
+        if frame.bytes.capacity() <= MAX_IDLE_BUFFER {
+            self.frame = frame;
+        }
+        let bytes = appended?;
+        self.state.discard(&commit.discard);
         self.commit_bytes = (self.commit_bytes * 7 + bytes) / 8;
         self.publish(false);
         Ok(())
@@ -286,12 +288,13 @@ impl Appender {
         result
     }
 
-    /// Writes a frame, syncs it, calls `on_durable`, and shows it. Returns its length.
-    pub fn append<'a>(
+    /// Writes a `frame` that was begun with `meta`, syncs it, calls `on_durable`, and shows it.
+    /// Returns its length.
+    pub fn append(
         &mut self,
         claim: Claim,
         meta: &Meta,
-        records: impl Iterator<Item = (&'a Record, Fingerprint)>,
+        frame: &mut Frame,
         on_durable: &mut dyn FnMut() -> io::Result<()>,
     ) -> Result<usize, CommitError> {
         self.unless_failed(|this| {
@@ -303,28 +306,31 @@ impl Appender {
             {
                 this.roll(claim)?;
             }
-            let at = (this.active.name, this.active.length(), this.active.end());
-            let added = frame::encode(&mut this.buffer, at, meta, records);
-            let length = this.buffer.len();
-            this.write_buffer(claim)?;
+            let start = this.active.length();
+            frame.place(this.active.name, start, this.active.end());
+            let length = frame.bytes.len();
+            this.write(claim, &mut frame.bytes)?;
             on_durable()?;
-            this.state.show(&this.active, &meta.rules, &added, at.1 + length as u64);
+            if claim != Claim::Compaction {
+                this.state.namespaces.cover(&frame.summary.entries, &frame.heights);
+            }
+            this.state.show(&this.active, &meta.rules, &frame.summary, start + length as u64);
             state::apply(&mut this.state.notes.lock(), &meta.notes);
             this.room.cover(this.active.length());
             Ok(length)
         })
     }
 
-    fn write_buffer(&mut self, claim: Claim) -> Result<(), CommitError> {
+    fn write(&mut self, claim: Claim, bytes: &mut Vec<u8>) -> Result<(), CommitError> {
         let start = self.active.length();
-        let end = start + self.buffer.len() as u64;
+        let end = start + bytes.len() as u64;
         if end > MAX_OFFSET {
             return Err(io::Error::other("a commit may have at most 512 MiB").into());
         }
         let mut padded = end.next_multiple_of(PAGE);
         if end > self.allocated {
             padded = end;
-            if self.buffer.len() < SMALL_FRAME && self.room.pressure() == Pressure::None {
+            if bytes.len() < SMALL_FRAME && self.room.pressure() == Pressure::None {
                 let zeros = (end / 2).min(MAX_ZEROS).min(self.limit.saturating_sub(end));
                 padded = (end + zeros).next_multiple_of(PAGE);
             }
@@ -335,12 +341,9 @@ impl Appender {
             self.allocated = padded;
         }
         // Writing part of a page that is not cached would read it first.
-        self.buffer.resize((padded.min(self.allocated) - start) as usize, 0);
+        bytes.resize((padded.min(self.allocated) - start) as usize, 0);
         let file = &self.active.file;
-        let written = file.write_all_at(&self.buffer, start).and_then(|()| file.sync_data());
-        if self.buffer.capacity() > MAX_IDLE_BUFFER {
-            self.buffer = Vec::new();
-        }
+        let written = file.write_all_at(bytes, start).and_then(|()| file.sync_data());
         written.map_err(|error| self.undo(error))
     }
 

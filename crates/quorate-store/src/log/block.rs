@@ -1,170 +1,421 @@
-//! Blocks: runs of records from one writer's batch, under one checksum.
+//! Blocks: runs of records from one writer's batch.
 //!
-//! A block holds the namespace, signer and signature once. Each record holds only the lower part of
-//! its Merkle path, where it differs from that of the record before it.
+//! A block is a row of *parts*, each with its own checksum: one for each record's value, and then one
+//! for all their proofs. A get therefore reads and checks only its own value. The proofs hold the
+//! namespace, signer and signature once, and of each Merkle path only the lower part, where it differs
+//! from the path before it.
+//!
+//! A part is encoded before its place in the log is known, and [`place`] then ties it there.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use std::ops::Range;
+
 use bytes::Bytes;
 use quorate_protocol::crypto::{Digest, PublicKey, Signature};
 use quorate_protocol::merkle::{MAX_DEPTH, Path};
-use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
+use quorate_protocol::record::{
+    Fingerprint, Id, Key, MAX_CIPHERTEXT, Namespace, Proof, Record, Version,
+};
+use quorate_protocol::storage::RecordRef;
+use smallvec::SmallVec;
 
-use super::checksum;
 use super::index::Size;
+use super::log1;
+use crate::name::Name;
 
-/// Only a block of one record is longer. Reading a record copies this much.
-pub const MAX_SHARED: usize = 2048;
-/// The checksum and the length.
+/// Only a block of one record is longer. Reading a record with its proof copies this much.
+const MAX_SHARED: usize = 4096;
+/// A part's checksum and its [`Header`].
 const PREFIX: usize = 8;
-/// The encoded size of a [`Header`].
-const HEADER: usize = 52;
+/// A value's id, and its version up to the step.
+const FIXED: usize = 36;
+/// The namespace, signer and signature.
+const SHARED: usize = 104;
+/// What the proofs take besides paths: a prefix, the shared fields, and the length of the values.
+const PROOFS_FRAMING: usize = PREFIX + SHARED + 2;
+/// What a path takes besides siblings.
+const PATH_FRAMING: usize = 4;
 
-type Shared = (Namespace, PublicKey, Signature);
+type Sibling = [u8; 24];
 
-#[derive(BorshSerialize, BorshDeserialize)]
+/// What a part is, in 32 bits.
+#[derive(Clone, Copy)]
 struct Header {
-    id: Id,
-    version: Version,
-    sides: u16,
-    /// How many siblings follow.
-    fresh: u8,
-    /// How many more come from the top of the previous path.
-    inherited: u8,
-    ciphertext: u32,
+    /// Of what follows the prefix.
+    length: usize,
+    /// Which of its block's values it is, or [`Header::PROOFS`].
+    index: u8,
+    /// How many bytes the version's step takes, or [`Header::VOID`].
+    step_bytes: u8,
 }
 
-fn shared(record: &Record) -> Shared {
-    (record.key.namespace, record.proof.signer, record.proof.signature)
-}
+const _: () = assert!(FIXED + 8 + MAX_CIPHERTEXT < 1 << 21);
+const _: () = assert!(MAX_SHARED / (PREFIX + FIXED) < Header::PROOFS as usize);
 
-/// How many bytes to read, to be sure of the block that holds a record of this size.
-pub fn extent(size: Size) -> u64 {
-    let framing = PREFIX + size_of::<Shared>() + HEADER + MAX_DEPTH * size_of::<Digest>();
-    (size.bytes() - Size::of(0).bytes() + framing as u64).max(MAX_SHARED as u64)
-}
+impl Header {
+    const PROOFS: u8 = 127;
+    /// The value was superseded before it was written, and is no record of the log.
+    const VOID: u8 = 15;
 
-/// Appends a block of the first few `records`, of which there must be one. Returns how many it
-/// took.
-pub fn encode(out: &mut Vec<u8>, seed: u64, records: &[&Record]) -> usize {
-    let (start, common) = (out.len(), shared(records[0]));
-    super::append(out, &([0_u8; PREFIX], common));
-    let (mut taken, mut previous) = (0, &[][..]);
-    for record in records {
-        let Path { sides, siblings } = &record.proof.path;
-        let pairs = siblings.iter().rev().zip(previous.iter().rev());
-        let inherited = pairs.take_while(|(ours, theirs)| ours == theirs).count();
-        let fresh = &siblings[..siblings.len() - inherited];
-        let length = out.len() - start + HEADER + size_of_val(fresh) + record.ciphertext.len();
-        if taken > 0 && (length > MAX_SHARED || shared(record) != common) {
-            break;
-        }
-        let header = Header {
-            id: record.key.id,
-            version: record.version,
-            sides: *sides,
-            fresh: fresh.len() as u8,
-            inherited: inherited as u8,
-            ciphertext: record.ciphertext.len() as u32,
-        };
-        super::append(out, &header);
-        fresh.iter().for_each(|sibling| out.extend_from_slice(&sibling.0));
-        out.extend_from_slice(&record.ciphertext);
-        (taken, previous) = (taken + 1, siblings);
+    fn encode(self) -> [u8; 4] {
+        let Self { length, index, step_bytes } = self;
+        (length as u32 | u32::from(index) << 21 | u32::from(step_bytes) << 28).to_le_bytes()
     }
-    let block = &mut out[start..];
-    let length = block.len();
-    block[4..PREFIX].copy_from_slice(&(length as u32).to_le_bytes());
-    let sum = checksum(seed, &block[4..]);
-    block[..4].copy_from_slice(&sum.to_le_bytes());
-    taken
+
+    /// The header of the part that `bytes` start with. Its checksum is not checked.
+    #[inline]
+    fn of(bytes: &[u8]) -> Option<Self> {
+        let word = u32::from_le_bytes(*bytes.get(4..)?.first_chunk()?);
+        let length = word as usize % (1 << 21);
+        Some(Self { length, index: (word >> 21) as u8 % 128, step_bytes: (word >> 28) as u8 })
+    }
 }
 
-/// The length, shared fields and records of the block that `bytes` start with, unless it is damaged.
-fn unseal(bytes: &[u8], seed: u64) -> Option<(usize, Shared, &[u8])> {
-    let (sum, length) = <(u32, u32)>::deserialize(&mut &*bytes).ok()?;
-    let length = length as usize;
-    let mut rest = bytes.get(PREFIX..length)?;
-    (checksum(seed, &bytes[4..length]) == sum).then_some(())?;
-    Some((length, Shared::deserialize(&mut rest).ok()?, rest))
+/// Fills in the prefix of a whole `part`.
+fn seal(part: &mut [u8], index: u8, step_bytes: u8) {
+    let header = Header { length: part.len() - PREFIX, index, step_bytes };
+    part[4..PREFIX].copy_from_slice(&header.encode());
+    let sum = crc32fast::hash(&part[4..]);
+    part[..4].copy_from_slice(&sum.to_le_bytes());
 }
 
-/// Takes a record off the front of `rest`: its header, its fresh siblings and its ciphertext.
+/// Mixes `seed` into the checksum of the part that `bytes` start with, and returns that checksum.
+pub fn place(bytes: &mut [u8], seed: u64) -> [u8; 4] {
+    let sum = bytes.first_chunk_mut().expect("a part starts with its checksum");
+    *sum = (u32::from_le_bytes(*sum) ^ seed as u32).to_le_bytes();
+    *sum
+}
+
+/// Takes the value that `bytes` start with out of its block, before it is placed.
+pub fn void(bytes: &mut [u8]) {
+    let Header { length, index, .. } = Header::of(bytes).expect("a part starts with its prefix");
+    bytes[..PREFIX + length].fill(0);
+    seal(&mut bytes[..PREFIX + length], index, Header::VOID);
+}
+
+/// The header and contents of the part that `bytes` start with, unless it is damaged.
 #[inline]
-fn split<'a>(rest: &mut &'a [u8]) -> Option<(Header, &'a [u8], &'a [u8])> {
-    let header = Header::deserialize(&mut rest.split_off(..HEADER)?).ok()?;
-    let fresh = rest.split_off(..usize::from(header.fresh) * size_of::<Digest>())?;
-    let ciphertext = rest.split_off(..header.ciphertext as usize)?;
-    Some((header, fresh, ciphertext))
+fn unseal(bytes: &[u8], seed: u64) -> Option<(Header, &[u8])> {
+    let (header, (sum, rest)) = (Header::of(bytes)?, bytes.split_first_chunk()?);
+    let checked = rest.get(..4 + header.length)?;
+    let is_sound = crc32fast::hash(checked) ^ seed as u32 == u32::from_le_bytes(*sum);
+    is_sound.then_some((header, &checked[4..]))
 }
 
-/// The version and ciphertext of `key` in the block that `bytes` start with, unless it is damaged.
-pub fn value<'a>(bytes: &'a [u8], seed: u64, key: &Key) -> Option<(Version, &'a [u8])> {
-    let (_, _, mut rest) =
-        unseal(bytes, seed).filter(|(_, shared, _)| shared.0 == key.namespace)?;
-    let (header, _, ciphertext) =
-        std::iter::from_fn(|| split(&mut rest)).find(|(header, ..)| header.id == key.id)?;
-    Some((header.version, ciphertext))
+/// Takes `N` bytes off the front of `bytes`.
+#[inline]
+pub fn take<'a, const N: usize>(bytes: &mut &'a [u8]) -> Option<&'a [u8; N]> {
+    bytes.split_off(..N)?.first_chunk()
 }
 
-/// Walks through a block whose checksum holds.
-pub struct Block<'a> {
-    pub length: usize,
-    /// Holds the block. Records share it, and don't copy their ciphertexts.
-    source: &'a Bytes,
-    shared: Shared,
-    rest: &'a [u8],
-    /// The last path read, from the root downward.
-    siblings: [&'a [u8]; MAX_DEPTH],
+/// How many bytes to read, to be sure of the value of a record of this size.
+pub fn value_extent(name: Name, size: Size) -> u64 {
+    let own = size.bytes() - Size::of(0).bytes() + (PREFIX + FIXED + size_of::<u64>()) as u64;
+    if name.is_log1() { extent(size) } else { own }
 }
 
-impl<'a> Block<'a> {
-    /// The block at `start`, unless it is damaged.
-    pub fn open(source: &'a Bytes, start: usize, seed: u64) -> Option<Self> {
-        let (length, shared, rest) = unseal(source.get(start..)?, seed)?;
-        Some(Self { length, source, shared, rest, siblings: [&[]; MAX_DEPTH] })
-    }
+/// How many bytes to read, to be sure of a record of this size with its proof, in either format.
+pub fn extent(size: Size) -> u64 {
+    let value = PREFIX + FIXED + size_of::<u64>();
+    let proof = PROOFS_FRAMING + PATH_FRAMING + MAX_DEPTH * size_of::<Sibling>();
+    (size.bytes() - Size::of(0).bytes() + (value + proof) as u64).max(MAX_SHARED as u64)
+}
 
-    fn step(&mut self) -> Option<(Header, &'a [u8])> {
-        let (header, fresh, ciphertext) = split(&mut self.rest)?;
-        let below = self.siblings.get_mut(header.inherited.into()..)?;
-        let places = below.get_mut(..header.fresh.into())?.iter_mut().rev();
-        places.zip(fresh.chunks_exact(size_of::<Digest>())).for_each(|(place, new)| *place = new);
-        Some((header, ciphertext))
-    }
+/// Appends records to a buffer, as blocks.
+#[derive(Default)]
+pub struct Encoder {
+    /// Where each part starts.
+    pub parts: Vec<u32>,
+    /// Where the open block starts, and how many values it has.
+    start: usize,
+    values: u8,
+    /// The open block's shared fields and paths.
+    proofs: Vec<u8>,
+    /// Its last path, from the root downward.
+    previous: SmallVec<[Sibling; MAX_DEPTH]>,
+}
 
-    /// The record that [`Block::step`] just returned.
-    fn build(&self, header: &Header, ciphertext: &[u8]) -> Option<Record> {
-        let (namespace, signer, signature) = self.shared;
-        let depth = usize::from(header.inherited + header.fresh);
-        let mut siblings = Vec::with_capacity(depth);
-        for sibling in self.siblings[..depth].iter().rev() {
-            siblings.push(Digest(*sibling.first_chunk()?));
+impl Encoder {
+    /// Returns where the record's value starts.
+    pub fn push(&mut self, out: &mut Vec<u8>, record: &RecordRef) -> u32 {
+        let RecordRef { key, version, ciphertext, signer, signature, siblings, .. } = record;
+        let step_bytes = 8 - version.step.leading_zeros() as usize / 8;
+        let pairs = siblings.iter().rev().zip(&self.previous);
+        let mut inherited = pairs.take_while(|(ours, theirs)| **ours == *theirs).count();
+        let added = (PREFIX + FIXED + step_bytes + ciphertext.len())
+            + (PATH_FRAMING + (siblings.len() - inherited) * size_of::<Sibling>());
+        let fits = self.values > 0
+            && out.len() - self.start + PREFIX + self.proofs.len() + 2 + added <= MAX_SHARED
+            && self.proofs[..8] == key.namespace.0
+            && self.proofs[8..40] == **signer
+            && self.proofs[40..SHARED] == **signature;
+        if !fits {
+            self.close(out);
+            (self.start, inherited) = (out.len(), 0);
+            self.proofs.extend_from_slice(&key.namespace.0);
+            self.proofs.extend_from_slice(*signer);
+            self.proofs.extend_from_slice(*signature);
         }
-        Some(Record {
-            key: Key { namespace, id: header.id },
-            version: header.version,
-            ciphertext: self.source.slice_ref(ciphertext),
-            proof: Proof { signer, signature, path: Path { sides: header.sides, siblings } },
+
+        let (fresh, [low, high]) = (siblings.len() - inherited, record.sides.to_le_bytes());
+        self.proofs.extend_from_slice(&[low, high, fresh as u8, inherited as u8]);
+        self.previous.truncate(inherited);
+        for &sibling in siblings[..fresh].iter().rev() {
+            self.proofs.extend_from_slice(sibling);
+            self.previous.push(*sibling);
+        }
+
+        let (start, mut front) = (out.len(), [0; PREFIX + FIXED + 8]);
+        front[8..24].copy_from_slice(&key.id.0);
+        front[24..28].copy_from_slice(&version.generation.to_le_bytes());
+        front[28..36].copy_from_slice(&version.counter.to_le_bytes());
+        front[36..44].copy_from_slice(&version.tag.to_le_bytes());
+        front[44..].copy_from_slice(&version.step.to_le_bytes());
+        out.extend_from_slice(&front);
+        out.truncate(start + PREFIX + FIXED + step_bytes);
+        out.extend_from_slice(ciphertext);
+        seal(&mut out[start..], self.values, step_bytes as u8);
+        self.parts.push(start as u32);
+        self.values += 1;
+        start as u32
+    }
+
+    /// Ends the open block, if there is one.
+    pub fn close(&mut self, out: &mut Vec<u8>) {
+        if std::mem::take(&mut self.values) > 0 {
+            let start = out.len();
+            out.extend_from_slice(&[0; PREFIX]);
+            let values = u16::try_from(start - self.start).unwrap_or(u16::MAX);
+            out.extend_from_slice(&values.to_le_bytes());
+            out.append(&mut self.proofs);
+            seal(&mut out[start..], Header::PROOFS, 0);
+            self.parts.push(start as u32);
+        }
+    }
+}
+
+#[inline]
+fn decode_value(header: Header, mut bytes: &[u8]) -> Option<(Id, Version, &[u8])> {
+    let (id, generation) = (Id(*take(&mut bytes)?), u32::from_le_bytes(*take(&mut bytes)?));
+    let counter = u64::from_le_bytes(*take(&mut bytes)?);
+    let tag = u64::from_le_bytes(*take(&mut bytes)?);
+    (header.index != Header::PROOFS && header.step_bytes <= 8).then_some(())?;
+    let step = bytes.split_off(..usize::from(header.step_bytes))?;
+    let step = step.iter().rev().fold(0, |step, &byte| step << 8 | u64::from(byte));
+    Some((id, Version { generation, counter, tag, step }, bytes))
+}
+
+/// A block's proofs, as far as they have been decoded.
+struct Proofs<'a> {
+    /// Where the block's values lie, after the one that the proofs were found from.
+    values: Range<usize>,
+    namespace: Namespace,
+    signer: &'a [u8; 32],
+    signature: &'a [u8; 64],
+    rest: &'a [u8],
+    /// How many paths have been decoded, and the last of them, from the root downward.
+    decoded: u8,
+    sides: u16,
+    siblings: SmallVec<[&'a Sibling; MAX_DEPTH]>,
+}
+
+impl Proofs<'_> {
+    fn decode_next(&mut self) -> Option<()> {
+        let &[low, high, fresh, inherited] = take(&mut self.rest)?;
+        self.siblings.truncate(inherited.into());
+        for _ in 0..fresh {
+            self.siblings.push(take(&mut self.rest)?);
+        }
+        (self.sides, self.decoded) = (u16::from_le_bytes([low, high]), self.decoded + 1);
+        Some(())
+    }
+}
+
+/// Reads records from some of a segment's bytes. Its calls return `None` for damage, and leave a
+/// record's fingerprint for the caller to fill in. Reading in the log's order costs least.
+pub struct Reader<'a> {
+    name: Name,
+    /// The offset that `bytes` start at.
+    base: u32,
+    bytes: &'a [u8],
+    proofs: Option<Proofs<'a>>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(name: Name, base: u32, bytes: &'a [u8]) -> Self {
+        Self { name, base, bytes, proofs: None }
+    }
+
+    fn part(&self, at: usize) -> Option<(Header, &'a [u8])> {
+        unseal(self.bytes.get(at..)?, self.name.seed(u64::from(self.base) + at as u64))
+    }
+
+    /// The version and ciphertext of `key`, whose record is at `offset`.
+    pub fn value(&mut self, key: &Key, offset: u32) -> Option<(Version, &'a [u8])> {
+        if self.name.is_log1() {
+            return self.record(key, offset).map(|record| (record.version, record.ciphertext));
+        }
+        let (header, bytes) = self.part((offset - self.base) as usize)?;
+        let (id, version, ciphertext) = decode_value(header, bytes)?;
+        (id == key.id).then_some((version, ciphertext))
+    }
+
+    /// The record of `key`, which is at `offset`.
+    pub fn record(&mut self, key: &Key, offset: u32) -> Option<RecordRef<'a>> {
+        let at = (offset - self.base) as usize;
+        if self.name.is_log1() {
+            let (_, records) = log1::block(self.bytes.get(at..)?, self.name.seed(offset.into()))?;
+            return records.into_iter().find(|record| record.key == *key);
+        }
+        self.record_at(at, self.part(at)?).filter(|record| record.key == *key)
+    }
+
+    fn record_at(&mut self, at: usize, part: (Header, &'a [u8])) -> Option<RecordRef<'a>> {
+        let Header { length, index, .. } = part.0;
+        let (id, version, ciphertext) = decode_value(part.0, part.1)?;
+        let follows = |open: &Proofs| open.values.contains(&at) && open.decoded <= index;
+        if !self.proofs.as_ref().is_some_and(follows) {
+            self.proofs = self.find_proofs(at + PREFIX + length);
+        }
+        let proofs = self.proofs.as_mut()?;
+        while proofs.decoded <= index {
+            proofs.decode_next()?;
+        }
+        Some(RecordRef {
+            key: Key { namespace: proofs.namespace, id },
+            version,
+            fingerprint: Fingerprint::ABSENT,
+            ciphertext,
+            signer: proofs.signer,
+            signature: proofs.signature,
+            sides: proofs.sides,
+            siblings: proofs.siblings.iter().rev().copied().collect(),
         })
     }
 
-    /// Skips ahead to the record of `key`.
-    pub fn seek(&mut self, key: &Key) -> Option<Record> {
-        loop {
-            let (header, ciphertext) = self.step()?;
-            if header.id == key.id && self.shared.0 == key.namespace {
-                return self.build(&header, ciphertext);
+    /// The proofs of the block that has a value which ends at `end`.
+    fn find_proofs(&self, end: usize) -> Option<Proofs<'a>> {
+        let mut at = end;
+        while let header = Header::of(self.bytes.get(at..)?)?
+            && header.index != Header::PROOFS
+        {
+            at += PREFIX + header.length;
+        }
+        let (_, mut rest) = self.part(at)?;
+        // The values in between were not checked, and a bad length could lead to another block.
+        (at - end < u16::from_le_bytes(*take(&mut rest)?).into()).then_some(())?;
+        let (namespace, signer) = (Namespace(*take(&mut rest)?), take(&mut rest)?);
+        let (signature, siblings) = (take(&mut rest)?, SmallVec::new());
+        let values = end..at;
+        Some(Proofs { values, namespace, signer, signature, rest, decoded: 0, sides: 0, siblings })
+    }
+
+    /// Calls `visit` with each record and its offset, and returns the checksums of all the parts.
+    pub fn all(mut self, mut visit: impl FnMut(RecordRef<'a>, u32)) -> Option<Vec<u8>> {
+        let (mut at, mut sums) = (0, Vec::new());
+        while at < self.bytes.len() {
+            let offset = self.base + at as u32;
+            if self.name.is_log1() {
+                let (length, records) =
+                    log1::block(&self.bytes[at..], self.name.seed(offset.into()))?;
+                records.into_iter().for_each(|record| visit(record, offset));
+                at += length;
+                continue;
             }
+            let part @ (header, _) = self.part(at)?;
+            if header.index != Header::PROOFS && header.step_bytes != Header::VOID {
+                visit(self.record_at(at, part)?, offset);
+            }
+            sums.extend_from_slice(&self.bytes[at..at + 4]);
+            at += PREFIX + header.length;
+        }
+        Some(sums)
+    }
+}
+
+/// Copies `record`. Its ciphertext is given, so that a long one can share its buffer.
+pub fn to_record(record: &RecordRef, ciphertext: Bytes) -> Record {
+    let siblings = record.siblings.iter().map(|&&sibling| Digest(sibling)).collect();
+    let (signer, signature) = (PublicKey(*record.signer), Signature(*record.signature));
+    let proof = Proof { signer, signature, path: Path { sides: record.sides, siblings } };
+    Record { key: record.key, version: record.version, ciphertext, proof }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const NAME: Name = Name { number: 0, first: 0, salt: 7, store: Some(1) };
+
+    /// From a batch's number, a path's siblings, a step and a ciphertext's length.
+    fn record((n, (batch, path, step, length)): (u8, (u8, Vec<u8>, u64, usize))) -> Record {
+        let siblings = path.iter().map(|&byte| Digest([byte; 24])).collect();
+        let (signer, signature) = (PublicKey([1; 32]), Signature([batch; 64]));
+        Record {
+            key: Key { namespace: Namespace([2; 8]), id: Id([n; 16]) },
+            version: Version { generation: 3, counter: 4, tag: 5, step },
+            ciphertext: vec![n; length].into(),
+            proof: Proof { signer, signature, path: Path { sides: n.into(), siblings } },
         }
     }
 
-    /// Every record.
-    pub fn records(mut self) -> Option<Vec<Record>> {
-        let mut records = Vec::new();
-        while records.is_empty() || !self.rest.is_empty() {
-            let (header, ciphertext) = self.step()?;
-            records.push(self.build(&header, ciphertext)?);
+    /// Returns the bytes, and each record's offset. Every fifth is made void.
+    fn encode(records: &[Record]) -> (Vec<u8>, Vec<u32>) {
+        let (mut encoder, mut out) = (Encoder::default(), Vec::new());
+        let push = |record| encoder.push(&mut out, &RecordRef::new(record, Fingerprint::ABSENT));
+        let offsets = Vec::from_iter(records.iter().map(push));
+        encoder.close(&mut out);
+        offsets.iter().skip(4).step_by(5).for_each(|&at| void(&mut out[at as usize..]));
+        for at in encoder.parts {
+            place(&mut out[at as usize..], NAME.seed(at.into()));
         }
-        Some(records)
+        (out, offsets)
+    }
+
+    fn owned(record: RecordRef) -> Record {
+        to_record(&record, Bytes::copy_from_slice(record.ciphertext))
+    }
+
+    proptest! {
+        #[test]
+        fn a_record_is_read_whole_from_its_extent(
+            parts in vec((
+                prop_oneof![20 => Just(0), 1 => Just(1)],
+                vec(0..2_u8, 0..=MAX_DEPTH),
+                (0..64).prop_map(|shift| u64::MAX >> 1 >> shift),
+                prop_oneof![9 => 0..400_usize, 1 => 3000..70_000_usize],
+            ), 1..100),
+        ) {
+            let records = Vec::from_iter((0..).zip(parts).map(record));
+            let (bytes, offsets) = encode(&records);
+            let (mut listed, mut kept) = (Vec::new(), Vec::new());
+            Reader::new(NAME, 0, &bytes).all(|record, at| listed.push((owned(record), at))).unwrap();
+            for (n, (record, at)) in records.into_iter().zip(offsets).enumerate() {
+                let size = Size::of(record.ciphertext.len());
+                let within = |extent: u64| {
+                    let end = bytes.len().min(at as usize + extent as usize);
+                    Reader::new(NAME, at, &bytes[at as usize..end])
+                };
+                let expected = (n % 5 != 4).then_some(&record);
+                let found = within(extent(size)).record(&record.key, at).map(owned);
+                prop_assert_eq!(found.as_ref(), expected);
+                let value = within(value_extent(NAME, size)).value(&record.key, at);
+                prop_assert_eq!(value, expected.map(|one| (one.version, &one.ciphertext[..])));
+                kept.extend(expected.map(|record| (record.clone(), at)));
+            }
+            prop_assert_eq!(listed, kept);
+        }
+    }
+
+    #[test]
+    fn a_bad_length_never_leads_to_the_proofs_of_another_block() {
+        let records = Vec::from_iter((0..4).map(|n| record((n, (n / 2, vec![], 0, 10)))));
+        let (mut bytes, offsets) = encode(&records);
+        let length = (offsets[3] - offsets[1]) as usize - PREFIX;
+        let header = Header { length, index: 1, step_bytes: 0 };
+        bytes[offsets[1] as usize + 4..][..4].copy_from_slice(&header.encode());
+        assert!(Reader::new(NAME, 0, &bytes).record(&records[0].key, 0).is_none());
     }
 }

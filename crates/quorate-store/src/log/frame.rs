@@ -7,15 +7,14 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use quorate_protocol::record::{Fingerprint, Record};
-use quorate_protocol::storage::Position;
+use quorate_protocol::record::{Fingerprint, Height, Stamp};
+use quorate_protocol::storage::{Position, RecordRef};
 
-use super::block::{self, Block};
+use super::block::{self, Encoder, Reader};
 use super::retention::{Change, Retention};
 use super::segment::Segment;
 use super::state::NoteChange;
-use super::summary::{Entry, Summary};
+use super::summary::{Entry, Summary, Totals};
 use super::{append, checksum, log1};
 use crate::name::Name;
 
@@ -29,6 +28,7 @@ struct Header {
     /// Of the first record.
     position: Position,
     body_length: u32,
+    /// Covers the [`Meta`] and the checksums of the blocks' parts. In `log-1`, it covers all the body.
     body_sum: u32,
 }
 
@@ -66,36 +66,83 @@ pub struct Seal {
     pub checksums: u64,
 }
 
-/// Fills `out` with the frame that goes at `offset`, and returns its records' entries.
-pub fn encode<'a>(
-    out: &mut Vec<u8>,
-    (name, offset, position): (Name, u64, Position),
-    meta: &Meta,
-    records: impl Iterator<Item = (&'a Record, Fingerprint)>,
-) -> Summary {
-    out.clear();
-    append(out, &([0_u8; HEADER], meta));
-    let (records, fingerprints): (Vec<_>, Vec<_>) = records.unzip();
-    let mut summary = Summary::default();
-    summary.entries.reserve_exact(records.len());
-    while let done = summary.entries.len()
-        && done < records.len()
-    {
-        let at = offset + out.len() as u64;
-        let taken = block::encode(out, name.seed(at), &records[done..]);
-        summary.totals.blocks += offset + out.len() as u64 - at;
-        for n in done..done + taken {
-            summary.push(records[n], fingerprints[n], at as u32);
-        }
+/// A frame in the making. It is built before its place in the log is known, and its buffers are reused.
+#[derive(Default)]
+pub struct Frame {
+    pub bytes: Vec<u8>,
+    pub summary: Summary,
+    /// The height of each entry's record.
+    pub heights: Vec<Height>,
+    meta_end: usize,
+    encoder: Encoder,
+}
+
+impl Frame {
+    /// Starts afresh.
+    pub fn begin(&mut self, meta: &Meta) {
+        self.encoder.close(&mut self.bytes);
+        self.encoder.parts.clear();
+        self.bytes.clear();
+        self.heights.clear();
+        self.summary.entries.clear();
+        self.summary.totals = Totals::default();
+        append(&mut self.bytes, &([0_u8; HEADER], 0_u32, meta));
+        self.meta_end = self.bytes.len();
+        let length = (self.meta_end - HEADER - 4) as u32;
+        self.bytes[HEADER..][..4].copy_from_slice(&length.to_le_bytes());
     }
-    let (seed, (front, body)) = (name.seed(offset), out.split_at_mut(HEADER));
-    let (body_length, body_sum) = (body.len() as u32, checksum(seed, body));
-    let (header, sum) = front.split_at_mut(HEADER - 4);
-    let fields = Header { salt: name.salt, position, body_length, body_sum };
-    fields.serialize(&mut &mut *header).expect("a header has a fixed size");
-    sum.copy_from_slice(&checksum(seed, header).to_le_bytes());
-    summary.totals.checksums = body_sum.into();
-    summary
+
+    pub fn push(&mut self, record: &RecordRef) {
+        let at = self.encoder.push(&mut self.bytes, record);
+        self.summary.push(record, at);
+        self.heights.push(record.version.height());
+    }
+
+    /// Takes back those records, in the order pushed, for which `keep` is false.
+    pub fn retain(&mut self, keep: impl Iterator<Item = bool>) {
+        let (entries, mut kept) = (&mut self.summary.entries, 0);
+        for (n, keep) in keep.enumerate() {
+            if !keep {
+                block::void(&mut self.bytes[entries[n].offset as usize..]);
+            } else if kept < n {
+                (entries[kept], self.heights[kept]) = (entries[n], self.heights[n]);
+            }
+            kept += usize::from(keep);
+        }
+        entries.truncate(kept);
+        self.heights.truncate(kept);
+    }
+
+    /// Finishes it as the frame at `offset`, whose first record has `position`.
+    pub fn place(&mut self, name: Name, offset: u64, position: Position) {
+        self.encoder.close(&mut self.bytes);
+        self.summary.entries.iter_mut().for_each(|entry| entry.offset += offset as u32);
+        let mut sums = Vec::with_capacity(4 * self.encoder.parts.len());
+        for &at in &self.encoder.parts {
+            sums.extend(block::place(
+                &mut self.bytes[at as usize..],
+                name.seed(offset + u64::from(at)),
+            ));
+        }
+        let (seed, body_length) = (name.seed(offset), (self.bytes.len() - HEADER) as u32);
+        let body_sum = body_sum(seed, &self.bytes[HEADER..self.meta_end], &sums);
+        let (header, sum) = self.bytes[..HEADER].split_at_mut(HEADER - 4);
+        let fields = Header { salt: name.salt, position, body_length, body_sum };
+        fields.serialize(&mut &mut *header).expect("a header has a fixed size");
+        sum.copy_from_slice(&checksum(seed, header).to_le_bytes());
+        self.summary.totals.checksums = body_sum.into();
+        self.summary.totals.blocks = (self.bytes.len() - self.meta_end) as u64;
+    }
+}
+
+fn body_sum(seed: u64, meta: &[u8], sums: &[u8]) -> u32 {
+    checksum(checksum(seed, meta).into(), sums)
+}
+
+/// Fills in the fingerprint of a record that was read from a block.
+pub fn hashed(record: RecordRef<'_>) -> RecordRef<'_> {
+    let leaf = Stamp::of(record.version, record.ciphertext).leaf(&record.key);
+    RecordRef { fingerprint: Fingerprint::of(&leaf), ..record }
 }
 
 /// What a segment's frames hold.
@@ -111,7 +158,7 @@ pub struct Scan {
 }
 
 /// Reads every whole frame in a segment's bytes.
-pub fn scan(name: Name, bytes: &Bytes) -> Scan {
+pub fn scan(name: Name, bytes: &[u8]) -> Scan {
     let mut scan = Scan::default();
     let mut from = 0;
     while let Some((start, header)) = next_header(name, bytes, from) {
@@ -133,7 +180,7 @@ pub fn scan(name: Name, bytes: &Bytes) -> Scan {
 pub fn first(segment: &Segment) -> Option<Meta<'static>> {
     let read = |length| segment.read(0..length as u64, Vec::new()).ok();
     let (_, header) = next_header(segment.name, &read(HEADER)?, 0)?;
-    let bytes = read(HEADER + header.body_length as usize)?.into();
+    let bytes = read(HEADER + header.body_length as usize)?;
     decode(segment.name, &bytes, 0, &header).map(|(meta, _)| meta)
 }
 
@@ -150,24 +197,29 @@ fn next_header(name: Name, bytes: &[u8], from: usize) -> Option<(usize, Header)>
 
 fn decode(
     name: Name,
-    bytes: &Bytes,
+    bytes: &[u8],
     start: usize,
     header: &Header,
 ) -> Option<(Meta<'static>, Summary)> {
     let end = start + HEADER + header.body_length as usize;
-    let mut body = bytes.get(start + HEADER..end)?;
-    (checksum(name.seed(start as u64), body) == header.body_sum).then_some(())?;
-    let meta = if name.is_log1() { log1::meta(&mut body) } else { Meta::deserialize(&mut body) };
-    let (meta, mut summary) = (meta.ok()?, Summary::default());
-    summary.totals.checksums = header.body_sum.into();
-    while !body.is_empty() {
-        let at = end - body.len();
-        let block = Block::open(bytes, at, name.seed(at as u64))?;
-        body = body.get(block.length..)?;
-        summary.totals.blocks += block.length as u64;
-        for record in &block.records()? {
-            summary.push(record, record.fingerprint(), at as u32);
-        }
-    }
+    let (seed, body) = (name.seed(start as u64), bytes.get(start + HEADER..end)?);
+    let (mut blocks, mut summary) = (body, Summary::default());
+    let meta = if name.is_log1() {
+        (checksum(seed, body) == header.body_sum).then_some(())?;
+        Some(log1::meta(&mut blocks).ok()?)
+    } else {
+        let length = u32::from_le_bytes(*block::take(&mut blocks)?);
+        blocks = blocks.get(length as usize..)?;
+        None
+    };
+    let reader = Reader::new(name, (end - blocks.len()) as u32, blocks);
+    let sums = reader.all(|record, offset| summary.push(&hashed(record), offset))?;
+    (summary.totals.checksums, summary.totals.blocks) =
+        (header.body_sum.into(), blocks.len() as u64);
+    let meta = meta.or_else(|| {
+        let bytes = &body[..body.len() - blocks.len()];
+        (body_sum(seed, bytes, &sums) == header.body_sum).then_some(())?;
+        borsh::from_slice(&bytes[4..]).ok()
+    })?;
     Some((meta, summary))
 }

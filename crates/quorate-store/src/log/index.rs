@@ -57,7 +57,7 @@ impl Size {
     }
 }
 
-/// Where a record is: its segment's place in the table (17 bits), its block's offset (30), the end
+/// Where a record is: its segment's place in the table (17 bits), its offset (30), the end
 /// of its ordinal (8), and its size (9).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(transparent)]
@@ -313,7 +313,7 @@ impl Loader<'_> {
         // Loaders would follow each other from lock to lock, so a busy table is left until last.
         for wait in [false, true] {
             for (at, waiting) in self.waiting.iter_mut().enumerate() {
- let table = &self.loading.tables[at];
+                let table = &self.loading.tables[at];
                 if waiting.is_empty() || (!wait && table.is_locked()) {
                     continue;
                 }
@@ -388,11 +388,17 @@ mod tests {
     #[test]
     fn a_key_takes_at_most_52_bytes_and_survives_every_split() {
         let index = Index::new();
-        let key = |n: u32| Key { namespace: Namespace([1; 8]), id: Id(u128::from(n).to_le_bytes()) };
+        let key =
+            |n: u32| Key { namespace: Namespace([1; 8]), id: Id(u128::from(n).to_le_bytes()) };
         let record = |n: u32| (Fingerprint([0; 24]), Location(n.into()));
         for keys in (1000..=1_500_000).step_by(1000) {
             let added = Vec::from_iter((keys - 1000..keys).map(|n| (key(n), n)));
-            index.set_all(&added, |(key, _)| key, |(_, n)| record(*n), |_, old| assert!(old.is_none()));
+            index.set_all(
+                &added,
+                |(key, _)| key,
+                |(_, n)| record(*n),
+                |_, old| assert!(old.is_none()),
+            );
             assert!(index.bytes() <= 52 * u64::from(keys), "{} at {keys}", index.bytes());
         }
         assert!((0..1_500_000).all(|n| index.get(&key(n)) == Some(record(n))));

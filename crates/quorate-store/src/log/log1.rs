@@ -1,6 +1,6 @@
 //! Reads the format `log-1`.
 //!
-//! Its frames and blocks are like today's, and stay as they are until compaction moves their records.
+//! Its frames and blocks stay as they are until compaction moves their records.
 //! Its summaries hold only half of each fingerprint, so the first open hashes every record again and
 //! writes a new summary over the old. Its segments don't name their store, so that open also checks
 //! that one server wrote them all, and that they fit together.
@@ -9,12 +9,13 @@ use std::borrow::Cow;
 use std::io;
 
 use borsh::BorshDeserialize;
-use bytes::Bytes;
 use quorate_protocol::crypto::PublicKey;
-use quorate_protocol::record::{Height, Key};
-use quorate_protocol::storage::Position;
+use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Version};
+use quorate_protocol::storage::{Position, RecordRef};
+use smallvec::SmallVec;
 
-use super::block::Block;
+use super::block::{Reader, take};
+use super::checksum;
 use super::frame::{self, Checkpoint, Meta, Scan, Seal};
 use super::ledger::Ledger;
 use super::segment::Segment;
@@ -39,6 +40,35 @@ pub fn meta(body: &mut &[u8]) -> io::Result<Meta<'static>> {
         Checkpoint { keys, sealed, ..Checkpoint::default() }
     });
     Ok(Meta { checkpoint, retired, notes: Cow::Owned(notes), ..Meta::default() })
+}
+
+/// The length and records of the block that `bytes` start with, unless it is damaged. One checksum
+/// covers it all. The records' fingerprints are left for the caller to fill in.
+pub fn block(bytes: &[u8], seed: u64) -> Option<(usize, Vec<RecordRef<'_>>)> {
+    let (sum, length) = <(u32, u32)>::deserialize(&mut &*bytes).ok()?;
+    let mut rest = bytes.get(8..length as usize)?;
+    (checksum(seed, &bytes[4..length as usize]) == sum).then_some(())?;
+    let (namespace, signer) = (Namespace(*take(&mut rest)?), take(&mut rest)?);
+    let (signature, mut records) = (take(&mut rest)?, Vec::<RecordRef>::new());
+    while records.is_empty() || !rest.is_empty() {
+        let (id, version, sides, fresh, inherited, ciphertext) =
+            <(Id, Version, u16, u8, u8, u32)>::deserialize(&mut rest).ok()?;
+        let mut siblings = (0..fresh).map(|_| take(&mut rest)).collect::<Option<SmallVec<_>>>()?;
+        // The top of a path is that of the path before it.
+        let previous = records.last().map_or(&[][..], |record| &record.siblings);
+        siblings.extend_from_slice(&previous[previous.len().checked_sub(inherited.into())?..]);
+        records.push(RecordRef {
+            key: Key { namespace, id },
+            version,
+            fingerprint: Fingerprint::ABSENT,
+            ciphertext: rest.split_off(..ciphertext as usize)?,
+            signer,
+            signature,
+            sides,
+            siblings,
+        });
+    }
+    Some((length as usize, records))
 }
 
 #[derive(BorshDeserialize)]
@@ -79,7 +109,7 @@ fn entries(segment: &Segment, trailer: &Trailer, bytes: &[u8]) -> Option<Vec<Old
 
 /// Makes a scan of the segment's `bytes` agree with its old summary, if that is sound. The summary
 /// says which records still count, so damage that touches none of them is no loss.
-pub fn reconcile(segment: &Segment, trailer: &Trailer, bytes: &Bytes, scan: &mut Scan) {
+pub fn reconcile(segment: &Segment, trailer: &Trailer, bytes: &[u8], scan: &mut Scan) {
     let Some(listed) = entries(segment, trailer, bytes) else { return };
     let summary = &mut scan.summary;
     (scan.damaged, scan.last.end) = (false, trailer.length as usize);
@@ -87,10 +117,9 @@ pub fn reconcile(segment: &Segment, trailer: &Trailer, bytes: &Bytes, scan: &mut
     for (entry, OldEntry { key, offset, weight, .. }) in summary.entries.iter_mut().zip(listed) {
         if entry.is_hole && weight > 0 {
             // Its frame is bad, but its own block may not be.
-            let block = Block::open(bytes, offset as usize, segment.name.seed(offset.into()));
-            match block.and_then(|mut block| block.seek(&key)) {
+            match Reader::new(segment.name, 0, bytes).record(&key, offset) {
                 Some(record) => {
-                    *entry = summary.totals.count(&record, record.fingerprint(), offset);
+                    *entry = summary.totals.count(&frame::hashed(record), offset);
                     summary.totals.blocks += entry.size.bytes();
                 }
                 None => scan.damaged = true,

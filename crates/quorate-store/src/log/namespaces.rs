@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 
 use parking_lot::RwLock;
-use quorate_protocol::record::{Height, Key, Namespace, Record};
+use quorate_protocol::record::{Height, Key, Namespace};
 use quorate_protocol::storage::Usage;
 use smallvec::SmallVec;
 
 use super::index::Size;
-use super::summary::Bound;
+use super::summary::{Bound, Entry};
 
 /// Far more than the puts that overtake one on its way here.
 const MAX_BUCKETS: usize = 1 << 12;
@@ -116,14 +116,17 @@ impl Namespaces {
         accounts.values_mut().for_each(Account::grow);
     }
 
-    /// Raises the bounds. It must come before readers can see the `records`.
-    pub fn cover<'a>(&self, records: impl Iterator<Item = &'a Record>) {
+    /// Raises the bounds. It must come before readers can see the `entries`, which have `heights`.
+    pub fn cover(&self, entries: &[Entry], mut heights: &[Height]) {
         let mut accounts = self.0.write();
-        for Record { key, version, .. } in records {
-            let account = accounts.entry(key.namespace).or_default();
-            let bucket = account.bucket(key);
-            if let Some(counter) = account.counters_for(version.generation).get_mut(bucket) {
-                *counter = version.counter.max(*counter);
+        for run in entries.chunk_by(|a, b| a.key.namespace == b.key.namespace) {
+            let account = accounts.entry(run[0].key.namespace).or_default();
+            let heights = heights.split_off(..run.len()).expect("each entry has a height");
+            for (entry, height) in run.iter().zip(heights) {
+                let bucket = account.bucket(&entry.key);
+                if let Some(counter) = account.counters_for(height.generation).get_mut(bucket) {
+                    *counter = height.counter.max(*counter);
+                }
             }
         }
     }

@@ -7,14 +7,12 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use bytes::BytesMut;
-use quorate_protocol::record::Record;
 use quorate_protocol::storage::{Damaged, Storage};
 
 use super::Log;
 use super::appender::Appender;
 use super::budget::{self, Pressure};
-use super::frame::Meta;
+use super::frame::{Frame, Meta};
 use super::retention::Scope;
 use super::room::{self, Claim};
 use super::segment::Segment;
@@ -66,11 +64,12 @@ struct Reclaimer<'a> {
     last_warning: String,
 }
 
-/// For reading what is to be moved. They are kept between moves, since new memory costs page faults.
+/// They are kept between moves, since new memory costs page faults.
 #[derive(Default)]
 struct Buffers {
+    /// A victim's blocks pass through this, and it is small enough to stay in the processor's cache.
     blocks: Vec<u8>,
-    ciphertexts: BytesMut,
+    frame: Frame,
 }
 
 pub(super) fn spawn(log: Arc<Log>) -> io::Result<Background> {
@@ -284,26 +283,20 @@ impl Reclaimer<'_> {
 
     /// Appends those of `run` that are still current. Returns how many bytes to move next.
     fn relocate(&mut self, victim: &Segment, run: &[(usize, Entry)]) -> Result<usize, Interrupted> {
-        // The blocks are mostly garbage, so they pass through a buffer that is small enough to stay
-        // in the processor's cache, and only the records are kept.
-        let (Buffers { blocks, ciphertexts }, mut records) = (&mut self.buffers, Vec::new());
-        ciphertexts.reserve(run.iter().map(|(_, entry)| entry.size.bytes() as usize).sum());
-        self.state.read_entries(victim, run, blocks, &mut |&listed, record| {
-            ciphertexts.extend_from_slice(&record.ciphertext);
-            records.push((listed, Record { ciphertext: ciphertexts.split().freeze(), ..record }));
+        let (Buffers { blocks, frame }, meta) = (&mut self.buffers, Meta::default());
+        let mut ordinals = Vec::with_capacity(run.len());
+        frame.begin(&meta);
+        self.state.read_entries(victim, run, blocks, &mut |ordinal, record| {
+            ordinals.push(ordinal);
+            frame.push(record);
         })?;
         let quota = self.log.take_turn(|appender| {
             // Moving a dropped record would take it past the positions that its rule covers.
             self.state.sweep(victim, run.iter().map(|(ordinal, entry)| (*ordinal, entry)));
             let live = victim.live.lock();
-            let moving: Vec<(&Record, _)> = (records.iter())
-                .filter(|((ordinal, _), _)| !live.is_released(*ordinal))
-                .map(|((_, entry), record)| (record, entry.fingerprint))
-                .collect();
+            frame.retain(ordinals.iter().map(|&ordinal| !live.is_released(ordinal)));
             drop(live);
-            let meta = Meta::default();
-            let moved =
-                appender.append(Claim::Compaction, &meta, moving.into_iter(), &mut || Ok(()))?;
+            let moved = appender.append(Claim::Compaction, &meta, frame, &mut || Ok(()))?;
             appender.room.moved += moved as u64;
             appender.room.survey();
             appender.publish(false);
@@ -316,8 +309,9 @@ impl Reclaimer<'_> {
     fn retire(&self, victim: &Segment) -> Result<(), CommitError> {
         self.log.take_turn(|appender| {
             let meta = Meta { retired: Some(victim.name.number), ..Meta::default() };
-            let records = std::iter::empty();
-            let length = appender.append(Claim::Compaction, &meta, records, &mut || Ok(()))?;
+            let mut frame = Frame::default();
+            frame.begin(&meta);
+            let length = appender.append(Claim::Compaction, &meta, &mut frame, &mut || Ok(()))?;
             appender.room.moved += length as u64;
             self.state.segments.write().remove(victim);
             appender.retired.push(victim.name);

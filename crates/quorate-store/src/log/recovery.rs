@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
-use bytes::Bytes;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::storage::{Damaged, Storage};
 
@@ -140,13 +139,12 @@ fn lose(directory: &Directory, segment: &Segment, what: &str) -> io::Result<()> 
 }
 
 /// Reads a segment's frames. What the disk can't read counts as damaged.
-fn scan(segment: &Segment) -> io::Result<(Scan, Bytes)> {
+fn scan(segment: &Segment) -> io::Result<(Scan, Vec<u8>)> {
     let mut bytes = vec![0; segment.file.metadata()?.len() as usize];
     let mut unreadable = false;
     for (step, part) in (0..).zip(bytes.chunks_mut(READ_STEP as usize)) {
         unreadable |= segment.file.read_exact_at(part, step * READ_STEP).is_err();
     }
-    let bytes = Bytes::from(bytes);
     let mut scan = frame::scan(segment.name, &bytes);
     scan.damaged |= unreadable;
     Ok((scan, bytes))
@@ -289,11 +287,11 @@ fn read_sealed(
 /// Turns the entries of unreadable blocks into holes, and says whether there were any.
 fn drop_damaged(segment: &Segment, trailer: &Trailer, entries: &mut [Entry]) -> bool {
     let present = entries.iter().copied().enumerate().filter(|(_, entry)| !entry.is_hole);
-    let mut is_damaged = false;
+    let (mut is_damaged, mut buffer) = (false, Vec::new());
     for run in segment::runs(&Vec::from_iter(present)) {
-        let span = segment.span(run, trailer.length, Vec::new());
+        let mut reader = segment.read_run(run, trailer.length, &mut buffer).ok();
         for (ordinal, Entry { key, offset, .. }) in run {
-            if !span.as_ref().is_ok_and(|span| span.record(key, *offset).is_ok()) {
+            if reader.as_mut().and_then(|reader| reader.record(key, *offset)).is_none() {
                 (entries[*ordinal], is_damaged) = (Entry::hole(*offset), true);
             }
         }

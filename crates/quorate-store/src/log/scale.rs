@@ -13,7 +13,7 @@ use bytes::Bytes;
 use quorate_protocol::crypto::{PublicKey, Signature};
 use quorate_protocol::merkle::Path;
 use quorate_protocol::record::{Fingerprint, Id, Key, Namespace, Proof, Record, Version};
-use quorate_protocol::storage::Storage;
+use quorate_protocol::storage::{RecordRef, Storage};
 use rustix::fs::{Advice, fadvise};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -51,7 +51,7 @@ fn write(dir: &str, keys: u64) {
         let (mut summary, mut length) = (Summary::default(), segment.length());
         for number in first..keys.min(first + SEGMENT) {
             record.key = key(number);
-            summary.push(&record, Fingerprint([1; 24]), length as u32);
+            summary.push(&RecordRef::new(&record, Fingerprint([1; 24])), length as u32);
             summary.totals.blocks += STORED;
             length += STORED;
         }

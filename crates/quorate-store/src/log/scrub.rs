@@ -42,10 +42,12 @@ fn check(
             None => break,
         };
         for run in segment::runs(&entries) {
+            let (first, last) = (run[0].1, run[run.len() - 1].1);
+            let bytes = u64::from(last.offset - first.offset) + last.size.bytes();
             let read =
                 |segment: Arc<_>| state.read_entries(&segment, run, &mut buffer, &mut |_, _| {});
             match segment.upgrade().map(read) {
-                Some(Ok(())) => pacer.spend(buffer.len() as u64, rate)?,
+                Some(Ok(())) => pacer.spend(bytes, rate)?,
                 Some(Err(damage)) => return Ok(Err(damage)),
                 None => break,
             }

@@ -16,9 +16,9 @@ use quorate_protocol::storage::{Damaged, Position};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::io::{Errno, ReadWriteFlags, preadv2, retry_on_intr};
 
-use super::block::{self, Block};
+use super::block::{self, Reader};
 use super::frame::Seal;
-use super::index::Location;
+use super::index::{Location, Size};
 use super::live::Live;
 use super::summary::{self, CHUNK, Entry, Summary, TRAILER_END, Totals, Trailer};
 use crate::name::Name;
@@ -27,6 +27,10 @@ use crate::name::Name;
 const PAGE: usize = 8 * CHUNK;
 /// About how many bytes of blocks it reads at a time.
 const SPAN: u32 = 256 << 10;
+/// Copying this much garbage costs about as much as another read.
+const MAX_GAP: u64 = 16 << 10;
+/// A value up to this long is read onto the stack and copied, which costs less than sharing a buffer.
+const SHORT_VALUE: usize = 1024;
 /// More than a trailer takes if each record of the largest commit has a namespace of its own.
 const MAX_TRAILER: u64 = 128 << 20;
 
@@ -250,8 +254,8 @@ impl Segment {
         Ok(())
     }
 
-    /// The bytes that are sure to hold the block at `location`.
-    fn extent(&self, location: Location) -> Range<u64> {
+    /// The bytes that are sure to hold the record at `location`, with its proof.
+    pub fn extent(&self, location: Location) -> Range<u64> {
         let start = u64::from(location.offset());
         start..self.length().min(start + block::extent(location.size()))
     }
@@ -274,20 +278,23 @@ impl Segment {
         key: &Key,
         location: Location,
     ) -> Result<Poll<(Version, Bytes)>, Damaged> {
-        let Range { start, end } = self.extent(location);
-        let value = |bytes| {
-            block::value(bytes, self.name.seed(start), key).ok_or_else(|| self.bad_checksum(start))
-        };
-        // A short value is copied out, which costs less than a buffer on the heap for its block.
-        if let Some(bytes) = [0; block::MAX_SHARED].get_mut(..(end - start) as usize) {
+        let (offset, start) = (location.offset(), u64::from(location.offset()));
+        let end = self.length().min(start + block::value_extent(self.name, location.size()));
+        let damage = || self.bad_checksum(start);
+        if let Some(bytes) = [0; SHORT_VALUE].get_mut(..(end - start) as usize) {
             let Poll::Ready(()) = self.try_fill(start, bytes)? else { return Ok(Poll::Pending) };
-            let (version, ciphertext) = value(bytes)?;
+            let (version, ciphertext) =
+                Reader::new(self.name, offset, bytes).value(key, offset).ok_or_else(damage)?;
             return Ok(Poll::Ready((version, Bytes::copy_from_slice(ciphertext))));
         }
-        Ok(self.try_record(key, location)?.map(|record| (record.version, record.ciphertext)))
+        let Poll::Ready(bytes) = self.try_read(start..end)? else { return Ok(Poll::Pending) };
+        let bytes = Bytes::from(bytes);
+        let (version, ciphertext) =
+            Reader::new(self.name, offset, &bytes).value(key, offset).ok_or_else(damage)?;
+        Ok(Poll::Ready((version, bytes.slice_ref(ciphertext))))
     }
 
-    fn try_read(&self, Range { start, end }: Range<u64>) -> Result<Poll<Vec<u8>>, Damaged> {
+    pub fn try_read(&self, Range { start, end }: Range<u64>) -> Result<Poll<Vec<u8>>, Damaged> {
         let mut bytes = vec![0; (end - start) as usize];
         Ok(self.try_fill(start, &mut bytes)?.map(|()| bytes))
     }
@@ -300,29 +307,43 @@ impl Segment {
             // Some file systems can't tell. A plain read reports any other error, or an early end.
             _ => return self.fill(start, bytes).map(Poll::Ready),
         };
-        let Some(missing) = NonZeroU64::new(bytes.len() as u64 - cached) else {
+        if cached == bytes.len() as u64 {
             return Ok(Poll::Ready(()));
-        };
-        _ = fadvise(&self.file, start + cached, Some(missing), Advice::WillNeed);
+        }
+        self.load(start + cached..start + bytes.len() as u64);
         Ok(Poll::Pending)
     }
 
-    fn extract(&self, key: &Key, location: Location, bytes: Vec<u8>) -> Result<Record, Damaged> {
-        let span = Span { segment: self, start: location.offset(), bytes: bytes.into() };
-        span.record(key, span.start)
+    /// Has the kernel fetch these bytes in the background.
+    pub fn load(&self, Range { start, end }: Range<u64>) {
+        _ = fadvise(&self.file, start, NonZeroU64::new(end - start), Advice::WillNeed);
     }
 
-    /// Reads the blocks of `entries`, which must be in order, free of holes, and not empty, into
-    /// `buffer`. The frames end at `length`.
-    pub fn span(
+    fn extract(&self, key: &Key, location: Location, bytes: Vec<u8>) -> Result<Record, Damaged> {
+        let (offset, bytes) = (location.offset(), Bytes::from(bytes));
+        let record = Reader::new(self.name, offset, &bytes).record(key, offset);
+        let record = record.ok_or_else(|| self.bad_checksum(offset.into()))?;
+        Ok(block::to_record(&record, bytes.slice_ref(record.ciphertext)))
+    }
+
+    /// Reads one of the [`runs`] into `buffer`. The frames end at `length`.
+    pub fn read_run<'a>(
         &self,
-        entries: &[(usize, Entry)],
+        run: &[(usize, Entry)],
         length: u64,
-        buffer: Vec<u8>,
-    ) -> Result<Span<'_>, Damaged> {
-        let (start, last) = (entries[0].1.offset, entries[entries.len() - 1].1);
-        let end = length.min(u64::from(last.offset) + block::extent(last.size));
-        Ok(Span { segment: self, start, bytes: self.read(start.into()..end, buffer)?.into() })
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<Reader<'a>, Damaged> {
+        let (offset, (_, last)) = (run[0].1.offset, run[run.len() - 1]);
+        let start = u64::from(offset);
+        let count = length.min(u64::from(last.offset) + block::extent(last.size)) - start;
+        buffer.resize(buffer.len().max(count as usize), 0);
+        let bytes = &mut buffer[..count as usize];
+        if self.try_fill(start, bytes)?.is_pending() {
+            // The next runs are on their way while this one is in use.
+            self.load(start + count..start + count + u64::from(2 * SPAN));
+            self.fill(start, bytes)?;
+        }
+        Ok(Reader::new(self.name, offset, bytes))
     }
 
     pub fn read(&self, range: Range<u64>, mut bytes: Vec<u8>) -> Result<Vec<u8>, Damaged> {
@@ -335,7 +356,7 @@ impl Segment {
         read.map_err(|error| Damaged::Store(format!("{} at {start}: {error}", self.name)))
     }
 
-    fn bad_checksum(&self, offset: u64) -> Damaged {
+    pub fn bad_checksum(&self, offset: u64) -> Damaged {
         Damaged::Store(format!("{} at {offset}: bad checksum", self.name))
     }
 }
@@ -346,24 +367,13 @@ fn chunks(length: u64, count: usize, range: &Range<usize>) -> Range<u64> {
     length + summary::size(range.start / CHUNK * CHUNK)..length + summary::size(end)
 }
 
-/// Cuts `entries` into runs that are each worth one read.
+/// Whether one read should take both the record of `size` at `offset`, and the one at `next`.
+pub fn is_near(offset: u32, size: Size, next: u32) -> bool {
+    let end = u64::from(offset) + size.bytes();
+    offset <= next && offset / SPAN == next / SPAN && u64::from(next) < end + MAX_GAP
+}
+
+/// Cuts `entries`, which are in order and have no holes, into runs that are each worth one read.
 pub fn runs(entries: &[(usize, Entry)]) -> impl Iterator<Item = &[(usize, Entry)]> {
-    entries.chunk_by(|(_, a), (_, b)| a.offset / SPAN == b.offset / SPAN)
-}
-
-/// Some of a segment's bytes.
-pub struct Span<'a> {
-    segment: &'a Segment,
-    start: u32,
-    pub bytes: Bytes,
-}
-
-impl Span<'_> {
-    /// The record of `key`, in the block at `offset`.
-    pub fn record(&self, key: &Key, offset: u32) -> Result<Record, Damaged> {
-        let seed = self.segment.name.seed(offset.into());
-        let block = Block::open(&self.bytes, (offset - self.start) as usize, seed);
-        let record = block.and_then(|mut block| block.seek(key));
-        record.ok_or_else(|| self.segment.bad_checksum(offset.into()))
-    }
+    entries.chunk_by(|(_, a), (_, b)| is_near(a.offset, a.size, b.offset))
 }

@@ -12,7 +12,7 @@ use std::task::Poll;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record, Version};
-use quorate_protocol::storage::{Damaged, FeedPage, Position, Space, Storage, Usage};
+use quorate_protocol::storage::{Damaged, FeedPage, Position, RecordRef, Space, Storage, Usage};
 
 use super::index::{Index, Location};
 use super::namespaces::{Changes, Namespaces};
@@ -207,29 +207,38 @@ impl State {
     }
 
     /// Reads the records of a segment's `entries`, which come with their ordinals, in order, through
-    /// `buffer`. It marks those that it can't read, and calls `visit` with the others.
+    /// `buffer`. It marks those that it can't read, and calls `visit` with the others
+    /// and their ordinals.
     pub fn read_entries(
         &self,
         segment: &Segment,
         entries: &[(usize, Entry)],
         buffer: &mut Vec<u8>,
-        visit: &mut impl FnMut(&(usize, Entry), Record),
+        visit: &mut impl FnMut(usize, &RecordRef),
     ) -> Result<(), Damaged> {
         for run in segment::runs(entries) {
-            let span = segment.span(run, segment.length(), std::mem::take(buffer));
-            for listed @ (ordinal, entry) in run {
-                let location = segment.location(*ordinal, entry);
-                let record = match &span {
-                    Ok(span) => span.record(&entry.key, entry.offset),
-                    // One bad sector fails the whole read.
-                    Err(_) => segment.record(&entry.key, location),
-                };
-                match record {
-                    Ok(record) => visit(listed, record),
-                    Err(cause) => self.mark_unreadable(segment, (&entry.key, location), cause)?,
+            let mut reader = match segment.read_run(run, segment.length(), buffer) {
+                Ok(reader) => Ok(reader),
+                // One bad sector fails the whole read.
+                Err(_) if run.len() > 1 => {
+                    run.chunks(1).try_for_each(|one| {
+                        self.read_entries(segment, one, &mut Vec::new(), visit)
+                    })?;
+                    continue;
+                }
+                Err(cause) => Err(cause),
+            };
+            for (ordinal, entry @ Entry { key, offset, fingerprint, .. }) in run {
+                let found = reader.as_mut().ok().and_then(|reader| reader.record(key, *offset));
+                if let Some(mut record) = found {
+                    record.fingerprint = *fingerprint;
+                    visit(*ordinal, &record);
+                } else {
+                    let failure = reader.as_ref().err().cloned();
+                    let cause = failure.unwrap_or_else(|| segment.bad_checksum((*offset).into()));
+                    self.mark_unreadable(segment, (key, segment.location(*ordinal, entry)), cause)?;
                 }
             }
-            *buffer = span.map_or_else(|_| Vec::new(), |span| span.bytes.into());
         }
         Ok(())
     }

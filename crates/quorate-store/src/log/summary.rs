@@ -4,8 +4,8 @@
 //! start-up and the feed, and can always be rebuilt from the frames.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Record};
-use quorate_protocol::storage::Position;
+use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace};
+use quorate_protocol::storage::{Position, RecordRef};
 
 use super::index::Size;
 use super::{append, checksum};
@@ -29,7 +29,7 @@ pub const TRAILER_END: u64 = 8;
 pub struct Entry {
     pub key: Key,
     pub fingerprint: Fingerprint,
-    /// Of its block. Offsets never fall along a summary.
+    /// Of its value, or in the format `log-1` of its block. Offsets never fall along a summary.
     pub offset: u32,
     pub generation: u32,
     pub size: Size,
@@ -153,9 +153,10 @@ impl Totals {
         }
     }
 
-    /// Counts a record in the block at `offset`, and returns its entry.
-    pub fn count(&mut self, record: &Record, fingerprint: Fingerprint, offset: u32) -> Entry {
-        let (key, size) = (record.key, Size::of(record.ciphertext.len()));
+    /// Counts a record at `offset`, and returns its entry.
+    pub fn count(&mut self, record: &RecordRef, offset: u32) -> Entry {
+        let (&RecordRef { key, fingerprint, .. }, size) =
+            (record, Size::of(record.ciphertext.len()));
         let Height { generation, counter } = record.version.height();
         let (namespace, oldest_generation) = (key.namespace, generation);
         self.cover(Bound { namespace, oldest_generation, generation, counter, regions: [0; 2] });
@@ -172,8 +173,8 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub fn push(&mut self, record: &Record, fingerprint: Fingerprint, offset: u32) {
-        self.entries.push(self.totals.count(record, fingerprint, offset));
+    pub fn push(&mut self, record: &RecordRef, offset: u32) {
+        self.entries.push(self.totals.count(record, offset));
     }
 
     pub fn extend(&mut self, other: &Self) {

@@ -160,7 +160,8 @@ impl Table {
         let Some(at) = self.search(hash).ok().filter(|&at| cells[at].location == location) else {
             return false;
         };
-        let is_displaced = |&slot: &usize| tags[slot] != EMPTY && home(tags[slot], self.homes) < slot;
+        let is_displaced =
+            |&slot: &usize| tags[slot] != EMPTY && home(tags[slot], self.homes) < slot;
         let last = at + (at + 1..tags.len()).take_while(is_displaced).count();
         let (tags, cells) = self.columns_mut();
         tags.copy_within(at + 1..=last, at);

@@ -190,7 +190,7 @@ fn random_overwrites_go_on_when_the_records_take_four_fifths_of_the_disk() {
     on_a_small_disk("size=4m", |disk| {
         let (dir, mut author) = (disk.join("store"), Author::default());
         let (mut store, mut model) = (open_with_small_segments(&dir), Model::default());
-        let keys = 7040;
+        let keys = 7312;
         for start in (0..keys).step_by(16) {
             model.commit(&mut store, &puts(&mut author, start..start + 16, 300));
         }
