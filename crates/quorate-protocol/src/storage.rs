@@ -140,6 +140,18 @@ pub trait Storage {
         self.record(key).map(Poll::Ready)
     }
 
+    /// Appends to `out` the records of the first few `keys`, and perhaps none. It stops before one
+    /// that would wait for the disk, and then fetches later ones in the background too. It fails with
+    /// [`Damaged::Record`] only for the first key. It costs least for keys in the feed's order.
+    fn try_records(&self, keys: &[Key], out: &mut Vec<Option<Record>>) -> Result<(), Damaged> {
+        if let Some(Poll::Ready(record)) =
+            keys.first().map(|key| self.try_record(key)).transpose()?
+        {
+            out.push(record);
+        }
+        Ok(())
+    }
+
     /// Like [`Storage::try_record`], for a reader that wants only the version and the ciphertext.
     fn try_value(&self, key: &Key) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {
         let value = |record: Record| (record.version, record.ciphertext);

@@ -185,6 +185,10 @@ impl Storage for Reader {
         self.watch(self.source.try_record(key))
     }
 
+    fn try_records(&self, keys: &[Key], out: &mut Vec<Option<Record>>) -> Result<(), Damaged> {
+        self.watch(self.source.try_records(keys, out))
+    }
+
     fn try_value(&self, key: &Key) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {
         self.watch(self.source.try_value(key))
     }

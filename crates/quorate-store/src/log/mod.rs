@@ -3,6 +3,7 @@
 mod appender;
 mod block;
 mod budget;
+mod fetch;
 mod frame;
 mod index;
 mod ledger;

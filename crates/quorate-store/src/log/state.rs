@@ -78,7 +78,7 @@ impl Segments {
         self.order.iter().map(|segment| segment.disk_bytes()).sum()
     }
 
-    fn at(&self, location: Location) -> &Arc<Segment> {
+    pub fn at(&self, location: Location) -> &Arc<Segment> {
         self.places[location.place()].as_ref().expect("a segment outlives its current records")
     }
 }
@@ -173,7 +173,7 @@ impl State {
         self.find_in(&self.segments.read(), key)
     }
 
-    fn find_in(&self, segments: &Segments, key: &Key) -> Option<(Fingerprint, Location)> {
+    pub fn find_in(&self, segments: &Segments, key: &Key) -> Option<(Fingerprint, Location)> {
         // A sweep that ends after this is read has yet to hide what the index may still show.
         let is_sweeping = self.rules.is_sweeping();
         self.index.get(key).filter(|&(_, location)| {
@@ -320,6 +320,10 @@ impl Storage for State {
 
     fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
         self.read(key, |segment, location| segment.try_record(key, location)).map(transpose)
+    }
+
+    fn try_records(&self, keys: &[Key], out: &mut Vec<Option<Record>>) -> Result<(), Damaged> {
+        self.fetch(keys, out)
     }
 
     fn try_value(&self, key: &Key) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {

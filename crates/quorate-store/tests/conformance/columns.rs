@@ -1,10 +1,12 @@
 //! The calls that answer a column of reads must agree with the general ones.
 
+use std::fs::File;
 use std::task::Poll;
 
 use quorate_protocol::record::{Key, MAX_CIPHERTEXT};
 use quorate_protocol::storage::{Commit, Damaged, Retain, Storage};
 use quorate_store::Reader;
+use rustix::fs::{Advice, fadvise};
 
 use crate::author::{Author, NAMESPACE, OTHER, key};
 use crate::harness::{Image, Model, eventually, open, puts};
@@ -47,6 +49,26 @@ fn a_column_misses_no_key_while_others_are_written() {
             assert!(fingerprints_match(&store.reader, &model, &keys));
         }
     });
+}
+
+#[test]
+fn records_come_in_the_order_asked_for_whether_near_apart_absent_or_cold() {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
+    for start in (0..600).step_by(50) {
+        model.commit(&mut store, &puts(&mut author, start..start + 60, start as usize * 4));
+    }
+    let keys = Vec::from_iter((0..700).chain((0..700).rev().step_by(3)).chain([5, 5]).map(key));
+    drop(store);
+    let (store, mut found) = (open(dir.path()), Vec::new());
+    for file in std::fs::read_dir(&dir).unwrap() {
+        _ = File::open(file.unwrap().path()).map(|file| fadvise(file, 0, None, Advice::DontNeed));
+    }
+    eventually(|| {
+        store.reader.try_records(&keys[found.len()..], &mut found).unwrap();
+        found.len() == keys.len()
+    });
+    assert!(found.iter().map(Option::as_ref).eq(keys.iter().map(|key| model.records.get(key))));
 }
 
 #[test]

@@ -48,6 +48,10 @@ fn a_bad_record_costs_only_its_block_and_is_mended_by_storing_it_again() {
         let mut store = open(dir.path());
         let file = rot(dir.path(), &model, &bad);
         let (reader, fingerprint) = (store.reader.clone(), model.records[&bad].fingerprint());
+        let mut found = Vec::new();
+        reader.try_records(&[key(50), bad, key(51)], &mut found).unwrap();
+        assert_eq!(found, [Some(model.records[&key(50)].clone())]);
+        assert_eq!(reader.try_records(&[bad], &mut found), Err(Damaged::Record(bad)));
         assert_eq!(reader.try_value(&bad), Err(Damaged::Record(bad)));
         assert_eq!(reader.fingerprint(&bad), Err(Damaged::Record(bad)));
         assert_eq!(reader.record(&bad), Err(Damaged::Record(bad)));
