@@ -197,6 +197,10 @@ impl Storage for Reader {
         self.source.is_surely_below(key, height)
     }
 
+    fn are_surely_below(&self, probes: &[(Key, Height)], out: &mut Vec<bool>) {
+        self.source.are_surely_below(probes, out);
+    }
+
     fn prefetch(&self, keys: &[Key]) {
         self.source.prefetch(keys);
     }

@@ -1,11 +1,15 @@
 //! Which of a segment's records are current: one bit each, so that compaction and the feed need not
 //! ask the index.
 
+use prefetch_index::prefetch_index;
+
 use super::index::{Location, ORDINAL_MASK};
 use super::summary::Entry;
 
 /// How many records share a word. With the most that a block holds, it is below [`ORDINAL_MASK`].
 const WORD: usize = u128::BITS as usize;
+/// How many words on either side of an estimate are searched first.
+const NEARBY: usize = 8;
 
 #[derive(Default)]
 pub struct Live {
@@ -13,6 +17,8 @@ pub struct Live {
     /// The offset of each word's first record.
     offsets: Vec<u32>,
     count: usize,
+    /// The offset of the last record.
+    last: u32,
     /// The sum of the current records' sizes.
     pub size: u64,
 }
@@ -28,17 +34,38 @@ impl Live {
             }
             self.words[self.count / WORD] |= u128::from(!entry.is_hole) << (self.count % WORD);
             self.size += if entry.is_hole { 0 } else { entry.size.bytes() };
-            self.count += 1;
+            (self.count, self.last) = (self.count + 1, entry.offset);
         }
         first
+    }
+
+    /// Where a record's word would be if all records were equally long, less [`NEARBY`].
+    fn estimate(&self, location: Location) -> usize {
+        let word = location.offset() as usize * self.offsets.len() / (self.last as usize + 1);
+        word.saturating_sub(NEARBY)
     }
 
     /// A record's offset gives its ordinal to within a word and a block, and its location holds the
     /// low bits.
     pub fn ordinal(&self, location: Location) -> usize {
-        let word = self.offsets.partition_point(|&first| first < location.offset());
+        let (start, is_before) =
+            (self.estimate(location), |first: &u32| *first < location.offset());
+        let nearby = self.offsets.get(start..self.offsets.len().min(start + 2 * NEARBY));
+        let word = match nearby.map(|nearby| (nearby.partition_point(is_before), nearby.len())) {
+            Some((before, all)) if (1..all).contains(&before) => start + before,
+            _ => self.offsets.partition_point(is_before),
+        };
         let least = word.saturating_sub(1) * WORD;
         least + (location.ordinal().wrapping_sub(least) & ORDINAL_MASK)
+    }
+
+    /// Brings what [`Live::release`] is likely to need into the processor's cache.
+    pub fn prefetch(&self, location: Location) {
+        let start = self.estimate(location);
+        prefetch_index(&self.offsets, start);
+        prefetch_index(&self.offsets, start + 2 * NEARBY - 1);
+        prefetch_index(&self.words, start + NEARBY - 2);
+        prefetch_index(&self.words, start + NEARBY + 1);
     }
 
     /// Notes that a current record no longer is.
@@ -66,7 +93,7 @@ mod tests {
     proptest! {
         #[test]
         fn a_location_releases_its_own_record(
-            blocks in vec((1..40_usize, 0..1_000_000_usize), 1..80),
+            blocks in vec((1..40_usize, 0..1_000_000_usize), 1..300),
             every in 1..9_usize,
         ) {
             let block = |(n, (records, length))| {

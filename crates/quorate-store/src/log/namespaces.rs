@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::RwLock;
+use prefetch_index::prefetch_index;
 use quorate_protocol::record::{Height, Key, Namespace};
 use quorate_protocol::storage::Usage;
 use smallvec::SmallVec;
@@ -71,6 +72,14 @@ impl Account {
         usize::from(u16::from_le_bytes([key.id.0[14], key.id.0[15]])) & (self.counters.len() - 1)
     }
 
+    fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        keys.for_each(|key| prefetch_index(&self.counters, self.bucket(key)));
+    }
+
+    fn is_below(&self, key: &Key, height: Height) -> bool {
+        Height { generation: self.generation, counter: self.counters[self.bucket(key)] } < height
+    }
+
     /// The counters that must cover a record of `generation`: none, if that is an old one.
     fn counters_for(&mut self, generation: u32) -> &mut [u64] {
         if generation > self.generation {
@@ -122,6 +131,7 @@ impl Namespaces {
         for run in entries.chunk_by(|a, b| a.key.namespace == b.key.namespace) {
             let account = accounts.entry(run[0].key.namespace).or_default();
             let heights = heights.split_off(..run.len()).expect("each entry has a height");
+            account.prefetch(run.iter().map(Entry::key));
             for (entry, height) in run.iter().zip(heights) {
                 let bucket = account.bucket(&entry.key);
                 if let Some(counter) = account.counters_for(height.generation).get_mut(bucket) {
@@ -149,10 +159,19 @@ impl Namespaces {
 
     /// True only if any record of `key` is lower than `height`.
     pub fn is_below(&self, key: &Key, height: Height) -> bool {
-        self.0.read().get(&key.namespace).is_none_or(|account| {
-            let counter = account.counters[account.bucket(key)];
-            Height { generation: account.generation, counter } < height
-        })
+        self.0.read().get(&key.namespace).is_none_or(|account| account.is_below(key, height))
+    }
+
+    /// Appends [`Namespaces::is_below`] of each key and height.
+    pub fn are_below(&self, probes: &[(Key, Height)], out: &mut Vec<bool>) {
+        let accounts = self.0.read();
+        for run in probes.chunk_by(|(a, _), (b, _)| a.namespace == b.namespace) {
+            let account = accounts.get(&run[0].0.namespace);
+            account.inspect(|account| account.prefetch(run.iter().map(|(key, _)| key)));
+            out.extend(
+                run.iter().map(|(key, height)| account.is_none_or(|a| a.is_below(key, *height))),
+            );
+        }
     }
 
     pub fn usage(&self, namespace: &Namespace) -> Usage {

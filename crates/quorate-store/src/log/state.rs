@@ -11,6 +11,7 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use prefetch_index::prefetch_index;
 use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record, Version};
 use quorate_protocol::storage::{Damaged, FeedPage, Position, RecordRef, Space, Storage, Usage};
 
@@ -19,6 +20,7 @@ use super::namespaces::{Changes, Namespaces};
 use super::retention::{Change, Rules};
 use super::segment::{self, Segment};
 use super::summary::{Entry, Summary};
+use super::table::OVERLAP;
 use super::unreadable::Unreadable;
 use crate::Stats;
 use crate::directory::Directory;
@@ -135,9 +137,14 @@ impl State {
     pub fn release(&self, mut locations: Vec<Location>) {
         let segments = self.segments.read();
         locations.sort_unstable_by_key(|location| location.place());
-        for run in locations.chunk_by(|a, b| a.place() == b.place()) {
-            let mut live = segments.at(run[0]).live.lock();
-            run.iter().for_each(|&location| live.release(location));
+        // Each step waits for memory, so it is taken for many records at once.
+        for locations in locations.chunks(OVERLAP) {
+            let runs = locations.chunk_by(|a, b| a.place() == b.place());
+            let lives = runs.map(|run| (&segments.at(run[0]).live, run));
+            lives.clone().for_each(|(live, _)| prefetch_index(std::slice::from_ref(live), 0));
+            let mut lives = Vec::from_iter(lives.map(|(live, run)| (live.lock(), run)));
+            lives.iter().for_each(|(live, run)| run.iter().for_each(|&one| live.prefetch(one)));
+            lives.iter_mut().for_each(|(live, run)| run.iter().for_each(|&one| live.release(one)));
         }
     }
 
@@ -183,6 +190,14 @@ impl State {
                 !self.rules.retention().hides(key, segment.name.first + ordinal as u64)
             }
         })
+    }
+
+    /// True if the key is absent, or all of its namespace's records in its segment are below `height`.
+    fn is_segment_below(&self, key: &Key, height: Height) -> bool {
+        let segments = self.segments.read();
+        let bound = |location| segments.at(location).totals.lock().bound(key.namespace);
+        let is_below = |location| bound(location).is_some_and(|bound| bound.highest() < height);
+        self.index.get(key).is_none_or(|(_, location)| is_below(location))
     }
 
     /// Reads the key's current record with `read`, and marks it as unreadable if that fails.
@@ -337,13 +352,17 @@ impl Storage for State {
     }
 
     fn is_surely_below(&self, key: &Key, height: Height) -> bool {
-        if self.namespaces.is_below(key, height) {
-            return true;
+        self.namespaces.is_below(key, height) || self.is_segment_below(key, height)
+    }
+
+    fn are_surely_below(&self, probes: &[(Key, Height)], out: &mut Vec<bool>) {
+        let start = out.len();
+        self.namespaces.are_below(probes, out);
+        let open = probes.iter().zip(&out[start..]).filter(|(_, is_below)| !**is_below);
+        self.prefetch(&Vec::from_iter(open.map(|((key, _), _)| *key)));
+        for ((key, height), is_below) in probes.iter().zip(&mut out[start..]) {
+            *is_below = *is_below || self.is_segment_below(key, *height);
         }
-        let segments = self.segments.read();
-        let bound = |location| segments.at(location).totals.lock().bound(key.namespace);
-        let is_below = |location| bound(location).is_some_and(|bound| bound.highest() < height);
-        self.index.get(key).is_none_or(|(_, location)| is_below(location))
     }
 
     fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {

@@ -96,6 +96,13 @@ impl Model {
             assert!(reader.is_surely_below(key, Height { generation, counter: 0 }));
             assert_eq!(reader.size(key), Some(storage::size(record.ciphertext.len())));
         }
+        let probes = Vec::from_iter(self.records.values().flat_map(|record| {
+            let above = Height { generation: self.generation.max(1) + 1, counter: 0 };
+            [(record.key, record.version.height()), (record.key, above)]
+        }));
+        let mut are_below = Vec::new();
+        reader.are_surely_below(&probes, &mut are_below);
+        assert_eq!(are_below, [false, true].repeat(self.records.len()));
         assert_eq!(reader.record(&key(u64::MAX)), Ok(None));
         assert_eq!(reader.fingerprint(&key(u64::MAX)), Ok(None));
         assert_eq!(listing(reader), self.fingerprints());
