@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_protocol::record::{Key, Record, Version};
 use quorate_protocol::storage::{Damaged, Position};
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate, fcntl_setfl};
 use rustix::io::{Errno, ReadWriteFlags, preadv2, retry_on_intr};
 
 use super::block::{self, Reader};
@@ -71,9 +71,11 @@ impl Segment {
         }
     }
 
-    /// Turns the kernel's read-ahead off, which only loading gains from. It is only a hint.
+    /// Turns off the kernel's read-ahead, which only loading gains from, and its upkeep of the file's
+    /// access time. Both are only hints.
     pub fn expect_random_reads(&self) {
         _ = fadvise(&self.file, 0, None, Advice::Random);
+        _ = fcntl_setfl(&self.file, OFlags::NOATIME);
     }
 
     pub fn length(&self) -> u64 {
@@ -234,7 +236,10 @@ impl Segment {
         // On a full disk this fails before an older summary is cut off.
         let room = summary::size(self.count()) + TRAILER_END;
         retry_on_intr(|| fallocate(&self.file, FallocateFlags::KEEP_SIZE, at, room))?;
-        self.file.set_len(at)?;
+        // What a reused file held is overwritten and not cut off, which keeps its pages.
+        if self.name.is_log1() || self.trailer().is_some() {
+            self.file.set_len(at)?;
+        }
         for page in self.pages() {
             let entries = self.entries(page).map_err(io::Error::other)?;
             summary::encode(&mut bytes, self.name.seed(at), &entries);
@@ -242,6 +247,7 @@ impl Segment {
             at += bytes.len() as u64;
             bytes.clear();
         }
+        self.file.set_len(at)?;
         // After a failed sync the page cache may show entries that the disk lacks. No later open
         // will trust them, since they have no trailer.
         self.file.sync_data()?;
