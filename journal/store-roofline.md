@@ -1,0 +1,84 @@
+# The store against its roofline
+
+With ten replicas, a put cost 80 CPU-µs: compaction and the scrub 13, the commit threads 12, and index lookups about 8. A get cost 20, of which the
+index and the read of a block took 7. [The round before](store-cpu.md) had concluded that little room was left. That was wrong, for the reasons below.
+
+All figures come from a busy 32-core virtual machine, where totals move by 10 to 15% between runs. So variants ran side by side on the same six
+cores (`examples/measure.rs`, a million keys of 300 B, commits of 500, two copies each), or in turn inside one process.
+
+## What memory costs here
+
+A small C program touched random places in 512 MiB, 64 places at a time. Nanoseconds a place:
+
+| | 4 KiB pages: 1, 2 and 8 lines | Huge pages |
+|---|---|---|
+| Each load waits for the one before | 368, 378, 393 | 218, 290, 342 |
+| Independent loads in a tight loop | 28, 40, 151 | 20, 32, 111 |
+| Prefetch instructions, and then the loads | 15, 18, 46 | 13, 16, 57 |
+
+The index had "prefetched" with plain loads, since the instruction needs `unsafe`. Its six or seven lines cost what the second row says. The crate
+`prefetch-index` wraps the instruction. The floor for a lookup is then about 50 ns: 15 for the hash, and two steps of two lines.
+
+## The index
+
+Nanoseconds a key, in columns of 500 over four to ten indexes of a million keys. Each row ran in turn with the old index, in one process.
+
+| Step | Old | New |
+|---|---|---|
+| Tags apart from cells, one lock for the index, plain loads | 158 | 204 |
+| With prefetch instructions. The old index had them too in this row and those below, and gained nothing | 167 | 126 |
+| A few large tables on huge pages, in place of 4,096 small ones | 151 | 119 |
+| **The prefetches in a tight loop of their own** | 158 | **95** |
+| The same, for an overwrite | 167 | 92 |
+| The same, at 16 million keys: a lookup, and an insert | 189; 1,486 | 103; 893 |
+
+The first step was a wrong guess: it counted cache lines, but a second array is a second page to translate. And a prefetch whose page is not in the TLB
+seems to hold up the instructions behind it. With 80 instructions between prefetches only about five overlapped, and the profile put three quarters of
+the function on one of them. A lone lookup has two waits now and not one. It costs about what it did (563 ns against 523) only thanks to the huge pages.
+
+Large tables had two prices.
+
+- A table is split by bits of the stored hash, so the 12 bits that picked one of 4,096 tables are gone. The chance of any collision among 500 million keys went from
+  2^-50 to 2^-39. That is one key on one replica, which a quorum outvotes. Keeping the bits needed a boundary for each old table inside each new one, and was not built.
+- Growing a table copies about 6 MB at every size of store, and not only at the largest. Readers use the old table meanwhile, so only the commit waits.
+
+One lock had been set aside because a writer could stop every read. The writer now prefetches under the read lock, and holds the write lock only to store 64 cached cells.
+
+The tables also left the allocator, which had kept the outgrown ones. The whole process went from 119 to 93 B a key, and a restart from 0.6 to 0.4 CPU-seconds.
+
+## Blocks
+
+One checksum covered a block, so a get copied and checked 2 KiB for 400 B. In a profile of gets the copy took 3.3% of all CPU and the checksum 0.9%.
+
+| Option | Verdict |
+|---|---|
+| Smaller blocks | Each repeats the signature and a whole path, so the disk grows |
+| Check the value against its fingerprint | SHA-256 costs more than the copy saves |
+| Don't check, since clients do | Damage would look like a lie, and never be mended |
+| Map the files | A cold page blocks the event loop, and it needs `unsafe` |
+| A checksum for each value, with the proofs after the values | Chosen |
+
+With the proofs last, a value needs no pointer to its block: a reader that wants the proof walks forward. Lengths on that walk are unchecked, so the proofs say
+how far back their values reach, or a bad length could lead to the next block's. Since gets no longer pay for a block's size, it doubled to 4 KiB. The step of a version
+takes only the bytes that it needs, which pays for the new checksum.
+
+A part's checksum is mixed with its offset by XOR, after the rest is encoded. So compaction builds its frame outside the appender's lock, straight from the bytes that
+it read. Before, it built a `Record` with two allocations for each, and copied the ciphertext twice. A record that is overwritten meanwhile is made void in place. The frame's
+checksum covers only its parts' checksums, which saves a pass. Runs of garbage longer than 16 KiB are not read.
+
+| | Before | New index and blocks |
+|---|---|---|
+| A value, warm, with its lookup | 2,360 ns | 1,850 ns |
+| A record with its proof, warm | 2,640 ns | 2,810 ns |
+| Compaction, for each overwrite | 1.14 µs | 0.77 µs |
+| Bytes written for each overwrite, at the same peak of 910 B a key | 1,099 | 977 |
+| Disk a key, written once, with the reserve | 561 B | 534 B |
+
+## Smaller steps
+
+| Step | Gain by itself |
+|---|---|
+| Find a superseded record's bit by interpolation, and prefetch 64 at a time; prefetch the namespace's bounds | A commit went from 1.19 to 1.04 µs a record |
+| Keep a reused file's pages for its summary; open segments with `O_NOATIME` | Within the noise. Access times had been 0.7% of a profile of gets |
+
+Choosing victims was left alone. With uniform keys the emptiest segment is already the best choice, and keeping moved records apart from new ones would need a second head of the log.
