@@ -88,7 +88,7 @@ impl Author {
     }
 
     /// Checks records that an author of this namespace signed.
-    pub fn verify(&mut self, records: Vec<Record>) -> Vec<Arc<Verified<Hashed>>> {
+    pub fn verify(&mut self, records: Vec<Record>) -> Vec<Held> {
         let verified = self.verifier.records(records, &mut rand::rng()).unwrap();
         verified.into_iter().map(Held::from).collect()
     }

@@ -99,5 +99,5 @@ fn a_value_with_a_flipped_bit_reports_damage() {
         std::fs::write(dir.path().join(name), bytes).unwrap();
     }
     assert_eq!(store.reader.try_value(&key(0)), Err(Damaged::Record(key(0))));
-    assert_eq!(store.reader.unreadable(), [(key(0), commit.records[0].fingerprint)]);
+    assert_eq!(store.reader.unreadable(), [(key(0), commit.records[0].fingerprint())]);
 }
