@@ -27,6 +27,19 @@ Sorting a large group's ids needs files, so that stays in the library, behind `L
 A rotation used to run four scans side by side, and an export one group at a time, because a position could name only one unfinished slot. A position now has a list of them, and every scan reads four groups at
 once. The list's count is one byte, so the `Option` in a released position reads as a list of none or one.
 
+## An update whose function is async
+
+A get and a swap take four rounds, and the swap loses its place whenever it fails. To make the prepare the read, the client has to wait for the caller in the middle of a turn.
+
+| Option | Why, or why not |
+|---|---|
+| Ask all of a key's waiting functions about the base, and take the first answer | A hot key would do one update an instance, and call each function once for every update before it |
+| Wait for each function for as long as it takes | A function that uses its own key waits for itself. And an accept under a ballot that replicas have forgotten can end as unknown |
+| Park a slow function in the client | It would keep a place in the flow controller, and the key's state would need one more phase |
+| **Wait 100 ms, and then count a function with no answer as writing nothing** | Chosen. The composite sees that, and begins again with its answer ready for the same value. The retry skips admission, and a timer bounds the function |
+
+A version is what a get or the first of an instance's updates found. Updates that are applied together have one stored version, so writes return none: it could name a later update's value.
+
 ## The library's surface
 
 | Question | Answer |

@@ -1,5 +1,6 @@
 //! The handle that applications hold.
 
+use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
@@ -7,8 +8,8 @@ use std::time::Duration;
 
 use quorate_net::Traffic;
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::client::{Counters, Operation, Reputation};
-use quorate_protocol::composite::Purpose;
+use quorate_protocol::client::{Counters, Operation, Reputation, Success};
+use quorate_protocol::composite::{self, Purpose, Runtime};
 use quorate_protocol::envelope::{self, Envelope};
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
@@ -17,7 +18,7 @@ use quorate_protocol::time::{Micros, Now};
 
 use crate::config::{ClientConfig, Options};
 use crate::driver;
-use crate::error::{OpenError, Reason};
+use crate::error::{Error, OpenError, Reason};
 use crate::health::Health;
 use crate::keys::Access;
 use crate::link::{Link, Submission};
@@ -27,12 +28,14 @@ use crate::queue::Queue;
 use crate::room::Room;
 use crate::scan::{Scan, ScanPosition};
 use crate::seal::Namer;
+use crate::version::{Version, Versioned};
 
 /// Longer timeouts are cut to this, so that deadlines can't overflow.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// What an update's function decides.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum Change {
     /// Write nothing.
     Keep,
@@ -40,6 +43,17 @@ pub enum Change {
     Set(Vec<u8>),
     /// Delete the key.
     Delete,
+}
+
+impl Change {
+    fn into_plaintext(self, name: &[u8]) -> Result<Option<Vec<u8>>, Reason> {
+        match self {
+            Self::Keep => Ok(None),
+            Self::Delete => Ok(Some(Envelope { name, value: None }.encode())),
+            Self::Set(value) if value.len() > MAX_VALUE => Err(Reason::ValueTooLong(value.len())),
+            Self::Set(value) => Ok(Some(Envelope { name, value: Some(&value) }.encode())),
+        }
+    }
 }
 
 /// A client of one namespace. Clones are cheap, and share one thread and its sessions.
@@ -132,6 +146,12 @@ impl Client {
         self.start(name, [], || (Operation::Get, Finish::get(name)))
     }
 
+    /// Like [`get`](Self::get), with the version for [`swap_if_version`](Self::swap_if_version).
+    pub fn get_versioned(&self, name: impl AsRef<[u8]>) -> Pending<Versioned> {
+        let name = name.as_ref();
+        self.start(name, [], || (Operation::Get, Finish::versioned(name)))
+    }
+
     /// Reads many keys, a bounded number at a time. The results are in the order of `names`. Each
     /// is linearizable and has its own timeout; together they are not a snapshot.
     pub fn multi_get(&self, names: impl IntoIterator<Item = impl AsRef<[u8]>>) -> MultiGet {
@@ -172,6 +192,21 @@ impl Client {
         })
     }
 
+    /// Writes `new`, or deletes the key if that is `None`, if the key still has `version`. Unlike
+    /// [`compare_and_swap`](Self::compare_and_swap), it notices a value that changed and came back.
+    pub fn swap_if_version(
+        &self,
+        name: impl AsRef<[u8]>,
+        version: Version,
+        new: Option<&[u8]>,
+    ) -> Pending<Updated> {
+        let name = name.as_ref();
+        self.start(name, [new], || {
+            let swap = (version.0, Envelope { name, value: new }.encode());
+            (Operation::Swap(Box::new(swap)), Finish::update(name, None))
+        })
+    }
+
     /// Passes the key's value to `function`, and makes its change directly after that value, at
     /// most once.
     ///
@@ -190,6 +225,39 @@ impl Client {
         })
     }
 
+    /// Like [`update`](Self::update), but the function is async, runs in the caller's task, and
+    /// returns a result beside its change. This gives the result of the call that counted.
+    ///
+    /// The update reads the key and keeps its turn in one round, so it costs no more than `update`. If
+    /// the function takes over 100 ms, other updates of the key go first, and it runs again if they
+    /// change the value. Unlike other calls, this does nothing until it is polled.
+    pub async fn update_async<T>(
+        &self,
+        name: impl AsRef<[u8]>,
+        mut function: impl AsyncFnMut(Option<Vec<u8>>) -> (Change, T),
+    ) -> Result<(T, Updated), Error> {
+        let name = name.as_ref();
+        check_limits(name, []).map_err(Error::NotApplied)?;
+        // With a borrowed name, the compiler can't tell that the future is `Send`.
+        let own_name = name.to_vec();
+        let decide = async move |found| {
+            let decision = match envelope::into_value(&own_name, found) {
+                Ok(value) => Ok(function(value).await),
+                Err(reason) => Err(reason),
+            };
+            match decision
+                .and_then(|(change, result)| Ok((change.into_plaintext(&own_name)?, result)))
+            {
+                Ok((plaintext, result)) => (plaintext, Ok(result)),
+                Err(reason) => (None, Err(Error::NotApplied(reason))),
+            }
+        };
+        let deadline = Now::read().steady + self.timeout_micros();
+        let (result, success) =
+            composite::update(&mut Direct(self), (self.id(name), deadline), decide).await?;
+        Ok((result?, Finish::update(name, None).output(Ok(success))?))
+    }
+
     /// Learns how the key's writes of unknown outcome ended, and returns its value.
     ///
     /// A read can't do that, since an update that only a few replicas accepted may take effect
@@ -203,7 +271,7 @@ impl Client {
     /// [`delete`](Self::delete) or [`put`](Self::put) outranks those, unless that client's clock
     /// was ahead.
     ///
-    /// It changes no value, so every failure is [`Error::NotApplied`](crate::Error::NotApplied).
+    /// It changes no value, so every failure is [`Error::NotApplied`].
     pub fn settle(&self, name: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
         let name = name.as_ref();
         let absent = || Envelope { name, value: None }.encode();
@@ -328,13 +396,46 @@ impl Client {
         bytes: usize,
         finish: Finish<T>,
     ) -> Pending<T> {
-        let (completion, pending) = Pending::new(finish);
         let now = Now::read().steady;
         let deadlines = now + self.timeout_micros()..=now + micros(self.longest);
+        self.submit_until(id, (operation, bytes), deadlines, finish)
+    }
+
+    fn submit_until<T>(
+        &self,
+        id: Id,
+        (operation, bytes): (Operation, usize),
+        deadlines: RangeInclusive<Micros>,
+        finish: Finish<T>,
+    ) -> Pending<T> {
+        let (completion, pending) = Pending::new(finish);
         match self.shared.link.submit(Submission { id, operation, deadlines, bytes, completion }) {
             Ok(()) => pending,
             Err(reason) => Pending::refused(reason),
         }
+    }
+}
+
+/// Runs a composite operation on one client.
+pub(crate) struct Direct<'a>(pub(crate) &'a Client);
+
+impl Runtime for Direct<'_> {
+    type Call = Pending<Success>;
+
+    fn start(&mut self, id: Id, operation: Operation) -> Self::Call {
+        self.0.submit(id, operation, 0, Finish::raw())
+    }
+
+    fn start_until(&mut self, id: Id, operation: Operation, deadline: Micros) -> Self::Call {
+        self.0.submit_until(id, (operation, 0), deadline..=deadline, Finish::raw())
+    }
+
+    fn now(&self) -> Micros {
+        Now::read().steady
+    }
+
+    fn id(&self, name: &[u8]) -> Id {
+        self.0.id(name)
     }
 }
 
@@ -384,10 +485,6 @@ fn decide(
     function: &mut impl FnMut(Option<&[u8]>) -> Change,
 ) -> Result<Option<Vec<u8>>, Reason> {
     let current = envelope::value(name, found)?;
-    match catch_unwind(AssertUnwindSafe(|| function(current))).map_err(|_| Reason::Panicked)? {
-        Change::Keep => Ok(None),
-        Change::Delete => Ok(Some(Envelope { name, value: None }.encode())),
-        Change::Set(value) if value.len() > MAX_VALUE => Err(Reason::ValueTooLong(value.len())),
-        Change::Set(value) => Ok(Some(Envelope { name, value: Some(&value) }.encode())),
-    }
+    let change = catch_unwind(AssertUnwindSafe(|| function(current)));
+    change.map_err(|_| Reason::Panicked)?.into_plaintext(name)
 }

@@ -16,8 +16,8 @@
 //!
 //! // A write is saved once 2f+1 replicas have signed for it. Anyone with the map can check that.
 //! let certificate = client.put("greeting", "hello").await?;
-//! let map = client.map_of(certificate.epoch).expect("the client keeps its last 64 maps");
-//! certificate.verify(&map)?;
+//! let map = certificate.map().expect("a new certificate has its map");
+//! certificate.verify(map)?;
 //!
 //! // Both reads are under way before either is awaited.
 //! let (greeting, missing) = (client.get("greeting"), client.get("missing"));
@@ -63,6 +63,7 @@ mod room;
 mod scan;
 mod seal;
 mod share;
+mod version;
 
 pub use certificate_log::{Logged, read_certificate_log};
 pub use client::{Change, Client};
@@ -83,3 +84,4 @@ pub use quorate_protocol::map::{Epoch, GroupId, Map, NodeId};
 pub use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
 pub use quorate_protocol::wire::{Denial, Refusal};
 pub use scan::{Entry, Scan, ScanPosition};
+pub use version::{Version, Versioned};

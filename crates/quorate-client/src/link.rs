@@ -98,7 +98,8 @@ impl Queue {
         if self.closed {
             return Err(Reason::Stopped);
         }
-        if self.bytes_in_flight >= budget {
+        if self.bytes_in_flight >= budget && !matches!(submission.operation, Operation::Admitted(_))
+        {
             return Err(Reason::Protocol(Cause::Overloaded));
         }
         self.bytes_in_flight += submission.bytes + OVERHEAD;

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use crate::error::{Error, Reason};
 use crate::link::Completion;
+use crate::version::{Version, Versioned};
 
 /// A key's name. Most need no allocation.
 pub(crate) type Name = SmallVec<[u8; 32]>;
@@ -21,6 +22,7 @@ pub(crate) type Veto = Arc<Mutex<Option<Reason>>>;
 
 /// What an update, a compare-and-swap or a create did.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub struct Updated {
     /// The value that it found.
     pub previous: Option<Vec<u8>>,
@@ -91,6 +93,16 @@ impl Finish<Success> {
     }
 }
 
+impl Finish<Versioned> {
+    pub(crate) fn versioned(name: &[u8]) -> Self {
+        let convert = |name: &[u8], Success { found, version, .. }| {
+            let version = Version(version.expect("a get succeeds only with a version"));
+            Ok(Versioned { value: envelope::into_value(name, found)?, version })
+        };
+        Self { uncertain: Error::NotApplied, ..Self::write(name, None, convert) }
+    }
+}
+
 impl Finish<Certificate> {
     pub(crate) fn put() -> Self {
         let convert = |_: &[u8], success: Success| {
@@ -102,7 +114,7 @@ impl Finish<Certificate> {
 
 impl Finish<Updated> {
     pub(crate) fn update(name: &[u8], veto: Option<Veto>) -> Self {
-        let convert = |name: &[u8], Success { found, certificate }| {
+        let convert = |name: &[u8], Success { found, certificate, .. }| {
             Ok(Updated { previous: envelope::into_value(name, found)?, certificate })
         };
         Self::write(name, veto, convert)

@@ -84,7 +84,7 @@ impl Queue {
         let is_running = link.exchange(self.mailbox, &mut self.noted, &mut self.ended, waker);
         for (slot, result) in self.ended.drain(..) {
             let (tag, finish) = self.unfinished.remove(slot);
-            each(tag, finish.output(result.map(|found| Success { found, certificate: None })));
+            each(tag, finish.output(result.map(|found| Success { found, ..Success::default() })));
         }
         if !is_running {
             self.unfinished.drain().for_each(|(tag, finish)| each(tag, Err(finish.stopped())));

@@ -15,10 +15,11 @@ use quorate_protocol::record::Id;
 use quorate_protocol::time::{Micros, Now};
 
 use crate::Client;
+use crate::client::Direct;
 use crate::error::{Error, Reason};
 use crate::lanes::Lanes;
 use crate::lister::Lister;
-use crate::pending::{Finish, Pending};
+use crate::pending::Pending;
 
 /// Just under what a table of a million places holds.
 const DEFAULT_MAX_IDS: usize = 900_000;
@@ -63,7 +64,11 @@ impl Runtime for Worker {
     type Call = Pending<Success>;
 
     fn start(&mut self, id: Id, operation: Operation) -> Self::Call {
-        self.lanes.next(|| id).submit(id, operation, 0, Finish::raw())
+        Direct(self.lanes.next(|| id)).start(id, operation)
+    }
+
+    fn start_until(&mut self, id: Id, operation: Operation, deadline: Micros) -> Self::Call {
+        Direct(self.lanes.next(|| id)).start_until(id, operation, deadline)
     }
 
     fn now(&self) -> Micros {

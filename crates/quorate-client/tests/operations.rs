@@ -328,3 +328,103 @@ fn small_limits_on_what_is_in_flight_only_slow_bulk_work() {
         assert_eq!(scanned, names.len());
     }
 }
+
+#[test]
+fn a_swap_on_a_version_notices_a_value_that_came_back() -> Result<(), Error> {
+    let cluster = TestCluster::start(1);
+    let (client, other) = (cluster.client(), cluster.client());
+    let version = || other.get_versioned("k").wait().unwrap().version;
+    let swap = |version, new: &str| client.swap_if_version("k", version, Some(new.as_bytes()));
+
+    let absent = version();
+    assert!(swap(absent, "a").wait()?.wrote());
+    let first = other.get_versioned("k").wait()?;
+    assert_eq!((first.value, first.version), (some("a"), version()));
+    client.put("k", "a").wait()?;
+    let refused = swap(first.version, "b").wait()?;
+    assert_eq!((refused.wrote(), refused.previous), (false, some("a")));
+
+    // Updates that a client applies together start from one version, which only the first finds.
+    let current = version();
+    let swaps: Vec<_> = (0..20).map(|_| swap(current, "a")).collect();
+    assert_eq!(swaps.into_iter().map(|swap| swap.wait().unwrap()).filter(|u| u.wrote()).count(), 1);
+
+    let deleted = client.swap_if_version("k", version(), None).wait()?.certificate.unwrap();
+    assert_eq!(deleted.verify(deleted.map().unwrap()), Ok(()));
+    assert_eq!(other.get_versioned("k").wait()?.value, None);
+    assert!(!swap(absent, "c").wait()?.wrote(), "the key has been created and deleted since");
+    assert!(swap(version(), "c").wait()?.wrote());
+    Ok(())
+}
+
+#[test]
+fn an_absent_key_has_another_version_after_a_rotation() -> Result<(), Error> {
+    let cluster = TestCluster::start(1);
+    let access = cluster.owner.issue(Role::Writer, None);
+    let client = cluster.client_with(&access);
+    client.put("old", "value").wait()?;
+    let absent = client.get_versioned("k").wait()?.version;
+    let begun = cluster.owner.begin_rotation(None, &[access.key.public()]).unwrap();
+    let rotator =
+        Rotator::open(&cluster.owner, cluster.map.clone(), Options::default(), Some(&begun));
+    rotator.unwrap().sync()?;
+    assert!(!client.swap_if_version("k", absent, Some(b"new")).wait()?.wrote());
+    for name in ["k", "old"] {
+        client.update(name, |_| Change::Keep).wait()?;
+        let version = client.get_versioned(name).wait()?.version;
+        assert!(client.swap_if_version(name, version, Some(b"new")).wait()?.wrote());
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn async_updates_each_return_the_value_that_they_replaced() {
+    let cluster = TestCluster::start(1);
+    let clients = [(); 3].map(|()| cluster.client());
+    let tasks = (0..300).map(|index| {
+        let client = clients[index % 3].clone();
+        tokio::spawn(async move {
+            let next = async |value: Option<Vec<u8>>| {
+                tokio::task::yield_now().await;
+                (increment(value.as_deref()), value)
+            };
+            let (seen, updated) = client.update_async("count", next).await.unwrap();
+            assert!(updated.wrote() && updated.previous == seen);
+            seen.map_or(0, |bytes| u64::from_le_bytes(bytes.try_into().unwrap()))
+        })
+    });
+    let mut seen: Vec<u64> = join_all(tasks).await.into_iter().map(Result::unwrap).collect();
+    seen.sort_unstable();
+    assert_eq!(seen, Vec::from_iter(0..300));
+}
+
+#[tokio::test]
+async fn an_async_function_may_use_its_own_key_and_runs_again_if_that_changes() -> Result<(), Error>
+{
+    let cluster = TestCluster::start(1);
+    let (client, mut calls) = (cluster.client(), Vec::new());
+    let function = async |value: Option<Vec<u8>>| {
+        calls.push(value.clone());
+        // This waits behind the update that has called it.
+        client.create("k", "inner").await.unwrap();
+        (Change::Set([value.unwrap_or_default(), b"+".into()].concat()), calls.len())
+    };
+    assert_eq!(client.update_async("k", function).await?.0, 2);
+    assert_eq!(calls, [None, some("inner")]);
+    assert_eq!(client.get("k").await?, some("inner+"));
+
+    let slow = async |_| {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        (Change::Delete, ())
+    };
+    assert_eq!(client.update_async("k", slow).await?.1.previous, some("inner+"));
+
+    let hasty = client.with_timeout(Duration::from_millis(400));
+    let endless = async |_| (Change::Set("never".into()), std::future::pending::<()>().await);
+    let error = hasty.update_async("k", endless).await.unwrap_err();
+    assert!(error.kind() == ErrorKind::Timeout && error.is_retryable(), "{error}");
+    let long = async |_| (Change::Set(vec![0; MAX_VALUE + 1]), ());
+    assert_eq!(client.update_async("k", long).await.unwrap_err().kind(), ErrorKind::InvalidInput);
+    assert_eq!(client.get("k").await?, None);
+    Ok(())
+}

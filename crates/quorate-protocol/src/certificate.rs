@@ -72,6 +72,27 @@ pub struct Certificate {
     pub path: Path,
     /// For that batch.
     pub votes: Arc<[Vote]>,
+    /// See [`Certificate::map`].
+    #[borsh(skip)]
+    pub map: AttachedMap,
+}
+
+/// A map that comes with a certificate. It is no part of the certificate's format or identity.
+#[derive(Clone, Default)]
+pub struct AttachedMap(pub Option<Map>);
+
+impl PartialEq for AttachedMap {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for AttachedMap {}
+
+impl std::fmt::Debug for AttachedMap {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.as_ref().map(|map| map.epoch()).fmt(f)
+    }
 }
 
 /// Why a certificate is not valid.
@@ -93,6 +114,11 @@ pub enum CertificateError {
 }
 
 impl Certificate {
+    /// The map of its epoch. A certificate that a client has made has it, and a decoded one does not.
+    pub fn map(&self) -> Option<&Map> {
+        self.map.0.as_ref()
+    }
+
     /// The root of the writer's batch.
     pub fn batch_root(&self) -> Option<Digest> {
         self.path.root(self.stamp.leaf(&self.key))

@@ -3,6 +3,7 @@
 
 mod ballots;
 mod unknown;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -82,6 +83,7 @@ pub struct Oracle {
     pub history: Vec<Entry>,
     pub promises: Promises,
     pub leads: ballots::Leads,
+    pub versions: versions::Versions,
     pub unknowns: unknown::Unknowns,
     /// The keys on which a settle has begun.
     pub settling: BTreeSet<Key>,

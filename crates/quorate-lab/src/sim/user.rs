@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
+use std::task::Poll;
 
 use quorate_protocol::client::{
     Cause, Client, Config, Event, Failure, Operation, Output, Success, Token,
@@ -70,20 +71,34 @@ impl User {
     }
 }
 
-fn update(token: Token, id: Id, picky: bool, last_call: Arc<Mutex<Option<Action>>>) -> Operation {
+/// A slow one has no answer at its first call.
+fn update(
+    token: Token,
+    id: Id,
+    (picky, is_slow): (bool, bool),
+    last_call: Arc<Mutex<Option<Action>>>,
+) -> Operation {
     let mut calls = 0;
-    Operation::Update(Box::new(move |current| {
+    let mut function = move |current: Option<&[u8]>, is_slow: bool| {
         calls += 1;
         let (read, wrote) = (number(current), token * CALLS + calls % CALLS);
-        let declines = picky && (read.unwrap_or(0) / CALLS + token).is_multiple_of(2);
+        let waits = is_slow && calls == 1;
+        let declines = waits || picky && (read.unwrap_or(0) / CALLS + token).is_multiple_of(2);
         *last_call.lock().expect("a run has one thread") = Some(match declines {
             true => Action::Get { found: read },
             false => Action::Update { read, wrote: Some(wrote) },
         });
         let mut values = current.map(lineage).unwrap_or_default();
         values.push(wrote);
-        (!declines).then(|| plaintext(id, &values))
-    }))
+        (waits, (!declines).then(|| plaintext(id, &values)))
+    };
+    match is_slow {
+        true => Operation::Poll(Box::new(move |current| match function(current, true) {
+            (true, _) => Poll::Pending,
+            (false, written) => Poll::Ready(written),
+        })),
+        false => Operation::Update(Box::new(move |current| function(current, false).1)),
+    }
 }
 
 impl World {
@@ -190,6 +205,7 @@ impl World {
         let (token, last_call) = (start, Arc::default());
         let kind = if user.credential.grant.body.role == Role::Reader { Kind::Get } else { kind };
         let (id, value) = (self.keys[key].id, token * CALLS);
+        let varies = !self.plan.directed;
         let (operation, action) = match kind {
             Kind::Carry => (Operation::Update(Box::new(|_| None)), Action::Get { found: None }),
             Kind::Get => (Operation::Get, Action::Get { found: None }),
@@ -198,8 +214,17 @@ impl World {
                 (Operation::Settle(plaintext(id, &[])), Action::Get { found: None })
             }
             Kind::Put => (Operation::Put(plaintext(id, &[value])), Action::Put { value }),
+            Kind::Update | Kind::Swap
+                if let Some((version, values)) =
+                    self.oracle.versions.latest(id).filter(|_| varies && token % 3 == 0) =>
+            {
+                let swap = (version, plaintext(id, &[values, &[value]].concat()));
+                let action = Action::Update { read: values.last().copied(), wrote: Some(value) };
+                (Operation::Swap(Box::new(swap)), action)
+            }
             Kind::Update | Kind::Swap => {
-                let operation = update(token, id, kind == Kind::Swap, Arc::clone(&last_call));
+                let manner = (kind == Kind::Swap, varies && token % 8 == 1);
+                let operation = update(token, id, manner, Arc::clone(&last_call));
                 (operation, Action::Get { found: None })
             }
         };
@@ -306,8 +331,20 @@ impl World {
         let (token, key) = (running.entry.start, self.keys[running.entry.key as usize]);
         let found = number(success.found.as_deref());
         self.env.trace(host, format_args!("ends {token}, having found {found:?}"));
-        if let Action::Get { found: seen } = &mut running.entry.action {
-            *seen = found;
+        match (&mut running.entry.action, &success.certificate) {
+            (Action::Update { .. }, Some(_)) => self.env.count("operation: swap on a version"),
+            (action @ (Action::Get { .. } | Action::Update { .. }), _) => {
+                *action = Action::Get { found };
+            }
+            _ => {}
+        }
+        if let Some(version) = success.version {
+            let values = success.found.as_deref().map(lineage).unwrap_or_default();
+            if !self.oracle.versions.agree(key.id, version, values) {
+                self.oracle.fail(Check::OneSuccessor, format!("two values have {version:?}"));
+            }
+        } else if running.kind == Kind::Get {
+            self.oracle.fail(Check::Contract, format!("the get {token} has no version"));
         }
         if let Some(rotator) = self.rotator.as_mut().filter(|_| running.kind == Kind::Carry) {
             rotator.carried(running.entry.key as usize);

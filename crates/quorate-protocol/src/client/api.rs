@@ -1,5 +1,7 @@
 //! What goes into a client and what comes out.
 
+use std::task::Poll;
+
 use bytes::Bytes;
 
 use crate::certificate::Certificate;
@@ -38,6 +40,10 @@ pub trait Cipher {
 /// called many times, and only the last call counts.
 pub type UpdateFn = Box<dyn FnMut(Option<&[u8]>) -> Option<Vec<u8>> + Send>;
 
+/// Like [`UpdateFn`], but it may have no answer yet. The update then keeps its turn for a moment, and
+/// calls it again at each [`Operation::Wake`]. After that moment, no answer means to write nothing.
+pub type PollFn = Box<dyn FnMut(Option<&[u8]>) -> Poll<Option<Vec<u8>>> + Send>;
+
 /// Something to do to one key.
 pub enum Operation {
     /// Read the plaintext.
@@ -52,6 +58,16 @@ pub enum Operation {
     /// Read, and write the same plaintext directly after it, so that no earlier proposal can be
     /// chosen there. If the key has no record, write this plaintext, which stands for an absent key.
     Settle(Vec<u8>),
+    /// An update that writes this plaintext if it finds this [version](Success::version).
+    Swap(Box<(Version, Vec<u8>)>),
+    /// An update whose function may take time.
+    Poll(PollFn),
+    /// Call again the function for which the key's updates wait, if any. It ends at once.
+    Wake,
+    /// Do nothing, and fail at the deadline.
+    Sleep,
+    /// A later step of work that has begun. It is neither refused nor held back for overload.
+    Admitted(Box<Operation>),
 }
 
 /// The caller's name for an operation.
@@ -63,6 +79,10 @@ pub struct Success {
     /// What a get read, or what an update's function was last given. `None` for an absent key, and
     /// for a put.
     pub found: Option<Vec<u8>>,
+    /// The version of that, which no other value of the key ever has. An absent key's names the
+    /// generation, since a rotation may drop the delete of a value that came meanwhile. `None` for a
+    /// put, and for an update that was applied on another's result before that was saved.
+    pub version: Option<Version>,
     /// Present if it wrote. Updates that were applied together share the certificate of their
     /// combined result.
     pub certificate: Option<Certificate>,
@@ -80,6 +100,7 @@ pub struct Failure {
 /// Why an operation failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
+#[non_exhaustive]
 pub enum Cause {
     #[error("the deadline passed before a quorum of group {group} answered{}", blame(.unanswered))]
     Deadline { group: GroupId, unanswered: Vec<String> },
@@ -116,6 +137,7 @@ pub enum Cause {
 /// Why a named replica is no help.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
+#[non_exhaustive]
 pub enum Obstacle {
     #[error("{0}")]
     Unreachable(String),
@@ -212,6 +234,7 @@ pub enum Output {
 
 /// What a client thinks of a replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
 pub struct Reputation {
     /// Answers that no honest replica gives, such as a bad signature.
     pub lies: u64,
@@ -225,6 +248,7 @@ pub struct Reputation {
 
 /// A client's totals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
 pub struct Counters {
     /// Quorum reads that took one round, two, and more.
     pub read_rounds: [u64; 3],

@@ -1,10 +1,10 @@
 //! What every round needs: the client's identity, sessions, ballots and jobs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use rand::rngs::ChaCha12Rng;
 
-use super::jobs::{JobId, Jobs};
+use super::jobs::{JobId, Jobs, News};
 use super::links::{Group, Link, Links};
 use super::ops::ballots::Ballots;
 use super::ops::in_doubt::InDoubt;
@@ -17,7 +17,7 @@ use crate::crypto::SecretKey;
 use crate::fact::Fact;
 use crate::map::{GroupId, NodeId};
 use crate::proposal::Ballot;
-use crate::record::{Id, Key, Version};
+use crate::record::{Id, Key, Stamp, Version};
 use crate::rotation::Generations;
 use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
@@ -35,6 +35,8 @@ pub(crate) struct Context<C> {
     pub(crate) generations: Generations,
     /// See [`Client::assume_restored`](super::Client::assume_restored).
     pub(super) assumes_restored: bool,
+    /// When each key's updates stop waiting for a function, earliest first.
+    pub(crate) alarms: VecDeque<(Micros, Id)>,
     /// Gets that can't end until their keys are carried over.
     pub(crate) uncarried: Vec<(JobId, Id)>,
     /// Puts that a rotation left behind for good, with their plaintexts. They begin again.
@@ -171,6 +173,19 @@ impl<C: Cipher> Context<C> {
         self.cipher.open(key, &version, ciphertext).map(Some).ok_or_else(|| {
             self.check_has_key().err().unwrap_or(Cause::Undecryptable(version.generation))
         })
+    }
+
+    /// What callers are told is the version of a record, or of a key's absence.
+    pub(crate) fn version_of(&self, stamp: &Stamp) -> Version {
+        if *stamp == Stamp::ABSENT { self.generations.origin() } else { stamp.version }
+    }
+
+    pub(crate) fn news_of_read(
+        &self,
+        opened: Result<Option<Vec<u8>>, Cause>,
+        stamp: &Stamp,
+    ) -> News {
+        opened.map_or_else(News::Failed, |plaintext| News::Read(plaintext, self.version_of(stamp)))
     }
 
     /// Gives up a ballot's turn, or its place in line, at every member.

@@ -10,7 +10,7 @@ use crate::certificate::Certificate;
 use crate::crypto::Digest;
 use crate::map::{GroupId, NodeId};
 use crate::proposal::Reserve;
-use crate::record::Id;
+use crate::record::{Id, Version};
 use crate::table::SerialTable;
 use crate::time::Micros;
 
@@ -58,7 +58,7 @@ pub(crate) enum Job {
 
 /// How a round ended.
 pub(crate) enum News {
-    Read(Option<Vec<u8>>),
+    Read(Option<Vec<u8>>, Version),
     /// A step's read found a record that must be carried over first.
     Uncarried,
     Saved(Certificate),
@@ -246,8 +246,12 @@ impl Jobs {
             None => return,
         };
         let result = match news {
-            News::Read(found) => Ok(Success { found, certificate: None }),
-            News::Saved(certificate) => Ok(Success { found: None, certificate: Some(certificate) }),
+            News::Read(found, version) => {
+                Ok(Success { found, version: Some(version), certificate: None })
+            }
+            News::Saved(certificate) => {
+                Ok(Success { certificate: Some(certificate), ..Success::default() })
+            }
             News::Failed(cause) => Err(Failure { outcome_unknown, cause }),
             _ => unreachable!("only steps run Paxos"),
         };

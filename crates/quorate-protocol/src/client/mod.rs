@@ -42,7 +42,7 @@ use ops::proposer::{Attempt, turn};
 use ops::read::Read;
 use ops::round::Round;
 use ops::task::{Question, Task};
-use ops::update::{Admission, Next, Updates};
+use ops::update::{Admission, Function, Next, Updates};
 use ops::write::Write;
 use policy::contended::Contended;
 use policy::dispatch::{Waiting, Work};
@@ -93,6 +93,7 @@ impl<C: Cipher> Client<C> {
             verifier: Verifier::new(map.cluster, seed),
             generations: Default::default(),
             assumes_restored: false,
+            alarms: Default::default(),
             uncarried: Vec::new(),
             lost_puts: Vec::new(),
             in_doubt: InDoubt::new(seed),
@@ -146,6 +147,10 @@ impl<C: Cipher> Client<C> {
         let (deadline, latest) = deadlines.into_inner();
         let timeout = deadline.saturating_sub(now.steady);
         let patience = Patience { timeout, latest: latest.max(deadline) };
+        let (operation, is_admitted) = match operation {
+            Operation::Admitted(operation) => (*operation, true),
+            operation => (operation, false),
+        };
         let is_delete = matches!(operation, Operation::Delete(_));
         let (may_apply, signed) = (false, None);
         let job = self.cx.jobs.open(Job::Operation {
@@ -160,21 +165,36 @@ impl<C: Cipher> Client<C> {
         });
         let may_write = self.cx.credential.grant.body.role == Role::Writer;
         let waiting = |work| Waiting { job, id, since: now.steady, deadline, work };
-        match operation {
-            _ if self.cx.jobs.operations() > self.cx.tuning.max_in_flight => {
+        let begin = |client: &mut Self, work| match is_admitted {
+            true => client.repeat(job, id, work),
+            false => client.enqueue(waiting(work)),
+        };
+        let function = match operation {
+            _ if !is_admitted && self.cx.jobs.operations() > self.cx.tuning.max_in_flight => {
                 self.cx.queue(self.cx.group_of(&id)).is_overloaded = true;
-                self.cx.jobs.report(job, News::Failed(Cause::Overloaded));
+                return self.cx.jobs.report(job, News::Failed(Cause::Overloaded));
             }
-            Operation::Get => self.enqueue(waiting(Work::Get)),
-            _ if !may_write => self.cx.jobs.report(job, News::Failed(Cause::ReadOnly)),
+            Operation::Sleep => return,
+            Operation::Wake => {
+                self.stirred.push(id);
+                return self.cx.jobs.succeed(job, Success::default());
+            }
+            Operation::Admitted(_) => unreachable!("an operation is admitted once"),
+            Operation::Get => return begin(self, Work::Get),
+            _ if !may_write => return self.cx.jobs.report(job, News::Failed(Cause::ReadOnly)),
             Operation::Put(plaintext) | Operation::Delete(plaintext) => {
-                self.enqueue(waiting(Work::Put(plaintext)));
+                return begin(self, Work::Put(plaintext));
             }
-            Operation::Update(function) => self.enqueue_update(waiting(Work::Update), function),
+            Operation::Update(function) => Function::Call(function),
+            Operation::Swap(swap) => Function::Swap(swap),
+            Operation::Poll(function) => Function::Poll(function),
             Operation::Settle(absent) => {
-                let rewrite = move |found: Option<&[u8]>| Some(found.unwrap_or(&absent).to_vec());
-                self.enqueue_update(waiting(Work::Update), Box::new(rewrite));
+                Function::Call(Box::new(move |found| Some(found.unwrap_or(&absent).to_vec())))
             }
+        };
+        match is_admitted {
+            true => self.updates_of(id).push(job, function),
+            false => self.enqueue_update(waiting(Work::Update), function),
         }
     }
 
@@ -238,6 +258,9 @@ impl<C: Cipher> Client<C> {
         self.cx.links.catch_up(now.steady);
         self.run_timers();
         self.check_votes();
+        while let Some((_, id)) = self.cx.alarms.pop_front_if(|(due, _)| *due <= now.steady) {
+            self.stirred.push(id);
+        }
         self.run_updates();
         if self.cx.jobs.next_deadline <= now.steady {
             self.end_overdue();
@@ -266,6 +289,7 @@ impl<C: Cipher> Client<C> {
         let outbox = self.next_departure.min(self.cx.in_doubt.next_wake());
         let outbox = outbox.min(self.adoptions.next_wake());
         let timers = self.next_timeout.min(self.cx.jobs.next_deadline);
+        let timers = self.cx.alarms.front().map_or(timers, |(due, _)| timers.min(*due));
         let is_busy = self.cx.jobs.count() > 0 || !self.tasks.is_empty();
         Some(if is_busy { outbox.min(timers) } else { outbox }).filter(|&wake| wake < Micros::MAX)
     }
@@ -314,7 +338,7 @@ impl<C: Cipher> Client<C> {
     }
 
     /// A key's updates keep their order, and take one place between them.
-    fn enqueue_update(&mut self, waiting: Waiting, function: UpdateFn) {
+    fn enqueue_update(&mut self, waiting: Waiting, function: Function) {
         let Waiting { job, id, .. } = waiting;
         if !self.updates.contains_key(&id) {
             self.enqueue(waiting);
@@ -520,7 +544,7 @@ impl<C: Cipher> Client<C> {
         }
         loop {
             while let Some((job, id)) = self.cx.uncarried.pop() {
-                self.updates_of(id).push(job, Box::new(|_| None));
+                self.updates_of(id).push(job, Function::Read);
             }
             while let Some((job, id, plaintext)) = self.cx.lost_puts.pop() {
                 self.repeat(job, id, Work::Put(plaintext));

@@ -7,10 +7,12 @@
 
 mod position;
 mod scan;
+mod update;
 mod window;
 
 pub use self::position::ScanPosition;
 pub use self::scan::{Entry, Listed, Lists, Purpose, Scan};
+pub use self::update::update;
 pub use self::window::{MAX_BYTES, Window};
 use crate::client::{Operation, Success};
 use crate::error::Error;
@@ -24,6 +26,10 @@ pub trait Runtime {
 
     /// Starts an operation at once, with the client's timeout.
     fn start(&mut self, id: Id, operation: Operation) -> Self::Call;
+
+    /// Starts an operation that ends by `deadline`. Give it as [`Operation::Admitted`] if the
+    /// composite must not be left half done. [`Operation::Sleep`] makes it a timer.
+    fn start_until(&mut self, id: Id, operation: Operation, deadline: Micros) -> Self::Call;
 
     /// The steady clock.
     fn now(&self) -> Micros;

@@ -137,7 +137,14 @@ pub fn vote(node: u32, epoch: Epoch, incarnations: &[u32]) -> Vote {
 /// For [`record`], in epoch 1.
 pub fn certificate(votes: Vec<Vote>) -> Certificate {
     let Record { key, proof, .. } = record();
-    Certificate { epoch: 1, key, stamp: record().stamp(), path: proof.path, votes: votes.into() }
+    Certificate {
+        epoch: 1,
+        key,
+        stamp: record().stamp(),
+        path: proof.path,
+        votes: votes.into(),
+        map: Default::default(),
+    }
 }
 
 fn incarnation() -> Signed<Incarnation> {

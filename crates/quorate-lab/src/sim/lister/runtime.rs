@@ -57,6 +57,10 @@ impl Runtime for Simulated {
         call.map(|ended| ended.unwrap_or(Err(Error::NotApplied(Reason::Stopped)))).boxed_local()
     }
 
+    fn start_until(&mut self, _: Id, _: Operation, _: Micros) -> Self::Call {
+        unreachable!("a scan sets no deadline")
+    }
+
     fn now(&self) -> Micros {
         self.0.borrow().now
     }

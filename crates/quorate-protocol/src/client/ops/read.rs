@@ -272,7 +272,7 @@ impl Read {
             if is_old && !cx.jobs.is_operation(job) {
                 self.hand_over(cx, job);
             } else {
-                cx.jobs.report(job, result.map_or_else(News::Failed, News::Read));
+                cx.jobs.report(job, cx.news_of_read(result, stamp));
             }
         }
     }

@@ -6,6 +6,7 @@
 mod crossing;
 
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
 
@@ -16,20 +17,33 @@ use crate::batch::{Hint, Item};
 use crate::certificate::Certificate;
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
-use crate::client::{Cause, Cipher, Success, UpdateFn};
+use crate::client::{Cause, Cipher, PollFn, Success, UpdateFn};
 use crate::map::GroupId;
 use crate::proposal::{Ballot, Bid};
 use crate::record::{Id, Stamp, Version};
 use crate::rules::proposer::{Base, Pursued, Successor};
 use crate::storage::size;
-use crate::time::Micros;
+use crate::time::{MILLISECOND, Micros};
 use crate::wire::Pursuit;
+
+/// How long an instance waits for functions that have no answer yet. No turn is shorter.
+const LONGEST_HOLD: Micros = 100 * MILLISECOND;
+
+/// What an update does with the plaintext that it finds. See [`Operation`](crate::client::Operation).
+pub(crate) enum Function {
+    /// It is a get, and comes before the instance's updates.
+    Read,
+    Call(UpdateFn),
+    Swap(Box<(Version, Vec<u8>)>),
+    Poll(PollFn),
+}
 
 struct Rider {
     job: JobId,
-    function: UpdateFn,
+    function: Function,
     /// What the function was last given, and whether it wrote.
     found: Option<Vec<u8>>,
+    version: Option<Version>,
     wrote: bool,
     /// What it had signed in a generation that is now closed, until the fate of that is known.
     stranded: Option<Arc<Stranded>>,
@@ -38,8 +52,16 @@ struct Rider {
 }
 
 impl Rider {
-    fn new(job: JobId, function: UpdateFn) -> Self {
-        Self { job, function, found: None, wrote: false, stranded: None, is_put: false }
+    fn new(job: JobId, function: Function) -> Self {
+        Self {
+            job,
+            function,
+            found: None,
+            version: None,
+            wrote: false,
+            stranded: None,
+            is_put: false,
+        }
     }
 }
 
@@ -49,6 +71,13 @@ struct Own {
     successor: Successor,
     /// Whether it has been sent to be stored.
     is_chosen: bool,
+}
+
+/// What a prepare found, while a rider's function has yet to answer.
+struct Held {
+    base: Box<Base>,
+    plaintext: Option<Vec<u8>>,
+    until: Micros,
 }
 
 /// The round that the client should start for a key.
@@ -77,6 +106,7 @@ pub(crate) struct Updates {
     own: Option<Own>,
     /// What the accept or store under way is for: the riders' proposal, or another's.
     carried: Option<Successor>,
+    held: Option<Box<Held>>,
     proposer: Proposer,
     /// The links' era when its last prepare ended.
     prepared_in: u64,
@@ -85,11 +115,11 @@ pub(crate) struct Updates {
 impl Updates {
     pub(crate) fn new(id: Id, admission: Admission) -> Self {
         let (queue, riders) = (Vec::new(), Vec::new());
-        let proposer = Proposer::new(id);
-        Self { id, admission, queue, riders, own: None, carried: None, proposer, prepared_in: 0 }
+        let (own, carried, held, proposer) = (None, None, None, Proposer::new(id));
+        Self { id, admission, queue, riders, own, carried, held, proposer, prepared_in: 0 }
     }
 
-    pub(crate) fn push(&mut self, job: JobId, function: UpdateFn) {
+    pub(crate) fn push(&mut self, job: JobId, function: Function) {
         self.queue.push(Rider::new(job, function));
     }
 
@@ -104,7 +134,8 @@ impl Updates {
     pub(crate) fn resume(&mut self, cx: &mut Context<impl Cipher>) -> Next {
         self.queue.retain(|rider| cx.jobs.is_open(rider.job));
         if self.riders.iter().any(|rider| cx.jobs.is_open(rider.job)) {
-            return Next::Wait;
+            let Some(held) = self.held.take() else { return Next::Wait };
+            return self.build_on(cx, held.base, held.plaintext, Some(held.until));
         }
         self.proposer.end_step(cx);
         self.prepare(cx, 0)
@@ -134,7 +165,7 @@ impl Updates {
 
     fn prepare(&mut self, cx: &mut Context<impl Cipher>, above: Micros) -> Next {
         self.proposer.release(cx);
-        self.carried = None;
+        (self.carried, self.held) = (None, None);
         self.riders.retain(|rider| cx.jobs.is_open(rider.job));
         if self.riders.is_empty() {
             self.own = None;
@@ -160,29 +191,56 @@ impl Updates {
         (!cx.generations.is_old(&put.version)).then(|| (put.version, put.ciphertext.clone()))
     }
 
-    /// Applies the riders' functions in order. Returns the result if any of them wrote.
+    /// Applies the riders' functions in order. Returns the result if any of them wrote. Unless it
+    /// `may_wait`, a function that has no answer writes nothing.
     ///
     /// It leaves out those whose deadlines have passed, since their callers may have given up.
     fn evaluate(
         &mut self,
         cx: &mut Context<impl Cipher>,
-        mut current: Option<Vec<u8>>,
-    ) -> Option<Vec<u8>> {
+        (mut current, version): (Option<Vec<u8>>, Version),
+        may_wait: bool,
+    ) -> Poll<Option<Vec<u8>>> {
         self.riders.retain(|rider| cx.jobs.has_time(rider.job, cx.now.steady));
+        let mut version = Some(version);
+        for rider in self.riders.iter_mut().filter(|rider| matches!(rider.function, Function::Read))
+        {
+            (rider.found, rider.version, rider.wrote) = (current.clone(), version, false);
+        }
         for rider in &mut self.riders {
-            let written = (rider.function)(current.as_deref());
-            rider.wrote = written.is_some();
+            let written = match &mut rider.function {
+                Function::Read => continue,
+                Function::Call(function) => function(current.as_deref()),
+                Function::Swap(swap) => (version == Some(swap.0)).then(|| swap.1.clone()),
+                Function::Poll(function) => match function(current.as_deref()) {
+                    Poll::Ready(written) => written,
+                    Poll::Pending if may_wait => return Poll::Pending,
+                    Poll::Pending => None,
+                },
+            };
+            (rider.version, rider.wrote) = (version, written.is_some());
+            // What it wrote has no version, since later riders may change it again.
+            version = version.filter(|_| !rider.wrote);
             let next = written.or_else(|| current.clone());
             rider.found = std::mem::replace(&mut current, next);
         }
-        current.filter(|_| self.riders.iter().any(|rider| rider.wrote))
+        Poll::Ready(current.filter(|_| version.is_none()))
+    }
+
+    /// Whether the riders write nothing after this plaintext and version.
+    fn only_read(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        read: (Option<Vec<u8>>, Version),
+    ) -> bool {
+        self.evaluate(cx, read, false) == Poll::Ready(None)
     }
 
     fn succeed(&mut self, cx: &mut Context<impl Cipher>, certificate: Option<Certificate>) -> Next {
-        for Rider { job, found, wrote, .. } in self.riders.drain(..) {
+        for Rider { job, found, version, wrote, .. } in self.riders.drain(..) {
             cx.jobs.succeed(
                 job,
-                Success { found, certificate: certificate.clone().filter(|_| wrote) },
+                Success { found, version, certificate: certificate.clone().filter(|_| wrote) },
             );
         }
         self.proposer.succeeded();
@@ -248,28 +306,7 @@ impl Updates {
                 if let Some(next) = self.cross(cx, &mut base, plaintext.as_ref()) {
                     return next;
                 }
-                let record = (base.stamp.version, base.ciphertext.clone());
-                let Base { stamp, instance: base, is_saved, is_proposal, unfinished, .. } = *base;
-                let written = self.evaluate(cx, plaintext);
-                if let Some(plaintext) = &written
-                    && let Err(cause) = self.check_growth(cx, &record.1, plaintext)
-                {
-                    return self.fail(cx, cause);
-                }
-                let hint = (stamp != Stamp::ABSENT).then_some(Hint::Base(stamp.digest));
-                match (written, unfinished) {
-                    (None, _) if is_saved => self.succeed(cx, None),
-                    // A comparison that fails is a read, and must leave its value saved like one.
-                    (None, _) if is_proposal => self.store_again(cx, base, record),
-                    (None, _) => {
-                        self.proposer.release(cx);
-                        Next::Read(self.proposer.begin_step(cx))
-                    }
-                    (Some(_), Some(unfinished)) => {
-                        self.send_hinted(cx, Some(base), unfinished, hint)
-                    }
-                    (Some(plaintext), None) => self.propose(cx, base, &plaintext, hint),
-                }
+                self.build_on(cx, base, plaintext, None)
             }
             (
                 Prepared::Pursued(Pursued::Decided(stamp) | Pursued::Found(stamp, _)),
@@ -287,6 +324,46 @@ impl Updates {
                 self.set_own(cx, None);
                 self.prepare(cx, 0)
             }
+        }
+    }
+
+    /// Acts on what the riders make of `base`. `until` is given if it has been held for them.
+    fn build_on(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        base: Box<Base>,
+        plaintext: Option<Vec<u8>>,
+        until: Option<Micros>,
+    ) -> Next {
+        let may_wait = until.is_none_or(|until| cx.now.steady < until)
+            && self.riders.iter().any(|rider| matches!(rider.function, Function::Poll(_)));
+        let (kept, version) = (may_wait.then(|| plaintext.clone()), cx.version_of(&base.stamp));
+        let Poll::Ready(written) = self.evaluate(cx, (plaintext, version), may_wait) else {
+            let until = until.unwrap_or_else(|| {
+                cx.alarms.push_back((cx.now.steady + LONGEST_HOLD, self.id));
+                cx.now.steady + LONGEST_HOLD
+            });
+            self.held = Some(Box::new(Held { base, plaintext: kept.flatten(), until }));
+            return Next::Wait;
+        };
+        let record = (base.stamp.version, base.ciphertext.clone());
+        let Base { stamp, instance: base, is_saved, is_proposal, unfinished, .. } = *base;
+        if let Some(plaintext) = &written
+            && let Err(cause) = self.check_growth(cx, &record.1, plaintext)
+        {
+            return self.fail(cx, cause);
+        }
+        let hint = (stamp != Stamp::ABSENT).then_some(Hint::Base(stamp.digest));
+        match (written, unfinished) {
+            (None, _) if is_saved => self.succeed(cx, None),
+            // A comparison that fails is a read, and must leave its value saved like one.
+            (None, _) if is_proposal => self.store_again(cx, base, record),
+            (None, _) => {
+                self.proposer.release(cx);
+                Next::Read(self.proposer.begin_step(cx))
+            }
+            (Some(_), Some(unfinished)) => self.send_hinted(cx, Some(base), unfinished, hint),
+            (Some(plaintext), None) => self.propose(cx, base, &plaintext, hint),
         }
     }
 
@@ -368,9 +445,9 @@ impl Updates {
                     None => self.prepare(cx, 0),
                 }
             }
-            News::Read(plaintext) => match self.evaluate(cx, plaintext) {
-                None => self.succeed(cx, None),
-                Some(_) => self.prepare(cx, 0),
+            News::Read(plaintext, version) => match self.only_read(cx, (plaintext, version)) {
+                true => self.succeed(cx, None),
+                false => self.prepare(cx, 0),
             },
             News::Uncarried => self.prepare(cx, 0),
             News::Failed(cause) => self.fail(cx, cause),

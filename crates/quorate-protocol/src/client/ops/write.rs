@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::prepare::Rebuff;
 use super::round::Round;
 use crate::batch::{Batch, BatchRoot, Hint, Item};
-use crate::certificate::{Certificate, Vote, VoteRoot, batch_leaf};
+use crate::certificate::{AttachedMap, Certificate, Vote, VoteRoot, batch_leaf};
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::{Cipher, Progress};
@@ -233,6 +233,7 @@ impl Write {
                 stamp: self.stamps[index],
                 path: self.tree.path(index),
                 votes: votes.clone(),
+                map: AttachedMap(Some(cx.links.map.clone())),
             };
             cx.jobs.report(job, News::Saved(certificate));
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Next, Own, Rider, Updates};
+use super::{Function, Next, Own, Rider, Updates};
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::ops::carry::{Fate, Stranded};
@@ -12,14 +12,14 @@ use crate::rules::proposer::Base;
 impl Updates {
     /// Takes on a put that a rotation caught. If that turns out to be lost, it begins again.
     pub(crate) fn push_put(&mut self, job: JobId, put: Stranded) {
-        let (stranded, rider) = (Arc::new(put), Rider::new(job, Box::new(|_| None)));
+        let (stranded, rider) = (Arc::new(put), Rider::new(job, Function::Read));
         self.queue.push(Rider { wrote: true, stranded: Some(stranded), is_put: true, ..rider });
     }
 
     /// Gives up the step under way, now that its generation is closed.
     pub(crate) fn strand(&mut self, cx: &mut Context<impl Cipher>) {
         self.proposer.end_step(cx);
-        self.carried = None;
+        (self.carried, self.held) = (None, None);
         let Some(Own { successor: (version, ciphertext), is_chosen, .. }) = self.own.take() else {
             return;
         };
@@ -101,7 +101,7 @@ impl Updates {
         let first = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
         let plaintext = plaintext.clone();
         // Riders that write nothing have read the value that is carried, once that is saved.
-        if has_covered || self.evaluate(cx, Some(plaintext)).is_none() {
+        if has_covered || self.only_read(cx, (Some(plaintext), version)) {
             self.stake(cx, instance, &first);
         }
         Some(self.send(cx, Some(instance), first))

@@ -1,0 +1,107 @@
+//! An update whose function is async, and runs in its caller's task.
+//!
+//! The client asks the function about the value that its prepare found, and keeps its turn for a
+//! moment. If the answer takes longer, the update ends with nothing written, and the next has the
+//! answer ready in case it finds the same value.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Poll, Waker};
+
+use futures_util::future::{Either, select};
+
+use super::Runtime;
+use crate::client::{Operation, Success};
+use crate::error::Error;
+use crate::record::Id;
+use crate::time::Micros;
+
+type Plaintext = Option<Vec<u8>>;
+
+/// What passes between the client and the function. At most one of the question, a call of the
+/// function and the answer is current, so a result is never taken for that of another call.
+#[derive(Default)]
+struct Exchange {
+    question: Option<Plaintext>,
+    /// What the function was given, and what it wants written.
+    answer: Option<(Plaintext, Plaintext)>,
+    /// Whether the client got that answer when it last asked.
+    was_answered: bool,
+    waker: Option<Waker>,
+}
+
+fn lock(exchange: &Mutex<Exchange>) -> MutexGuard<'_, Exchange> {
+    exchange.lock().expect("nothing panics while it is held")
+}
+
+fn operation(exchange: Arc<Mutex<Exchange>>) -> Operation {
+    Operation::Poll(Box::new(move |found| {
+        let Exchange { question, answer, was_answered, waker } = &mut *lock(&exchange);
+        answer.take_if(|(given, _)| given.as_deref() != found);
+        *was_answered = answer.is_some();
+        *question = answer.is_none().then(|| found.map(<[u8]>::to_vec));
+        if let Some(waker) = waker.take_if(|_| question.is_some()) {
+            waker.wake();
+        }
+        answer.as_ref().map_or(Poll::Pending, |(_, written)| Poll::Ready(written.clone()))
+    }))
+}
+
+/// Passes the key's plaintext to `function`, and writes what that returns directly after it, at most
+/// once. Returns the other result of the function's last call, which is the one that counted.
+///
+/// The first attempt has the client's timeout. Whatever follows it ends by `deadline`.
+pub async fn update<T>(
+    runtime: &mut impl Runtime,
+    (id, deadline): (Id, Micros),
+    mut function: impl AsyncFnMut(Plaintext) -> (Plaintext, T),
+) -> Result<(T, Success), Error> {
+    let exchange = Arc::<Mutex<Exchange>>::default();
+    let admitted = |operation| Operation::Admitted(Box::new(operation));
+    let (mut call, mut result) = (runtime.start(id, operation(exchange.clone())), None);
+    loop {
+        let question = poll_fn(|context| {
+            let mut exchange = lock(&exchange);
+            exchange.waker = Some(context.waker().clone());
+            exchange.question.take().map_or(Poll::Pending, Poll::Ready)
+        });
+        let found = match select(question, &mut call).await {
+            Either::Left((found, _)) => found,
+            Either::Right((ended, _)) => {
+                let success = ended?;
+                if let Some(result) = result.take_if(|_| lock(&exchange).was_answered) {
+                    return Ok((result, success));
+                }
+                call = runtime.start_until(id, admitted(operation(exchange.clone())), deadline);
+                continue;
+            }
+        };
+        let mut running = pin!(function(found.clone()));
+        let ((written, output), has_ended) = match select(&mut running, Pin::new(&mut call)).await {
+            Either::Left((decision, _)) => (decision, false),
+            Either::Right((ended, _)) => {
+                ended?;
+                let timer = runtime.start_until(id, admitted(Operation::Sleep), deadline);
+                match select(running, timer).await {
+                    Either::Left((decision, _)) => (decision, true),
+                    Either::Right((ended, _)) => {
+                        let reason = ended.expect_err("a sleep fails").reason().clone();
+                        return Err(Error::NotApplied(reason));
+                    }
+                }
+            }
+        };
+        result = Some(output);
+        {
+            let Exchange { question, answer, .. } = &mut *lock(&exchange);
+            question.take_if(|asked| *asked == found);
+            *answer = question.is_none().then_some((found, written));
+        }
+        if has_ended {
+            call = runtime.start_until(id, admitted(operation(exchange.clone())), deadline);
+        } else {
+            drop(runtime.start_until(id, admitted(Operation::Wake), deadline));
+        }
+    }
+}
