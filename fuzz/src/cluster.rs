@@ -119,6 +119,9 @@ impl Cluster<'_> {
                     self.replicas[index].1.image.borrow_mut().apply(&commit);
                     self.queue.push_back(Delivery::Replica(index, Event::Committed(Ok(()))));
                 }
+                Output::Check(check) => {
+                    self.queue.push_back(Delivery::Replica(index, Event::Checked(check.run())));
+                }
                 Output::Admit(..) | Output::Close(_) | Output::Disconnect(_) => {}
                 Output::Damaged(_) | Output::Retired => panic!("a message stopped a replica"),
             }

@@ -46,6 +46,36 @@ impl SignedStatement {
     }
 }
 
+/// Hashes a well-formed record up to the root that its writer must have signed.
+fn hash(record: Record) -> Option<(Hashed, Digest)> {
+    is_well_formed(&record.version, None, &record.ciphertext).then_some(())?;
+    let stamp = record.stamp();
+    let leaf = stamp.leaf(&record.key);
+    let root = record.proof.path.root(leaf)?;
+    Some((Hashed { record, stamp, fingerprint: Fingerprint::of(&leaf) }, root))
+}
+
+/// Checks that each record is signed by the key that it names, and returns `None` unless all are.
+/// Each comes with its batch's root. The caller must still ask whether [`Verifier::admits`] that key.
+pub(crate) fn check_signatures(
+    cluster: &Cluster,
+    records: Vec<Record>,
+    rng: &mut impl CryptoRng,
+) -> Option<Vec<(Verified<Hashed>, Digest)>> {
+    let (mut hashed, mut claims, mut last) = (Vec::with_capacity(records.len()), Vec::new(), None);
+    for record in records {
+        let (record, root) = hash(record)?;
+        let Proof { signer, signature, .. } = record.record.proof;
+        let signed = (signer, signature, root);
+        if last.replace(signed) != Some(signed) {
+            claims.push(Claim::new(cluster, &signer, &BatchRoot(root), &signature));
+        }
+        hashed.push((Verified(record), root));
+    }
+    let are_signed = !Claim::check_all(claims, rng).contains(&false);
+    are_signed.then_some(hashed)
+}
+
 /// Knows a cluster's writers.
 pub struct Verifier {
     cluster: Cluster,
@@ -232,15 +262,13 @@ impl Verifier {
         let mut roots = Vec::with_capacity(records.len());
         let mut hashed = Vec::with_capacity(records.len());
         for record in records {
-            if !is_well_formed(&record.version, None, &record.ciphertext)
-                || !self.admits(&record.key, record.proof.signer, &record.version)
-            {
+            if !self.admits(&record.key, record.proof.signer, &record.version) {
                 return None;
             }
-            let stamp = record.stamp();
-            let leaf = stamp.leaf(&record.key);
-            roots.push(self.proven_root(record.key.namespace, leaf, &record.proof)?);
-            hashed.push(Verified(Hashed { record, stamp, fingerprint: Fingerprint::of(&leaf) }));
+            let (record, root) = hash(record)?;
+            let Proof { signer, signature, .. } = record.record.proof;
+            roots.push(self.signed_root(signer, root, signature));
+            hashed.push(Verified(record));
         }
         self.check(&roots, rng).into_iter().all(|valid| valid).then_some(hashed)
     }

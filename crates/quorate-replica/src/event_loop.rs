@@ -10,6 +10,7 @@ use quorate_protocol::storage::Damaged;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use quorate_store::Reader;
 
+use crate::checkers::Checkers;
 use crate::disk::{DiskThread, Failed};
 use crate::duplicate::{Duplicate, DuplicateCheck};
 use crate::health::Health;
@@ -38,6 +39,7 @@ pub(crate) struct EventLoop<'a, 'scope, M> {
     pub(crate) machine: M,
     pub(crate) endpoint: &'a mut Endpoint,
     pub(crate) disk: &'a DiskThread<'scope>,
+    pub(crate) checkers: Checkers,
     pub(crate) store: Reader,
     pub(crate) health: &'a Health,
     pub(crate) log: ChangeLog,
@@ -99,6 +101,9 @@ impl<M: Machine> EventLoop<'_, '_, M> {
         if let Some(outcome) = self.disk.outcome()? {
             handle(&mut self.machine, Event::Committed(outcome));
         }
+        for checked in self.checkers.outcomes() {
+            handle(&mut self.machine, Event::Checked(checked));
+        }
         Ok(())
     }
 
@@ -114,6 +119,7 @@ impl<M: Machine> EventLoop<'_, '_, M> {
             }
             Output::Send(peer, request) => self.endpoint.send(peer, &request),
             Output::Commit(commit, marker) => self.disk.commit(commit, marker)?,
+            Output::Check(check) => self.checkers.begin(check),
             Output::Damaged(damage) => return Err(Exit::Damaged(damage)),
             Output::Retired => {
                 self.endpoint.flush();

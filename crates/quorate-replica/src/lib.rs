@@ -3,6 +3,7 @@
 //! One thread runs the machine and its sessions, and another makes commits durable. This crate does
 //! not depend on the client, so it has no code that could decrypt.
 
+mod checkers;
 mod config;
 mod disk;
 mod duplicate;

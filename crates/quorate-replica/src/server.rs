@@ -15,6 +15,7 @@ use quorate_protocol::replica::{self, Disk, Machine, StartError};
 use quorate_protocol::time::Now;
 use tracing::{error, info, warn};
 
+use crate::checkers::Checkers;
 use crate::disk::DiskThread;
 use crate::duplicate::{Duplicate, DuplicateCheck};
 use crate::event_loop::{EventLoop, Exit};
@@ -133,12 +134,22 @@ impl Server<'_> {
             let durations = health.commit_durations();
             let disk = DiskThread::spawn(scope, store.writer, marker, endpoint.waker(), durations)
                 .context("can't start the disk thread")?;
+            let checkers = Checkers::spawn(scope, &endpoint.waker())
+                .context("can't start the threads that check signatures")?;
             health.attach(store.reader.clone());
             let reader = store.reader.clone();
             let (machine, store, log) = (wrap(replica), store.reader, ChangeLog::default());
             let duplicate_check = DuplicateCheck::new(key.public(), Now::read().steady);
-            let exit =
-                EventLoop { machine, endpoint, disk: &disk, store, health, log, duplicate_check };
+            let exit = EventLoop {
+                machine,
+                endpoint,
+                disk: &disk,
+                checkers,
+                store,
+                health,
+                log,
+                duplicate_check,
+            };
             let exit = exit.run(stop);
             endpoint.reset();
             health.detach();

@@ -46,6 +46,8 @@ pub enum Task {
     Start(Host),
     /// The commit with this number, of this server, takes its next step.
     Commit(usize, u64),
+    /// One of the checks that this server has asked for ends.
+    Check(usize),
     /// This user begins a random operation.
     Submit(usize),
     /// A random user is doomed to die in the middle of its updates.

@@ -85,6 +85,7 @@ pub struct Server {
     pub standing: Option<Standing>,
     pub in_flight: Option<InFlight>,
     commits: u64,
+    checks: Vec<replica::Check>,
 }
 
 impl Server {
@@ -117,6 +118,7 @@ impl Server {
             standing: None,
             in_flight: None,
             commits: 0,
+            checks: Vec::new(),
         }
     }
 
@@ -200,6 +202,7 @@ impl World {
         let kept = self.env.chance(0.5);
         let server = self.server(index);
         server.standing = None;
+        server.checks.clear();
         let Some(InFlight { commit, stage, .. }) = server.in_flight.take() else { return };
         if matches!(stage, Stage::Durable | Stage::Marked) || (stage == Stage::Issued && kept) {
             server.apply(&commit, false);
@@ -359,6 +362,13 @@ impl World {
                 self.network.send(&mut self.env, host, node, request);
             }
             Output::Commit(commit, marker) => self.begin_commit(index, commit, marker),
+            Output::Check(check) => {
+                self.server(index).checks.push(check);
+                let slow = self.env.chance(self.network.weather.stragglers);
+                let most = if slow { self.network.weather.worst } else { self.plan.fsync / 2 };
+                let delay = self.env.up_to(most);
+                self.env.after(delay, Task::Check(index));
+            }
             Output::Damaged(_) => {
                 self.env.count("replica: found damage");
                 let downtime = self.env.between(1, self.plan.weather.worst);
@@ -379,6 +389,15 @@ impl World {
                 self.server(index).fate = Fate::Retired;
             }
         }
+    }
+
+    /// Ends any one of a server's checks.
+    pub fn end_check(&mut self, index: usize) {
+        let Some(server) = self.servers.get_mut(&index).filter(|it| !it.checks.is_empty()) else {
+            return;
+        };
+        let check = server.checks.swap_remove(self.env.below(server.checks.len()));
+        self.tell_server(index, Event::Checked(check.run()));
     }
 
     fn begin_commit(&mut self, index: usize, commit: Commit, marker: Marker) {

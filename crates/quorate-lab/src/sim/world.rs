@@ -168,6 +168,11 @@ impl World {
                     self.advance_commit(index, number);
                 }
             }
+            Task::Check(index) => {
+                if !self.defer(Host::Server(index), task) {
+                    self.end_check(index);
+                }
+            }
             Task::Submit(index) => {
                 if !self.defer(Host::User(index), task) {
                     self.submit_any(index);

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use super::sync::check::{Check, Checked};
 use crate::credential::Caller;
 use crate::crypto::{PublicKey, SecretKey};
 use crate::incarnation::Condition;
@@ -112,6 +113,8 @@ pub enum Event {
     PeerReply(NodeId, Reply),
     /// The commit in flight is durable, marked and visible, or changed nothing.
     Committed(Result<(), DiskFull>),
+    /// An [`Output::Check`] has been run.
+    Checked(Checked),
 }
 
 /// What a replica asks of its driver.
@@ -133,6 +136,8 @@ pub enum Output {
     /// Make the commit durable, then write the marker, then let reads see the commit, then report
     /// [`Event::Committed`]. One is in flight at a time.
     Commit(Commit, Marker),
+    /// Run this, on any thread, and report [`Event::Checked`]. Checks may end in any order.
+    Check(Check),
     /// A read found damage, and the replica has stopped. Reopen the store, and start a new replica
     /// with [`Disk::damaged`] set.
     Damaged(Damaged),

@@ -264,6 +264,7 @@ impl<S: Storage> Machine for Replica<S> {
                 }
             }
             Event::Committed(Err(_)) => self.found_disk_full(),
+            Event::Checked(checked) => self.checked(checked),
         }
     }
 

@@ -408,6 +408,7 @@ impl Group {
                 self.post(MILLISECOND, self.member(to), Event::Request(from as SessionId, request));
             }
             Output::Connect(to, _) => self.dial(from, self.member(to)),
+            Output::Check(check) => self.tell(from, Event::Checked(check.run())),
             Output::Admit(..) => {}
             Output::Close(session) => self.closed.push(session),
             Output::Commit(..) if self.is_full && from == 0 => {

@@ -1,11 +1,14 @@
 //! Liars in a feed.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use bytes::Bytes;
-use quorate_protocol::batch::Item;
+use quorate_protocol::batch::{Batch, Item};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::proposal::Ceiling;
-use quorate_protocol::record::{Fingerprint, Key, MAX_VALUE, Version};
+use quorate_protocol::record::{Fingerprint, Key, MAX_VALUE, Proof, Record, Version};
 use quorate_protocol::replica::Machine;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
@@ -111,4 +114,38 @@ fn old_proposals_cannot_fill_a_rebuilding_replica() {
         assert!(group.disks[3].note_bytes() < 80 << 20);
     }
     assert!(group.is_voting(3));
+}
+
+/// The signature is valid, and is that of another namespace's writer.
+#[test]
+fn a_fetched_record_that_a_stranger_signed_is_not_stored() {
+    let mut group = Group::new();
+    let (writer, stranger) = (group.writer(1), group.writer(2));
+    let key = Key { namespace: writer.namespace, id: id(1) };
+    let (version, ciphertext) = (Version::ABSENT.successor(1).unwrap(), Bytes::from("value"));
+    let item = Item { id: key.id, version, bid: None, ciphertext: ciphertext.clone() };
+    let (batch, tree) = Batch::sign(&group.map.cluster, &stranger.key, key.namespace, vec![item]);
+    let (signer, signature) = (stranger.key.public(), batch.signature);
+    let proof = Proof { signer, signature, path: tree.path(0) };
+    let record = Record { key, version, ciphertext, proof };
+    (0..4).for_each(|member| _ = stranger.call(&mut group, member));
+
+    let was_sent = Rc::new(Cell::new(false));
+    let sent = was_sent.clone();
+    group.script = Box::new(move |from, _, reply| {
+        match reply {
+            Reply::Page { page, .. } if from == 0 => {
+                (page.keys, page.fingerprints) = (vec![key], vec![record.fingerprint()]);
+            }
+            Reply::Fetched { records, .. } if from == 0 => {
+                *records = vec![record.clone()];
+                sent.set(true);
+            }
+            _ => {}
+        }
+        MILLISECOND
+    });
+    group.run(2 * SECOND);
+    assert!(was_sent.get() && group.lies() == 0, "the signature was not checked and found valid");
+    assert!(group.disks.iter().all(|disk| disk.record(&key) == Ok(None)));
 }

@@ -270,6 +270,10 @@ impl<S: Storage> Replica<S> {
         if let Some(standing) = follower.postponed.take() {
             return self.peer_reply(follower, Reply::Standing(standing));
         }
+        if follower.checking.is_some() {
+            follower.wake = Micros::MAX;
+            return Ok(());
+        }
         if let Some((_, sent)) = follower.asked {
             // A merge may need this peer, which may answer the next request. The next wait is twice
             // as long, in case it is only slow.

@@ -9,15 +9,18 @@
 
 use std::collections::VecDeque;
 
+use rand::RngExt;
+
+use super::check::{Check, Checked, Fetched};
 use super::effort;
 use super::follower::PENALTY;
 use super::peers::{Follower, Pass, Step};
 use crate::incarnation::Condition;
 use crate::map::{Layout, NodeId, slot};
 use crate::record::{Fingerprint, Key, Record};
-use crate::replica::Replica;
 use crate::replica::log::records::Need;
 use crate::replica::serve::cold::{READ_AHEAD, Stall};
+use crate::replica::{Output, Replica};
 use crate::storage::{Damaged, Storage};
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{MAX_FETCH, MAX_SPAN, Page, Request};
@@ -31,13 +34,22 @@ const LOOK_GAP: Micros = MILLISECOND;
 const MISLISTED: Micros = 2 * MILLISECOND;
 /// The shortest pause between passes that a client can bring about.
 const HASTENED: Micros = 20 * MILLISECOND;
-/// How many keys are prefetched together.
+/// How much longer a follower lets another's fetch take, for each key in it.
+const PER_FETCHED: Micros = 100;
+/// How many keys are looked up together.
 const CHUNK: usize = 64;
 
 type Entry = (Key, Fingerprint);
 
 /// A record that is lacking: its key, its fingerprint as listed, and that of the one held.
 type Lack = (Key, Fingerprint, Option<Fingerprint>);
+
+/// What became of a fetched record.
+enum Staged {
+    Taken,
+    Outranked,
+    NoRoom,
+}
 
 /// A page, on its way in. Its entries move down these lists.
 pub(crate) struct Intake {
@@ -52,8 +64,10 @@ pub(crate) struct Intake {
     pub(crate) idle_since: Option<Micros>,
     /// Claimed: asked for, or about to be.
     claimed: Vec<Lack>,
-    /// Not checked yet, each with its fingerprint as listed.
-    arrived: VecDeque<(Record, Fingerprint)>,
+    /// The fingerprints, as listed, of the records that are being checked.
+    checking: Vec<Fingerprint>,
+    /// Checked and not staged yet, each with its fingerprint as listed.
+    arrived: VecDeque<(Fetched, Fingerprint)>,
     /// For the record that the first of them would replace.
     stall: Stall,
     /// How long to rest before the next fetch, for what the last one wasted.
@@ -118,6 +132,7 @@ impl<S: Storage> Replica<S> {
             left: VecDeque::new(),
             idle_since: None,
             claimed: Vec::new(),
+            checking: Vec::new(),
             arrived: VecDeque::new(),
             stall: Stall::default(),
             rest: 0,
@@ -136,11 +151,7 @@ impl<S: Storage> Replica<S> {
         let now = self.now.steady;
         follower.wake = now;
         if !intake.arrived.is_empty() {
-            if !self.check_arrived(follower, &mut intake)? {
-                self.followers.distrust(follower.peer, now);
-                follower.lied(now);
-                return Ok(());
-            }
+            self.stage_arrived(follower, &mut intake)?;
         } else if intake.rest > 0 && !self.is_pressed() {
             follower.wake = now + std::mem::take(&mut intake.rest).min(PENALTY);
         } else {
@@ -179,6 +190,7 @@ impl<S: Storage> Replica<S> {
         intake: &mut Intake,
         room: usize,
     ) -> Result<bool, Damaged> {
+        let (mut keys, mut stored) = (Vec::new(), Vec::new());
         while intake.claimed.len() < room && self.followers.effort_left > 0 {
             let is_last_look = intake.unread.is_empty();
             let list = if is_last_look { &mut intake.left } else { &mut intake.unread };
@@ -190,13 +202,19 @@ impl<S: Storage> Replica<S> {
             }
             let chunk: Vec<_> = list.drain(..CHUNK.min(list.len())).filter(is_kept).collect();
             self.followers.spend(effort::of_lookups(chunk.len().max(CHUNK / 4)));
-            let keys: Vec<_> = chunk.iter().map(|(key, _)| *key).collect();
-            self.records.storage.prefetch(&keys);
+            keys.clear();
+            keys.extend(chunk.iter().map(|(key, _)| *key));
+            stored.clear();
+            self.records.storage.fingerprints(&keys, &mut stored)?;
             if is_last_look {
                 intake.idle_since.get_or_insert(self.now.steady);
             }
-            for (place, &(key, listed)) in chunk.iter().enumerate() {
-                let held = Damaged::tolerate(self.held(&key))?.flatten();
+            for (place, (&(key, listed), stored)) in chunk.iter().zip(&stored).enumerate() {
+                let stored = stored.filter(|stored| *stored != Fingerprint::NO_ANSWER);
+                if stored == Some(listed) {
+                    continue;
+                }
+                let held = self.staging.held(&key).map(|staged| staged.fingerprint()).or(stored);
                 if held == Some(listed) {
                     continue;
                 }
@@ -216,14 +234,6 @@ impl<S: Storage> Replica<S> {
         Ok(false)
     }
 
-    /// The fingerprint of its highest record of `key`, which may be on its way to the disk.
-    fn held(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
-        match self.staging.stamp(key) {
-            Some(stamp) => Ok(Some(Fingerprint::of(&stamp.leaf(key)))),
-            None => self.records.storage.fingerprint(key),
-        }
-    }
-
     /// Whether to wait for a record to come some other way.
     fn leaves_to_others(&mut self, follower: &Follower, intake: &Intake, key: &Key) -> bool {
         let now = self.now.steady;
@@ -238,8 +248,11 @@ impl<S: Storage> Replica<S> {
         if since < theirs.began || self.followers.is_distrusted(peer, now) {
             return false;
         }
+        if rival.checking.is_some() {
+            return true;
+        }
         // A liar can have a key asked of it anew for ever, so this follower's own wait counts too.
-        let patience = follower.patience();
+        let patience = follower.patience() + PER_FETCHED * theirs.claimed.len() as Micros;
         let is_late = rival.asked.is_some_and(|(_, sent)| now > sent + patience)
             || intake.idle_since.is_some_and(|idle| now > idle + 4 * patience);
         if is_late {
@@ -268,10 +281,10 @@ impl<S: Storage> Replica<S> {
         // A lost peer may have discarded a record since it listed it.
         let stands_by_listing = intake.page.is_some()
             && follower.standing.as_ref().is_some_and(|it| it.condition != Condition::Lost);
-        let (mut records, mut is_false) = (records.into_iter().peekable(), false);
+        let (mut given, mut is_false) = (records.iter().peekable(), false);
         for (key, listed, held) in intake.claimed.drain(..covered) {
-            match records.next_if(|record| record.key == key) {
-                Some(record) => intake.arrived.push_back((record, listed)),
+            match given.next_if(|record| record.key == key) {
+                Some(_) => intake.checking.push(listed),
                 None => {
                     is_false |=
                         stands_by_listing && held.is_none() && self.must_keep(follower.peer, &key);
@@ -282,7 +295,41 @@ impl<S: Storage> Replica<S> {
         }
         follower.lies += u64::from(is_false);
         (follower.step, follower.wake) = (Step::Taking(intake), self.now.steady);
-        records.next().is_none()
+        if given.next().is_some() {
+            return false;
+        }
+        if !records.is_empty() {
+            self.followers.clock += 1;
+            let (serial, cluster) = (self.followers.clock, self.state.map.cluster);
+            (follower.checking, follower.wake) = (Some(serial), Micros::MAX);
+            let check =
+                Check { peer: follower.peer, serial, cluster, records, seed: self.rng.random() };
+            self.sessions.outputs.push(Output::Check(check));
+        }
+        true
+    }
+
+    /// Takes the outcome of checking the records of a fetch.
+    pub(crate) fn checked(&mut self, Checked { peer, serial, records }: Checked) {
+        self.with_follower(peer, |replica, follower| {
+            if follower.checking.take_if(|awaited| *awaited == serial).is_none() {
+                return Ok(());
+            }
+            let now = replica.now.steady;
+            follower.wake = now.max(follower.not_before);
+            match (records, &mut follower.step) {
+                (None, _) => {
+                    replica.followers.distrust(peer, now);
+                    follower.lied(now);
+                }
+                (Some(records), Step::Taking(intake)) => {
+                    intake.arrived.extend(records.into_iter().zip(intake.checking.drain(..)));
+                }
+                // The pass has been abandoned meanwhile.
+                (Some(_), _) => {}
+            }
+            Ok(())
+        });
     }
 
     /// Whether the next record that has arrived must be compared with one that is not in memory.
@@ -291,8 +338,10 @@ impl<S: Storage> Replica<S> {
         follower: &mut Follower,
         Intake { arrived, stall, .. }: &mut Intake,
     ) -> Result<bool, Damaged> {
-        let mut needs =
-            arrived.iter().map(|(record, _)| (record.key, Need::Outrank(record.version.height())));
+        let mut needs = arrived
+            .iter()
+            .map(|(fetched, _)| fetched.height())
+            .map(|(key, height)| (key, Need::Outrank(height)));
         let has_begun = stall.has_begun();
         let is_warm = Damaged::tolerate(self.records.has_all(needs.by_ref().take(1), true))?;
         if is_warm != Some(false) || !stall.go_on(self.now.steady) {
@@ -306,64 +355,74 @@ impl<S: Storage> Replica<S> {
         Ok(true)
     }
 
-    /// Checks and stages a slice of the records that have arrived. Returns false if one is forged.
+    /// Stages a slice of the records that have arrived.
     ///
     /// It passes over a record whose signer it does not admit. An honest peer sends its decree and
     /// the signer's credential first, so that never befalls a saved record of a namespace whose owner
     /// and writers keep to the protocol.
-    fn check_arrived(
+    fn stage_arrived(
         &mut self,
         follower: &mut Follower,
         intake: &mut Intake,
-    ) -> Result<bool, Damaged> {
-        let (mut records, mut listed) = (Vec::<Record>::new(), Vec::new());
-        while self.followers.effort_left > 0
-            && !self.must_wait_for_disk(follower, intake)?
-            && let Some(next) = intake.arrived.pop_front()
-        {
-            let Record { ciphertext, proof, .. } = &next.0;
-            let is_new = records.last().is_some_and(|last| last.proof.signature != proof.signature);
-            let signature = if is_new { effort::SIGNATURE } else { 0 };
-            self.followers.spend(effort::of_record(ciphertext.len()) + signature);
-            self.followers.claims.remove(&next.0.key);
-            if self.evictions.contains(&next.0.key.namespace) {
+    ) -> Result<(), Damaged> {
+        let slice = self.followers.effort_left.div_ceil(effort::of_record(0)) as usize;
+        let heights = intake.arrived.iter().take(slice).map(|(fetched, _)| fetched.height());
+        let mut news = 0;
+        for is_surely_higher in self.records.are_surely_below(heights) {
+            if self.followers.effort_left == 0
+                || (!is_surely_higher && self.must_wait_for_disk(follower, intake)?)
+            {
+                break;
+            }
+            let Some((fetched, listed)) = intake.arrived.pop_front() else { break };
+            let (record, is_as_listed) =
+                (&fetched.hashed.record, fetched.hashed.fingerprint == listed);
+            self.followers.spend(effort::of_record(record.ciphertext.len()));
+            self.followers.claims.remove(&record.key);
+            if self.evictions.contains(&record.key.namespace) {
                 continue;
             }
-            if self.may_have_turned_down(follower, &next.0.writer()) {
+            let is_admitted =
+                self.verifier.admits(&record.key, record.proof.signer, &record.version);
+            if self.may_have_turned_down(follower, &record.writer()) {
                 follower.skip();
-            } else if !self.wants_from_peer(&next.0) {
+            } else if !self.wants_from_peer(record) {
                 follower.ahead.get_or_insert(follower.bookmark.cursor);
-            } else if self.verifier.admits(&next.0.key, next.0.proof.signer, &next.0.version) {
-                records.push(next.0);
-                listed.push(next.1);
-            }
-        }
-        let Some(records) = self.verifier.records(records, &mut self.rng) else { return Ok(false) };
-        let mut news = 0;
-        for (record, listed) in records.into_iter().zip(listed) {
-            let is_as_listed = record.fingerprint == listed;
-            let namespace = record.record.key.namespace;
-            let staged = self
-                .has_room_for_fetched(&record)
-                .and_then(|has_room| has_room.then(|| self.stage(record)).transpose());
-            match Damaged::tolerate(staged)? {
-                Some(Some(true)) => news += 1,
-                // A peer that lists old records costs little.
-                Some(Some(false)) => {
-                    intake.rest += if is_as_listed { MISLISTED / 8 } else { MISLISTED };
+            } else if is_admitted {
+                match Damaged::tolerate(self.stage_if_room(fetched, is_surely_higher))? {
+                    Some(Staged::Taken) => news += 1,
+                    // A peer that lists old records costs little.
+                    Some(Staged::Outranked) if is_as_listed => intake.rest += MISLISTED / 8,
+                    Some(Staged::Outranked) => intake.rest += MISLISTED,
+                    Some(Staged::NoRoom) => follower.skip(),
+                    // It may be higher than the unreadable record.
+                    None => follower.skip(),
                 }
-                Some(None) => {
-                    self.followers.skipped.for_space.insert(namespace);
-                    follower.skip();
-                }
-                // It may be higher than the unreadable record.
-                None => follower.skip(),
             }
         }
         if news > 0 {
             let commit = self.counters.commits + self.staging.commits_owed();
             *self.followers.unlanded.entry(commit).or_default() += news;
         }
-        Ok(true)
+        Ok(())
+    }
+
+    fn stage_if_room(
+        &mut self,
+        Fetched { hashed, receipt }: Fetched,
+        outranks_disk: bool,
+    ) -> Result<Staged, Damaged> {
+        let key = hashed.record.key;
+        let is_first = outranks_disk && self.staging.stamp(&key).is_none();
+        if !is_first && !self.is_highest(&key, &hashed.stamp)? {
+            return Ok(Staged::Outranked);
+        }
+        if !self.has_room_for_fetched(&hashed)? {
+            self.followers.skipped.for_space.insert(key.namespace);
+            return Ok(Staged::NoRoom);
+        }
+        self.staging.records(self.now.steady, key.namespace, [hashed.into()]);
+        self.staging.receipt(receipt);
+        Ok(Staged::Taken)
     }
 }

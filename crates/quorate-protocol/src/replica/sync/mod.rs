@@ -1,5 +1,6 @@
 //! Repair and merges: following peers, and being followed.
 
+pub(super) mod check;
 pub(super) mod effort;
 pub(super) mod feed;
 pub(super) mod follower;

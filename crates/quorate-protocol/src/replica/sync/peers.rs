@@ -81,6 +81,8 @@ pub(crate) struct Follower {
     pub(crate) step: Step,
     /// The request in flight, and when it was sent.
     pub(crate) asked: Option<(RequestId, Micros)>,
+    /// The [`Check`](super::check::Check) of its records that is under way. It has one at a time.
+    pub(crate) checking: Option<u64>,
     pub(crate) wake: Micros,
     pub(crate) not_before: Micros,
     /// When it may next ask for unreadable records.
@@ -130,6 +132,7 @@ impl Follower {
             gaps: None,
             step: Step::Idle,
             asked: None,
+            checking: None,
             wake: Micros::MAX,
             not_before: 0,
             mend_after: 0,
@@ -364,10 +367,18 @@ impl<S: Storage> Replica<S> {
         )
     }
 
+    /// Whether it has much to fetch, and clients are reading elsewhere.
+    fn is_rebuilding(&self) -> bool {
+        self.followers.behind && self.followers.iter().any(|follower| follower.lag >= BACKLOG)
+    }
+
     /// How many times the least to ask for at once. A long reply holds up live requests, which matters
     /// less where they take long anyway. A group that is being copied is slow on purpose, so there
     /// only its distance counts.
     pub(crate) fn span(&self, follower: &Follower) -> u8 {
+        if self.is_rebuilding() {
+            return MAX_SPAN;
+        }
         let is_copying = !self.sources.is_empty() && !self.is_merging();
         let trip = if is_copying { follower.least_trip } else { follower.round_trip };
         (trip / (4 * MILLISECOND)).clamp(1, MAX_SPAN.into()) as u8
