@@ -6,7 +6,7 @@ use std::net::Shutdown;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mio::net::TcpStream;
 use quorate_protocol::crypto::PublicKey;
-use quorate_protocol::wire::{self, ALPN, FrameError};
+use quorate_protocol::wire::{self, FrameError, VERSIONS};
 use rustls::AlertDescription;
 
 use crate::{Traffic, tls};
@@ -37,10 +37,7 @@ pub(crate) enum Failure {
     Tls(rustls::Error),
     #[error("the server's key is not the one in the map")]
     WrongKey,
-    #[error(
-        "it runs another release, and does not speak this one's wire version, {}",
-        ALPN.escape_ascii()
-    )]
+    #[error("it runs another release, which has no wire version in common with {VERSIONS}")]
     OtherVersion,
     #[error("a TLS message was too long")]
     LongMessage,
@@ -89,6 +86,8 @@ impl Shared {
 pub(crate) struct Stream {
     socket: TcpStream,
     tls: rustls::Connection,
+    /// The wire version, once the handshake has ended.
+    pub(crate) version: u8,
     /// Plaintext left over from earlier turns.
     inbox: Vec<u8>,
     /// If `inbox` may hold a whole frame, where that starts.
@@ -113,6 +112,7 @@ impl Stream {
         Self {
             socket,
             tls,
+            version: 0,
             inbox: Vec::new(),
             undelivered: None,
             outbox: Vec::new(),
@@ -154,7 +154,11 @@ impl Stream {
         self.decrypt(shared)?;
         self.inbox.extend_from_slice(&shared.plaintext);
         self.undelivered = (!self.inbox.is_empty()).then_some(0);
-        Ok(if self.tls.is_handshaking() { None } else { Some(tls::peer_key(&self.tls)?) })
+        if self.tls.is_handshaking() {
+            return Ok(None);
+        }
+        self.version = tls::version(&self.tls)?;
+        Ok(Some(tls::peer_key(&self.tls)?))
     }
 
     /// Delivers up to `budget` frames of at most `limit` bytes, and says how many. It reads the

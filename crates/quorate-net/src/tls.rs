@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use quorate_protocol::crypto::{PublicKey, SecretKey};
-use quorate_protocol::wire::ALPN;
+use quorate_protocol::wire::Versions;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
@@ -21,6 +21,8 @@ use rustls::{
     DistinguishedName, Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
 
+/// A wire version's name as an application protocol (RFC 7301), without its number.
+const PROTOCOL: &str = "quorate/";
 /// The DER that precedes an Ed25519 seed in PKCS #8 (RFC 8410).
 const PRIVATE_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The DER that precedes an Ed25519 key in a SubjectPublicKeyInfo.
@@ -33,7 +35,11 @@ pub(crate) struct Tls {
 }
 
 impl Tls {
-    pub(crate) fn new(key: &SecretKey) -> Result<Self, Error> {
+    pub(crate) fn new(key: &SecretKey, versions: Versions) -> Result<Self, Error> {
+        // The server takes the first of its own that the client offers.
+        let offered = (versions.oldest..=versions.newest).rev();
+        let protocols: Vec<_> =
+            offered.map(|number| format!("{PROTOCOL}{number}").into()).collect();
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![kx_group::X25519],
@@ -49,7 +55,7 @@ impl Tls {
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(Verifier::new(&provider, None))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity.clone())));
-        server.alpn_protocols = vec![ALPN.to_vec()];
+        server.alpn_protocols = protocols.clone();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
@@ -59,7 +65,7 @@ impl Tls {
             .dangerous()
             .with_custom_certificate_verifier(Verifier::new(&provider, None))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity)));
-        client.alpn_protocols = vec![ALPN.to_vec()];
+        client.alpn_protocols = protocols;
         client.resumption = Resumption::disabled();
         client.enable_sni = false;
         Ok(Self { client, server: Arc::new(server) })
@@ -78,11 +84,15 @@ impl Tls {
     }
 }
 
+/// The wire version that a finished handshake chose. rustls accepts only one that this side offered.
+pub(crate) fn version(connection: &Connection) -> Result<u8, Error> {
+    let name = connection.alpn_protocol().and_then(|name| str::from_utf8(name).ok());
+    let number = name.and_then(|name| name.strip_prefix(PROTOCOL)?.parse().ok());
+    number.ok_or(Error::NoApplicationProtocol)
+}
+
 /// The key that the peer proved in a finished handshake.
 pub(crate) fn peer_key(connection: &Connection) -> Result<PublicKey, Error> {
-    if connection.alpn_protocol() != Some(ALPN) {
-        return Err(Error::NoApplicationProtocol);
-    }
     let shown = connection.peer_certificates().and_then(<[_]>::first);
     parse_key(shown.ok_or(Error::NoCertificatesPresented)?)
 }

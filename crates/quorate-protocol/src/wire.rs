@@ -5,6 +5,7 @@
 
 mod lookup;
 mod packed;
+mod versions;
 
 use std::io;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use lookup::{Cell, Found, Lookup, MAX_LOOKUP, Prepares, Probe, follow_up, split_follow_up};
+pub use versions::{Message, VERSIONS, Versions};
 
 use crate::audit::{Challenge, MAX_CHALLENGES, Testimony};
 use crate::batch::Batch;
@@ -28,9 +30,6 @@ use crate::rotation::{Carried, Checkpoint, Decree, Ticket};
 use crate::status::Status;
 use crate::storage::Position;
 use crate::time::Micros;
-
-/// The TLS application protocol, which names this format's version.
-pub const ALPN: &[u8] = b"quorate/3";
 
 /// The longest message, in bytes.
 pub const MAX_FRAME: usize = 8 << 20;
@@ -87,9 +86,9 @@ pub enum Request {
     Status { request: RequestId },
     /// Delivers the operator's override. Answered by [`Reply::Done`] if it applies.
     Override { request: RequestId, order: Signed<Override> },
-    /// From a client: lists its namespace's ids in these slots, a page of the feed at a time. The
-    /// session keeps its place in the feed, and `restart` moves that to the start.
-    List { request: RequestId, slots: SlotSet, restart: bool },
+    /// From a client: lists its namespace's ids in these slots, a page of the feed at a time. It
+    /// starts at `cursor` if the replica's present incarnation issued that, and else at the start.
+    List { request: RequestId, slots: SlotSet, cursor: Cursor, with_fingerprints: bool },
     /// Has the replica sign what it holds, for keys that it voted on.
     Audit { request: RequestId, challenges: Vec<Challenge> },
     /// From a peer that adopts slots: lists the proposals on their superseded bases with ballots
@@ -180,7 +179,7 @@ pub struct Pursuit {
     pub since: Ballot,
 }
 
-/// A place in a peer's feed, or in the order in which it learned its facts.
+/// A place in a replica's feed, or in the order in which it learned its facts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cursor {
     /// The nonce of the incarnation that issued it, since the feed may have been rolled back.
@@ -291,6 +290,10 @@ pub enum Reply {
     Listed {
         request: RequestId,
         ids: Vec<Id>,
+        /// Of those ids' records, if they were asked for.
+        fingerprints: Vec<Fingerprint>,
+        /// Where to go on. After the last page, it lists what has changed since.
+        next: Cursor,
         more: bool,
     },
     /// One for each challenge, or `None` for a key that it does not vote on now.
@@ -465,6 +468,8 @@ pub enum Refusal {
     OverQuota,
     #[error("it has not accepted a value that the batch leaves out")]
     LacksValue,
+    #[error("it runs an older release, which lacks the request")]
+    Unsupported,
 }
 
 impl Refusal {

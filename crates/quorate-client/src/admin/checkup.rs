@@ -174,21 +174,24 @@ impl Exam<'_> {
     /// Picks each group's keys from every member's listing, so that liars can't pick them all.
     fn choose_keys(&mut self) -> BTreeMap<GroupId, Vec<Id>> {
         let (layout, began) = (&self.map.layout, Instant::now());
-        let (mut asking, mut restart) = (self.sound(), true);
+        let (mut asking, mut cursors) = (self.sound(), BTreeMap::new());
         let mut listed = BTreeMap::<NodeId, Vec<Id>>::new();
         while !asking.is_empty() && began.elapsed() < self.timeout / 2 {
-            let list =
-                |node, request| Request::List { request, slots: layout.slots_of(node), restart };
+            let list = |node, request| {
+                let (slots, cursor) =
+                    (layout.slots_of(node), cursors.get(&node).copied().unwrap_or_default());
+                Request::List { request, slots, cursor, with_fingerprints: false }
+            };
             for (node, (reply, _)) in self.round(std::mem::take(&mut asking), list) {
                 match reply {
-                    Reply::Listed { ids, more: true, .. } if ids.is_empty() => {
-                        _ = asking.insert(node)
+                    Reply::Listed { ids, next, more: true, .. } if ids.is_empty() => {
+                        asking.insert(node);
+                        cursors.insert(node, next);
                     }
                     Reply::Listed { ids, .. } => _ = listed.insert(node, spread(&ids)),
                     _ => self.blame(node, Fault::Invalid),
                 }
             }
-            restart = false;
         }
         let choose = |&group: &GroupId| {
             let lists = || layout.members(group).iter().filter_map(|node| listed.get(node));

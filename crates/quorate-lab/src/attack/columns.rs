@@ -65,7 +65,7 @@ impl Attack for BadColumns {
     fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
         let Reply::Found { request, found } = honest else { return None };
         let mut found = found.clone();
-        let Found { fingerprints, cells } = &mut *found;
+        let Found { fingerprints, cells, .. } = &mut *found;
         let at = scene.props.rng.random_range(0..fingerprints.len().max(1));
         match scene.pick(&[0, 1, 2, 3, 4, 5]) {
             0 => fingerprints.truncate(at),
@@ -86,7 +86,8 @@ impl Attack for StalledValues {
     fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
         let Reply::Found { request, found } = honest else { return None };
         let cells = found.cells.iter().map(|cell| (cell.0, Cell::Deferred)).collect();
-        let found = Box::new(Found { fingerprints: found.fingerprints.clone(), cells });
+        let found =
+            Box::new(Found { fingerprints: found.fingerprints.clone(), cells, clock: found.clock });
         Some(Lie::Instead(Reply::Found { request: *request, found }))
     }
 }

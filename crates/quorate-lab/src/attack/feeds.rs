@@ -15,10 +15,11 @@ fn rewrite_page(honest: &Reply, rewrite: impl FnOnce(&mut Page)) -> Option<Lie> 
 }
 
 fn rewrite_list(honest: &Reply, rewrite: impl FnOnce(&mut Vec<Id>, &mut bool)) -> Option<Lie> {
-    let Reply::Listed { request, ids, more } = honest else { return None };
-    let (mut ids, mut more) = (ids.clone(), *more);
-    rewrite(&mut ids, &mut more);
-    Some(Lie::Instead(Reply::Listed { request: *request, ids, more }))
+    let mut lie = matches!(honest, Reply::Listed { .. }).then(|| honest.clone())?;
+    if let Reply::Listed { ids, more, .. } = &mut lie {
+        rewrite(ids, more);
+    }
+    Some(Lie::Instead(lie))
 }
 
 /// Says that there is always more of its feed.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use quorate_protocol::batch::Batch;
-use quorate_protocol::wire::{Request, RequestId};
+use quorate_protocol::wire::{Message, Request, RequestId};
 
 /// A write, and its encoding.
 pub(super) struct EncodedWrite {
@@ -13,6 +13,7 @@ pub(super) struct EncodedWrite {
     /// Holding the batch keeps it unchanged, and its address from being used again.
     batch: Arc<Batch>,
     bytes: Vec<u8>,
+    since: u8,
 }
 
 impl EncodedWrite {
@@ -23,7 +24,7 @@ impl EncodedWrite {
         same.or_else(|| {
             let mut bytes = Vec::with_capacity(borsh::object_length(message).ok()?);
             message.serialize(&mut bytes).ok()?;
-            Some(Self { request: *request, batch: batch.clone(), bytes })
+            Some(Self { request: *request, batch: batch.clone(), bytes, since: message.since() })
         })
     }
 }
@@ -31,5 +32,15 @@ impl EncodedWrite {
 impl BorshSerialize for EncodedWrite {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         writer.write_all(&self.bytes)
+    }
+}
+
+impl Message for EncodedWrite {
+    fn since(&self) -> u8 {
+        self.since
+    }
+
+    fn awaits(&self) -> Option<RequestId> {
+        Some(self.request)
     }
 }

@@ -13,14 +13,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use borsh::BorshSerialize;
 use foldhash::HashMap;
 use mio::net::TcpStream;
 use quorate_protocol::credential::Caller;
 use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::map::NodeId;
 use quorate_protocol::replica::SessionId;
-use quorate_protocol::wire::{Reply, Request};
+use quorate_protocol::wire::{Message, Refusal, Reply, Request};
 
 use crate::Limits;
 use crate::poller::{Poller, Waker};
@@ -92,7 +91,7 @@ pub struct Endpoint {
     dirty: Queues<VecDeque<u64>>,
     /// When the last wait ended.
     woke: Instant,
-    /// Endings to report, at the end of the current poll or in the next.
+    /// Endings and refusals to report, at the end of the current poll or in the next.
     ended: Vec<Event>,
     buffered: usize,
     /// The last write that was queued since the last flush.
@@ -109,7 +108,7 @@ impl Endpoint {
     pub fn with_limits(key: &SecretKey, limits: Limits) -> io::Result<Self> {
         Ok(Self {
             limits,
-            tls: Tls::new(key).map_err(io::Error::other)?,
+            tls: Tls::new(key, limits.versions).map_err(io::Error::other)?,
             poller: Poller::new()?,
             shared: Shared::new(),
             listener: None,
@@ -142,18 +141,25 @@ impl Endpoint {
         self.buffered
     }
 
-    /// Queues a request, or drops it if there is no open session.
+    /// Queues a request, or drops it if there is no open session. One that the session's wire
+    /// version lacks is not sent, and the next poll reports it as refused.
     pub fn send(&mut self, id: NodeId, request: &Request) {
-        let Some(connection) = self.dialler.connection(id) else { return };
         let Some(write) = EncodedWrite::of(request, &mut self.last_write) else {
-            return self.queue(connection, request);
+            return self.send_message(id, request);
         };
-        self.queue(connection, &write);
+        self.send_message(id, &write);
         self.last_write = Some(write);
     }
 
-    /// Queues a reply, or drops it if the session has ended.
-    pub fn reply(&mut self, session: SessionId, reply: &Reply) {
+    /// [`Endpoint::send`], for a request of any type.
+    pub fn send_message(&mut self, id: NodeId, request: &impl Message) {
+        if let Some(connection) = self.dialler.connection(id) {
+            self.queue(connection, request);
+        }
+    }
+
+    /// Queues a reply, or drops it if the session has ended or its wire version lacks the reply.
+    pub fn reply(&mut self, session: SessionId, reply: &impl Message) {
         self.queue(session, reply);
     }
 
@@ -311,9 +317,17 @@ impl Endpoint {
         Ok(id)
     }
 
-    fn queue(&mut self, id: u64, message: &impl BorshSerialize) {
+    fn queue(&mut self, id: u64, message: &impl Message) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        if matches!(connection.phase, Phase::Greeting | Phase::Open) {
+        if !matches!(connection.phase, Phase::Greeting | Phase::Open) {
+            return;
+        }
+        if message.since() > connection.stream.version {
+            if let Some((node, request)) = connection.node.zip(message.awaits()) {
+                let why = Refusal::Unsupported;
+                self.ended.push(Event::Reply(node, Reply::Refused { request, why }));
+            }
+        } else {
             connection.stream.queue(&mut self.shared, message);
             connection.await_flush(id, self.woke, &mut self.dirty);
             self.settle(id, Ok(()));

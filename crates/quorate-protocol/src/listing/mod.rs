@@ -22,7 +22,7 @@ use crate::map::{GroupId, Map, MapError, NodeId, SlotSet, slot};
 use crate::record::Id;
 use crate::rotation::Decree;
 use crate::time::{MILLISECOND, Micros};
-use crate::wire::{Refusal, Reply, Request, RequestId};
+use crate::wire::{Cursor, Refusal, Reply, Request, RequestId};
 
 /// The pause before asking a member that refused.
 const RETRY: Micros = 50 * MILLISECOND;
@@ -99,7 +99,7 @@ enum State {
     /// To be asked for its first page at this time, if it is voting in the pass's epoch.
     Start(Micros),
     /// To be asked for its next page.
-    Continue,
+    Continue(Cursor),
     Asked(RequestId),
     Finished,
 }
@@ -113,7 +113,7 @@ impl Member {
 
     /// Whether it would be asked for a page, had it not sent so many ids.
     fn is_held(&self, limit: u64) -> bool {
-        self.sent > limit && matches!(self.state, State::Start(_) | State::Continue)
+        self.sent > limit && matches!(self.state, State::Start(_) | State::Continue(_))
     }
 }
 
@@ -208,13 +208,13 @@ impl Listing {
                 member.obstacle = Some(Obstacle::Refused(why));
                 member.state = State::Start(now + RETRY);
             }
-            Event::Reply(_, Reply::Listed { request, mut ids, more })
+            Event::Reply(_, Reply::Listed { request, mut ids, next, more, .. })
                 if member.state == State::Asked(request) =>
             {
                 ids.retain(|id| self.slots.contains(slot(id)));
                 member.sent += ids.len() as u64;
                 (member.heard, member.obstacle) = (now, None);
-                member.state = if more { State::Continue } else { State::Finished };
+                member.state = if more { State::Continue(next) } else { State::Finished };
                 return Some((member.bit, ids));
             }
             Event::Reply(..) => {}
@@ -263,7 +263,7 @@ impl Listing {
                     && standing.condition == Condition::Voting
                     && self.incarnations.is_latest(node, standing)
             });
-            let restart = match member.state {
+            let cursor = match member.state {
                 _ if !counts => {
                     member.state = State::Start(now);
                     continue;
@@ -272,14 +272,15 @@ impl Listing {
                     member.heard = now;
                     continue;
                 }
-                State::Start(at) if at <= now => true,
-                State::Continue => false,
+                State::Start(at) if at <= now => Cursor::default(),
+                State::Continue(cursor) => cursor,
                 _ => continue,
             };
             self.last_request += 1;
             let (request, slots) = (self.last_request, self.slots.clone());
             member.state = State::Asked(request);
-            requests.push((node, Request::List { request, slots, restart }));
+            requests
+                .push((node, Request::List { request, slots, cursor, with_fingerprints: false }));
         }
         self.conclude(now, limit)
     }

@@ -23,6 +23,12 @@ fn key(index: usize) -> SecretKey {
     SecretKey::from_seed([index as u8; 32])
 }
 
+const NEXT: Cursor = Cursor { issuer: 1, position: 1 };
+
+fn listed(request: RequestId, ids: Vec<Id>, more: bool) -> Reply {
+    Reply::Listed { request, ids, fingerprints: Vec::new(), next: NEXT, more }
+}
+
 fn id(slot: u16, serial: u16) -> Id {
     Id((u128::from(slot) << 116 | u128::from(serial)).to_be_bytes())
 }
@@ -75,7 +81,7 @@ impl Stage {
 
     fn page(&mut self, member: usize, ids: impl IntoIterator<Item = Id>, more: bool) {
         let request = self.asked[&self.node(member)].0;
-        self.reply(member, Reply::Listed { request, ids: ids.into_iter().collect(), more });
+        self.reply(member, listed(request, ids.into_iter().collect(), more));
     }
 
     fn reply(&mut self, member: usize, reply: Reply) {
@@ -91,8 +97,8 @@ impl Stage {
         let mut requests = Vec::new();
         self.result = self.listing.poll(self.now, &mut requests);
         for (node, request) in requests {
-            let Request::List { request, restart, .. } = request else { panic!("{request:?}") };
-            self.asked.insert(node, (request, restart));
+            let Request::List { request, cursor, .. } = request else { panic!("{request:?}") };
+            self.asked.insert(node, (request, cursor != NEXT));
         }
     }
 
@@ -143,7 +149,7 @@ fn a_list_does_not_span_a_change_of_incarnation_epoch_or_condition() {
             1 => standing.epoch = 2,
             _ => standing.condition = Condition::Unproven,
         });
-        stage.reply(0, Reply::Listed { request, ids: Vec::new(), more: false });
+        stage.reply(0, listed(request, Vec::new(), false));
         stage.page(1, [], false);
         stage.page(2, [], false);
         stage.page(3, [id(1, 0)], false);

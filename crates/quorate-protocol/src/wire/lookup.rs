@@ -11,6 +11,7 @@ use bytes::Bytes;
 use super::{Answer, Prepare, Reply, RequestId, Want};
 use crate::proposal::Ballot;
 use crate::record::{Fingerprint, Height, Id, MAX_CIPHERTEXT, Proof, Record, Stamp, Version};
+use crate::time::Micros;
 
 /// The most reads and probes in one lookup.
 pub const MAX_LOOKUP: usize = 1024;
@@ -69,6 +70,8 @@ pub struct Found {
     /// By the key's number, in rising order. A probe with no cell is answered "strictly lower".
     #[borsh(deserialize_with = "read_column")]
     pub cells: Vec<(u16, Cell)>,
+    /// The replica's wall clock as it answered. A time has passed only if f+1 members say so.
+    pub clock: Micros,
 }
 
 /// What a replica shows of one key, beyond its fingerprint.

@@ -218,7 +218,7 @@ fn found() -> Found {
         (2, Cell::Deferred),
         (3, Cell::Header(Box::new((record().stamp(), proof)))),
     ];
-    Found { fingerprints: vec![record().fingerprint(); 3], cells }
+    Found { fingerprints: vec![record().fingerprint(); 3], cells, clock: 21 }
 }
 
 pub fn requests() -> Vec<(&'static str, Request)> {
@@ -272,7 +272,12 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("override", Request::Override { request, order }),
         (
             "list",
-            Request::List { request, slots: SlotSet::from_fn(|slot| slot < 3), restart: true },
+            Request::List {
+                request,
+                slots: SlotSet::from_fn(|slot| slot < 3),
+                cursor,
+                with_fingerprints: true,
+            },
         ),
         ("superseded", Request::Superseded { request, since: 19, after: Some((KEY, BASE)) }),
     ]
@@ -367,7 +372,16 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("status", Reply::Status { request, status: Box::new(status) }),
         ("done", Reply::Done { request }),
         ("refused", Reply::Refused { request, why: Refusal::DiskFull }),
-        ("listed", Reply::Listed { request, ids: vec![KEY.id], more: true }),
+        (
+            "listed",
+            Reply::Listed {
+                request,
+                ids: vec![KEY.id],
+                fingerprints: vec![record().fingerprint()],
+                next: Cursor { issuer: 15, position: 16 },
+                more: true,
+            },
+        ),
         (
             "superseded",
             Reply::Superseded {

@@ -130,7 +130,15 @@ fn a_cold_feed_holds_up_nothing_and_is_waited_for_in_the_end() {
     for comes in [true, false] {
         let (mut group, _, caller) = stalled();
         let slots = SlotSet::from_fn(|_| true);
-        group.send(caller, Request::List { request: 10, slots, restart: true });
+        group.send(
+            caller,
+            Request::List {
+                request: 10,
+                slots,
+                cursor: Default::default(),
+                with_fingerprints: false,
+            },
+        );
         group.send(caller, read(11, 0, Want::Fingerprint));
         group.run(20 * MILLISECOND);
         assert_eq!(answered(&mut group, caller), [11]);
@@ -138,8 +146,11 @@ fn a_cold_feed_holds_up_nothing_and_is_waited_for_in_the_end() {
 
         group.disks[0].stall(!comes);
         group.run(SECOND);
-        let listed = Reply::Listed { request: 10, ids: vec![id(0)], more: false };
-        assert_eq!(group.replies(caller), [listed]);
+        let replies = group.replies(caller);
+        let [Reply::Listed { request: 10, ids, more: false, .. }] = &replies[..] else {
+            panic!("{replies:?}")
+        };
+        assert_eq!(*ids, [id(0)]);
         assert_eq!(group.disks[0].waits() == 0, comes);
     }
 }

@@ -59,7 +59,15 @@ fn no_merge_or_listing_ends_until_the_record_is_mended() {
     let (mut group, key) = stocked();
     let is_listed_whole = |group: &mut Group, namespace| {
         let (caller, slots) = (group.writer(namespace).call(group, 0), SlotSet::from_fn(|_| true));
-        group.send(caller, Request::List { request: 1, slots, restart: true });
+        group.send(
+            caller,
+            Request::List {
+                request: 1,
+                slots,
+                cursor: Default::default(),
+                with_fingerprints: false,
+            },
+        );
         group.run(50 * MILLISECOND);
         matches!(group.replies(caller).pop(), Some(Reply::Listed { more: false, .. }))
     };

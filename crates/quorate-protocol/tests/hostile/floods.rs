@@ -139,7 +139,10 @@ fn a_session_gets_few_costly_answers_in_a_turn() {
         (peer, Request::Fetch { request, keys: Vec::new() }),
         (peer, Request::Facts { request, after: None, lasting: true, since: None }),
         (peer, Request::Superseded { request, since: 0, after: None }),
-        (reader, Request::List { request, slots, restart: true }),
+        (
+            reader,
+            Request::List { request, slots, cursor: Default::default(), with_fingerprints: false },
+        ),
         (reader, Request::Audit { request, challenges: Vec::new() }),
     ] {
         (0..128).for_each(|_| group.send(caller, costly.clone()));

@@ -94,7 +94,8 @@ impl Scene {
 }
 
 fn absent(request: RequestId, reads: usize) -> Reply {
-    let found = Found { fingerprints: vec![Fingerprint::ABSENT; reads], cells: Vec::new() };
+    let found =
+        Found { fingerprints: vec![Fingerprint::ABSENT; reads], cells: Vec::new(), clock: 0 };
     Reply::Found { request, found: Box::new(found) }
 }
 
@@ -152,7 +153,7 @@ fn returns_old_record(closes_first: bool) -> bool {
     let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
     let leaf = Stamp::of(version, b"old").leaf(&Key { namespace: writer.namespace, id: id(0) });
     let cells = vec![(0, Cell::Value { version, ciphertext: "old".into() })];
-    let found = Box::new(Found { fingerprints: vec![Fingerprint::of(&leaf)], cells });
+    let found = Box::new(Found { fingerprints: vec![Fingerprint::of(&leaf)], cells, clock: 0 });
     for member in 0..3 {
         let frozen = closes_first || member > 0;
         scene.hear(member, Reply::Rotation { decree: decree.clone(), frozen });

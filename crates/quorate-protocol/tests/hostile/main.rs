@@ -10,6 +10,7 @@ mod floods;
 mod group;
 mod late;
 mod lines;
+mod listings;
 mod lookups;
 mod memory;
 mod namespaces;

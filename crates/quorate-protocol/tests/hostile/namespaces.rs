@@ -116,7 +116,12 @@ fn a_crowd_of_listings_holds_up_no_other_namespace() {
     let [crowd, other] = [1, 2].map(|namespace| group.writer(namespace));
     let mut callers: Vec<Caller> = (0..100).map(|_| crowd.call(&mut group, 0)).collect();
     callers.push(other.call(&mut group, 0));
-    let list = Request::List { request: 1, slots: SlotSet::from_fn(|_| true), restart: true };
+    let list = Request::List {
+        request: 1,
+        slots: SlotSet::from_fn(|_| true),
+        cursor: Default::default(),
+        with_fingerprints: false,
+    };
     callers.iter().for_each(|&caller| group.send(caller, list.clone()));
     let mut is_served =
         |caller| group.replies(caller).iter().any(|reply| matches!(reply, Reply::Listed { .. }));

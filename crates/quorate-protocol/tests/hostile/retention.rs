@@ -66,8 +66,11 @@ impl Scene {
                     let member = (0..4).find(|&member| self.group.node(member) == node).unwrap();
                     let said =
                         if member == LIAR { Fingerprint::NO_ANSWER } else { Fingerprint::ABSENT };
-                    let found =
-                        Found { fingerprints: vec![said; lookup.reads.len()], cells: Vec::new() };
+                    let found = Found {
+                        fingerprints: vec![said; lookup.reads.len()],
+                        cells: Vec::new(),
+                        clock: 0,
+                    };
                     self.hear(member, Reply::Found { request, found: Box::new(found) });
                 }
                 Output::Send(node, Request::Read { request, .. }) => {
@@ -111,7 +114,8 @@ impl Scene {
     fn lie_in_column(&mut self, request: RequestId) {
         let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
         let cell = Cell::Value { version, ciphertext: Bytes::from_owner(self.value.clone()) };
-        let found = Found { fingerprints: vec![Fingerprint([1; 24])], cells: vec![(0, cell)] };
+        let found =
+            Found { fingerprints: vec![Fingerprint([1; 24])], cells: vec![(0, cell)], clock: 0 };
         self.hear(LIAR, Reply::Found { request, found: Box::new(found) });
     }
 
@@ -174,7 +178,7 @@ fn a_lookup_without_a_quorum_keeps_a_bounded_amount_of_deferred_values() {
     }
     let (request, numbers) = (scene.unanswered_lookup(), 0..gets as u16);
     let cells = numbers.clone().map(|number| (number, Cell::Deferred)).collect();
-    let found = Found { fingerprints: vec![Fingerprint([1; 24]); gets], cells };
+    let found = Found { fingerprints: vec![Fingerprint([1; 24]); gets], cells, clock: 0 };
     scene.hear(LIAR, Reply::Found { request, found: Box::new(found) });
     let most_kept = numbers.map(|number| {
         scene.lie(follow_up(request, number));

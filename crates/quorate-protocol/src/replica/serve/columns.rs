@@ -62,7 +62,8 @@ impl<S: Storage> Replica<S> {
         }
         let Draft { found, cold, late, .. } = draft;
         self.counters.lookups += asked.lookup.len() as u64;
-        self.sessions.reply(session, Reply::Found { request, found: Box::new(found) });
+        let found = Box::new(Found { clock: self.now.wall, ..found });
+        self.sessions.reply(session, Reply::Found { request, found });
         for number in cold {
             let (request, id) = (follow_up(request, number), asked.key(number).id);
             let outcome = self.set_aside(account, Request::Read { request, id, want: Want::Value });

@@ -10,18 +10,18 @@ use std::task::Poll;
 
 use super::cold::Stall;
 use crate::map::{SlotSet, slot};
-use crate::record::{Id, Namespace};
+use crate::record::{Fingerprint, Id, Namespace};
 use crate::replica::session::round_robin::RoundRobin;
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::Storage;
 use crate::time::{MILLISECOND, Micros};
-use crate::wire::{FRAME_BUDGET, Refusal, Reply, RequestId};
+use crate::wire::{Cursor, FRAME_BUDGET, Refusal, Reply, RequestId};
 
 const PAGE_INTERVAL: Micros = MILLISECOND;
 /// The most pages in a reply. A namespace's listings that wait together share them.
 const PAGES: usize = 16;
-/// A reply ends once it has this many ids.
-const REPLY_IDS: usize = FRAME_BUDGET / 2 / size_of::<Id>();
+/// A reply ends once its ids and fingerprints take this many bytes.
+const REPLY_BYTES: usize = FRAME_BUDGET / 2;
 
 #[derive(Default)]
 pub(crate) struct Lists {
@@ -36,10 +36,19 @@ struct Asked {
     session: SessionId,
     request: RequestId,
     slots: SlotSet,
+    cursor: Cursor,
     ids: Vec<Id>,
+    /// Present if the client wants them.
+    fingerprints: Option<Vec<Fingerprint>>,
     pages: usize,
     /// For the next page.
     stall: Stall,
+}
+
+impl Asked {
+    fn bytes(&self) -> usize {
+        size_of_val(&self.ids[..]) + self.fingerprints.as_deref().map_or(0, size_of_val)
+    }
 }
 
 impl Lists {
@@ -54,17 +63,17 @@ impl<S: Storage> Replica<S> {
         session: SessionId,
         request: RequestId,
         namespace: Namespace,
-        slots: &SlotSet,
-        restart: bool,
+        slots: SlotSet,
+        cursor: Cursor,
+        with_fingerprints: bool,
     ) -> Outcome {
         if !self.lists.sessions.insert(session) {
             return Err(Refusal::Overloaded.into());
         }
-        if let Some(open) = self.sessions.get(session).filter(|_| restart) {
-            open.listed = 0;
-        }
-        let (slots, ids, stall) = (slots.clone(), Vec::new(), Stall::default());
-        self.lists.waiting.push(namespace, Asked { session, request, slots, ids, pages: 0, stall });
+        let (ids, fingerprints) = (Vec::new(), with_fingerprints.then(Vec::new));
+        let stall = Stall::default();
+        let asked = Asked { session, request, slots, cursor, ids, fingerprints, pages: 0, stall };
+        self.lists.waiting.push(namespace, asked);
         Ok(())
     }
 
@@ -76,13 +85,14 @@ impl<S: Storage> Replica<S> {
             let others = self.lists.waiting.len_of(&namespace);
             let share = PAGES.min(self.tuning.page_records) / (others + 1);
             match self.list_page(namespace, &mut asked) {
-                Ok(true) if asked.pages < share.max(1) && asked.ids.len() < REPLY_IDS => {
+                Ok(true) if asked.pages < share.max(1) && asked.bytes() < REPLY_BYTES => {
                     self.lists.waiting.put_back(namespace, asked);
                 }
                 outcome => {
-                    let Asked { session, request, ids, .. } = asked;
+                    let Asked { session, request, cursor: next, ids, fingerprints, .. } = asked;
+                    let fingerprints = fingerprints.unwrap_or_default();
                     self.lists.sessions.remove(&session);
-                    let reply = |more| Reply::Listed { request, ids, more };
+                    let reply = |more| Reply::Listed { request, ids, fingerprints, next, more };
                     let outcome = outcome.map(|more| self.sessions.reply(session, reply(more)));
                     self.conclude(session, request, outcome);
                 }
@@ -99,23 +109,30 @@ impl<S: Storage> Replica<S> {
         if !self.state.is_voting() || !self.state.identity.merged.covers(&asked.slots) {
             return Err(Refusal::CatchingUp.into());
         }
-        let open = self.sessions.get(asked.session).ok_or(Refusal::Inapplicable)?;
+        self.sessions.get(asked.session).ok_or(Refusal::Inapplicable)?;
         self.lists.next_page = self.now.steady + PAGE_INTERVAL;
         let (storage, limit) = (&self.records.storage, self.tuning.page_records);
-        open.listed = storage.skip_to(&namespace, open.listed);
-        let page = match storage.try_feed(open.listed, limit)? {
+        // Another incarnation's feed may have had other records at the same positions.
+        let issuer = self.state.identity.nonce();
+        let is_own = asked.cursor.issuer == issuer && asked.cursor.position <= storage.feed_end();
+        let from = storage.skip_to(&namespace, if is_own { asked.cursor.position } else { 0 });
+        asked.cursor = Cursor { issuer, position: from };
+        let page = match storage.try_feed(from, limit)? {
             Poll::Ready(page) => page,
             Poll::Pending if asked.stall.go_on(self.now.steady) => {
                 self.lists.next_page = self.lists.next_page.min(asked.stall.until);
                 return Ok(true);
             }
-            Poll::Pending => storage.feed(open.listed, limit)?,
+            Poll::Pending => storage.feed(from, limit)?,
         };
         asked.stall.advance();
-        open.listed = page.next;
-        let keys = page.entries.iter().map(|(key, _)| key);
-        let own = keys.filter(|key| key.namespace == namespace).map(|key| key.id);
-        asked.ids.extend(own.filter(|id| asked.slots.contains(slot(id))));
+        asked.cursor.position = page.next;
+        for (key, fingerprint) in page.entries {
+            if key.namespace == namespace && asked.slots.contains(slot(&key.id)) {
+                asked.ids.push(key.id);
+                asked.fingerprints.iter_mut().for_each(|column| column.push(fingerprint));
+            }
+        }
         asked.pages += 1;
         Ok(page.next < page.end || self.mending.has_any_of(&namespace))
     }

@@ -189,8 +189,8 @@ impl<S: Storage> Replica<S> {
             Request::Revoked { request, keys } => {
                 self.show_revoked(session, request, namespace, &keys)
             }
-            Request::List { request, slots, restart } => {
-                self.list_ids(session, request, namespace, &slots, restart)
+            Request::List { request, slots, cursor, with_fingerprints } => {
+                self.list_ids(session, request, namespace, slots, cursor, with_fingerprints)
             }
             Request::Audit { request, challenges } if challenges.len() <= MAX_CHALLENGES => {
                 Ok(self.audits.add((session, request), namespace, challenges)?)

@@ -14,7 +14,6 @@ use crate::map::{Epoch, Map, NodeId};
 use crate::record::Namespace;
 use crate::replica::{Output, SessionId};
 use crate::rotation::{Decree, Rank};
-use crate::storage::Position;
 use crate::table::{Table, table};
 use crate::time::{Micros, Now, SECOND};
 use crate::verifier::Verifier;
@@ -49,8 +48,6 @@ pub(crate) struct Session {
     pub(crate) epoch: Option<Epoch>,
     /// How many of its prepares wait in line.
     pub(crate) in_line: usize,
-    /// How far into the feed its listing has got.
-    pub(crate) listed: Position,
     /// The count of commits at which the revocations and orders that it has offered are on disk.
     pub(crate) saved_at: u64,
     pub(crate) allowance: Allowance,
@@ -127,7 +124,6 @@ impl Sessions {
             evictions_told: 0,
             epoch: None,
             in_line: 0,
-            listed: 0,
             saved_at: 0,
             allowance: Allowance::default(),
             caller: None,

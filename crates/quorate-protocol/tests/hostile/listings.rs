@@ -1,0 +1,57 @@
+//! The cursor that a client keeps in a replica's feed.
+
+use bytes::Bytes;
+use quorate_protocol::batch::Item;
+use quorate_protocol::map::SlotSet;
+use quorate_protocol::record::{Key, Version};
+use quorate_protocol::storage::Storage;
+use quorate_protocol::time::SECOND;
+use quorate_protocol::wire::{Cursor, Reply, Request};
+
+use crate::group::{Group, Writer, id};
+
+fn put(group: &mut Group, writer: &Writer, key: usize, counter: u64) {
+    let version = Version { generation: 1, counter, tag: 0, step: 0 };
+    let item = Item { id: id(key), version, bid: None, ciphertext: Bytes::from_static(b"value") };
+    for member in 0..4 {
+        let caller = writer.call(group, member);
+        group.send(caller, writer.write(item.clone()));
+    }
+    group.run(SECOND);
+}
+
+/// Lists member 0 in a new session, and checks each fingerprint against its disk.
+fn list(group: &mut Group, writer: &Writer, cursor: Cursor) -> (Vec<usize>, Cursor) {
+    let (caller, slots) = (writer.call(group, 0), SlotSet::from_fn(|_| true));
+    group.send(caller, Request::List { request: 1, slots, cursor, with_fingerprints: true });
+    group.run(SECOND);
+    let replies = group.replies(caller);
+    let Some(Reply::Listed { ids, fingerprints, next, more: false, .. }) = replies.last() else {
+        panic!("{replies:?}")
+    };
+    let stored = ids.iter().map(|&id| {
+        let key = Key { namespace: writer.namespace, id };
+        group.disks[0].record(&key).unwrap().unwrap().fingerprint()
+    });
+    assert_eq!(*fingerprints, stored.collect::<Vec<_>>());
+    ((0..3).filter(|&key| ids.contains(&id(key))).collect(), *next)
+}
+
+#[test]
+fn a_cursor_lists_what_has_changed_and_holds_only_in_its_own_incarnation() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    (0..3).for_each(|key| put(&mut group, &writer, key, 1));
+    let (all, cursor) = list(&mut group, &writer, Cursor::default());
+    assert_eq!(all, [0, 1, 2]);
+    assert_eq!(list(&mut group, &writer, cursor), (vec![], cursor));
+    let beyond = Cursor { position: u64::MAX, ..cursor };
+    assert_eq!(list(&mut group, &writer, beyond).0, all);
+
+    put(&mut group, &writer, 1, 2);
+    assert_eq!(list(&mut group, &writer, cursor).0, [1]);
+
+    group.wipe(0);
+    group.run(10 * SECOND);
+    assert_eq!(list(&mut group, &writer, cursor).0, all);
+}
