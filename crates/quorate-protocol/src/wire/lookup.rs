@@ -20,7 +20,7 @@ pub const MAX_LOOKUP: usize = 1024;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lookup {
     /// The keys whose fingerprints are wanted.
-    #[borsh(deserialize_with = "read_column")]
+    #[borsh(deserialize_with = "read_ids")]
     pub reads: Vec<Id>,
     /// The puts that need a version.
     #[borsh(deserialize_with = "read_column")]
@@ -65,7 +65,7 @@ pub struct Probe {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Found {
     /// One for each read: its record's, [`Fingerprint::ABSENT`] or [`Fingerprint::NO_ANSWER`].
-    #[borsh(deserialize_with = "read_column")]
+    #[borsh(deserialize_with = "read_fingerprints")]
     pub fingerprints: Vec<Fingerprint>,
     /// By the key's number, in rising order. A probe with no cell is answered "strictly lower".
     #[borsh(deserialize_with = "read_column")]
@@ -168,11 +168,31 @@ pub fn split_follow_up(id: RequestId) -> (RequestId, Option<usize>) {
 }
 
 /// An item may be far larger in memory than in a frame, so the frame's limit is not enough.
-fn read_column<T: BorshDeserialize>(reader: &mut impl Read) -> Result<Vec<T>> {
+fn read_count(reader: &mut impl Read) -> Result<usize> {
     let count = u32::deserialize_reader(reader)? as usize;
     if count > MAX_LOOKUP {
         return Err(Error::new(ErrorKind::InvalidData, "a lookup has too many keys"));
     }
+    Ok(count)
+}
+
+/// Reads a column of byte arrays with one copy.
+fn read_arrays<const N: usize>(reader: &mut impl Read) -> Result<impl Iterator<Item = [u8; N]>> {
+    let mut column = vec![[0; N]; read_count(reader)?];
+    reader.read_exact(column.as_flattened_mut())?;
+    Ok(column.into_iter())
+}
+
+fn read_ids(reader: &mut impl Read) -> Result<Vec<Id>> {
+    Ok(read_arrays(reader)?.map(Id).collect())
+}
+
+fn read_fingerprints(reader: &mut impl Read) -> Result<Vec<Fingerprint>> {
+    Ok(read_arrays(reader)?.map(Fingerprint).collect())
+}
+
+fn read_column<T: BorshDeserialize>(reader: &mut impl Read) -> Result<Vec<T>> {
+    let count = read_count(reader)?;
     let mut column = Vec::with_capacity(count);
     for _ in 0..count {
         column.push(T::deserialize_reader(reader)?);
