@@ -44,3 +44,19 @@ load many keys race that often, though few do in any one batch. The table is for
 | Never | 30.8, 24.4 | 774 | 0.24% |
 
 Only the bytes are clear of the noise. The second row keeps a hot key's reads to two rounds after the first, which the last two don't.
+
+## Gets end in the order in which they began
+
+A lookup sorts its keys by the member that gives the value, and used to settle them in that order. Each end then missed the cache in the table of
+jobs, in the channel to the caller, and in the caller's own tasks. The caller's next operations took the freed slots in that order, so
+the disorder lasted. Settling in the order of arrival keeps all of those sequential.
+
+| Order | Clients' µs | Replicas' µs in the same runs, which measure the noise |
+|---|---|---|
+| By member | 7.5, 7.0, 6.5 | 7.3, 7.0, 6.3 |
+| By arrival | 6.3, 5.7, 6.8 | 7.0, 6.4, 7.2 |
+
+That is about 0.7 µs. Decoding each column of ids or fingerprints with one copy saves about 0.1 µs more, by the profile.
+
+Three things gained nothing that showed: the `oneshot` crate in place of `futures-channel`, having mimalloc never give memory back, and turning off
+its huge pages.

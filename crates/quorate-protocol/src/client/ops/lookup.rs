@@ -78,7 +78,8 @@ pub(crate) struct Lookup {
     /// For each read. It is empty once the key has been settled or has left.
     readers: Vec<Readers>,
     probes: Vec<Option<Probe>>,
-    /// The numbers of the keys that may still be open, and how many are.
+    /// The numbers of the keys that may still be open, and how many are. They are in the order in which
+    /// their operations began, so that ending them walks the jobs, and the caller's memory, in order.
     open: Vec<u16>,
     open_count: usize,
     /// For each member, the reads whose values it is to give.
@@ -116,13 +117,16 @@ impl Lookup {
             .fold(0, |start, share| start + std::mem::replace(share, (start, start)).1);
         let (mut ids, mut readers) =
             (vec![Id([0; 16]); reads.len()], vec![Readers::new(); reads.len()]);
+        let mut open = Vec::with_capacity(reads.len() + probes.len());
         for (index, (read, owner)) in reads.into_iter().zip(owners).enumerate() {
             let number = owner.map_or(index, |place| {
                 shares[place].1 += 1;
                 usize::from(shares[place].1 - 1)
             });
             (ids[number], readers[number]) = read;
+            open.push(number as u16);
         }
+        open.extend((ids.len() as u16..).take(probes.len()));
         let is_large = prepares.is_none()
             && sources.len() == quorum
             && ids.len() + probes.len() >= large_lookup;
@@ -131,7 +135,7 @@ impl Lookup {
         let questions = probes.iter().map(|probe| probe.question(cx)).collect();
         let asked = wire::Lookup { reads: ids, probes: questions, patience, prepares };
         Self {
-            open: (0..asked.len() as u16).collect(),
+            open,
             open_count: asked.len(),
             asked: Arc::new(asked),
             readers,
