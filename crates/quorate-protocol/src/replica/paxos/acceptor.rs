@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use super::held::{HeldProposal, in_order};
+use super::key_table::KeyTable;
 use super::line::{Line, Mail, Suitor, Verdict};
 use super::offers::Offers;
 use super::open_proposals::OpenProposals;
@@ -16,7 +17,7 @@ use super::superseded::{Kept, Superseded};
 use crate::limits::Limits;
 use crate::proposal::{Ballot, Bid, Instance, Proposal};
 use crate::record::{Key, Namespace, Stamp};
-use crate::table::{Table, table};
+use crate::table::hasher;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::wire::{Prepares, Pursuit};
 
@@ -39,7 +40,7 @@ struct Bounds {
 
 pub(crate) struct Acceptor {
     limits: Limits,
-    lines: Table<Key, Line>,
+    lines: KeyTable<Line>,
     bounds: BTreeMap<Namespace, Bounds>,
     pub(crate) open: OpenProposals,
     pub(crate) offers: Offers,
@@ -55,7 +56,7 @@ impl Acceptor {
     pub(crate) fn new(limits: Limits, seed: u64) -> Self {
         Self {
             limits,
-            lines: table(seed),
+            lines: KeyTable::new(hasher(seed)),
             bounds: BTreeMap::new(),
             open: OpenProposals::new(limits, seed),
             offers: Offers::default(),
@@ -100,7 +101,7 @@ impl Acceptor {
     /// After a restart or a merge: any ballot under a ceiling may have been promised.
     pub(crate) fn forget_promises(&mut self) {
         self.bounds.values_mut().for_each(|bounds| bounds.floor = bounds.ceiling);
-        for (key, line) in &mut self.lines {
+        for (key, line) in self.lines.iter_mut() {
             let floor = self.bounds.get(&key.namespace).map_or(0, |bounds| bounds.floor);
             line.promised = line.promised.max(Ballot::highest_at(floor));
             line.turn_ends = 0;
@@ -116,7 +117,7 @@ impl Acceptor {
             let lost = recalled.map_or(Micros::MAX, |recalled| recalled.since);
             bounds.horizon = bounds.horizon.max(lost.min(bounds.ceiling));
         }
-        for (key, line) in &mut self.lines {
+        for (key, line) in self.lines.iter_mut() {
             let horizon = self.bounds.get(&key.namespace).map_or(0, |bounds| bounds.horizon);
             line.horizon = line.horizon.max(horizon);
         }
@@ -136,15 +137,27 @@ impl Acceptor {
     /// Drops a namespace's promises and bounds, which all belong to a closed generation.
     pub(crate) fn start_afresh(&mut self, namespace: Namespace, generation: u32) {
         self.bounds.insert(namespace, Bounds { generation, ..Bounds::default() });
-        for (_, line) in self.lines.extract_if(|key, _| key.namespace == namespace) {
-            let left = line.into_waiters().map(|suitor| (suitor, Verdict::Left));
-            self.mail.verdicts.extend(left);
+        self.lines.retain(|key, line| {
+            if key.namespace == namespace {
+                let left =
+                    std::mem::take(line).into_waiters().map(|suitor| (suitor, Verdict::Left));
+                self.mail.verdicts.extend(left);
+            }
+            key.namespace != namespace
+        });
+    }
+
+    /// A hint that these keys are about to be promised, accepted or voted for.
+    pub(crate) fn prefetch(&self, keys: impl Iterator<Item = Key>) {
+        for key in keys {
+            self.lines.prefetch(&key);
+            self.open.prefetch(&key);
         }
     }
 
     fn line(&mut self, now: Micros, key: Key) -> &mut Line {
         let Bounds { floor, horizon, ceiling, .. } = self.bounds(&key.namespace);
-        let line = self.lines.entry(key).or_insert_with(|| Line::new(floor, horizon));
+        let line = self.lines.get_or_insert_with(key, || Line::new(floor, horizon));
         // A pursuit from under the horizon would be told "forgotten".
         let least = Ballot::highest_at(line.horizon.min(ceiling));
         (line.promised, line.used) = (line.promised.max(least), now);
@@ -260,7 +273,7 @@ impl Acceptor {
         successor: Option<Stamp>,
     ) {
         let (instance, limit) = (proposal.instance(), self.limits.superseded_proposal_bytes);
-        let new = || Superseded::new(self.lines.hasher().clone());
+        let new = || Superseded::new(self.lines.hasher.clone());
         let own = self.superseded.entry(instance.0.namespace).or_insert_with(new);
         own.keep(Kept { instance, proposal, successor, since: now });
         self.forget_while(instance.0.namespace, |bytes, _| bytes > limit);
@@ -274,6 +287,7 @@ impl Acceptor {
         while let bytes = own.bytes()
             && let Some(Kept { instance, proposal, .. }) = own.pop_if(|old| test(bytes, old.since))
         {
+            own.upcoming().inspect(|soon| self.lines.prefetch(soon));
             let ballot = proposal.bid().ballot;
             if proposal.contents().0.generation < bounds.generation {
                 continue;
@@ -365,6 +379,7 @@ impl Acceptor {
         self.expire(now, memory);
         self.offers.sweep(self.open.namespaces());
         self.superseded.retain(|_, own| own.bytes() > 0);
+        self.open.sweep();
         self.queued.retain(|_, suitors| *suitors > 0);
         let is_crowded = self.lines.len() > self.limits.idle_promises;
         let memory = if is_crowded { memory.min(SECOND) } else { memory };

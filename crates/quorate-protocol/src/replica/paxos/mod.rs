@@ -2,6 +2,7 @@
 
 pub(super) mod acceptor;
 pub(super) mod held;
+mod key_table;
 pub(super) mod line;
 pub(super) mod logged;
 pub(super) mod offers;

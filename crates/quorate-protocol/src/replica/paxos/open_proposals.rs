@@ -4,12 +4,13 @@
 //! A namespace's proposals fill its room, and after that only a writer that adopts an abandoned
 //! proposal can add one, in the reserve of the member that offered it.
 
-use std::collections::{BTreeMap, hash_map};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 
 use super::held::{HeldProposal, in_order};
+use super::key_table::KeyTable;
 use super::logged::LoggedBatches;
 use crate::batch::{BatchEntry, HashedBatch};
 use crate::crypto::Verified;
@@ -20,7 +21,7 @@ use crate::proposal::{Bid, Instance, Proposal, Reserve};
 use crate::record::{Key, MAX_CIPHERTEXT, Namespace, Version};
 use crate::replica::log::staging::Note;
 use crate::replica::state::Name;
-use crate::table::{Table, table};
+use crate::table::hasher;
 use crate::time::Micros;
 
 /// Gives the order in which instances were opened here. A higher ballot does not change it.
@@ -72,7 +73,7 @@ impl Holdings {
 pub(crate) struct OpenProposals {
     limits: Limits,
     /// Each key's, in the order of their bases.
-    entries: Table<Key, SmallVec<[Entry; 1]>>,
+    entries: KeyTable<SmallVec<[Entry; 1]>>,
     batches: LoggedBatches,
     /// The changes that the disk needs, for the replica to stage.
     pub(crate) notes: Vec<Note>,
@@ -86,7 +87,8 @@ pub(crate) struct OpenProposals {
 
 impl OpenProposals {
     pub(crate) fn new(limits: Limits, seed: u64) -> Self {
-        let (entries, (batches, notes, holdings)) = (table(seed), Default::default());
+        let (entries, (batches, notes, holdings)) =
+            (KeyTable::new(hasher(seed)), Default::default());
         Self { limits, entries, batches, notes, holdings, bytes: 0, shared: 0, last_serial: 0 }
     }
 
@@ -96,6 +98,18 @@ impl OpenProposals {
 
     pub(crate) fn namespaces(&self) -> impl Iterator<Item = Namespace> {
         self.holdings.keys().copied()
+    }
+
+    /// A hint that this key is about to be looked up.
+    pub(crate) fn prefetch(&self, key: &Key) {
+        if self.entries.len() > 0 {
+            self.entries.prefetch(key);
+        }
+    }
+
+    /// Gives back the room that a burst took.
+    pub(crate) fn sweep(&mut self) {
+        self.entries.retain(|_, _| true);
     }
 
     fn entries_of(&self, key: &Key) -> &[Entry] {
@@ -164,7 +178,10 @@ impl OpenProposals {
 
     /// Accepts count together only within one epoch and incarnation.
     pub(crate) fn disown_claims(&mut self) {
-        self.entries.values_mut().flatten().for_each(|entry| entry.is_claimed = false);
+        self.entries
+            .iter_mut()
+            .flat_map(|(_, entries)| entries)
+            .for_each(|entry| entry.is_claimed = false);
     }
 
     /// A namespace's proposals that have left their batches, oldest first, each with the time at which
@@ -331,7 +348,7 @@ impl OpenProposals {
     fn add(&mut self, proposal: HeldProposal, serial: Serial, room: Room) -> &mut Holdings {
         let ((key, base), weight) = (proposal.instance(), proposal.weight());
         self.last_serial = self.last_serial.max(serial);
-        let entries = self.entries.entry(key).or_default();
+        let entries = self.entries.get_or_insert_with(key, SmallVec::new);
         let place = place(entries, &base).expect_err("an instance has one proposal");
         entries.insert(place, Entry { proposal, serial, room, is_claimed: false });
         self.count(key.namespace, room, |bytes| *bytes += weight)
@@ -356,11 +373,10 @@ impl OpenProposals {
 
     /// Takes out an entry, with the time at which it counts as abandoned unless it is in a batch.
     fn take(&mut self, (key, base): &Instance) -> Option<(Entry, Option<Micros>)> {
-        let hash_map::Entry::Occupied(mut entries) = self.entries.entry(*key) else { return None };
-        let place = place(entries.get(), base).ok()?;
-        let entry = entries.get_mut().remove(place);
-        if entries.get().is_empty() {
-            entries.remove();
+        let entries = self.entries.get_mut(key)?;
+        let entry = entries.remove(place(entries, base).ok()?);
+        if entries.is_empty() {
+            self.entries.remove(key);
         }
         if matches!(entry.proposal, HeldProposal::InBatch(_)) {
             self.notes.extend(self.batches.release(entry.serial));

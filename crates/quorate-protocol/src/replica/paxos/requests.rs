@@ -187,6 +187,7 @@ impl<S: Storage> Replica<S> {
             return Ok(Vec::new());
         };
         self.check_ceiling(writer.namespace, &highest)?;
+        self.prefetch_proposals(batch);
         let superseded = batch.bids().map(|(index, bid)| self.is_superseded(batch, index, bid));
         let superseded = superseded.collect::<Result<Vec<bool>, Damaged>>()?;
         let is_register = self.verifier.writer(&writer).is_some_and(Credential::is_for_register);
@@ -241,6 +242,12 @@ impl<S: Storage> Replica<S> {
         Ok(outbid)
     }
 
+    fn prefetch_proposals(&self, batch: &HashedBatch) {
+        let keys = Vec::from_iter(batch.bids().map(|(index, _)| batch.key(index)));
+        self.acceptor.prefetch(keys.iter().copied());
+        self.records.storage.prefetch(&keys);
+    }
+
     /// Whether the key's record is above the base of the proposal at `index`.
     fn is_superseded(
         &mut self,
@@ -269,6 +276,7 @@ impl<S: Storage> Replica<S> {
 
     /// Ends the turns of the proposals in a batch that it has just voted for.
     pub(crate) fn voted(&mut self, batch: &HashedBatch, outbid: &[(u16, Ballot)]) {
+        self.acceptor.prefetch(batch.bids().map(|(index, _)| batch.key(index)));
         for (index, bid) in batch.bids().filter(|(index, _)| outbid.iter().all(|o| o.0 != *index)) {
             self.acceptor.voted(&batch.key(index), bid);
         }

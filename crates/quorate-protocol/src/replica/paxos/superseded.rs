@@ -8,7 +8,7 @@ use hashbrown::HashTable;
 
 use super::held::HeldProposal;
 use crate::proposal::Instance;
-use crate::record::Stamp;
+use crate::record::{Key, Stamp};
 use crate::time::Micros;
 
 pub(crate) struct Kept {
@@ -68,6 +68,11 @@ impl Superseded {
             self.bytes = self.bytes + new.proposal.weight() - known.weight();
             *known = new.proposal;
         }
+    }
+
+    /// The key of a proposal that will soon be the oldest.
+    pub(crate) fn upcoming(&self) -> Option<&Key> {
+        self.queue.get(8).map(|kept| &kept.instance.0)
     }
 
     /// Takes out the oldest, if it passes `test`.
