@@ -127,10 +127,15 @@ impl Batch {
         (0..).zip(&self.items).map(stamp).collect()
     }
 
-    /// What the writer says is the base of the proposal at `index`.
-    pub fn base(&self, index: u16) -> Option<Stamp> {
-        let Hint::Base(digest) = self.hint(index)? else { return None };
-        Some(Stamp { version: self.items[usize::from(index)].bid?.base, digest })
+    /// The index of each proposal that names its base, with that base's stamp.
+    pub fn bases(&self) -> impl Iterator<Item = (usize, Stamp)> {
+        self.hints.iter().filter_map(|&(index, hint)| {
+            let Hint::Base(digest) = hint else { return None };
+            Some((
+                index.into(),
+                Stamp { version: self.items.get(usize::from(index))?.bid?.base, digest },
+            ))
+        })
     }
 
     /// Signs `items`, given their tree.

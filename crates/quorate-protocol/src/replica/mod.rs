@@ -167,8 +167,11 @@ impl<S: Storage> Replica<S> {
         self.acceptor.expire(self.now.steady, self.tuning.proposal_memory);
         self.marked_feed_end = self.flying_feed_end;
         self.receipts.add(self.records.storage.feed_end(), stage.receipts, stage.records.records());
-        for held in stage.records.records() {
-            self.acceptor.supersede(self.now.steady, held.key(), held.stamp());
+        for chunk in stage.records.records().chunks(serve::lookups::CHUNK) {
+            chunk.iter().for_each(|held| self.acceptor.open.prefetch(&held.key()));
+            for held in chunk {
+                self.acceptor.supersede(self.now.steady, held.key(), held.stamp());
+            }
         }
         self.records.landed(self.now.steady, stage.records);
         self.stage_proposals();

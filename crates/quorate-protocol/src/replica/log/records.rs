@@ -8,7 +8,8 @@ use ahash::RandomState;
 use bytes::Bytes;
 
 use super::memtable::{HashedKey, Memtable};
-use crate::record::{Fingerprint, Height, Key, Proof, Record, Stamp, Version};
+use crate::batch::{Batch, MAX_ITEMS};
+use crate::record::{Fingerprint, Height, Key, Namespace, Proof, Record, Stamp, Version};
 use crate::storage::{Damaged, Held, Storage};
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Answer, Want};
@@ -20,7 +21,7 @@ const FRESH_FOR: Micros = 10 * MILLISECOND;
 const FRESH_TABLES: Micros = 4;
 /// Longer ciphertexts are not worth sending unasked.
 const FRESH_BYTES: usize = 4096;
-/// Far more than the updates that are between their accept and their store.
+/// Far more than the writes that are between the read of their records and their commit.
 const KNOWN_VERSIONS: usize = 1 << 12;
 
 /// What a message needs of a key's record.
@@ -126,10 +127,22 @@ impl<S: Storage> Records<S> {
         self.fresh.iter().rev().find_map(|fresh| fresh.records.get(&key))
     }
 
-    /// Notes a record that a writer expects this replica to hold. A false one is never looked up.
-    pub(crate) fn learn(&mut self, key: &Key, stamp: &Stamp) {
-        let fingerprint = Fingerprint::of(&stamp.leaf(key));
-        self.versions[place(&fingerprint)] = Some((fingerprint, *key, stamp.version));
+    /// For each item of `batch`, whether it is a proposal that names the record on disk as its base.
+    pub(crate) fn holds_bases(
+        &self,
+        namespace: Namespace,
+        batch: &Batch,
+    ) -> Result<Vec<bool>, Damaged> {
+        let named = Vec::from_iter(batch.bases().take(MAX_ITEMS));
+        let key = |index: usize| Key { namespace, id: batch.items[index].id };
+        let (keys, mut held) =
+            (Vec::from_iter(named.iter().map(|(index, _)| key(*index))), Vec::new());
+        self.storage.fingerprints(&keys, &mut held)?;
+        let mut holds = vec![false; batch.items.len()];
+        for ((index, base), held) in named.into_iter().zip(held) {
+            holds[index] = held == Some(Fingerprint::of(&base.leaf(&key(index))));
+        }
+        Ok(holds)
     }
 
     /// The version of the record on disk, if the index is enough to tell.
@@ -228,19 +241,6 @@ impl<S: Storage> Records<S> {
             Some(version) => version,
             None => self.read(key)?.map_or(Version::ABSENT, |record| record.version),
         })
-    }
-
-    /// The same, for a record that a writer expects to be `expected`.
-    pub(crate) fn version_given(
-        &mut self,
-        key: &Key,
-        expected: Option<Stamp>,
-    ) -> Result<Version, Damaged> {
-        if let Some(version) = self.known_version(key)? {
-            return Ok(version);
-        }
-        expected.inspect(|stamp| self.learn(key, stamp));
-        self.version(key)
     }
 
     pub(crate) fn answer(&self, key: &Key, want: Want) -> Result<Answer, Damaged> {

@@ -4,22 +4,23 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::acceptor::Acceptor;
 use super::held::HeldProposal;
 use super::line::{Suitor, Verdict};
 use super::open_proposals::Room;
-use crate::batch::{BatchEntry, HashedBatch, Hint};
+use crate::batch::{Batch, BatchEntry, HashedBatch, Hint};
 use crate::credential::{Credential, Holder};
 use crate::crypto::Verified;
 use crate::fact::{Fact, Topic};
-use crate::proposal::{Ballot, Bid, Instance, Proposal};
-use crate::record::{Key, Namespace, Stamp};
+use crate::proposal::{Ballot, Bid, Proposal};
+use crate::record::{Key, Namespace};
 use crate::replica::log::staging::Waiter;
 use crate::replica::session::budget::Account;
 use crate::replica::sync::follower::PENALTY;
 use crate::replica::sync::peers::Follower;
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::{Damaged, Storage};
-use crate::wire::{Denial, Notice, Refusal, Reply};
+use crate::wire::{Denial, MAX_FRAME, Notice, Refusal, Reply};
 
 /// What became of a proposal that a peer listed.
 pub(crate) enum Merged {
@@ -187,8 +188,11 @@ impl<S: Storage> Replica<S> {
             return Ok(Vec::new());
         };
         self.check_ceiling(writer.namespace, &highest)?;
-        self.prefetch_proposals(batch);
-        let superseded = batch.bids().map(|(index, bid)| self.is_superseded(batch, index, bid));
+        self.acceptor.prefetch(batch.bids().map(|(index, _)| batch.key(index)));
+        let holds_base = self.records.holds_bases(writer.namespace, &batch.batch)?;
+        let superseded = batch.bids().map(|(index, bid)| {
+            Ok(!holds_base[usize::from(index)] && self.is_superseded(&batch.key(index), bid)?)
+        });
         let superseded = superseded.collect::<Result<Vec<bool>, Damaged>>()?;
         let is_register = self.verifier.writer(&writer).is_some_and(Credential::is_for_register);
         let entry = |index| HeldProposal::InBatch(BatchEntry { batch: batch.clone(), index });
@@ -242,36 +246,45 @@ impl<S: Storage> Replica<S> {
         Ok(outbid)
     }
 
-    fn prefetch_proposals(&self, batch: &HashedBatch) {
-        let keys = Vec::from_iter(batch.bids().map(|(index, _)| batch.key(index)));
-        self.acceptor.prefetch(keys.iter().copied());
-        self.records.storage.prefetch(&keys);
+    /// Whether the key's record is above a proposal's base.
+    fn is_superseded(&self, key: &Key, bid: Bid) -> Result<bool, Damaged> {
+        Ok(self.acceptor.open.bound(key).is_none_or(|bound| bound > bid.base)
+            && self.records.version(key)? > bid.base)
     }
 
-    /// Whether the key's record is above the base of the proposal at `index`.
-    fn is_superseded(
+    /// Puts back the ciphertexts that `batch` leaves out, from the proposals that it accepted.
+    pub(crate) fn fill_in(
         &mut self,
-        batch: &HashedBatch,
-        index: u16,
-        bid: Bid,
-    ) -> Result<bool, Damaged> {
-        let key = batch.key(index);
-        Ok(self.acceptor.open.bound(&key).is_none_or(|bound| bound > bid.base)
-            && self.records.version_given(&key, batch.batch.base(index))? > bid.base)
-    }
-
-    /// Puts back the ciphertext that a record leaves out, from the proposal that it accepted.
-    pub(crate) fn fill_in(&mut self, instance: Instance, stamp: Stamp) -> Result<Bytes, Refusal> {
-        let accepted = |replica: &Self| {
-            let held = replica.acceptor.proposal(&instance).filter(|held| held.stamp() == stamp);
-            held.map(|held| held.contents().1.clone())
+        namespace: Namespace,
+        batch: &mut Batch,
+    ) -> Result<(), Refusal> {
+        let omitted = Vec::from_iter((0..batch.items.len()).filter_map(|index| {
+            let (base, stamp) = batch.omitted(index as u16)?;
+            Some((index, (Key { namespace, id: batch.items[index].id }, base), stamp))
+        }));
+        omitted.iter().for_each(|(_, (key, _), _)| self.acceptor.open.prefetch(key));
+        // They are copied, or this batch would keep each accept's whole batch in memory.
+        let copy = |acceptor: &Acceptor| {
+            let accepted = omitted.iter().map(|(_, instance, stamp)| {
+                let held = acceptor.proposal(instance).filter(|held| held.stamp() == *stamp)?;
+                Some(&held.contents().1[..])
+            });
+            let accepted = accepted.collect::<Option<Vec<&[u8]>>>()?;
+            let lengths = Vec::from_iter(accepted.iter().map(|ciphertext| ciphertext.len()));
+            (lengths.iter().sum::<usize>() <= MAX_FRAME)
+                .then(|| (lengths, Bytes::from(accepted.concat())))
         };
-        if let Some(ciphertext) = accepted(self) {
-            return Ok(ciphertext);
+        let mut copied = copy(&self.acceptor);
+        if copied.is_none() {
+            // The accept may have come, and still wait for its signature to be checked.
+            self.stage_unchecked();
+            copied = copy(&self.acceptor);
         }
-        // The accept may have come, and still wait for its signature to be checked.
-        self.stage_unchecked();
-        accepted(self).ok_or(Refusal::LacksValue)
+        let (lengths, mut all) = copied.ok_or(Refusal::LacksValue)?;
+        for ((index, ..), length) in omitted.into_iter().zip(lengths) {
+            batch.items[index].ciphertext = all.split_to(length);
+        }
+        Ok(())
     }
 
     /// Ends the turns of the proposals in a batch that it has just voted for.

@@ -262,9 +262,9 @@ impl<S: Storage> Replica<S> {
             }
             Request::Write { batch, .. } if writes => {
                 let mut needs = Vec::with_capacity(batch.items.len().min(MAX_ITEMS));
+                let holds_base = self.records.holds_bases(namespace, batch)?;
                 for (index, item) in (0..).zip(batch.items.iter().take(MAX_ITEMS)) {
                     let key = Key { namespace, id: item.id };
-                    batch.base(index).inspect(|base| self.records.learn(&key, base));
                     let outrank = Need::Outrank(item.version.height());
                     // A successor is compared with its own proposal's base, and needs no record.
                     let follows_proposal = item.bid.is_none()
@@ -275,7 +275,7 @@ impl<S: Storage> Replica<S> {
                                 .open
                                 .bound(&key)
                                 .is_some_and(|base| base < item.version));
-                    if !follows_proposal {
+                    if !follows_proposal && !holds_base[usize::from(index)] {
                         needs.push((key, item.bid.map_or(outrank, |_| Need::Version)));
                     }
                 }

@@ -90,6 +90,9 @@ impl<S: Storage> Replica<S> {
             keys.clear();
             keys.extend(chunk.iter().map(|&id| Key { namespace, id }));
             stored.clear();
+            if may_promise {
+                self.acceptor.prefetch(keys.iter().copied());
+            }
             self.records.storage.fingerprints(&keys, &mut stored)?;
             for (key, &stored) in keys.iter().zip(&stored) {
                 let number = draft.found.fingerprints.len() as u16;

@@ -10,7 +10,7 @@ use crate::crypto::{Digest, Verified};
 use crate::map::Epoch;
 use crate::merkle::{MAX_DEPTH, Tree};
 use crate::proposal::Ballot;
-use crate::record::{Fingerprint, Hashed, Key, Namespace, Stamp};
+use crate::record::{Fingerprint, Hashed, Key, Stamp};
 use crate::replica::log::staging::Waiter;
 use crate::replica::session::budget::{Account, Level};
 use crate::replica::{Outcome, Replica, SessionId};
@@ -95,7 +95,8 @@ impl<S: Storage> Replica<S> {
         self.check_write_budget(account)?;
 
         let mut batch = Arc::unwrap_or_clone(batch);
-        let stamps = self.complete(writer.namespace, &mut batch)?;
+        let stamps = batch.stamps();
+        self.fill_in(writer.namespace, &mut batch)?;
         let items = &batch.items;
         let bytes = items.iter().map(|item| item.ciphertext.len() + 2 * size_of::<Hashed>()).sum();
         self.write_budget.charge(account, bytes);
@@ -105,18 +106,6 @@ impl<S: Storage> Replica<S> {
         self.unchecked_bytes += bytes;
         self.staging.hurry();
         Ok(())
-    }
-
-    /// Fills in the ciphertexts that `batch` leaves out, and returns its items' stamps.
-    fn complete(&mut self, namespace: Namespace, batch: &mut Batch) -> Result<Vec<Stamp>, Refusal> {
-        let stamps = batch.stamps();
-        for index in 0..batch.items.len() {
-            if let Some((base, stamp)) = batch.omitted(index as u16) {
-                let item = &mut batch.items[index];
-                item.ciphertext = self.fill_in((Key { namespace, id: item.id }, base), stamp)?;
-            }
-        }
-        Ok(stamps)
     }
 
     /// Checks the waiting batches' signatures together, and stages the valid ones.
@@ -219,6 +208,9 @@ impl<S: Storage> Replica<S> {
         let puts = records.clone().filter(|(_, (_, stamp))| is_put(stamp));
         let heights = puts.map(|(index, (item, _))| (batch.key(index), item.version.height()));
         let mut is_surely_below = self.records.are_surely_below(heights);
+        for (index, _) in records.clone().filter(|(_, (_, stamp))| !is_put(stamp)) {
+            self.acceptor.open.prefetch(&batch.key(index));
+        }
         let mut higher = Vec::with_capacity(batch.stamps.len());
         for (index, (_, stamp)) in records {
             if is_put(stamp) && is_surely_below.next() == Some(true)
