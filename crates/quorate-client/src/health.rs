@@ -37,7 +37,7 @@ pub(crate) struct Monitor(BTreeMap<NodeId, State>);
 impl Monitor {
     /// Only lookups and writes count, since an honest replica may hold other requests for long.
     pub(crate) fn sent(&mut self, now: Micros, node: NodeId, request: &Request) {
-        if matches!(request, Request::Lookup { .. } | Request::Write { .. })
+        if matches!(request, Request::Lookup { .. } | Request::Write { request: 1.., .. })
             && let Some(state @ State::Answered) = self.0.get_mut(&node)
         {
             *state = State::Asked(now);

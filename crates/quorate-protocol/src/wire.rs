@@ -46,6 +46,10 @@ pub const MAX_SPAN: u8 = 8;
 /// Pairs a reply with its request. The requester never reuses one for another question.
 pub type RequestId = u64;
 
+/// The id of a [`Request::Write`] that asks for no vote, and is sent to a member that is catching up.
+/// The member stores the records as it would from a peer, and ignores the proposals.
+pub const COPY: RequestId = 0;
+
 /// What a client, a peer or the operator sends.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]

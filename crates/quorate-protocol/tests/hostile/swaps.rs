@@ -9,7 +9,7 @@ use quorate_protocol::proposal::{Ballot, Bid};
 use quorate_protocol::record::{Fingerprint, Key, Version};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
-use quorate_protocol::wire::{Lookup, Prepares, Refusal, Reply, Request};
+use quorate_protocol::wire::{COPY, Lookup, Prepares, Refusal, Reply, Request};
 
 use crate::group::{Caller, Group, Writer, id};
 
@@ -128,4 +128,20 @@ fn one_abandoned_proposal_does_not_keep_its_batch_on_the_disk() {
     assert!(group.disks[0].note_bytes() > before + 100_000);
     group.run(5 * SECOND);
     assert!((before + 200..before + 2000).contains(&group.disks[0].note_bytes()));
+}
+
+#[test]
+fn a_copy_is_stored_with_no_vote_and_no_accept() {
+    let (mut group, writer, caller) = scene();
+    let Request::Write { batch, .. } =
+        writer.write_all(vec![record(0, "copied"), accept(1, 10, "no")])
+    else {
+        unreachable!()
+    };
+    group.send(caller, Request::Write { request: COPY, batch });
+    group.run(10 * MILLISECOND);
+    assert_eq!(group.replies(caller), []);
+    let key = Key { namespace: writer.namespace, id: id(0) };
+    assert_eq!(group.disks[0].record(&key).unwrap().unwrap().ciphertext, "copied");
+    assert_eq!(promised(&mut group, caller, 5), [0, 1, 2]);
 }

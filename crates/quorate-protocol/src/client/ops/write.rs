@@ -10,15 +10,16 @@ use crate::batch::{Batch, BatchRoot, Hint, Item};
 use crate::certificate::{AttachedMap, Certificate, Vote, VoteRoot, batch_leaf};
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
-use crate::client::{Cipher, Progress};
+use crate::client::{Cipher, Output, Progress};
 use crate::crypto::{Digest, Signature};
+use crate::map::GroupId;
 use crate::merkle::{Path, Tree};
 use crate::proposal::Ballot;
 use crate::record::Stamp;
 use crate::rules::write as rules;
 use crate::time::Micros;
 use crate::verifier::SignedStatement;
-use crate::wire::Request;
+use crate::wire::{COPY, Request};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Check {
@@ -71,6 +72,17 @@ fn abridge(batch: &Batch) -> Option<Batch> {
     brief
 }
 
+/// Sends `batch` to the members whose votes don't count now. Each would otherwise fetch its records from
+/// its peers one by one, at several times the cost, and under full load might never catch up.
+fn copy_to_recovering(cx: &mut Context<impl Cipher>, group: GroupId, batch: &Arc<Batch>) {
+    let links = cx.group(group).links.iter();
+    let recovering = links.filter(|link| !link.counts() && link.standing().is_some());
+    for node in Vec::from_iter(recovering.map(|link| link.node)) {
+        let copy = Request::Write { request: COPY, batch: batch.clone() };
+        cx.links.outputs.push(Output::Send(node, copy));
+    }
+}
+
 impl Write {
     pub(crate) fn new(
         cx: &mut Context<impl Cipher>,
@@ -96,6 +108,9 @@ impl Write {
         round.wake += Rebuff::grace(cx, round.group);
         let replies = round.seats.iter().map(|_| None).collect();
         let last_era = jobs.iter().flatten().filter_map(|&job| cx.jobs.last_era(job)).min();
+        if last_era.is_none() && batch.items.iter().any(|item| item.bid.is_none()) {
+            copy_to_recovering(cx, round.group, &batch);
+        }
         let (quorate_at, withheld_at) = (None, None);
         Self {
             batch,

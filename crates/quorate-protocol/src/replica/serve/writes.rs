@@ -7,7 +7,7 @@ use crate::batch::{Batch, BatchEntry, HashedBatch, Item, MAX_ITEMS, is_well_form
 use crate::certificate::{VoteRoot, batch_leaf};
 use crate::credential::Holder;
 use crate::crypto::{Digest, Verified};
-use crate::map::Epoch;
+use crate::map::{Epoch, slot};
 use crate::merkle::{MAX_DEPTH, Tree};
 use crate::proposal::Ballot;
 use crate::record::{Fingerprint, Hashed, Key, Stamp};
@@ -15,7 +15,7 @@ use crate::replica::log::staging::Waiter;
 use crate::replica::session::budget::{Account, Level};
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::{Damaged, Held, Storage};
-use crate::wire::{Denial, Refusal, Reply, RequestId};
+use crate::wire::{COPY, Denial, Refusal, Reply, RequestId};
 
 /// A batch whose signature is checked, with the others', just before the next commit.
 pub(crate) struct Unchecked {
@@ -74,6 +74,14 @@ impl<S: Storage> Replica<S> {
         if self.write_budget.has_room(account, level) { Ok(()) } else { Err(Refusal::Overloaded) }
     }
 
+    /// Whether it votes on all these items' keys, or for a copy, keeps them.
+    fn check_takes(&self, request: RequestId, items: &[Item]) -> Result<(), Refusal> {
+        items.iter().try_for_each(|item| match request {
+            COPY => self.kept.contains(slot(&item.id)).then_some(()).ok_or(Refusal::Moved),
+            _ => self.check_serves(&item.id),
+        })
+    }
+
     pub(crate) fn write(
         &mut self,
         session: SessionId,
@@ -90,7 +98,7 @@ impl<S: Storage> Replica<S> {
         {
             return Err(Denial::Violation.into());
         }
-        items.iter().try_for_each(|item| self.check_serves(&item.id))?;
+        self.check_takes(request, items)?;
         let account = Account { session, namespace: writer.namespace };
         self.check_write_budget(account)?;
 
@@ -171,7 +179,7 @@ impl<S: Storage> Replica<S> {
         let account = unchecked.account();
         let Unchecked { request, writer, batch, stamps, tree, bytes, .. } = unchecked;
         // The map may have changed since the batch arrived.
-        batch.items.iter().try_for_each(|item| self.check_serves(&item.id))?;
+        self.check_takes(request, &batch.items)?;
         for same in batch.items.chunk_by(|a, b| a.version.generation == b.version.generation) {
             self.check_generation(&writer, &same[0].version)?;
         }
@@ -188,7 +196,7 @@ impl<S: Storage> Replica<S> {
         if has_records {
             self.staging.receipt(receipt);
         }
-        let outbid = self.accept(&batch)?;
+        let outbid = if request == COPY { Vec::new() } else { self.accept(&batch)? };
         self.stage_records(&batch)?;
         if has_records {
             self.followers.seen_batches.insert(receipt);
@@ -253,6 +261,7 @@ impl<S: Storage> Replica<S> {
         for vote in &owed {
             self.write_budget.release(vote.account, vote.bytes);
         }
+        owed.retain(|vote| vote.request != COPY);
         let (epoch, voting) = (self.state.map.epoch(), self.state.is_voting());
         for late in owed.extract_if(.., |vote| vote.epoch != epoch || !voting) {
             let why = if voting { Refusal::Moved } else { Refusal::CatchingUp };
