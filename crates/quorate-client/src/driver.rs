@@ -231,9 +231,11 @@ impl Driver {
         report.cpu_time = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
         drop(report);
         for (node, reputation) in reputations {
-            if reputation.lies > 0 && self.liars.insert(node) {
+            if let Some(offence) = reputation.last_offence
+                && self.liars.insert(node)
+            {
                 let name = self.machine.map().nodes.get(&node).map(|node| &node.name);
-                tracing::warn!(%node, ?name, "a replica gave an answer that no honest one gives");
+                tracing::warn!(%node, ?name, %offence, "a replica gave an answer that no honest one gives");
             }
         }
     }

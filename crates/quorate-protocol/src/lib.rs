@@ -19,6 +19,7 @@ pub mod limits;
 pub mod listing;
 pub mod map;
 pub mod merkle;
+pub mod offence;
 pub mod placement;
 pub mod proposal;
 pub mod quota;

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::incarnation::{Condition, Standing};
 use crate::map::{Map, NodeId};
+use crate::offence::Offence;
 use crate::time::{Micros, SECOND};
 
 /// A disk counts as stalled once a commit has been in flight for this long.
@@ -107,6 +108,8 @@ pub struct FeedStatus {
     pub lag: u64,
     /// How many invalid things the peer has sent.
     pub lies: u64,
+    /// The last of those.
+    pub last_offence: Option<Offence>,
 }
 
 /// A replica's totals.

@@ -123,7 +123,8 @@ impl ChangeLog {
 
         for feed in &status.feeds {
             if has_doubled(self.lies.entry(feed.peer).or_default(), feed.lies) {
-                warn!(peer = ?name(map, feed.peer), count = feed.lies, "a peer sent invalid data");
+                let last = feed.last_offence.map(tracing::field::display);
+                warn!(peer = ?name(map, feed.peer), count = feed.lies, last, "a peer sent invalid data");
             }
         }
     }

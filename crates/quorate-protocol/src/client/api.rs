@@ -9,6 +9,7 @@ use crate::credential::Credential;
 use crate::crypto::SecretKey;
 use crate::limits::Limits;
 use crate::map::{GroupId, Map, Node, NodeId};
+use crate::offence::Offence;
 use crate::record::{Id, Key, Version};
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Denial, Refusal, Reply, Request};
@@ -238,6 +239,8 @@ pub enum Output {
 pub struct Reputation {
     /// Answers that no honest replica gives, such as a bad signature.
     pub lies: u64,
+    /// The last of those.
+    pub last_offence: Option<Offence>,
     /// Reads on which it was outvoted. An honest replica that lags has some.
     pub dissents: u64,
     /// Times that it did not give values in time, and others had to be asked.

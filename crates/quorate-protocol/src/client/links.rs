@@ -17,6 +17,7 @@ use crate::credential::Holder;
 use crate::fact::Fact;
 use crate::incarnation::{Incarnations, Standing};
 use crate::map::{GroupId, Map, NodeId, Phase};
+use crate::offence::Offence;
 use crate::rotation::Checkpoint;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Refusal, Request};
@@ -279,7 +280,7 @@ impl Links {
                     || self.incarnations.learn(&self.map, claimed)
             });
         if !is_valid {
-            link.repute.lied();
+            link.repute.lied(Offence::ForgedIncarnation);
             session.standing = None;
         }
     }

@@ -25,6 +25,7 @@ pub use api::*;
 use crate::batch::Item;
 use crate::credential::Role;
 use crate::map::{GroupId, Map, MapError, NodeId, SignedMap};
+use crate::offence::Offence;
 use crate::record::Id;
 use crate::table::{SerialTable, Table, table};
 use crate::time::{Micros, Now};
@@ -232,7 +233,7 @@ impl<C: Cipher> Client<C> {
             Event::Reply(node, Reply::Writer(credential)) => {
                 let is_own = credential.holder().namespace == self.cx.credential.holder().namespace;
                 if !is_own || !self.cx.verifier.learn_writer(&credential) {
-                    self.caught_lying(node);
+                    self.caught_lying(node, Offence::ForgedCredential);
                 }
             }
             Event::Reply(node, Reply::Rotation { decree, frozen }) => {
@@ -309,12 +310,12 @@ impl<C: Cipher> Client<C> {
         Counters { signatures: self.cx.verifier.signatures, ..self.cx.counters }
     }
 
-    fn caught_lying(&mut self, node: NodeId) {
+    fn caught_lying(&mut self, node: NodeId, offence: Offence) {
         if let Some(session) = self.cx.links.session(node) {
             session.allowance.forged(self.cx.now.steady);
         }
         if let Some((_, _, link)) = self.cx.links.find(node) {
-            link.repute.lied();
+            link.repute.lied(offence);
         }
     }
 
@@ -602,7 +603,7 @@ impl<C: Cipher> Client<C> {
         match self.map().advance(signed) {
             Ok(map) => self.cx.links.install(map),
             Err(MapError::Old(_)) => return,
-            Err(_) => return self.caught_lying(node),
+            Err(_) => return self.caught_lying(node, Offence::ForgedMap),
         }
         self.restart_rounds();
     }

@@ -285,7 +285,13 @@ mod tests {
         let cluster = Cluster { operator: operator.public(), nonce: 0 };
         let body = first_map(cluster, 1, &[0, 1, 2, 3].map(node)).unwrap();
         let map = Map::sign(body, &operator).unwrap();
-        let feed = |n| FeedStatus { peer: NodeId(n), connected: true, lag: 0, lies: 0 };
+        let feed = |n| FeedStatus {
+            peer: NodeId(n),
+            connected: true,
+            lag: 0,
+            lies: 0,
+            last_offence: None,
+        };
         let status = Status { feeds: (0..4).map(feed).collect(), ..Status::idle(&map) };
         let mut statuses = vec![status; 4];
         tamper(&mut statuses);

@@ -14,6 +14,7 @@ use crate::client::policy::dispatch::Work;
 use crate::client::{Cause, Cipher, Client, Output};
 use crate::fact::Fact;
 use crate::map::NodeId;
+use crate::offence::Offence;
 use crate::record::{Id, Stamp, Version};
 use crate::rotation::{Decree, Generations};
 use crate::wire::Request;
@@ -167,7 +168,7 @@ impl<C: Cipher> Client<C> {
 
     pub(crate) fn told_rotation(&mut self, node: NodeId, decree: &Decree, frozen: bool) {
         if !self.learn_rotation(decree) {
-            return self.caught_lying(node);
+            return self.caught_lying(node, Offence::ForgedRotation);
         }
         if let Some(session) = self.cx.links.find(node).and_then(|found| found.2.session.as_mut()) {
             session.frozen_for = frozen.then_some(decree.generation);

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 use crate::client::context::Context;
 use crate::client::{Cause, Cipher};
 use crate::map::{GroupId, slot};
+use crate::offence::Offence;
 use crate::proposal::Proposal;
 use crate::record::{Id, Key, Proof, Stamp, Version};
 use crate::rules::quorum::Faults;
@@ -37,9 +38,14 @@ impl<C: Cipher> Context<C> {
 
 impl<C: Cipher> OfGroup<'_, C> {
     /// An honest member may hold something whose signer this client does not admit.
-    fn blame(&mut self, member: usize, key: &Key, proof: &Proof, version: &Version) {
+    fn blame(
+        &mut self,
+        member: usize,
+        offence: Offence,
+        (key, proof, version): (&Key, &Proof, &Version),
+    ) {
         if self.cx.verifier.admits(key, proof.signer, version) {
-            self.cx.link(self.group, member).repute.lied();
+            self.cx.link(self.group, member).repute.lied(offence);
         }
     }
 }
@@ -52,7 +58,7 @@ impl<C: Cipher> Evidence for OfGroup<'_, C> {
     fn is_signed(&mut self, member: usize, key: &Key, stamp: &Stamp, proof: &Proof) -> bool {
         let is_valid = self.cx.verifier.record(key, stamp, proof);
         if !is_valid {
-            self.blame(member, key, proof, &stamp.version);
+            self.blame(member, Offence::ForgedRecord, (key, proof, &stamp.version));
         }
         is_valid
     }
@@ -60,7 +66,11 @@ impl<C: Cipher> Evidence for OfGroup<'_, C> {
     fn is_proposed(&mut self, member: usize, proposal: &Proposal) -> bool {
         let is_valid = self.cx.verifier.proposal(proposal);
         if !is_valid {
-            self.blame(member, &proposal.key, &proposal.proof, &proposal.version);
+            self.blame(
+                member,
+                Offence::ForgedProposal,
+                (&proposal.key, &proposal.proof, &proposal.version),
+            );
         }
         is_valid
     }

@@ -9,6 +9,7 @@ use super::write::Write;
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::{Cipher, Progress};
+use crate::offence::Offence;
 use crate::wire::{Refusal, Reply};
 
 pub(crate) enum Question {
@@ -128,7 +129,7 @@ impl Task {
             _ => false,
         };
         if !is_sound {
-            cx.link(self.round.group, place).repute.lied();
+            cx.link(self.round.group, place).repute.lied(Offence::UnfitReply);
         }
     }
 

@@ -2,6 +2,7 @@
 //! values and who is waited for, and no answer.
 
 use crate::client::Reputation;
+use crate::offence::Offence;
 use crate::time::{MILLISECOND, Micros, SECOND};
 
 const LIE: Micros = 10 * SECOND;
@@ -50,7 +51,8 @@ impl Repute {
         self.handicap = (self.handicap + delay).min(MAX_HANDICAP);
     }
 
-    pub(crate) fn lied(&mut self) {
+    pub(crate) fn lied(&mut self, offence: Offence) {
+        self.totals.last_offence = Some(offence);
         self.totals.lies += 1;
         self.penalty = (self.penalty + LIE).min(MAX_PENALTY);
     }
@@ -61,7 +63,7 @@ impl Repute {
     }
 
     pub(crate) fn voted_falsely(&mut self, now: Micros) {
-        self.lied();
+        self.lied(Offence::ForgedVote);
         if !self.is_banned(now) {
             self.ban = (2 * self.ban).clamp(FIRST_BAN, LONGEST_BAN);
             self.banned_until = now + self.ban;

@@ -13,6 +13,7 @@ use super::peers::{Follower, Pass, Step};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::Standing;
 use crate::map::NodeId;
+use crate::offence::Offence;
 use crate::replica::paxos::requests::Merged;
 use crate::replica::state::Name;
 use crate::replica::{Output, Replica};
@@ -95,10 +96,17 @@ impl<S: Storage> Replica<S> {
         reply: Reply,
     ) -> Result<(), Damaged> {
         let now = self.now.steady;
-        let may_be_forged = matches!(
-            reply,
-            Reply::Map(_) | Reply::Writer(_) | Reply::Rotation { .. } | Reply::Evicted(_)
-        );
+        let forgery = match reply {
+            Reply::Map(_) => Some(Offence::ForgedMap),
+            Reply::Writer(_) => Some(Offence::ForgedCredential),
+            Reply::Rotation { .. } => Some(Offence::ForgedRotation),
+            Reply::Evicted(_) => Some(Offence::ForgedEviction),
+            _ => None,
+        };
+        let offence = match reply {
+            Reply::Standing(_) => Offence::ForgedIncarnation,
+            _ => forgery.unwrap_or(Offence::UnfitReply),
+        };
         let is_honest = match reply {
             Reply::Standing(standing) if !follower.allowance.take(now, &self.state.map) => {
                 (follower.standing, follower.postponed) = (None, Some(standing));
@@ -106,7 +114,7 @@ impl<S: Storage> Replica<S> {
                 true
             }
             Reply::Standing(standing) => self.peer_standing(follower, standing)?,
-            _ if may_be_forged && follower.allowance.is_forging(now) => true,
+            _ if forgery.is_some() && follower.allowance.is_forging(now) => true,
             Reply::Map(map) => self.offer_map(map),
             Reply::Writer(credential) => self.learn(Fact::Writer(credential))?,
             Reply::Checkpoint { namespace, checkpoint, .. } => {
@@ -123,7 +131,7 @@ impl<S: Storage> Replica<S> {
             }
         };
         if !is_honest {
-            if may_be_forged {
+            if forgery.is_some() {
                 follower.allowance.forged(now);
             }
             self.note_skipped_fact(follower);
@@ -134,7 +142,7 @@ impl<S: Storage> Replica<S> {
             {
                 follower.abandon(now + PENALTY);
             } else {
-                follower.lied(now);
+                follower.lied(now, offence);
             }
         }
         Ok(())

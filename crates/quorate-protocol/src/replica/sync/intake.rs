@@ -17,6 +17,7 @@ use super::follower::PENALTY;
 use super::peers::{Follower, Pass, Step};
 use crate::incarnation::Condition;
 use crate::map::{Layout, NodeId, slot};
+use crate::offence::Offence;
 use crate::record::{Fingerprint, Key, Record};
 use crate::replica::log::records::Need;
 use crate::replica::serve::cold::{READ_AHEAD, Stall};
@@ -293,7 +294,9 @@ impl<S: Storage> Replica<S> {
                 }
             }
         }
-        follower.lies += u64::from(is_false);
+        if is_false {
+            follower.accuse(Offence::FalseListing);
+        }
         (follower.step, follower.wake) = (Step::Taking(intake), self.now.steady);
         if given.next().is_some() {
             return false;
@@ -320,7 +323,7 @@ impl<S: Storage> Replica<S> {
             match (records, &mut follower.step) {
                 (None, _) => {
                     replica.followers.distrust(peer, now);
-                    follower.lied(now);
+                    follower.lied(now, Offence::ForgedRecord);
                 }
                 (Some(records), Step::Taking(intake)) => {
                     intake.arrived.extend(records.into_iter().zip(intake.checking.drain(..)));

@@ -11,6 +11,7 @@ use crate::allowance::Allowance;
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Standing};
 use crate::map::{Node, NodeId};
+use crate::offence::Offence;
 use crate::record::{Fingerprint, Key, Namespace, Version};
 use crate::replica::paxos::recall::Recall;
 use crate::replica::state::{Bookmark, Name};
@@ -114,6 +115,7 @@ pub(crate) struct Follower {
     /// When the lag was at its peak, and what it was.
     peak: (Micros, u64),
     pub(crate) lies: u64,
+    pub(crate) last_offence: Option<Offence>,
 }
 
 impl Follower {
@@ -151,6 +153,7 @@ impl Follower {
             lag: 0,
             peak: (0, 0),
             lies: 0,
+            last_offence: None,
         }
     }
 
@@ -183,9 +186,13 @@ impl Follower {
         self.abandon(Micros::MAX);
     }
 
+    pub(crate) fn accuse(&mut self, offence: Offence) {
+        (self.lies, self.last_offence) = (self.lies + 1, Some(offence));
+    }
+
     /// Drops the pass in hand, and rests, for something that no honest peer would send.
-    pub(crate) fn lied(&mut self, now: Micros) {
-        self.lies += 1;
+    pub(crate) fn lied(&mut self, now: Micros, offence: Offence) {
+        self.accuse(offence);
         self.not_before = now + PENALTY;
         self.abandon(0);
     }
@@ -348,11 +355,12 @@ impl Followers {
 
     pub(crate) fn report(&self) -> Vec<FeedStatus> {
         let unlanded = self.unlanded.values().sum();
-        let report = |&Follower { peer, connected, lag, lies, .. }| FeedStatus {
+        let report = |&Follower { peer, connected, lag, lies, last_offence, .. }| FeedStatus {
             peer,
             connected,
             lag: lag.max(unlanded),
             lies,
+            last_offence,
         };
         self.iter().map(report).collect()
     }
