@@ -13,9 +13,12 @@ const SHARE: Micros = 7;
 const LIVE_FOR: Micros = 100 * MILLISECOND;
 /// How much of its share it may save up, so that a late turn loses none.
 const SAVED: Micros = 8 * MILLISECOND;
-/// What each live write adds to the share. That pays for listing the write to two groups and handing
-/// it to one, so followers gain on the writers however fast those are.
-const PER_WRITE: Micros = 10;
+/// What each live write adds to the share while the map is changing. That pays for listing the write to
+/// two groups and handing it to one, so newcomers gain on the writers however fast those are.
+const PER_WRITE_IN_A_CHANGE: Micros = 10;
+/// The same at other times, when it pays only for listings. Members get live writes from the clients,
+/// and liars could spend any more on fetches.
+const PER_WRITE: Micros = 1;
 
 /// Of looking up so many keys.
 pub(crate) fn of_lookups(count: usize) -> Micros {
@@ -49,9 +52,10 @@ pub(crate) struct Share {
 
 impl Share {
     /// Notes the totals of what clients have asked.
-    pub(crate) fn watch(&mut self, now: Micros, lookups: u64, writes: u64) {
+    pub(crate) fn watch(&mut self, now: Micros, lookups: u64, writes: u64, is_changing: bool) {
         if (lookups, writes) != self.seen {
-            self.spent = self.spent.saturating_sub((writes - self.seen.1) * PER_WRITE * SHARE);
+            let each = if is_changing { PER_WRITE_IN_A_CHANGE } else { PER_WRITE };
+            self.spent = self.spent.saturating_sub((writes - self.seen.1) * each * SHARE);
             (self.seen, self.live_until) = ((lookups, writes), now + LIVE_FOR);
         }
     }

@@ -115,7 +115,12 @@ impl<S: Storage> Replica<S> {
     /// Does a slice of the orders, if their share allows.
     pub(crate) fn fill_orders(&mut self) {
         let now = self.now.steady;
-        self.supply.share.watch(now, self.counters.lookups, self.counters.writes);
+        self.supply.share.watch(
+            now,
+            self.counters.lookups,
+            self.counters.writes,
+            !matches!(self.state.map.phase, Phase::Settled),
+        );
         if now < self.next_supply() {
             return;
         }
