@@ -76,3 +76,14 @@ Listing ten keys read the whole feed. Three ways to find a namespace's records:
 
 So ten keys cost ten pages, however large the store. But a namespace that has one record in every page still reads the whole feed, which takes only
 250,000 keys among 500 million if each was written alone and they are evenly spread.
+
+That case now has a fourth way. A namespace that has under one entry in 64 of its pages gets an id list after the segment's summary: the ordinal and id of each of its
+records. A listing reads that list, leaves out the records whose bits are clear, and takes fingerprints from the index. For those 250,000 keys that is 1,900 reads and 5 MB, against 28 GB, by arithmetic.
+
+| Variant | Why not, or why |
+|---|---|
+| Ordinals only, 3 B a record | A random read of the summary for each id, on the event loop |
+| A list for every namespace | 20 B more for every key, though a dense namespace gains nothing |
+| Lists only for sparse namespaces. Chosen | No listing reads more than 3.6 KB for an id. A store of many small namespaces does pay the 20 B, of the 27 B that [larger blocks](store-roofline.md#blocks) saved |
+
+A list that fails its checksum is passed over for the feed, so it adds no kind of damage.

@@ -185,6 +185,17 @@ pub trait Storage {
         from
     }
 
+    /// Like [`Storage::try_feed`], but it may leave out other namespaces' records, and then look at a
+    /// far longer stretch.
+    fn try_list(
+        &self,
+        _namespace: &Namespace,
+        from: Position,
+        limit: usize,
+    ) -> Result<Poll<FeedPage>, Damaged> {
+        self.try_feed(from, limit)
+    }
+
     /// The feed's end.
     fn feed_end(&self) -> Position;
 

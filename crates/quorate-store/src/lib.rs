@@ -213,6 +213,15 @@ impl Storage for Reader {
         self.watch(self.source.try_feed(from, limit.max(1)))
     }
 
+    fn try_list(
+        &self,
+        namespace: &Namespace,
+        from: Position,
+        limit: usize,
+    ) -> Result<Poll<FeedPage>, Damaged> {
+        self.watch(self.source.try_list(namespace, from, limit.max(1)))
+    }
+
     fn skip_to(&self, namespace: &Namespace, from: Position) -> Position {
         self.source.skip_to(namespace, from)
     }

@@ -7,6 +7,7 @@ mod fetch;
 mod frame;
 mod index;
 mod ledger;
+mod listing;
 mod live;
 mod log1;
 mod namespaces;

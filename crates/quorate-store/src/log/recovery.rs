@@ -251,7 +251,9 @@ fn read_sealed(
             sound = Some(entries);
         } else {
             lose(directory, segment, "some records are unreadable")?;
-            segment.extend(&Summary { entries, totals: trailer.totals }, trailer.length);
+            let mut totals = trailer.totals;
+            totals.bounds.iter_mut().for_each(|bound| bound.id_list = (0, 0));
+            segment.extend(&Summary { entries, totals }, trailer.length);
         }
     } else {
         let (mut found, bytes) = scan(segment)?;

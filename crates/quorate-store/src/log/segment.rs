@@ -19,6 +19,7 @@ use rustix::io::{Errno, ReadWriteFlags, preadv2, retry_on_intr};
 use super::block::{self, Reader};
 use super::frame::Seal;
 use super::index::{Location, Size};
+use super::listing::IdLists;
 use super::live::Live;
 use super::summary::{self, CHUNK, Entry, Summary, TRAILER_END, Totals, Trailer};
 use crate::name::Name;
@@ -113,7 +114,9 @@ impl Segment {
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.length() + u64::from(self.is_summarized()) * summary::size(self.count())
+        let id_lists = self.totals.lock().bounds.last().map_or(0, |last| last.id_list.1);
+        self.length()
+            + u64::from(self.is_summarized()) * (summary::size(self.count()) + u64::from(id_lists))
     }
 
     pub fn location(&self, ordinal: usize, entry: &Entry) -> Location {
@@ -240,22 +243,28 @@ impl Segment {
         if self.name.is_log1() || self.trailer().is_some() {
             self.file.set_len(at)?;
         }
+        let mut totals = self.totals.lock().clone();
+        let mut lists = IdLists::new(&totals, self.count());
         for page in self.pages() {
-            let entries = self.entries(page).map_err(io::Error::other)?;
+            let entries = self.entries(page.clone()).map_err(io::Error::other)?;
+            lists.extend(&totals, page.start, &entries);
             summary::encode(&mut bytes, self.name.seed(at), &entries);
             self.file.write_all_at(&bytes, at)?;
             at += bytes.len() as u64;
             bytes.clear();
         }
+        let lists = lists.finish(&mut totals, at, |offset| self.name.seed(offset));
+        self.file.write_all_at(&lists, at)?;
+        at += lists.len() as u64;
         self.file.set_len(at)?;
         // After a failed sync the page cache may show entries that the disk lacks. No later open
         // will trust them, since they have no trailer.
         self.file.sync_data()?;
-        let totals = self.totals.lock().clone();
         let (length, entries) = (self.length(), self.count() as u64);
         let trailer = Trailer { length, entries, feed_end: feed_end(), totals };
         self.file.write_all_at(&trailer.encode(self.name.seed(at)), at)?;
         self.file.sync_data()?;
+        *self.totals.lock() = trailer.totals;
         self.summarized.store(true, Release);
         Ok(())
     }

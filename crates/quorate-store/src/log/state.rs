@@ -259,7 +259,7 @@ impl State {
     }
 
     /// The entries of the feed's page at `from`, or else the empty page at its end.
-    fn stretch(
+    pub fn stretch(
         &self,
         from: Position,
         limit: usize,
@@ -382,6 +382,15 @@ impl Storage for State {
         let is_sweeping = self.rules.is_sweeping();
         let listed = segment.try_entries(range.clone())?;
         Ok(listed.map(|listed| self.page(&segment, range.start, &listed, is_sweeping)))
+    }
+
+    fn try_list(
+        &self,
+        namespace: &Namespace,
+        from: Position,
+        limit: usize,
+    ) -> Result<Poll<FeedPage>, Damaged> {
+        self.list(namespace, from, limit)
     }
 
     fn skip_to(&self, namespace: &Namespace, from: Position) -> Position {

@@ -1,6 +1,6 @@
 //! Summaries: a segment's keys and fingerprints without its values.
 //!
-//! A sealed segment's summary follows its frames, as checksummed chunks and a [`Trailer`]. It serves
+//! A sealed segment's summary follows its frames, as checksummed chunks, id lists and a [`Trailer`]. It serves
 //! start-up and the feed, and can always be rebuilt from the frames.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -77,6 +77,8 @@ pub struct Bound {
     pub oldest_generation: u32,
     generation: u32,
     counter: u64,
+    /// Where its [id list](super::listing) starts and ends, from the end of the summary's entries.
+    pub id_list: (u32, u32),
     /// A bit for each region of the segment that holds a record of it. Loading works it out anew.
     #[borsh(skip)]
     regions: [u64; 2],
@@ -87,6 +89,11 @@ impl Bound {
     pub fn place(&mut self, ordinal: usize) {
         let region = (ordinal / REGION).min(LAST_REGION);
         self.regions[region / 64] |= 1 << (region % 64);
+    }
+
+    /// How many entries its regions hold, at most.
+    pub fn spread(&self) -> usize {
+        self.regions.iter().map(|bits| bits.count_ones() as usize * REGION).sum()
     }
 
     /// The first ordinal, from `ordinal` on, that may be a record of this namespace.
@@ -159,7 +166,14 @@ impl Totals {
             (record, Size::of(record.ciphertext.len()));
         let Height { generation, counter } = record.version.height();
         let (namespace, oldest_generation) = (key.namespace, generation);
-        self.cover(Bound { namespace, oldest_generation, generation, counter, regions: [0; 2] });
+        self.cover(Bound {
+            namespace,
+            oldest_generation,
+            generation,
+            counter,
+            id_list: (0, 0),
+            regions: [0; 2],
+        });
         self.sizes += size.bytes();
         let generation = generation.min(MAX_GENERATION);
         Entry { key, fingerprint, offset, generation, size, is_hole: false }
@@ -234,7 +248,7 @@ pub fn decode(bytes: &[u8], mut seed: u64) -> Option<Vec<Entry>> {
     Some(entries)
 }
 
-fn seal(out: &mut Vec<u8>, start: usize, seed: u64) {
+pub fn seal(out: &mut Vec<u8>, start: usize, seed: u64) {
     let sum = checksum(seed, &out[start..]);
     append(out, &sum);
 }

@@ -1,10 +1,12 @@
 //! Reads that must not wait for the disk.
 
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::task::Poll;
 
+use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::MAX_CIPHERTEXT;
-use quorate_protocol::storage::Storage;
+use quorate_protocol::storage::{Commit, Storage};
 use quorate_store::Options;
 use rustix::fs::{Advice, fadvise};
 
@@ -55,7 +57,7 @@ fn listing_a_namespace_that_is_in_every_segment_reads_a_page_for_each_of_its_rec
     }
     for _ in 0..2 {
         let (keys, read) = keys_of(&store.reader, OTHER, PAGE as usize);
-        assert!(keys.len() == 4 && read <= 4 * PAGE, "{read}");
+        assert!(keys.len() == 4 && read <= 4, "{read}");
         assert_eq!(keys_of(&store.reader, NAMESPACE, PAGE as usize).0.len(), 100_000);
         drop(store);
         store = quorate_store::open(&dir, options.clone()).unwrap();
@@ -63,4 +65,39 @@ fn listing_a_namespace_that_is_in_every_segment_reads_a_page_for_each_of_its_rec
             fadvise(File::open(dir.path().join(name)).unwrap(), 0, None, Advice::DontNeed).unwrap();
         }
     }
+}
+
+#[test]
+fn listing_a_namespace_that_is_in_every_page_of_the_feed_reads_a_page_for_each_segment() {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let options = Options { min_segment_bytes: 2 << 20, ..options() };
+    let mut store = quorate_store::open(&dir, options.clone()).unwrap();
+    let (mut small, mut model) = (Author::new(OTHER), Model::default());
+    for round in 0..300 {
+        let mut commit = puts(&mut author, round * 250..round * 250 + 250, 0);
+        commit.records.extend(small.batch([(round, 0)]));
+        model.commit(&mut store, &commit);
+    }
+    drop(store);
+    let mut store = quorate_store::open(&dir, options).unwrap();
+    let segments = Image::of(dir.path()).data_files().count() as u64;
+    let own = |model: &Model| {
+        model.fingerprints().into_iter().filter(|(key, _)| key.namespace == OTHER).collect()
+    };
+    // The feed has 37 pages. The newest segment has no summary, and is listed from up to 11 of them.
+    let (keys, pages) = keys_of(&store.reader, OTHER, 2048);
+    assert!(keys == own(&model) && pages < segments + 11, "{pages} of {segments}");
+    assert_eq!(keys_of(&store.reader, OTHER, 7).0, own(&model));
+
+    let keep_only = Some(SlotSet::from_fn(|slot| slot % 50 != 0));
+    model.commit(&mut store, &Commit { keep_only, ..Commit::default() });
+    assert_eq!(keys_of(&store.reader, OTHER, 2048).0, own(&model));
+
+    // The lists come just before the trailer. A bad one is passed over.
+    for (name, bytes) in Image::of(dir.path()).data_files().take(2) {
+        let file = File::options().write(true).open(dir.path().join(name)).unwrap();
+        file.write_all_at(b"rot", bytes.len() as u64 - 300).unwrap();
+    }
+    let (keys, more_pages) = keys_of(&store.reader, OTHER, 2048);
+    assert!(keys == own(&model) && more_pages > pages && store.reader.damage().is_none());
 }

@@ -1,6 +1,6 @@
 //! A store beside a model of what it should hold.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -108,7 +108,7 @@ impl Model {
         assert_eq!(listing(reader), self.fingerprints());
         let namespaces = self.usages().into_iter().map(|(namespace, _)| namespace);
         let keys = namespaces.flat_map(|namespace| keys_of(reader, namespace, 7).0);
-        assert!(keys.eq(self.records.keys().copied()));
+        assert!(keys.eq(self.fingerprints()));
         assert_eq!(BTreeMap::from_iter(reader.notes().unwrap()), self.notes);
         assert_eq!(reader.damage(), None);
     }
@@ -131,16 +131,18 @@ pub fn follow(
     }
 }
 
-/// Lists a namespace as a replica does. Also returns how many positions of the feed that read.
-pub fn keys_of(reader: &Reader, namespace: Namespace, limit: usize) -> (BTreeSet<Key>, u64) {
-    let (mut keys, mut from, mut read) = (BTreeSet::new(), 0, 0);
+/// Lists a namespace as a replica does. Also returns how many pages that read.
+pub fn keys_of(
+    reader: &Reader,
+    namespace: Namespace,
+    limit: usize,
+) -> (BTreeMap<Key, Fingerprint>, u64) {
+    let (mut keys, mut from, mut read) = (BTreeMap::new(), 0, 0);
     loop {
         from = reader.skip_to(&namespace, from);
-        let Poll::Ready(page) = reader.try_feed(from, limit).unwrap() else { continue };
-        keys.extend(
-            page.entries.iter().map(|(key, _)| *key).filter(|key| key.namespace == namespace),
-        );
-        (read, from) = (read + page.next - from, page.next);
+        let Poll::Ready(page) = reader.try_list(&namespace, from, limit).unwrap() else { continue };
+        keys.extend(page.entries.into_iter().filter(|(key, _)| key.namespace == namespace));
+        (read, from) = (read + u64::from(page.next > from), page.next);
         if page.next == page.end {
             return (keys, read);
         }

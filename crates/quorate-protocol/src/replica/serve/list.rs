@@ -117,7 +117,7 @@ impl<S: Storage> Replica<S> {
         let is_own = asked.cursor.issuer == issuer && asked.cursor.position <= storage.feed_end();
         let from = storage.skip_to(&namespace, if is_own { asked.cursor.position } else { 0 });
         asked.cursor = Cursor { issuer, position: from };
-        let page = match storage.try_feed(from, limit)? {
+        let page = match storage.try_list(&namespace, from, limit)? {
             Poll::Ready(page) => page,
             Poll::Pending if asked.stall.go_on(self.now.steady) => {
                 self.lists.next_page = self.lists.next_page.min(asked.stall.until);
