@@ -116,3 +116,12 @@ Two other costs don't show in a table:
 Keeping it as an option would have kept both costs, so the code went. What is given up: on one machine at 16 groups, a fifth more operations per
 CPU-second and six times the rate on one hot key; on separate machines, 64% of linear against 30%. Clients that each keep to a few groups scale
 better than either (78% at 16 groups, and 98% at 153), and need no protocol.
+
+## Plain forwarding comes back
+
+At 100 groups on separate machines, direct gateways did 1.49 million operations a second, where the release's forwarding ones did 3.6 million once warm.
+So forwarding is back as an option, without the part that made it dear. An agent runs the operation on its own client, and nothing is taken back, so the
+protocol has no special case and a write crosses the hop once. The price is that an agent's death makes its writes in flight unknown.
+
+Two cases needed care. A request carries its deadline on the wall clock, or an agent that was frozen would run old writes on waking. And an origin that has
+lost its link reports a write only after that deadline, or the caller's next `SET` could be overtaken by it.

@@ -1,11 +1,12 @@
 //! What commands do to one key's value, as pure functions.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::resp::{Reply, integer};
 
 /// One command's work on one key.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Action {
     Get,
     Exists,
@@ -20,7 +21,7 @@ pub(crate) enum Action {
     Add(i64),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Condition {
     Always,
     Absent,
@@ -29,7 +30,7 @@ pub(crate) enum Condition {
 }
 
 /// What a write replies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Answer {
     /// OK, or null if the condition failed.
     Status,

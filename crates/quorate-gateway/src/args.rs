@@ -35,6 +35,22 @@ pub struct Args {
     /// Threads that talk to the replicas. Raise it only if one is fully busy, and cores are free
     #[arg(long, value_name = "N", default_value = "1")]
     pub client_threads: NonZeroUsize,
+    /// Forward each command to the one of these gateways that serves its key's group. Give every
+    /// gateway the same list, itself included, and the same credential. It helps with tens of groups
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = peer)]
+    pub peers: Vec<String>,
+    /// Take other gateways' commands at this IP:PORT, over TLS under the credential's key
+    #[arg(long, value_name = "ADDRESS", value_parser = listen_address)]
+    pub peer_listen: Option<SocketAddr>,
+}
+
+fn peer(text: &str) -> Result<String, &'static str> {
+    match text.trim().rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
+            Ok(text.trim().into())
+        }
+        _ => Err("expected HOST:PORT"),
+    }
 }
 
 fn group_id(name: &str) -> Result<u32, String> {

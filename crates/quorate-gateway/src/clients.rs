@@ -10,6 +10,7 @@ use std::sync::Arc;
 use quorate_client::keys::Access;
 use quorate_client::{Client, Health, OpenError, Options, Reputation};
 use quorate_protocol::credential::Credential;
+use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::Map;
 use tokio::sync::watch;
 
@@ -17,6 +18,7 @@ use tokio::sync::watch;
 pub(crate) struct Clients {
     pub(crate) all: Vec<Client>,
     pub(crate) credential: Credential,
+    pub(crate) key: SecretKey,
 }
 
 impl Clients {
@@ -27,7 +29,8 @@ impl Clients {
         count: usize,
     ) -> Result<Self, OpenError> {
         let all = (0..count).map(|_| Client::new(map.clone(), access, options.clone()));
-        Ok(Self { all: all.collect::<Result<_, _>>()?, credential: access.credential.clone() })
+        let (credential, key) = (access.credential.clone(), access.key.clone());
+        Ok(Self { all: all.collect::<Result<_, _>>()?, credential, key })
     }
 
     pub(crate) fn newest_map(&self) -> Map {

@@ -3,7 +3,7 @@
 //! A `connection` parses requests (`resp`), and its `session` turns each into a reply or into an
 //! `action` on some keys. Its `pipeline` keeps the replies in order, and its `lanes` keep each key's
 //! actions in order and run them on the `store`. That is a queue of each of the gateway's
-//! `clients`.
+//! `clients`, unless `forward` hands them to other gateways.
 //!
 //! | What is bounded | By |
 //! |---|---|
@@ -23,6 +23,7 @@ mod command;
 mod connection;
 mod deadlines;
 mod describe;
+mod forward;
 mod heartbeat;
 mod input;
 mod lanes;

@@ -145,6 +145,8 @@ mod tests {
             tls_key: None,
             metrics: None,
             threads: None,
+            peers: Vec::new(),
+            peer_listen: None,
             client_threads: 1.try_into().unwrap(),
         }
     }

@@ -1,5 +1,6 @@
 //! Start-up, accepting connections, and shutdown.
 
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::num::NonZeroU64;
 use std::path::Path;
@@ -22,15 +23,16 @@ use tokio_util::task::TaskTracker;
 
 use crate::admission::{Strangers, max_connections};
 use crate::budget::Budget;
-use crate::clients::{Clients, Current};
+use crate::clients::Clients;
 use crate::connection::{self, Accepted, Shared};
+use crate::forward::{Agent, Origin};
 use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES, STOCK_TIMEOUT};
 use crate::listener::{Listener, Stream, detach, has_input};
 use crate::metrics::Metrics;
 use crate::probe::{Probe, Readings};
 use crate::security::{Security, Tls};
 use crate::threads::Threads;
-use crate::{Args, reload};
+use crate::{Args, Listen, reload};
 
 const TLS_HANDSHAKE: Duration = Duration::from_secs(10);
 const REFUSAL_TIME: Duration = Duration::from_millis(100);
@@ -52,7 +54,7 @@ pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
         );
     }
     let mut threads = Threads::new(args.threads)?;
-    let descriptors = descriptors.try_into().unwrap_or(usize::MAX);
+    let descriptors = descriptors.try_into().unwrap_or(usize::MAX).saturating_sub(args.peers.len());
     threads.first().0.block_on(serve(&config, &args, security, descriptors, &mut threads))
 }
 
@@ -76,9 +78,11 @@ async fn serve(
     let (renewals, clients) = watch::channel(Arc::new(first));
     let stopping = CancellationToken::new();
     let mut registry = Registry::with_prefix("quorate_gateway");
+    let (limit, nonce) =
+        (config.options().timeout, RandomState::new().hash_one(std::process::id()));
     let shared = Arc::new(Shared {
-        store: clients.clone(),
-        timeout: config.options().timeout,
+        store: Origin::start(clients.clone(), &args.peers, limit, nonce, &mut registry),
+        timeout: limit,
         password: security.password,
         in_flight: Arc::default(),
         overdue: Arc::default(),
@@ -100,12 +104,20 @@ async fn serve(
         tracing::info!(address = %server.address(), "serving metrics");
         http = Some(server);
     }
-    tokio::spawn(probe.watch(clients));
+    tokio::spawn(probe.clone().watch(clients.clone()));
+    let connections = TaskTracker::new();
+    if let Some(address) = args.peer_listen {
+        let listener = Listener::bind(&Listen::Tcp(address), None)
+            .await
+            .with_context(|| format!("can't listen for peers on {address}"))?;
+        tracing::info!(address = %listener.address()?, "serving peers");
+        let agent = Arc::new(Agent { clients, probe, timeout: limit, nonce });
+        tokio::spawn(agent.accept(listener, connections.clone()));
+    }
     let (tls, password) = (security.tls.is_some(), shared.password.is_some());
-    let max_connections = max_connections(descriptors, shared.store.borrow().links());
+    let max_connections = max_connections(descriptors, shared.store.clients.borrow().links());
     tracing::info!(address = %listener.address()?, tls, password, max_connections, "gateway listening");
 
-    let connections = TaskTracker::new();
     tokio::select! {
         () = accept(listener, threads, security.tls.as_ref(), descriptors, &shared, &connections) => {}
         () = reload::on_each(hangups, config, security.tls.as_ref(), &renewals) => {}
@@ -131,7 +143,7 @@ async fn accept(
     threads: &mut Threads,
     tls: Option<&Tls>,
     descriptors: usize,
-    shared: &Arc<Shared<Current>>,
+    shared: &Arc<Shared<Origin>>,
     connections: &TaskTracker,
 ) {
     let (heartbeat, mut pause) = (threads.first().1, Duration::ZERO);
@@ -146,8 +158,8 @@ async fn accept(
             }
         };
         pause = pause.max(heartbeat.delay(Instant::now()));
-        let is_full =
-            connections.len() >= max_connections(descriptors, shared.store.borrow().links());
+        let is_full = connections.len()
+            >= max_connections(descriptors, shared.store.clients.borrow().links());
         if is_full && !shared.strangers.evict().await {
             shared.metrics.refused_connections.inc();
             if tls.is_none() {
@@ -184,7 +196,7 @@ async fn converse(
     stream: Stream,
     tls: Option<TlsAcceptor>,
     accepted: Accepted,
-    shared: &Shared<Current>,
+    shared: &Shared<Origin>,
 ) -> io::Result<()> {
     let Some(tls) = tls else { return connection::serve(stream, accepted, shared).await };
     let handshake = Box::pin(timeout(TLS_HANDSHAKE, tls.accept(stream)));

@@ -36,7 +36,7 @@ pub(crate) trait Store: Clone {
 /// One connection's operations.
 pub(crate) trait Queue: Send + 'static {
     /// The operation begins by the next `poll`.
-    fn push(&mut self, tag: u64, key: &[u8], operation: Operation, deadline: Instant);
+    fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant);
 
     /// Appends the results that have come. `waker` is woken when there are more.
     fn poll(&mut self, waker: &Waker, ended: &mut Vec<(u64, Found)>);
@@ -90,7 +90,7 @@ pub(crate) struct ClientQueues {
 }
 
 impl Queue for ClientQueues {
-    fn push(&mut self, tag: u64, key: &[u8], operation: Operation, deadline: Instant) {
+    fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
         // A key keeps to one client, since only that one orders its writes after an unknown put.
         let queue = match &mut self.queues[..] {
             [only] => only,

@@ -40,6 +40,15 @@ impl Tls {
         let offered = (versions.oldest..=versions.newest).rev();
         let protocols: Vec<_> =
             offered.map(|number| format!("{PROTOCOL}{number}").into()).collect();
+        Self::admitting(key, None, protocols)
+    }
+
+    /// Talks only to the holder of `pinned`, if that is given.
+    fn admitting(
+        key: &SecretKey,
+        pinned: Option<PublicKey>,
+        protocols: Vec<Vec<u8>>,
+    ) -> Result<Self, Error> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![kx_group::X25519],
@@ -53,7 +62,7 @@ impl Tls {
 
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(Verifier::new(&provider, None))
+            .with_client_cert_verifier(Verifier::new(&provider, pinned))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity.clone())));
         server.alpn_protocols = protocols.clone();
         server.session_storage = Arc::new(NoServerSessionStorage {});
@@ -63,7 +72,7 @@ impl Tls {
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(Verifier::new(&provider, None))
+            .with_custom_certificate_verifier(Verifier::new(&provider, pinned))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity)));
         client.alpn_protocols = protocols;
         client.resumption = Resumption::disabled();
@@ -82,6 +91,16 @@ impl Tls {
         config.dangerous().set_certificate_verifier(verifier);
         ClientConnection::new(Arc::new(config), ip.into()).map(Into::into).map_err(io::Error::other)
     }
+}
+
+/// Settings for another `protocol`, for the end that dials and the end that accepts. A handshake
+/// succeeds only if the other end proves that it holds `key` too.
+pub fn twin_tls(
+    key: &SecretKey,
+    protocol: &str,
+) -> Result<(Arc<ClientConfig>, Arc<ServerConfig>), Error> {
+    let Tls { client, server } = Tls::admitting(key, Some(key.public()), vec![protocol.into()])?;
+    Ok((client.into(), server))
 }
 
 /// The wire version that a finished handshake chose. rustls accepts only one that this side offered.
@@ -107,8 +126,8 @@ fn parse_key(der: &[u8]) -> Result<PublicKey, Error> {
     key.map(PublicKey).ok_or(CertificateError::BadEncoding.into())
 }
 
-/// Takes a replica's key only if it is the pinned one, and any Ed25519 key from a caller.
-/// Either must sign the handshake. What a caller's key allows is for the replica to decide.
+/// Takes a replica's key only if it is the pinned one, and any Ed25519 key from a caller unless one
+/// is pinned. Either must sign the handshake. What a caller's key allows is for the replica to decide.
 #[derive(Debug)]
 struct Verifier {
     algorithms: WebPkiSupportedAlgorithms,
@@ -185,9 +204,45 @@ impl ClientCertVerifier for Verifier {
         _: &[CertificateDer<'_>],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        parse_key(key)?;
+        let shown = parse_key(key)?;
+        if self.pinned.is_some_and(|pinned| pinned != shown) {
+            return Err(CertificateError::ApplicationVerificationFailure.into());
+        }
         Ok(ClientCertVerified::assertion())
     }
 
     handshake_signatures!();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a handshake between these two ends completes on both.
+    fn links(client: Arc<ClientConfig>, server: Arc<ServerConfig>) -> bool {
+        let client = ClientConnection::new(client, std::net::Ipv4Addr::LOCALHOST.into()).unwrap();
+        let mut ends: [Connection; 2] =
+            [client.into(), ServerConnection::new(server).unwrap().into()];
+        (0..4).all(|_| {
+            let mut flight = Vec::new();
+            while ends[0].wants_write() {
+                ends[0].write_tls(&mut flight).unwrap();
+            }
+            ends.reverse();
+            ends[0].read_tls(&mut &flight[..]).unwrap();
+            ends[0].process_new_packets().is_ok()
+        })
+    }
+
+    #[test]
+    fn twins_link_only_to_the_same_key_and_protocol() {
+        let [key, other] = [1, 2].map(|byte| SecretKey::from_seed([byte; 32]));
+        let (client, server) = twin_tls(&key, "twins").unwrap();
+        assert!(links(client.clone(), server.clone()));
+        // This stranger is content with the twin's key, so only the twin can refuse.
+        let stranger = Tls::admitting(&other, Some(key.public()), vec!["twins".into()]).unwrap();
+        assert!(!links(stranger.client.into(), server.clone()));
+        assert!(!links(client, stranger.server));
+        assert!(!links(twin_tls(&key, "another").unwrap().0, server));
+    }
 }

@@ -122,7 +122,7 @@ impl Store for Memory {
 struct Calls(Memory, FuturesUnordered<BoxFuture<'static, (u64, Found)>>);
 
 impl Queue for Calls {
-    fn push(&mut self, tag: u64, key: &[u8], operation: Operation, deadline: Instant) {
+    fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
         let call = match operation {
             Operation::Get => self.0.run("get", key, deadline, |stored| stored.clone()),
             Operation::Settle => self.0.run("settle", key, deadline, |stored| stored.clone()),
