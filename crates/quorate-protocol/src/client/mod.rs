@@ -47,6 +47,7 @@ use ops::update::{Admission, Function, Next, Updates};
 use ops::write::Write;
 use policy::contended::Contended;
 use policy::dispatch::{Waiting, Work};
+use policy::flow::FULL_BYTES;
 
 /// Timers are found by walking all rounds or operations, at most this often.
 const TIMER_GRAIN: Micros = 500;
@@ -171,8 +172,7 @@ impl<C: Cipher> Client<C> {
             false => client.enqueue(waiting(work)),
         };
         let function = match operation {
-            _ if !is_admitted && self.cx.jobs.operations() > self.cx.tuning.max_in_flight => {
-                self.cx.queue(self.cx.group_of(&id)).is_overloaded = true;
+            _ if !is_admitted && self.is_crowded(&id) => {
                 return self.cx.jobs.report(job, News::Failed(Cause::Overloaded));
             }
             Operation::Sleep => return,
@@ -444,8 +444,13 @@ impl<C: Cipher> Client<C> {
             _ => {}
         }
         let counts = link.counts();
-        link.retained += policy::retention::weight(&reply);
+        let bytes = policy::retention::weight(&reply);
+        link.retained += bytes;
         let may_be_over = link.retained > self.cx.tuning.limits.retained_reply_bytes;
+        if bytes >= FULL_BYTES / 2 {
+            // The queue behind large values is the client's own, and waiting would not shorten it.
+            self.cx.queue(group).flow.stop_pacing();
+        }
         if is_first_answer {
             let signal = self.cx.group(group).ranking.signal;
             self.cx.queue(group).flow.replied(now, request, signal);

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use quorate_protocol::client::{Cause, Client, Failure, Operation, Output, Token};
+use quorate_protocol::client::{Cause, Client, Config, Failure, Operation, Output, Token, Tuning};
+use quorate_protocol::map::{Map, Node};
+use quorate_protocol::placement::first_map;
+use quorate_protocol::record::Id;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::Request;
 
@@ -146,4 +149,31 @@ fn a_limit_that_cheap_gets_have_raised_does_not_fill_with_updates() {
     let failures = scene.ended.iter().filter_map(|(.., failure)| failure.as_ref());
     assert_eq!(failures.filter(|failure| failure.outcome_unknown).count(), 0);
     assert_eq!(scene.ended.len(), scene.began.len());
+}
+
+#[test]
+fn a_group_that_stalls_leaves_room_for_the_operations_of_another() {
+    const MOST: usize = 1 << 14;
+    let group = Group::new();
+    let node = |i: u8| {
+        let (name, address, provider) = (format!("s{i}"), format!("s{i}:1"), format!("p{}", i % 4));
+        Node { provider, name, address, key: group::key(20 + i).public() }
+    };
+    let body = first_map(group.map.cluster, 1, &[0, 1, 2, 3, 4, 5, 6, 7].map(node)).unwrap();
+    let (map, writer) = (Map::sign(body, &group::key(group::OPERATOR)).unwrap(), group.writer(1));
+    let (credential, key) = (writer.credential, writer.key);
+    let tuning = Tuning { max_in_flight: MOST, ..Tuning::default() };
+    let config = Config { map: map.clone(), credential, key, seed: [0; 32], tuning };
+    let (mut client, mut tokens) = (Client::new(config, Plain), 0..);
+    let mut refusals = |target, count| {
+        let ids = (0u128..).map(|serial| Id(serial.to_le_bytes()));
+        for id in ids.filter(|id| map.layout.group_of(id) == target).take(count) {
+            client.submit(group.clock(), tokens.next().unwrap(), id, Operation::Get, 99 * SECOND);
+        }
+        let mut outputs = Vec::new();
+        client.poll(group.clock(), &mut outputs);
+        outputs.iter().filter(|output| matches!(output, Output::Done(..))).count()
+    };
+    assert!(refusals(0, 2 * MOST) >= MOST);
+    assert_eq!(refusals(1, MOST / 16), 0);
 }

@@ -432,6 +432,7 @@ impl Lookup {
         let follow_ups = self.follow_ups.replace(Vec::new()).filter(|_| !late);
         let numbers = follow_ups.as_deref().unwrap_or(&self.open);
         let mut failed: SmallVec<[usize; 10]> = smallvec::smallvec![0; self.shares.len()];
+        let mut has_deferred: SmallVec<[bool; 10]> = smallvec::smallvec![false; self.shares.len()];
         for (number, verdict) in self.judge(cx, numbers, awaited, now < deferred_until) {
             match verdict {
                 Verdict::Wait => continue,
@@ -441,7 +442,10 @@ impl Lookup {
                 }
                 Verdict::Leave => {}
                 Verdict::LeaveForValue => {
-                    self.source(number).into_iter().for_each(|p| failed[p] += 1)
+                    if let Some(place) = self.source(number) {
+                        failed[place] += 1;
+                        has_deferred[place] |= self.cell(place, number) == Some(&Cell::Deferred);
+                    }
                 }
             }
             let replies = self.replies(number);
@@ -451,7 +455,7 @@ impl Lookup {
         for (place, &count) in failed.iter().enumerate().filter(|(_, count)| **count > 0) {
             let (link, (start, end)) = (cx.link(round.group, place), self.shares[place]);
             link.repute.failed_values(count, (end - start).into(), slack);
-            if now >= deferred_until && self.columns[place].is_some() {
+            if now >= deferred_until && has_deferred[place] {
                 link.deferrals.sample(now, now - self.sent);
             }
         }

@@ -12,6 +12,8 @@ use crate::wire::FRAME_BUDGET;
 #[derive(Default)]
 struct Tray {
     items: VecDeque<(JobId, Item)>,
+    /// The weight of `items`.
+    bytes: usize,
     /// The bytes of the batches sent and not yet finished.
     in_flight: usize,
 }
@@ -34,7 +36,7 @@ impl Outbox {
 
     /// How much of a group's items waits.
     pub(crate) fn bytes(&self, group: GroupId) -> usize {
-        self.trays.get(&group).map_or(0, |tray| weight(tray.items.iter().map(|(_, item)| item)))
+        self.trays.get(&group).map_or(0, |tray| tray.bytes)
     }
 
     /// A group's next items to sign together.
@@ -48,6 +50,7 @@ impl Outbox {
             before < FRAME_BUDGET
         };
         let count = tray.items.iter().take(most).take_while(fits).count();
+        tray.bytes -= weight(tray.items.range(..count).map(|(_, item)| item));
         Some(tray.items.drain(..count).collect())
     }
 
@@ -65,7 +68,10 @@ impl Outbox {
 
     /// Drops what has waited past its deadline.
     pub(crate) fn retain(&mut self, is_open: impl Fn(JobId) -> bool) {
-        self.trays.values_mut().for_each(|tray| tray.items.retain(|(job, _)| is_open(*job)));
+        for tray in self.trays.values_mut() {
+            tray.items.retain(|(job, _)| is_open(*job));
+            tray.bytes = weight(tray.items.iter().map(|(_, item)| item));
+        }
     }
 
     /// Empties it, for a new map to sort again.
@@ -79,6 +85,8 @@ impl<C: Cipher> Context<C> {
     pub(crate) fn post(&mut self, job: JobId, item: Item) {
         let group = self.group_of(&item.id);
         self.queue(group);
-        self.outbox.trays.entry(group).or_default().items.push_back((job, item));
+        let tray = self.outbox.trays.entry(group).or_default();
+        tray.bytes += weight(std::iter::once(&item));
+        tray.items.push_back((job, item));
     }
 }

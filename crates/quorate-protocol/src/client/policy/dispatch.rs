@@ -30,6 +30,13 @@ const MARGIN: Micros = 3;
 const EXPIRY: Micros = 50 * MILLISECOND;
 /// So few writes, or rounds of single keys, send few packets and need no window to space them.
 const FEW: usize = 8;
+/// A client is paced if it is spread over this many groups, so that its batches have under
+/// [`SMALL_BATCH`] operations. With fewer groups, pacing delays puts by more than it saves gets.
+const MANY_GROUPS: usize = 8;
+const SMALL_BATCH: usize = 128;
+/// One of several groups may have this many operations waiting for each place that the client has
+/// left, so a group that stalls never takes the last places from the others.
+const WAITING_PER_FREE_PLACE: usize = 8;
 
 pub(crate) enum Work {
     Get,
@@ -158,6 +165,20 @@ impl Queue {
 }
 
 impl<C: Cipher> Client<C> {
+    /// Whether an operation on `id`, which has just been opened, must be refused for lack of room.
+    pub(crate) fn is_crowded(&mut self, id: &Id) -> bool {
+        let free = self.cx.tuning.max_in_flight.checked_sub(self.cx.jobs.operations());
+        if free.is_some_and(|free| free > self.cx.jobs.operations()) {
+            return false;
+        }
+        let is_shared = self.map().layout.groups.len() > 1;
+        let queue = self.cx.queue(self.cx.group_of(id));
+        let waiting = if is_shared { queue.reads.len() + queue.writes.len() } else { 0 };
+        let is_crowded = free.is_none_or(|free| waiting > WAITING_PER_FREE_PLACE * free);
+        queue.is_overloaded |= is_crowded;
+        is_crowded
+    }
+
     /// Sends every batch that may leave, and works out when the next could.
     pub(crate) fn dispatch(&mut self) {
         let now = self.cx.now.steady;
@@ -175,7 +196,12 @@ impl<C: Cipher> Client<C> {
                 let (size, opening) = (queue.ready() + stores, queue.flow.opening());
                 let is_full = size >= FULL_BATCH || queue.fills_bytes(store_bytes);
                 if is_full || opening <= now && size + queue.requests.len() > 0 {
-                    self.depart(group);
+                    self.depart(group, size < SMALL_BATCH && store_bytes < FULL_BYTES / 2);
+                    continue;
+                }
+                // A pipeline runs at the pace of its slowest key, so later rounds are not paced.
+                if !queue.requests.is_empty() && queue.flow.is_pacing(now) {
+                    self.cx.send_queued(group);
                     continue;
                 }
                 if size + queue.requests.len() + queue.reads.len() + queue.writes.len() > 0 {
@@ -209,7 +235,7 @@ impl<C: Cipher> Client<C> {
         self.run_updates();
     }
 
-    fn depart(&mut self, group: GroupId) {
+    fn depart(&mut self, group: GroupId, is_small: bool) {
         let Boarded { reads, probes, updated, admitted_reads } = self.board(group);
         self.prepare_in_column(group, updated);
         self.run_updates();
@@ -245,7 +271,12 @@ impl<C: Cipher> Client<C> {
         };
         let (quorum, ranking) = (self.cx.quorum(), &self.cx.group(group).ranking);
         let (signal, expiry) = (ranking.signal, now + ranking.hedge() + EXPIRY);
-        self.cx.queue(group).flow.sent((request, admitted_reads), (now, expiry), quorum, signal);
+        let is_spread = self.cx.queues.len().min(self.cx.jobs.operations()) >= MANY_GROUPS;
+        let flow = &mut self.cx.queue(group).flow;
+        flow.sent((request, admitted_reads), (now, expiry), quorum, signal);
+        if is_small && is_spread {
+            flow.pace(now, signal);
+        }
     }
 
     /// Begins the operations of the next batch. Gets of one key share a read, which is sent after all of them began.

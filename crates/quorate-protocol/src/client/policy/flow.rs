@@ -19,8 +19,13 @@ const MAX_WINDOW: u64 = 32;
 /// Batches that are not full are never spaced more closely than this.
 const LEAST_GAP: Micros = 2 * MILLISECOND;
 /// Under overload, the limits hold the queueing delay near this. Packets alone can queue for over
-/// 50 ms, and smaller batches only make that worse.
-const TARGET_QUEUEING: Micros = 250 * MILLISECOND;
+/// 50 ms, and smaller batches only make that worse. Longer queues let the slowest members fall so far
+/// behind that the group stalls whenever it needs them.
+const TARGET_QUEUEING: Micros = 100 * MILLISECOND;
+/// A paced batch follows the last by this many times the queueing delay beyond [`FREE_QUEUEING`].
+const QUEUES_A_PACE: Micros = 8;
+const FREE_QUEUEING: Micros = 5 * MILLISECOND;
+const LONGEST_PACE: Micros = 300 * MILLISECOND;
 /// An update waits in a queue six times, so a short timeout needs a target this many times shorter.
 const QUEUES_A_TIMEOUT: Micros = 16;
 /// A least delay may rise by one part in this many of the time that passes, so that a longer route is
@@ -171,6 +176,10 @@ pub(crate) struct Flow {
     /// When the next batch may follow one that is unanswered.
     next_slot: Micros,
     adjusted: Micros,
+    /// How far apart paced batches are, smoothed.
+    pace: Micros,
+    /// When the next batch may leave, if the last was paced.
+    paced_until: Micros,
 }
 
 impl Flow {
@@ -183,12 +192,14 @@ impl Flow {
             unanswered: VecDeque::new(),
             next_slot: 0,
             adjusted: 0,
+            pace: 0,
+            paced_until: 0,
         }
     }
 
     /// Aims for a queueing delay that leaves operations with this timeout time to end.
     pub(crate) fn allow_for(&mut self, timeout: Micros) {
-        self.target = (timeout / QUEUES_A_TIMEOUT).clamp(TARGET_QUEUEING / 5, TARGET_QUEUEING);
+        self.target = (timeout / QUEUES_A_TIMEOUT).clamp(TARGET_QUEUEING / 2, TARGET_QUEUEING);
     }
 
     /// How many more operations may begin, and how many of them may be writes.
@@ -225,7 +236,9 @@ impl Flow {
 
     /// When a batch that is not full may leave, unless an answer lets it leave sooner.
     pub(crate) fn opening(&self) -> Micros {
-        let Some(expiry) = self.unanswered.iter().map(|batch| batch.expiry).min() else { return 0 };
+        let Some(expiry) = self.unanswered.iter().map(|batch| batch.expiry).min() else {
+            return self.paced_until;
+        };
         // The spacing sets the rate. A window that has just halved must not stop the batches meanwhile.
         if (self.unanswered.len() as u64) < 2 * self.window - 1 {
             self.next_slot.min(expiry)
@@ -242,7 +255,7 @@ impl Flow {
         quorum: usize,
         signal: Signal,
     ) {
-        self.next_slot = sent + signal.round_trip / self.window;
+        (self.next_slot, self.paced_until) = (sent + signal.round_trip / self.window, 0);
         self.unanswered.push_back(Unanswered {
             request,
             sent,
@@ -250,6 +263,25 @@ impl Flow {
             reads,
             replies_needed: quorum,
         });
+    }
+
+    /// Has the next batch wait even after the last, sent `now`, has been answered.
+    ///
+    /// Clients that each send again as soon as they are answered keep one another's batches in the
+    /// members' queues. When those batches are small, the same few packets spaced out find no queue.
+    pub(crate) fn pace(&mut self, now: Micros, signal: Signal) {
+        let wanted = QUEUES_A_PACE * signal.queueing.saturating_sub(FREE_QUEUEING);
+        self.pace = (3 * self.pace + wanted.min(LONGEST_PACE)) / 4;
+        self.paced_until = now + self.pace;
+    }
+
+    /// Lets the next batch leave as soon as the window allows.
+    pub(crate) fn stop_pacing(&mut self) {
+        self.paced_until = 0;
+    }
+
+    pub(crate) fn is_pacing(&self, now: Micros) -> bool {
+        self.unanswered.is_empty() && now < self.paced_until
     }
 
     pub(crate) fn expire(&mut self, now: Micros) {
@@ -349,6 +381,17 @@ mod tests {
             assert_eq!((flow.opening(), flow.room().0), (50 * MS, FULL_BATCH - 1));
             end(&mut flow);
             assert_eq!((flow.opening(), flow.room().0), (0, FULL_BATCH));
+        }
+    }
+
+    #[test]
+    fn paced_batches_are_spaced_by_the_queue_and_not_by_the_distance() {
+        for (queueing, pace) in [(2 * MS, 0), (15 * MS, 80 * MS), (900 * MS, LONGEST_PACE)] {
+            let (mut flow, signal) = (Flow::new(), signal(65 * MS + queueing, queueing, 0));
+            (0..100).for_each(|_| flow.pace(0, signal));
+            assert!(flow.opening().abs_diff(pace) < 10, "{}", flow.opening());
+            flow.stop_pacing();
+            assert_eq!(flow.opening(), 0);
         }
     }
 
