@@ -24,11 +24,12 @@ Every get also had a round, a table of sightings and seven requests of its own, 
 |---|---|---|
 | The fastest member sends every value | The best 2f+1 share them, by rendezvous hash | One member would do all the reading, and its cache would need every popular value |
 | The window moves by one, up to 16 | It halves or doubles, up to 32 | At 65 ms, a step a round trip takes a second to open, and 16 leaves batches 4 ms apart |
-| A target of 250 ms of queueing | A sixteenth of the timeout, from 50 to 250 ms | An update queues six times, and the gateway's timeout is 1.5 s |
+| A target of 250 ms of queueing | A sixteenth of the timeout, from 50 to 100 ms | [Slow members fall less far behind](flow-on-separate-machines.md#a-shorter-target). An update queues six times, and the gateway's timeout is 1.5 s |
 | Work that has waited a second is refused | It waits for its deadline. The second applies only after a refusal | A burst that fits its deadline should see no error |
 | A batch of stores is always answered at once | Only if more than eight writes have begun | A few writers paid for ten more requests and replies in each round |
 | A batch is full at 1,024 operations | Or at 64 KiB of writes | See below |
 | At most *window* batches are unanswered | Twice the window, less one | See below |
+| A batch leaves whenever none is unanswered | A client of many groups [paces](many-groups.md#pacing) its small batches | A window of one keeps the servers' queues full |
 | Take the first 2f+1 answers | Wait a slack for the rest if those disagree | With three liars, the first seven seldom agree |
 
 ## What failed
@@ -96,6 +97,9 @@ were back at the release's rate (71,000 to 83,000 a second, and now 74,000 to 84
 
 ## Not built
 
-- **Asking only 2f+1 in a full batch.** The profile puts its gain at about 8% of a get. It would bring back a hedging timer.
-- **Columns for stores and for Paxos.** Puts and swaps still take their batches apart on the heap, which is why they gained nothing.
-- Bulk jobs and repair under the same limits, a bound in bytes on the values that a lookup asks for, and a gateway that slows its readers.
+- **A tighter bound on the backlog to a slow member.** Its connection is dropped at 256 MiB. Skipping its writes sooner would leave them to repair, which costs it and its peers
+  more than the writes do, so it would fall further behind. Large lookups already pass it over.
+- **Bulk jobs under the controller's own limits.** They keep their own window, which aims for a few milliseconds of queueing and has a floor, so they yield and are not starved.
+  Repair has a share of each replica's time. Neither was measured again.
+- **A share of the library's budget of bytes for each group.** A stalled group can't take all of a client's places, but with large values it can take all of its bytes.
+- A bound in bytes on the values that a lookup asks for.

@@ -123,6 +123,20 @@ gets then raised the other limit, and the wave of swaps that followed filled it.
 Now a limit rises only if it was filled. And while the limit on operations is full, the one on writes stays within a quarter of the writes that were
 really under way. `a_limit_that_cheap_gets_have_raised_does_not_fill_with_updates` had 3,369 unknown before, and has none. Two runs on separate machines had none.
 
+### A shorter target
+
+At twice capacity, repair sent 1,150 to 1,500 B for each put, against about 100 in a closed loop. Members that lag were fetching from their peers what was still on its way from
+the clients. Each row is one run on one cluster, from before writes were copied to members that are catching up.
+
+| Target of queueing | Wait for a batch that a peer lists | Capacity | Served in each second | Repair's bytes a put |
+|---|---|---|---|---|
+| 250 ms | 50 ms | 49 | 37 64 43 53 33 16 52 | 1,148 |
+| 250 ms | 1 s | 63 | 44 78 24 40 54 78 52 | 480 |
+| 100 ms | 50 ms | 64 | 60 69 69 62 42 41 55 | 789 |
+| 100 ms | 1 s | 58 | 59 68 55 59 71 63 64 | 482 |
+
+The target is now 100 ms.
+
 ### What is left
 
 - **Puts end in waves**, so a single second can fall to 57% of capacity in the Third build, and to 8% in a trial with a margin of two. The closed loop swings too, once from 81 to 17. A target of 100 ms of queueing, not 250,
