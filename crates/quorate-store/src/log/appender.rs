@@ -23,10 +23,10 @@ const MAX_SEGMENT_BYTES: u64 = 128 << 20;
 const MAX_FOR_ESSENTIALS: u64 = 1 << 30;
 /// Bounds the memory that a segment's entries take.
 const MAX_SEGMENT_RECORDS: usize = 1 << 18;
-/// Syncing bytes that overwrite zeros updates no metadata, which halves its cost. Frames shorter
-/// than this therefore write zeros ahead of the log. For longer ones it is not worth the bandwidth.
-const SMALL_FRAME: usize = 32 << 10;
-const MAX_ZEROS: u64 = 256 << 10;
+/// A file grows by whole, aligned steps of this size, and zeros fill the rest of the last. Syncing bytes
+/// that overwrite zeros updates no metadata. And the kernel can cache each step as one large folio,
+/// which later reads find with fewer cache misses.
+const GROWTH: u64 = 256 << 10;
 const PAGE: u64 = 4096;
 /// A larger buffer is freed after use.
 const MAX_IDLE_BUFFER: usize = 16 << 20;
@@ -330,9 +330,9 @@ impl Appender {
         let mut padded = end.next_multiple_of(PAGE);
         if end > self.allocated {
             padded = end;
-            if bytes.len() < SMALL_FRAME && self.room.pressure() == Pressure::None {
-                let zeros = (end / 2).min(MAX_ZEROS).min(self.limit.saturating_sub(end));
-                padded = (end + zeros).next_multiple_of(PAGE);
+            if self.room.pressure() == Pressure::None {
+                let most = end + (end / 2).min(self.limit.saturating_sub(end));
+                padded = end.next_multiple_of(GROWTH).min(most.next_multiple_of(PAGE));
             }
             let allocate = |_| room::allocate(&self.active.file, self.allocated, padded);
             let allocated = self.room.spend(claim, padded - self.allocated, allocate);
