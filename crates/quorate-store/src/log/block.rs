@@ -10,6 +10,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use prefetch_index::prefetch_index;
 use quorate_protocol::crypto::{Digest, PublicKey, Signature};
 use quorate_protocol::merkle::{MAX_DEPTH, Path};
 use quorate_protocol::record::{
@@ -34,6 +35,9 @@ const SHARED: usize = 104;
 const PROOFS_FRAMING: usize = PREFIX + SHARED + 2;
 /// What a path takes besides siblings.
 const PATH_FRAMING: usize = 4;
+/// How far ahead the encoder prefetches, and the size of a line of the processor's cache.
+const AHEAD: usize = 2048;
+const LINE: usize = 64;
 
 type Sibling = [u8; 24];
 
@@ -138,6 +142,11 @@ impl Encoder {
     /// Returns where the record's value starts.
     pub fn push(&mut self, out: &mut Vec<u8>, record: &RecordRef) -> u32 {
         let RecordRef { key, version, ciphertext, signer, signature, siblings, .. } = record;
+        // A batch's ciphertexts are adjacent, and have mostly left the processor's cache. So has `out`.
+        for line in (AHEAD..AHEAD + (PREFIX + FIXED + ciphertext.len()).min(AHEAD)).step_by(LINE) {
+            prefetch_index(ciphertext, line);
+            prefetch_index(&*out, out.len() + line);
+        }
         let step_bytes = 8 - version.step.leading_zeros() as usize / 8;
         let pairs = siblings.iter().rev().zip(&self.previous);
         let mut inherited = pairs.take_while(|(ours, theirs)| **ours == *theirs).count();
