@@ -15,7 +15,7 @@ use super::retention::Change;
 use super::room::{self, Claim, Room};
 use super::segment::Segment;
 use super::state::{self, State};
-use super::summary;
+use super::summary::{self, Entry};
 use crate::name::{DRAFT, Name, SPARE};
 use crate::{CommitError, MAX_COMMIT_BYTES, Options};
 
@@ -29,7 +29,7 @@ const MAX_SEGMENT_RECORDS: usize = 1 << 18;
 const GROWTH: u64 = 256 << 10;
 const PAGE: u64 = 4096;
 /// A larger buffer is freed after use.
-const MAX_IDLE_BUFFER: usize = 16 << 20;
+pub const MAX_IDLE_BUFFER: usize = 16 << 20;
 
 pub struct Appender {
     state: Arc<State>,
@@ -43,6 +43,8 @@ pub struct Appender {
     min_limit: u64,
     /// The buffers of the last commit.
     frame: Frame,
+    /// A buffer that an older segment no longer needs, for the next segment's entries.
+    pub spare_entries: Vec<Entry>,
     /// A write or a sync has failed.
     failed: bool,
     /// Why commits are being refused, if it is not for lack of space.
@@ -125,6 +127,7 @@ impl Appender {
             limit: 0,
             min_limit: options.min_segment_bytes,
             frame: Frame::default(),
+            spare_entries: Vec::new(),
             failed: false,
             obstacle: None,
             rolled: false,
@@ -202,6 +205,7 @@ impl Appender {
         let file = self.room.spend(claim, length, |in_spare| draft.write(&self.state, in_spare));
         let file = file.map_err(|error| self.refusal(error))?;
         self.active = draft.install(&self.state, file)?;
+        self.active.reuse(std::mem::take(&mut self.spare_entries));
         (self.room.has_spare, self.rolled, self.obstacle) = (false, true, None);
         (self.allocated, self.checkpoint_bytes) = (self.active.file.metadata()?.len(), length);
         self.set_limits();

@@ -10,7 +10,7 @@ use std::{fs, io};
 use quorate_protocol::storage::{Damaged, Storage};
 
 use super::Log;
-use super::appender::Appender;
+use super::appender::{Appender, MAX_IDLE_BUFFER};
 use super::budget::{self, Pressure};
 use super::frame::{Frame, Meta};
 use super::retention::Scope;
@@ -196,7 +196,9 @@ impl Reclaimer<'_> {
             Ok::<_, CommitError>(victim)
         })?;
         let Some(victim) = victim else {
-            self.buffers = Buffers::default();
+            if self.buffers.frame.bytes.capacity() > MAX_IDLE_BUFFER {
+                self.buffers = Buffers::default();
+            }
             return Ok(false);
         };
         self.compact(&victim)?;
@@ -226,8 +228,10 @@ impl Reclaimer<'_> {
             if !segment.is_summarized() && segment.live_size() > 0 {
                 segment.summarize(|| self.state.settled_end())?;
             }
-            if segment.end() + RECENT_ENTRIES <= end {
-                segment.forget_recent();
+            if segment.end() + RECENT_ENTRIES <= end
+                && let Some(entries) = segment.forget_recent()
+            {
+                self.log.take_turn(|appender| appender.spare_entries = entries);
             }
         }
         Ok(())

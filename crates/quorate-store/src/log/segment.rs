@@ -134,11 +134,16 @@ impl Segment {
         self.count.fetch_add(added.entries.len() as u64, Release);
     }
 
-    /// Frees the entries in memory, if they are on disk too.
-    pub fn forget_recent(&self) {
-        if self.is_summarized() {
-            let entries = self.recent.lock().take();
-            drop(entries);
+    /// Gives up the entries in memory, if they are on disk too.
+    pub fn forget_recent(&self) -> Option<Vec<Entry>> {
+        self.is_summarized().then(|| self.recent.lock().take())?
+    }
+
+    /// Has a new segment keep its entries in `buffer`, since new memory costs page faults.
+    pub fn reuse(&self, mut buffer: Vec<Entry>) {
+        buffer.clear();
+        if let Some(own) = self.recent.lock().as_mut().filter(|own| own.is_empty()) {
+            *own = buffer;
         }
     }
 
