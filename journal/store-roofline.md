@@ -82,3 +82,30 @@ checksum covers only its parts' checksums, which saves a pass. Runs of garbage l
 | Keep a reused file's pages for its summary; open segments with `O_NOATIME` | Within the noise. Access times had been 0.7% of a profile of gets |
 
 Choosing victims was left alone. With uniform keys the emptiest segment is already the best choice, and keeping moved records apart from new ones would need a second head of the log.
+
+## The page cache
+
+A warm read still cost 1.8 µs, and the profile said why: three misses in a row in the kernel, for the page cache's tree, the folio and the data. A copy of 400 B took
+nearly as long as one of 2 KiB. Larger folios shorten the tree. A C program appended 60 to 240 KB at a time to 40 files of 16 MiB, and then read 400 B at random:
+
+| A file grows in aligned steps of | Append, for 480 B: new file, reused file | Read |
+|---|---|---|
+| 4 KiB, as before | 918, 397 ns | 2,640 ns |
+| 64 KiB | 897, 370 | 2,510 |
+| **256 KiB** | **700, 361** | **1,950** |
+| 2 MiB | 1,279, 412 | 1,760 |
+| 4 KiB, after read-ahead over the empty file | 1,264, 697 | 2,620 |
+
+The first column also shows what reusing a file is worth. `O_DIRECT` was not tried, since every value just written would then be cold.
+
+| Step, in two runs side by side | Commit, µs a record | Compaction | A value, ns |
+|---|---|---|---|
+| Before | 1.12, 1.15 | 0.82, 0.82 | 2,120; 2,120 |
+| Steps of 256 KiB | 1.10, 1.11 | 0.77, 0.76 | 1,900; 1,390 |
+| The encoder prefetches its source and destination | 1.08, 1.09 | 0.75, 0.77 | 1,760; 1,870 |
+| Buffers for entries and moves are kept | 1.05, 1.05 | 0.76, 0.72 | 1,750; 1,310 |
+
+The steps have a price. Zeros are written ahead in a file's first life, so a load and three rounds of overwrites sent 16% more bytes to the device. A commit of one record took
+88 CPU-µs against 79, in one run. And `write_bytes` in /proc counts a whole folio for each write, so it overstates the store's writes by about half, and far more for small commits.
+
+Another checksum would gain nothing. For 389 B in the cache, `crc32fast` took 21 ns, CRC-32C 22 and XXH3 19. The 55 ns that the profile showed were waits for the copy before it.

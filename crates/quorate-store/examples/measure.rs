@@ -106,7 +106,7 @@ fn write(
         signing.fetch_add(cpu(ClockId::ThreadCPUTime).as_nanos() as u64, Relaxed);
     };
     let others = || cpu(ClockId::ProcessCPUTime).saturating_sub(cpu(ClockId::ThreadCPUTime));
-    let (started, others_before, io) = (Instant::now(), others(), reading("io", "write_bytes:")?);
+    let (started, others_before, io) = (Instant::now(), others(), reading("io", "wchar:")?);
     let (mut committing, mut waits) = (Duration::ZERO, Vec::new());
     let (mut peak, mut sampled) = (0, started);
     thread::scope(|scope| -> Result<()> {
@@ -135,7 +135,7 @@ fn write(
         micros(background),
         waits[waits.len() * 99 / 100],
         waits[waits.len() - 1],
-        (reading("io", "write_bytes:")? - io) / count as f64,
+        (reading("io", "wchar:")? - io) / count as f64,
         peak.max(disk_bytes(&arguments.dir)) / arguments.keys,
     );
     Ok(())
