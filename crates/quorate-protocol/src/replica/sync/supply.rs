@@ -9,7 +9,7 @@ use std::task::Poll;
 use super::effort::{self, SLICE, Share};
 use crate::map::{NodeId, Phase, slot};
 use crate::record::{Fingerprint, Key, Record};
-use crate::replica::serve::cold::{READ_AHEAD, Stall};
+use crate::replica::serve::cold::Stall;
 use crate::replica::{Outcome, Replica, SessionId, Setback};
 use crate::storage::{Damaged, FeedPage, Position, Storage};
 use crate::time::Micros;
@@ -17,8 +17,10 @@ use crate::wire::{
     Cursor, Denial, FRAME_BUDGET, MAX_FETCH, MAX_SPAN, Page, Refusal, Reply, RequestId, Scope,
 };
 
-/// How many records are prefetched together.
+/// How many records are read together.
 const CHUNK: usize = 16;
+/// How many the disk is started on, when one is not in memory. Starting it holds up the event loop.
+const READ_AHEAD: usize = 128;
 /// The most records in a page. Each takes up to 52 bytes, and the page must fit in a frame.
 const MAX_LISTED: usize = 1 << 17;
 
@@ -46,8 +48,12 @@ struct Listing {
 
 #[derive(Default)]
 struct Fetch {
-    keys: Vec<(Key, Option<Fingerprint>)>,
+    keys: Vec<Key>,
+    /// The fingerprints of the peer's own records of them.
+    held: Vec<Option<Fingerprint>>,
     covered: usize,
+    /// The disk has been started on the keys before this.
+    read_ahead_to: usize,
     records: Vec<Record>,
     bytes: usize,
     /// For the next key's record.
@@ -97,7 +103,8 @@ impl<S: Storage> Replica<S> {
         mut keys: Vec<(Key, Option<Fingerprint>)>,
     ) -> Outcome {
         keys.truncate(MAX_FETCH);
-        let work = Work::Fetch(Fetch { keys, ..Fetch::default() });
+        let (keys, held) = keys.into_iter().unzip();
+        let work = Work::Fetch(Fetch { keys, held, ..Fetch::default() });
         self.supply.place(Order { session, request, peer, work });
         Ok(())
     }
@@ -261,42 +268,46 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Covers one more key of a fetch, unless it must wait for the disk. Returns the effort.
-    fn fetch_next(&mut self, fetch: &mut Fetch) -> Outcome<Micros> {
+    /// Reads the records of a fetch's next few keys, or none if the first must wait for the disk.
+    fn read_next(&self, fetch: &mut Fetch) -> Result<Vec<Option<Record>>, Damaged> {
         // The feed may list a record a moment before `fresh` has it, so this goes to the store.
         let (storage, rest) = (&self.records.storage, &fetch.keys[fetch.covered..]);
-        if fetch.covered.is_multiple_of(CHUNK) {
-            let chunk: Vec<_> = rest.iter().take(CHUNK).map(|(key, _)| *key).collect();
-            storage.prefetch(&chunk);
+        let mut found = Vec::with_capacity(CHUNK);
+        storage.try_records(&rest[..CHUNK.min(rest.len())], &mut found)?;
+        if found.is_empty() && !fetch.stall.go_on(self.now.steady) {
+            found.push(storage.record(&rest[0])?);
+        } else if found.is_empty() && fetch.covered >= fetch.read_ahead_to {
+            let ahead = &rest[..READ_AHEAD.min(rest.len())];
+            fetch.read_ahead_to = fetch.covered + ahead.len();
+            storage.try_records(ahead, &mut found)?;
         }
-        let (key, held) = &rest[0];
-        let is_held = held.is_some() && storage.fingerprint(key)? == *held;
-        let has_begun = fetch.stall.has_begun();
-        let record = match if is_held { Poll::Ready(None) } else { storage.try_record(key)? } {
-            Poll::Ready(record) => record,
-            Poll::Pending if fetch.stall.go_on(self.now.steady) => {
-                let mut ahead = rest[1..].iter().take(if has_begun { 0 } else { READ_AHEAD });
-                Damaged::tolerate(
-                    ahead.try_for_each(|(key, _)| storage.try_record(key).map(drop)),
-                )?;
-                return Ok(effort::of_record(0));
+        Ok(found)
+    }
+
+    /// Covers a few more keys of a fetch, unless it must wait for the disk. Returns the effort.
+    fn fetch_next(&mut self, fetch: &mut Fetch) -> Outcome<Micros> {
+        let (found, mut spent) = (self.read_next(fetch)?, effort::of_lookups(CHUNK));
+        for record in found {
+            if fetch.bytes >= FRAME_BUDGET {
+                break;
             }
-            Poll::Pending => storage.record(key)?,
-        };
-        fetch.covered += 1;
-        fetch.stall.advance();
-        let Some(record) = record else {
-            return Ok(effort::of_lookups(1));
-        };
-        // Damage may have taken the writer's credential. A merge brings it back, unless the writer
-        // signed before 2f+1 had it. Nobody needs that of a void record.
-        let is_owed = !self.state.is_voting() && !self.is_void(key, &record.version);
-        if is_owed && self.verifier.writer(&record.writer()).is_none() {
-            return Err(Refusal::CatchingUp.into());
+            let held = fetch.held[fetch.covered];
+            fetch.covered += 1;
+            fetch.stall.advance();
+            let Some(record) = record else { continue };
+            spent += effort::of_record(record.ciphertext.len());
+            if held.is_some_and(|held| held == record.fingerprint()) {
+                continue;
+            }
+            // Damage may have taken the writer's credential. A merge brings it back, unless the writer
+            // signed before 2f+1 had it. Nobody needs that of a void record.
+            let is_owed = !self.state.is_voting() && !self.is_void(&record.key, &record.version);
+            if is_owed && self.verifier.writer(&record.writer()).is_none() {
+                return Err(Refusal::CatchingUp.into());
+            }
+            fetch.bytes += record.ciphertext.len();
+            fetch.records.push(record);
         }
-        let bytes = record.ciphertext.len();
-        fetch.bytes += bytes;
-        fetch.records.push(record);
-        Ok(effort::of_record(bytes))
+        Ok(spent)
     }
 }
