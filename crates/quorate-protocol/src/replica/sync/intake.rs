@@ -194,22 +194,30 @@ impl<S: Storage> Replica<S> {
         let (mut keys, mut stored) = (Vec::new(), Vec::new());
         while intake.claimed.len() < room && self.followers.effort_left > 0 {
             let is_last_look = intake.unread.is_empty();
+            if is_last_look {
+                intake.idle_since.get_or_insert(self.now.steady);
+            }
+            let first = intake.unread.front().or(intake.left.front());
+            let Some(&(first, _)) = first else { break };
+            // Feeds list runs of records in much the same order, so the next ones are likely claimed too.
+            if self.is_claimed(follower, intake, &first) {
+                if is_last_look {
+                    return Ok(true);
+                }
+                intake.has_missed = true;
+                intake.left.extend(intake.unread.drain(..CHUNK.min(intake.unread.len())));
+                continue;
+            }
             let list = if is_last_look { &mut intake.left } else { &mut intake.unread };
             let is_kept = |(key, _): &Entry| {
                 self.kept.contains(slot(&key.id)) && !self.evictions.contains(&key.namespace)
             };
-            if list.is_empty() {
-                break;
-            }
             let chunk: Vec<_> = list.drain(..CHUNK.min(list.len())).filter(is_kept).collect();
             self.followers.spend(effort::of_lookups(chunk.len().max(CHUNK / 4)));
             keys.clear();
             keys.extend(chunk.iter().map(|(key, _)| *key));
             stored.clear();
             self.records.storage.fingerprints(&keys, &mut stored)?;
-            if is_last_look {
-                intake.idle_since.get_or_insert(self.now.steady);
-            }
             for (place, (&(key, listed), stored)) in chunk.iter().zip(&stored).enumerate() {
                 let stored = stored.filter(|stored| *stored != Fingerprint::NO_ANSWER);
                 if stored == Some(listed) {
@@ -221,7 +229,7 @@ impl<S: Storage> Replica<S> {
                 }
                 intake.has_missed = true;
                 intake.is_behind |= self.owned.contains(slot(&key.id));
-                if !self.leaves_to_others(follower, intake, &key) {
+                if self.now.steady >= intake.shy_until && !self.is_claimed(follower, intake, &key) {
                     self.followers.claims.insert(key, (follower.peer, self.now.steady));
                     intake.claimed.push((key, listed, held));
                 } else if is_last_look {
@@ -235,12 +243,9 @@ impl<S: Storage> Replica<S> {
         Ok(false)
     }
 
-    /// Whether to wait for a record to come some other way.
-    fn leaves_to_others(&mut self, follower: &Follower, intake: &Intake, key: &Key) -> bool {
+    /// Whether another follower is fetching `key`, and has not taken too long.
+    fn is_claimed(&mut self, follower: &Follower, intake: &Intake, key: &Key) -> bool {
         let now = self.now.steady;
-        if now < intake.shy_until {
-            return true;
-        }
         let Some(&(peer, since)) = self.followers.claims.get(key) else { return false };
         let Some(rival @ Follower { step: Step::Taking(theirs), .. }) = self.followers.get(peer)
         else {
