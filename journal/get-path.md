@@ -60,3 +60,26 @@ That is about 0.7 µs. Decoding each column of ids or fingerprints with one copy
 
 Three things gained nothing that showed: the `oneshot` crate in place of `futures-channel`, having mimalloc never give memory back, and turning off
 its huge pages.
+
+## A cache of values in the replica
+
+Reading a value from the page cache took 3.4 of the remaining 12 µs. Most of that is cache misses in the kernel's tree of pages, one value after another, and
+a program can't prefetch them. A mapped file would avoid the call, but a cold page would then block the replica's loop.
+
+A replica now keeps small values in a ring of 64 MiB, under their fingerprints. A lookup has the fingerprint at hand, and it covers the key and the
+version, so a write needs to invalidate nothing. Each member gives the values of a seventh of the keys, so a group caches about a million
+values of 300 B. Once the ring is full, a value gets in only at its second miss.
+
+| Replicas' µs, in consecutive runs of 3 s with no liars | Gets, uniform | Five to one, Zipf |
+|---|---|---|
+| No cache | 6.9, 6.5, 6.0, 6.6 | 16.6, 15.9 |
+| 64 MiB, which just holds the million keys | 8.1, 5.4, 4.3, 3.9 | 13.9, 15.2 |
+| 2 MiB, so that the keys are 30 times too many | 6.9, 7.0, 6.9, 6.4 | 16.5, 17.2 |
+
+Each row had a cluster of its own, so the noise is larger than in the other tables.
+
+- **The gain of 2.6 µs belongs to the keys that fit.** A uniform load on 500 million keys gains nothing, and pays perhaps 0.2 µs for the misses. With
+  a cache as small as the third row's, the Zipf mix gained nothing either, since its most popular keys are also rewritten most.
+- **Filling it costs.** The first run was slower than with no cache, and 0.3% of its reads took a second round. The likely cause is that
+  a fresh huge page takes 5 ms on this machine.
+- A value is checked against the index again before it is cached, since a commit may replace the record between the two reads.

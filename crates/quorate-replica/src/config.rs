@@ -54,6 +54,8 @@ pub struct Tuning {
     pub proposal_memory_us: u64,
     /// Writes are refused while this many bytes wait for the disk. More than 240 MiB counts as that.
     pub max_staged_bytes: usize,
+    /// The memory for small values that were lately read.
+    pub value_cache_bytes: usize,
     /// How fast the store checks its own files. Zero turns that off.
     pub scrub_bytes_per_second: u64,
 }
@@ -107,6 +109,7 @@ impl Config {
             ("page_records", tuning.page_records as u64, 1..=65_536),
             ("proposal_memory_us", tuning.proposal_memory_us, 1_000..=3_600_000_000),
             ("max_staged_bytes", tuning.max_staged_bytes as u64, 16 << 20..=64 << 30),
+            ("value_cache_bytes", tuning.value_cache_bytes as u64, 0..=64 << 30),
         ] {
             let (least, most) = (range.start(), range.end());
             ensure!(range.contains(&value), "tuning.{name} is {value}, not {least} to {most}");
@@ -145,6 +148,7 @@ impl Default for Tuning {
             page_records: machine.page_records,
             proposal_memory_us: machine.proposal_memory,
             max_staged_bytes: machine.max_staged_bytes,
+            value_cache_bytes: machine.value_cache_bytes,
             scrub_bytes_per_second: quorate_store::Options::default().scrub_bytes_per_second,
         }
     }
@@ -158,6 +162,7 @@ impl From<Tuning> for replica::Tuning {
             page_records: tuning.page_records,
             proposal_memory: tuning.proposal_memory_us,
             max_staged_bytes: tuning.max_staged_bytes.min(MAX_STAGED_BYTES),
+            value_cache_bytes: tuning.value_cache_bytes,
             ..Self::default()
         }
     }

@@ -202,6 +202,7 @@ impl Plan {
                 page_records: env.one_of([1, 1, 2, 3, 2048]),
                 proposal_memory: env.one_of([20 * latency, storm / 2, 10 * SECOND, 10 * SECOND]),
                 max_staged_bytes: env.one_of([2 << 10, 16 << 10, 1 << 27, 1 << 27]),
+                value_cache_bytes: env.one_of([0, 0, 2 << 10]),
                 limits: Default::default(),
             },
         }

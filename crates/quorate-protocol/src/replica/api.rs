@@ -67,6 +67,8 @@ pub struct Tuning {
     pub proposal_memory: Micros,
     /// Writes are refused while this many bytes wait for the disk. One session gets a quarter.
     pub max_staged_bytes: usize,
+    /// The memory for small values that were lately read.
+    pub value_cache_bytes: usize,
     /// Its other bounds.
     pub limits: Limits,
 }
@@ -79,6 +81,7 @@ impl Default for Tuning {
             page_records: 2048,
             proposal_memory: 10_000 * MILLISECOND,
             max_staged_bytes: 128 << 20,
+            value_cache_bytes: 64 << 20,
             limits: Limits::default(),
         }
     }

@@ -47,6 +47,7 @@ use log::staging::{Stage, Staging, Waiter};
 use paxos::acceptor::Acceptor;
 use serve::cold::Cold;
 use serve::lookups::Query;
+use serve::value_cache::ValueCache;
 use serve::writes::Unchecked;
 use session::budget::{Account, Budget};
 use session::inbound::Inbound;
@@ -95,6 +96,7 @@ pub struct Replica<S> {
     queries: Vec<Query>,
     inbound: Inbound,
     cold: Cold,
+    value_cache: ValueCache,
     lists: serve::list::Lists,
     audits: serve::testimony::Audits,
     /// The bytes of records and proposals that it has read or shown in this turn, and for whom.

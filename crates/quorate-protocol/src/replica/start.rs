@@ -11,6 +11,7 @@ use super::log::staging::Staging;
 use super::paxos::acceptor::Acceptor;
 use super::serve::cold::Cold;
 use super::serve::list::Lists;
+use super::serve::value_cache::ValueCache;
 use super::session::inbound::Inbound;
 use super::session::sessions::Sessions;
 use super::state::{Identity, Name, Notes, State};
@@ -97,6 +98,7 @@ impl<S: Storage> Replica<S> {
             queries: Vec::new(),
             inbound: Inbound::default(),
             cold: Cold::new(&tuning.limits),
+            value_cache: ValueCache::new(tuning.value_cache_bytes),
             lists: Lists::default(),
             audits: Default::default(),
             value_bytes: 0,

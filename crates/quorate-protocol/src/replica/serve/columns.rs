@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::task::Poll;
 
+use bytes::Bytes;
+
 use super::lookups::{CHUNK, Query, Question};
 use crate::credential::Holder;
-use crate::record::{Fingerprint, Key};
+use crate::record::{Fingerprint, Key, Version};
 use crate::replica::log::records::Need;
 use crate::replica::session::budget::Account;
 use crate::replica::{Outcome, Replica, SessionId, Setback};
@@ -35,6 +37,10 @@ struct Draft {
 }
 
 impl Asked {
+    fn wants_value(&self, number: u16) -> bool {
+        (self.values.0..self.values.1).contains(&number)
+    }
+
     fn key(&self, number: u16) -> Key {
         Key { namespace: self.holder.namespace, id: self.lookup.reads[usize::from(number)] }
     }
@@ -94,6 +100,9 @@ impl<S: Storage> Replica<S> {
                 self.acceptor.prefetch(keys.iter().copied());
             }
             self.records.storage.fingerprints(&keys, &mut stored)?;
+            let first = draft.found.fingerprints.len() as u16;
+            let wanted = (first..).zip(&stored).filter(|(number, _)| asked.wants_value(*number));
+            self.value_cache.prefetch(wanted.filter_map(|(_, held)| held.as_ref()));
             for (key, &stored) in keys.iter().zip(&stored) {
                 let number = draft.found.fingerprints.len() as u16;
                 let answers = self.check_serves(&key.id).is_ok()
@@ -135,7 +144,6 @@ impl<S: Storage> Replica<S> {
 
     /// Adds the cell of a key that has a record, if it needs one.
     fn fill_read(&mut self, asked: &Asked, number: u16, key: &Key, draft: &mut Draft) -> Outcome {
-        let is_wanted = (asked.values.0..asked.values.1).contains(&number);
         let (cell, bytes) = match self.records.fresh(key) {
             Some(record) if draft.room > 0 => {
                 let record = Box::new(record.record());
@@ -143,12 +151,12 @@ impl<S: Storage> Replica<S> {
                 let bytes = record.ciphertext.len();
                 (Cell::Record(record), bytes)
             }
-            _ if !is_wanted => return Ok(()),
+            _ if !asked.wants_value(number) => return Ok(()),
             _ if draft.room == 0 => {
                 draft.late.push(number);
                 (Cell::Deferred, 0)
             }
-            _ => match self.records.try_value(key, self.cold.may_load_after(draft.cold.len()))? {
+            _ => match self.try_value(asked, number, draft)? {
                 Poll::Ready(None) => return Ok(()),
                 Poll::Ready(Some((version, ciphertext))) => {
                     let bytes = ciphertext.len();
@@ -164,6 +172,29 @@ impl<S: Storage> Replica<S> {
         draft.room = draft.room.saturating_sub(bytes);
         draft.found.cells.push((number, cell));
         Ok(())
+    }
+
+    /// A read's value, from the cache or the store, unless that would wait for the disk.
+    fn try_value(
+        &mut self,
+        asked: &Asked,
+        number: u16,
+        draft: &Draft,
+    ) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {
+        let (key, held) = (asked.key(number), draft.found.fingerprints[usize::from(number)]);
+        if let Some(value) = self.value_cache.get(&held) {
+            return Ok(Poll::Ready(Some(value)));
+        }
+        let value = self.records.try_value(&key, self.cold.may_load_after(draft.cold.len()))?;
+        // An update's value is about to be replaced. So may this one have been, since `held` was read.
+        if let Poll::Ready(Some((version, ciphertext))) = &value
+            && asked.lookup.prepares.is_none()
+            && self.value_cache.admits(&held, ciphertext.len())
+            && self.records.storage.fingerprint(&key)? == Some(held)
+        {
+            self.value_cache.insert(&held, *version, ciphertext);
+        }
+        Ok(value)
     }
 
     /// A probe's cell. One that must wait or be refused is deferred, and learns why when it comes alone.

@@ -8,4 +8,5 @@ pub(super) mod lookups;
 pub(super) mod reads;
 pub(super) mod space;
 pub(super) mod testimony;
+pub(super) mod value_cache;
 pub(super) mod writes;
