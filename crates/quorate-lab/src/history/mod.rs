@@ -13,6 +13,7 @@ mod search;
 mod tamper;
 #[cfg(test)]
 mod tests;
+mod transactions;
 mod zones;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::command::Args;
 pub use self::file::{Writer, read, read_all};
 pub use self::tamper::plant_faults;
+pub use self::transactions::{Cells, Transaction, Unserializable, check_transactions};
 
 /// Stands for a value. Different values must have different numbers.
 pub type Value = u64;

@@ -1,0 +1,173 @@
+//! Histories over several keys, and whether they are strictly serializable: whether one order of all
+//! the operations fits both their times and their results.
+//!
+//! This is a depth-first search that remembers dead ends. It is exponential at worst, so it has a
+//! budget, and it is fastest when no value is written to a key twice.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+
+use super::{Outcome, Value};
+
+const STEPS: usize = 1_000_000;
+
+/// Keys with their values. `None` is an absent key.
+pub type Cells = Vec<(u64, Option<Value>)>;
+
+/// An operation that reads and then writes at one instant. A get or a snapshot only reads, and a put
+/// only writes. The other fields are those of an [`Entry`](super::Entry).
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Transaction {
+    pub client: u32,
+    pub reads: Cells,
+    pub writes: Cells,
+    pub start: u64,
+    pub end: u64,
+    pub outcome: Outcome,
+}
+
+/// Why a history did not pass.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unserializable {
+    /// These are the operations that could have come next, where the search got furthest.
+    #[error("no order of the operations fits both their times and their results; stuck at {0:?}")]
+    Order(Vec<Transaction>),
+    /// The search ran out of steps.
+    #[error("the checker could not decide")]
+    Undecided,
+}
+
+/// Checks that a history is strictly serializable. Every key starts absent.
+pub fn check_transactions(history: &[Transaction]) -> Result<(), Unserializable> {
+    let matters = |operation: &&Transaction| match operation.outcome {
+        Outcome::Done => true,
+        Outcome::NotApplied => false,
+        Outcome::Unknown | Outcome::Pending => !operation.writes.is_empty(),
+    };
+    let mut operations = Vec::from_iter(history.iter().filter(matters));
+    operations.sort_by_key(|operation| operation.start);
+    let start = Position { is_placed: vec![false; operations.len()], state: BTreeMap::new() };
+    let (mut stack, mut visited, mut furthest) = (vec![start], HashSet::default(), Vec::new());
+    let mut fewest = usize::MAX;
+    while let Some(position) = stack.pop() {
+        let unplaced = || operations.iter().enumerate().filter(|it| !position.is_placed[it.0]);
+        let required = || unplaced().map(|it| *it.1).filter(|it| it.outcome == Outcome::Done);
+        let Some(horizon) = required().map(|operation| operation.end).min() else { return Ok(()) };
+        let candidates = || unplaced().take_while(|(_, operation)| operation.start <= horizon);
+        if required().count() < fewest {
+            fewest = required().count();
+            furthest = candidates().map(|(_, &operation)| operation.clone()).collect();
+        }
+        let is_coming = |cell| unplaced().any(|(_, operation)| operation.writes.contains(cell));
+        if required().flat_map(|it| &it.reads).any(|cell| !position.has(cell) && !is_coming(cell)) {
+            continue;
+        }
+        let fits = |(_, it): &(usize, &&Transaction)| it.reads.iter().all(|cell| position.has(cell));
+        let mut choices = Vec::from_iter(candidates().filter(fits));
+        // A read that fits can always go first. Otherwise the most urgent operation is tried first.
+        match choices.iter().find(|(_, operation)| operation.writes.is_empty()) {
+            Some(&read) => choices = vec![read],
+            None => choices.sort_by_key(|(_, it)| (it.outcome == Outcome::Done, !it.end)),
+        }
+        for (index, operation) in choices {
+            let mut next = position.clone();
+            next.is_placed[index] = true;
+            next.state.extend(operation.writes.iter().copied());
+            if visited.insert(next.clone()) {
+                stack.push(next);
+            }
+        }
+        if visited.len() > STEPS {
+            return Err(Unserializable::Undecided);
+        }
+    }
+    Err(Unserializable::Order(furthest))
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Position {
+    is_placed: Vec<bool>,
+    state: BTreeMap<u64, Option<Value>>,
+}
+
+impl Position {
+    fn has(&self, (key, value): &(u64, Option<Value>)) -> bool {
+        self.state.get(key).copied().flatten() == *value
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::RangeInclusive;
+
+    use super::*;
+
+    const X: u64 = 0;
+    const Y: u64 = 1;
+
+    /// The value 0 stands for an absent key.
+    fn done(time: RangeInclusive<u64>, reads: &[(u64, u64)], writes: &[(u64, u64)]) -> Transaction {
+        let cells = |cells: &[(u64, u64)]| {
+            cells.iter().map(|&(key, value)| (key, Some(value).filter(|&v| v > 0))).collect()
+        };
+        let ((start, end), outcome) = (time.into_inner(), Outcome::Done);
+        Transaction { client: 0, reads: cells(reads), writes: cells(writes), start, end, outcome }
+    }
+
+    fn passes(history: &[&Transaction]) -> bool {
+        let verdict = check_transactions(&Vec::from_iter(history.iter().copied().cloned()));
+        assert_ne!(verdict, Err(Unserializable::Undecided));
+        verdict.is_ok()
+    }
+
+    #[test]
+    fn a_torn_read_is_rejected() {
+        let both = done(0..=9, &[], &[(X, 1), (Y, 2)]);
+        let snapshot = |x, y| done(1..=8, &[(X, x), (Y, y)], &[]);
+        assert!(passes(&[&both, &snapshot(0, 0), &snapshot(1, 2)]));
+        assert!(!passes(&[&both, &snapshot(1, 0)]));
+        // Two gets tear it too, if the one that sees the new value ends first.
+        let new_x = done(1..=2, &[(X, 1)], &[]);
+        assert!(passes(&[&both, &new_x, &done(2..=4, &[(Y, 0)], &[])]));
+        assert!(!passes(&[&both, &new_x, &done(3..=4, &[(Y, 0)], &[])]));
+    }
+
+    #[test]
+    fn write_skew_is_rejected() {
+        let first = done(0..=9, &[(X, 0), (Y, 0)], &[(X, 1)]);
+        assert!(passes(&[&first, &done(0..=9, &[(X, 1), (Y, 0)], &[(Y, 2)])]));
+        assert!(!passes(&[&first, &done(0..=9, &[(X, 0), (Y, 0)], &[(Y, 2)])]));
+    }
+
+    #[test]
+    fn a_lost_update_is_rejected() {
+        let transfer = done(0..=9, &[(X, 0), (Y, 0)], &[(X, 1), (Y, 2)]);
+        assert!(passes(&[&transfer, &done(0..=9, &[(Y, 2)], &[(Y, 3)])]));
+        assert!(!passes(&[&transfer, &done(0..=9, &[(Y, 0)], &[(Y, 3)])]));
+    }
+
+    /// The transaction precedes the put, so a get that follows the put must see it.
+    #[test]
+    fn a_cycle_through_a_blind_put_is_rejected() {
+        let transfer = done(0..=9, &[(X, 0), (Y, 0)], &[(X, 1), (Y, 2)]);
+        let put = done(1..=2, &[], &[(X, 3)]);
+        assert!(passes(&[&transfer, &put, &done(3..=4, &[(Y, 2)], &[])]));
+        assert!(!passes(&[&transfer, &put, &done(3..=4, &[(Y, 0)], &[])]));
+    }
+
+    #[test]
+    fn an_unknown_outcome_takes_effect_whole_at_any_later_time_or_never() {
+        let with = |outcome| Transaction { outcome, ..done(2..=3, &[(X, 0)], &[(X, 1), (Y, 2)]) };
+        let read = |at, x, y| done(at..=at, &[(X, x), (Y, y)], &[]);
+        for open in [with(Outcome::Unknown), with(Outcome::Pending)] {
+            assert!(passes(&[&open, &read(5, 0, 0)]));
+            assert!(passes(&[&open, &read(5, 0, 0), &read(6, 1, 2)]));
+            assert!(!passes(&[&open, &read(5, 1, 2), &read(6, 0, 0)]));
+            assert!(!passes(&[&open, &read(5, 1, 0)]) && !passes(&[&open, &read(1, 1, 2)]));
+        }
+        assert!(!passes(&[&with(Outcome::NotApplied), &read(5, 1, 2)]));
+        assert!(!passes(&[&with(Outcome::Done), &read(5, 0, 0)]));
+    }
+}
