@@ -49,9 +49,9 @@ impl Change {
     fn into_plaintext(self, name: &[u8]) -> Result<Option<Vec<u8>>, Reason> {
         match self {
             Self::Keep => Ok(None),
-            Self::Delete => Ok(Some(Envelope { name, value: None }.encode())),
+            Self::Delete => Ok(Some(Envelope::plain(name, None).encode())),
             Self::Set(value) if value.len() > MAX_VALUE => Err(Reason::ValueTooLong(value.len())),
-            Self::Set(value) => Ok(Some(Envelope { name, value: Some(&value) }.encode())),
+            Self::Set(value) => Ok(Some(Envelope::plain(name, Some(&value)).encode())),
         }
     }
 }
@@ -161,12 +161,12 @@ impl Client {
 
     /// Writes `value`, whatever the key holds. Contention never makes it fail or retry.
     pub fn put(&self, name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Pending<Certificate> {
-        self.write(Envelope { name: name.as_ref(), value: Some(value.as_ref()) })
+        self.write(Envelope::plain(name.as_ref(), Some(value.as_ref())))
     }
 
     /// Deletes the key, whatever it holds.
     pub fn delete(&self, name: impl AsRef<[u8]>) -> Pending<Certificate> {
-        self.write(Envelope { name: name.as_ref(), value: None })
+        self.write(Envelope::plain(name.as_ref(), None))
     }
 
     /// Writes `value` if the key is absent.
@@ -184,7 +184,7 @@ impl Client {
         let name = name.as_ref();
         self.start(name, [expected, new], || {
             let (own_name, expected) = (Name::from_slice(name), expected.map(<[u8]>::to_vec));
-            let new = Envelope { name, value: new }.encode();
+            let new = Envelope::plain(name, new).encode();
             let swap = move |found: Option<&[u8]>| {
                 (envelope::value(&own_name, found) == Ok(expected.as_deref())).then(|| new.clone())
             };
@@ -202,7 +202,7 @@ impl Client {
     ) -> Pending<Updated> {
         let name = name.as_ref();
         self.start(name, [new], || {
-            let swap = (version.0, Envelope { name, value: new }.encode());
+            let swap = (version.0, Envelope::plain(name, new).encode());
             (Operation::Swap(Box::new(swap)), Finish::update(name, None))
         })
     }
@@ -274,7 +274,7 @@ impl Client {
     /// It changes no value, so every failure is [`Error::NotApplied`].
     pub fn settle(&self, name: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
         let name = name.as_ref();
-        let absent = || Envelope { name, value: None }.encode();
+        let absent = || Envelope::plain(name, None).encode();
         self.start(name, [], || (Operation::Settle(absent()), Finish::get(name)))
     }
 
@@ -368,9 +368,9 @@ impl Client {
     }
 
     fn write(&self, envelope: Envelope) -> Pending<Certificate> {
-        let operation = if envelope.value.is_some() { Operation::Put } else { Operation::Delete };
+        let operation = if envelope.value().is_some() { Operation::Put } else { Operation::Delete };
         let prepare = || (operation(envelope.encode()), Finish::put());
-        self.start(envelope.name, [envelope.value], prepare)
+        self.start(envelope.name, [envelope.value()], prepare)
     }
 
     /// Checks the limits before `prepare` copies anything.

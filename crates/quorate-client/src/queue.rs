@@ -51,14 +51,14 @@ impl Queue {
 
     /// Its result is the value.
     pub fn settle(&mut self, tag: u64, deadline: Instant, name: &[u8]) {
-        let settle = || Operation::Settle(Envelope { name, value: None }.encode());
+        let settle = || Operation::Settle(Envelope::plain(name, None).encode());
         self.note((tag, Finish::get(name)), deadline, name, None, settle);
     }
 
     /// Deletes the key if `value` is `None`. Its result is `None`.
     pub fn put(&mut self, tag: u64, deadline: Instant, name: &[u8], value: Option<&[u8]>) {
         let operation = if value.is_some() { Operation::Put } else { Operation::Delete };
-        let put = || operation(Envelope { name, value }.encode());
+        let put = || operation(Envelope::plain(name, value).encode());
         self.note((tag, Finish::previous(b"", None)), deadline, name, value, put);
     }
 

@@ -15,7 +15,7 @@ pub type Lineage = Vec<Value>;
 /// The envelope of a value, or of a delete for an empty one. A key's name is its id.
 pub fn plaintext(id: Id, values: &[Value]) -> Vec<u8> {
     let value = (!values.is_empty()).then(|| encode(&values));
-    Envelope { name: &id.0, value: value.as_deref() }.encode()
+    Envelope::plain(&id.0, value.as_deref()).encode()
 }
 
 /// A ciphertext that no client has sealed.
@@ -26,7 +26,7 @@ pub fn forged(id: Id, value: Value) -> Bytes {
 /// Reads a plaintext. One that nobody wrote gets a number that nobody uses.
 pub fn lineage(plaintext: &[u8]) -> Lineage {
     let read = |envelope: Envelope| {
-        envelope.value.map_or(Some(Lineage::new()), |value| borsh::from_slice(value).ok())
+        envelope.value().map_or(Some(Lineage::new()), |value| borsh::from_slice(value).ok())
     };
     Envelope::decode(plaintext).and_then(read).unwrap_or(vec![Value::MAX])
 }

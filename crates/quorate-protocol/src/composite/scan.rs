@@ -9,7 +9,7 @@ use futures_util::{Stream, StreamExt};
 
 use super::{MAX_BYTES, Runtime, ScanPosition, Window};
 use crate::client::Operation;
-use crate::envelope::Envelope;
+use crate::envelope::{Envelope, Space};
 use crate::error::{Error, Reason};
 use crate::map::{Map, SLOTS, SlotSet};
 use crate::record::{Id, MAX_VALUE};
@@ -243,7 +243,7 @@ impl<R: Lists> Part<R> {
     }
 }
 
-/// An id has no entry if it was deleted, or a liar made it up.
+/// An id has no entry if it was deleted or is hidden, or a liar made it up.
 fn entry(
     runtime: &impl Runtime,
     id: Id,
@@ -254,11 +254,13 @@ fn entry(
     if purpose == Purpose::Carry {
         return Ok(Some(Entry::default()));
     }
-    let envelope = Envelope::decode(&plaintext).filter(|envelope| runtime.id(envelope.name) == id);
-    let Envelope { name, value } = envelope.ok_or(Error::NotApplied(Reason::Malformed))?;
-    let Some((name, length)) = value.map(|value| (name.to_vec(), value.len())) else {
-        return Ok(None);
+    let envelope = match Envelope::decode(&plaintext) {
+        Some(Envelope { space: Space::Status | Space::Receipt, .. }) => return Ok(None),
+        Some(envelope @ Envelope { intent: None, .. }) if runtime.id(envelope.name) == id => envelope,
+        _ => return Err(Error::NotApplied(Reason::Malformed)),
     };
+    let Some(length) = envelope.value().map(<[u8]>::len) else { return Ok(None) };
+    let name = envelope.name.to_vec();
     plaintext.truncate(length);
     Ok(Some(Entry { name, value: plaintext }))
 }
