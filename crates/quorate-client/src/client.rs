@@ -9,8 +9,8 @@ use std::time::Duration;
 use quorate_net::Traffic;
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::client::{Counters, Operation, Reputation, Success};
-use quorate_protocol::composite::{self, Purpose, Runtime};
-use quorate_protocol::envelope::{self, Envelope};
+use quorate_protocol::composite::{self, Purpose, Runtime, Spawner};
+use quorate_protocol::envelope::{self, Envelope, Space};
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
 use quorate_protocol::rotation::Decree;
@@ -78,6 +78,7 @@ struct Shared {
     assumes_restored: bool,
     namer: Namer,
     link: Link,
+    spawner: Spawner,
 }
 
 impl Client {
@@ -111,12 +112,14 @@ impl Client {
         }
         let (timeout, longest) = (options.timeout, options.longest());
         let room = Room::new(&options.tuning);
+        let (spawner, jobs) = Spawner::new();
         let shared = Shared {
             access: access.clone(),
             options: options.clone(),
             assumes_restored,
             namer: Namer::new(&access.secrets),
-            link: driver::spawn(map, access, options, decree, assumes_restored)?,
+            link: driver::spawn(map, access, (options, jobs), decree, assumes_restored)?,
+            spawner,
         };
         Ok(Self { shared: Arc::new(shared), timeout, longest, room })
     }
@@ -153,7 +156,8 @@ impl Client {
     }
 
     /// Reads many keys, a bounded number at a time. The results are in the order of `names`. Each
-    /// is linearizable and has its own timeout; together they are not a snapshot.
+    /// is linearizable and has its own timeout. Together they never show half of a transaction, but
+    /// they are not a [`snapshot`](Self::snapshot).
     pub fn multi_get(&self, names: impl IntoIterator<Item = impl AsRef<[u8]>>) -> MultiGet {
         let names = names.into_iter().map(|name| Name::from_slice(name.as_ref())).collect();
         MultiGet::new(self.clone(), names)
@@ -202,8 +206,11 @@ impl Client {
     ) -> Pending<Updated> {
         let name = name.as_ref();
         self.start(name, [new], || {
-            let swap = (version.0, Envelope::plain(name, new).encode());
-            (Operation::Swap(Box::new(swap)), Finish::update(name, None))
+            let new = Envelope::plain(name, new).encode();
+            (
+                Operation::Swap(Box::new((version.0, Box::new(move |_| Some(new.clone()))))),
+                Finish::update(name, None),
+            )
         })
     }
 
@@ -311,7 +318,7 @@ impl Client {
 
     /// What servers and certificates call the key `name`.
     pub fn id(&self, name: impl AsRef<[u8]>) -> Id {
-        self.shared.namer.id(name.as_ref())
+        self.shared.namer.id(Space::User, name.as_ref())
     }
 
     /// The newest map that it knows.
@@ -357,6 +364,10 @@ impl Client {
 
     pub(crate) fn link(&self) -> &Link {
         &self.shared.link
+    }
+
+    pub(crate) fn spawner(&self) -> &Spawner {
+        &self.shared.spawner
     }
 
     pub(crate) fn access(&self) -> &Access {

@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_net::Endpoint;
 use quorate_protocol::client::{Client as Machine, Config, Event, Failure, Output, Success, Token};
+use quorate_protocol::composite::{Executor, Jobs, PATIENCE, Setup};
+use quorate_protocol::credential::Role;
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
@@ -20,7 +23,7 @@ use crate::config::Options;
 use crate::health::Monitor;
 use crate::keys::{Access, system_rng};
 use crate::link::{self, Completion, Inbox, Link, Submission};
-use crate::seal::Sealer;
+use crate::seal::{Namer, Sealer};
 
 /// How stale the published reputations may get.
 const REVIEW_INTERVAL: Micros = 100 * MILLISECOND;
@@ -30,7 +33,7 @@ const LONGEST_NAP: Micros = 5 * MILLISECOND;
 pub(crate) fn spawn(
     map: Map,
     access: &Access,
-    options: Options,
+    (options, jobs): (Options, Jobs),
     decree: Option<&Decree>,
     assumes_restored: bool,
 ) -> io::Result<Link> {
@@ -52,8 +55,19 @@ pub(crate) fn spawn(
     if assumes_restored {
         machine.assume_restored();
     }
-    let driver = Driver {
+    let (namer, waker) = (Namer::new(&access.secrets), endpoint.waker());
+    let setup = Setup {
+        namer: Arc::new(move |space, name| namer.id(space, name)),
+        may_write: access.credential.grant.body.role == Role::Writer,
+        seed: system_rng().random(),
+        patience: PATIENCE,
+        notify: Box::new(move || waker.wake()),
+        jobs,
+    };
+    // An executor stays on the thread that made it.
+    let driver = move || Driver {
         machine,
+        executor: Executor::new(setup),
         endpoint,
         inbox,
         map_cache_file: options.map_cache_file,
@@ -66,7 +80,7 @@ pub(crate) fn spawn(
         monitor: Monitor::default(),
     };
     std::thread::Builder::new().name("quorate-client".into()).spawn(|| {
-        if let Err(error) = driver.run() {
+        if let Err(error) = driver().run() {
             tracing::error!(%error, "the client stopped, because it can't wait for the network");
         }
     })?;
@@ -89,6 +103,7 @@ fn time_until(steady: Micros) -> Duration {
 
 struct Driver {
     machine: Machine<Sealer>,
+    executor: Executor,
     endpoint: Endpoint,
     inbox: Inbox,
     map_cache_file: Option<PathBuf>,
@@ -113,14 +128,23 @@ impl Driver {
             let now = self.receive()?;
             let abandoned = self.inbox.take(&mut submissions);
             submissions.drain(..).for_each(|submission| self.begin(now, submission));
-            self.machine.poll(now, &mut outputs);
+            self.poll(now, &mut outputs);
             self.carry_out(now, &mut outputs);
             self.endpoint.flush();
             self.deliver(now);
-            if abandoned && self.in_flight.is_empty() {
+            if abandoned && self.in_flight.is_empty() && self.executor.is_idle() {
                 return Ok(());
             }
         }
+    }
+
+    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        let Self { machine, executor, certificate_log: log, .. } = self;
+        executor.run(now, |token, id, operation, by| machine.submit(now, token, id, operation, by));
+        machine.poll(now, outputs);
+        executor.sift(outputs, |certificate| {
+            log.iter_mut().for_each(|log| log.add(now.steady, certificate, machine.map()));
+        });
     }
 
     fn deliver(&mut self, now: Now) {
@@ -138,6 +162,7 @@ impl Driver {
             self.machine
                 .next_wake()
                 .into_iter()
+                .chain(self.executor.next_wake())
                 .chain(shut_until.map(|opening| opening.min(Now::read().steady + LONGEST_NAP)))
                 .chain(self.review_at.filter(|_| self.in_flight.is_empty()))
                 .min()
@@ -156,10 +181,11 @@ impl Driver {
     }
 
     fn begin(&mut self, now: Now, submission: Submission) {
-        let Submission { id, operation, deadlines, bytes, completion } = submission;
+        let Submission { id, mut operation, deadlines, bytes, completion } = submission;
         self.submitted = self.submitted.wrapping_add(1);
         let index = self.in_flight.insert((completion, bytes));
         let token = Token::from(self.submitted) << 32 | index as Token;
+        self.executor.follow(now, token, (id, &mut operation), &deadlines);
         self.machine.submit_patiently(now, token, id, operation, deadlines);
     }
 

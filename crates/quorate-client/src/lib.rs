@@ -63,6 +63,7 @@ mod room;
 mod scan;
 mod seal;
 mod share;
+mod transaction;
 mod version;
 
 pub use certificate_log::{Logged, read_certificate_log};
@@ -80,8 +81,13 @@ pub use quorate_net::{Traffic, raise_file_limit};
 pub use quorate_protocol as protocol;
 pub use quorate_protocol::certificate::{Certificate, CertificateError};
 pub use quorate_protocol::client::{Cause, Counters, Obstacle, Reputation};
+pub use quorate_protocol::composite::{
+    Committed, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Provenance, Transaction, may_be_torn,
+};
+pub use quorate_protocol::envelope::{Content, Kind, TransactionId};
 pub use quorate_protocol::map::{Epoch, GroupId, Map, NodeId};
 pub use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
 pub use quorate_protocol::wire::{Denial, Refusal};
 pub use scan::{Entry, Scan, ScanPosition};
+pub use transaction::{Declared, Running};
 pub use version::{Version, Versioned};

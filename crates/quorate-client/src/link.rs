@@ -12,7 +12,7 @@ use futures_channel::oneshot;
 use quorate_net::{Traffic, Waker};
 use quorate_protocol::client::{Cause, Counters, Failure, Operation, Reputation, Success};
 use quorate_protocol::map::{Epoch, Map, NodeId};
-use quorate_protocol::record::Id;
+use quorate_protocol::record::{Id, Version};
 use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::Micros;
 use slab::Slab;
@@ -42,8 +42,8 @@ pub(crate) enum Completion {
     Queue { mailbox: usize, slot: usize },
 }
 
-/// A [`Queue`](crate::Queue)'s slot for an operation, and the plaintext that the operation found.
-pub(crate) type Ended = (usize, Result<Option<Vec<u8>>, Error>);
+/// A [`Queue`](crate::Queue)'s slot for an operation, and the plaintext and version that it found.
+pub(crate) type Ended = (usize, Result<(Option<Vec<u8>>, Option<Version>), Error>);
 
 /// The results that wait for one [`Queue`](crate::Queue).
 #[derive(Default)]
@@ -250,7 +250,7 @@ impl Inbox {
             let mailbox = &mut queue.mailboxes[number];
             mailbox.running -= 1;
             if !mailbox.is_closed {
-                let found = result.as_mut().map(|success| success.found.take());
+                let found = result.as_mut().map(|success| (success.found.take(), success.version));
                 mailbox.ended.push((slot, found.map_err(|failure| failure.clone().into())));
                 wakers.extend(mailbox.waker.take());
             } else if mailbox.running == 0 {

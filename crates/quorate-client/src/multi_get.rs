@@ -1,11 +1,16 @@
-//! Reads many keys through a sliding window.
+//! Reads many keys through a sliding window, and again if they may show half of a transaction.
 
 use std::pin::Pin;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
+use quorate_protocol::composite::{Seen, Spawned};
+use quorate_protocol::time::Now;
+
 use crate::pending::Name;
-use crate::{Client, Error, Queue};
+use crate::transaction::value;
+use crate::{Client, Error, Provenance, Queue, may_be_torn};
 
 const WINDOW: usize = 1024;
 
@@ -13,13 +18,16 @@ const WINDOW: usize = 1024;
 /// start as it is polled. Dropping it starts no more.
 #[must_use = "the values are its output"]
 pub struct MultiGet {
+    client: Client,
     queue: Queue,
-    timeout: Duration,
-    waiting: std::vec::IntoIter<Name>,
+    names: Vec<Name>,
     /// How many more reads may start.
     room: usize,
-    /// One for each read that has started.
+    /// One of each for each read that has started.
     results: Vec<Result<Option<Vec<u8>>, Error>>,
+    provenances: Vec<Option<Provenance>>,
+    /// The later reads of the keys whose first one succeeded, if those are needed.
+    mending: Option<Spawned<Vec<Option<Seen>>>>,
 }
 
 impl MultiGet {
@@ -27,10 +35,12 @@ impl MultiGet {
         let longest = names.iter().map(|name| name.len()).max().unwrap_or(0);
         let mut reads = Self {
             queue: client.queue(),
-            timeout: Duration::from_micros(client.timeout_micros()),
             room: WINDOW.min(client.room().count(longest)),
             results: Vec::with_capacity(names.len()),
-            waiting: names.into_iter(),
+            provenances: vec![None; names.len()],
+            mending: None,
+            names,
+            client,
         };
         reads.advance(Waker::noop());
         reads
@@ -38,20 +48,32 @@ impl MultiGet {
 
     fn advance(&mut self, waker: &Waker) {
         loop {
-            let deadline = Instant::now() + self.timeout;
-            for name in self.waiting.by_ref().take(self.room) {
-                self.queue.get(self.results.len() as u64, deadline, &name);
+            let deadline = Instant::now() + Duration::from_micros(self.client.timeout_micros());
+            for name in self.names[self.results.len()..].iter().take(self.room) {
+                self.queue.get(self.results.len() as u64, deadline, name);
                 self.results.push(Ok(None));
                 self.room -= 1;
             }
-            self.queue.poll(waker, |index, result| {
+            self.queue.poll_with_provenance(waker, |index, result, provenance| {
+                self.provenances[index as usize] = provenance.filter(|_| result.is_ok());
                 self.results[index as usize] = result;
                 self.room += 1;
             });
-            if self.room == 0 || self.waiting.len() == 0 {
+            if self.room == 0 || self.results.len() == self.names.len() {
                 return;
             }
         }
+    }
+
+    /// Starts the later reads, which get one timeout for each window.
+    fn mend(&self) -> Spawned<Vec<Option<Seen>>> {
+        let reads = self.names.iter().zip(&self.provenances);
+        let reads = reads.filter_map(|(name, provenance)| Some((name.to_vec(), (*provenance)?)));
+        let time =
+            self.client.timeout_micros().saturating_mul(self.names.len().div_ceil(WINDOW) as u64);
+        self.client
+            .spawner()
+            .mend_torn_reads(Now::read().steady.saturating_add(time), reads.collect())
     }
 
     /// Blocks this thread until every read has ended.
@@ -66,10 +88,22 @@ impl Future for MultiGet {
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let reads = self.get_mut();
         reads.advance(context.waker());
-        if reads.queue.is_empty() {
-            Poll::Ready(std::mem::take(&mut reads.results))
-        } else {
-            Poll::Pending
+        if !reads.queue.is_empty() {
+            return Poll::Pending;
         }
+        if reads.mending.is_none() && may_be_torn(reads.provenances.iter().flatten().copied()) {
+            reads.mending = Some(reads.mend());
+        }
+        if let Some(mending) = &mut reads.mending {
+            let mut later = ready!(mending.poll_unpin(context)).map(Vec::into_iter);
+            for result in reads.results.iter_mut().filter(|result| result.is_ok()) {
+                match later.as_mut().map(|later| later.next().flatten()) {
+                    Ok(None) => {}
+                    Ok(seen) => *result = Ok(seen.and_then(value)),
+                    Err(error) => *result = Err(error.clone()),
+                }
+            }
+        }
+        Poll::Ready(std::mem::take(&mut reads.results))
     }
 }

@@ -12,7 +12,7 @@ use slab::Slab;
 use crate::client::{check_limits, micros, update_operation};
 use crate::link::{Completion, Ended, Submission};
 use crate::pending::Finish;
-use crate::{Change, Client, Error};
+use crate::{Change, Client, Error, Provenance};
 
 type Value = Option<Vec<u8>>;
 
@@ -77,6 +77,16 @@ impl Queue {
     /// Starts the operations that were noted, and passes `each` the results that have come, in the
     /// order in which they came. `waker` is woken when there are more.
     pub fn poll(&mut self, waker: &Waker, mut each: impl FnMut(u64, Result<Value, Error>)) {
+        self.poll_with_provenance(waker, |tag, result, _| each(tag, result));
+    }
+
+    /// Like [`poll`](Self::poll). Gets whose provenances pass [`may_be_torn`](crate::may_be_torn) may
+    /// show half of a transaction, which [`Client::multi_get`] never does.
+    pub fn poll_with_provenance(
+        &mut self,
+        waker: &Waker,
+        mut each: impl FnMut(u64, Result<Value, Error>, Option<Provenance>),
+    ) {
         if self.is_empty() {
             return;
         }
@@ -84,10 +94,15 @@ impl Queue {
         let is_running = link.exchange(self.mailbox, &mut self.noted, &mut self.ended, waker);
         for (slot, result) in self.ended.drain(..) {
             let (tag, finish) = self.unfinished.remove(slot);
-            each(tag, finish.output(result.map(|found| Success { found, ..Success::default() })));
+            let success =
+                result.map(|(found, version)| Success { found, version, certificate: None });
+            let provenance = success.as_ref().ok().map(Provenance::of);
+            each(tag, finish.output(success), provenance);
         }
         if !is_running {
-            self.unfinished.drain().for_each(|(tag, finish)| each(tag, Err(finish.stopped())));
+            self.unfinished
+                .drain()
+                .for_each(|(tag, finish)| each(tag, Err(finish.stopped()), None));
         }
     }
 

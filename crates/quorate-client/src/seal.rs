@@ -6,6 +6,7 @@ use bytes::Bytes;
 use hmac::{Hmac, KeyInit, Mac};
 use quorate_protocol::client::Cipher;
 use quorate_protocol::crypto::{Cluster, SecretKey};
+use quorate_protocol::envelope::Space;
 use quorate_protocol::record::{Id, Key, Version};
 use rand::RngExt;
 use sha2::Sha256;
@@ -19,15 +20,26 @@ const DOMAIN: [u8; 14] = *b"quorate/1/seal";
 const CONTEXT: usize = DOMAIN.len() + 40 + 24 + 28;
 
 /// Turns names into ids.
-pub(crate) struct Namer(Hmac<Sha256>);
+pub(crate) struct Namer {
+    user: Hmac<Sha256>,
+    hidden: Hmac<Sha256>,
+}
 
 impl Namer {
     pub(crate) fn new(secrets: &NamespaceSecrets) -> Self {
-        Self(Hmac::new_from_slice(&secrets.id_key).expect("HMAC takes a key of any length"))
+        let keyed = |key: &[u8]| Hmac::new_from_slice(key).expect("HMAC takes a key of any length");
+        // The secret is the message here, so the hidden key is no name's hash and no id reveals it.
+        let extract: Hmac<Sha256> = keyed(b"quorate/1/hidden-ids");
+        let hidden = extract.chain_update(&secrets.id_key[..]).finalize().into_bytes();
+        Self { user: keyed(&secrets.id_key), hidden: keyed(&hidden) }
     }
 
-    pub(crate) fn id(&self, name: &[u8]) -> Id {
-        let hash = self.0.clone().chain_update(name).finalize().into_bytes();
+    pub(crate) fn id(&self, space: Space, name: &[u8]) -> Id {
+        let mac = match space {
+            Space::User => self.user.clone(),
+            _ => self.hidden.clone().chain_update([space as u8]),
+        };
+        let hash = mac.chain_update(name).finalize().into_bytes();
         Id(*hash.first_chunk().expect("SHA-256 is longer than an id"))
     }
 }
@@ -114,8 +126,14 @@ mod tests {
         // HMAC pads its key with zeros, so this is test case 1's key of 20 bytes.
         let mut id_key = [0; 32];
         id_key[..20].fill(0x0b);
-        let id = Namer::new(&NamespaceSecrets::new(id_key, [0; 32])).id(b"Hi There");
+        let id = Namer::new(&NamespaceSecrets::new(id_key, [0; 32])).id(Space::User, b"Hi There");
         assert_eq!(id.to_string(), "b0344c61d8db38535ca8afceaf0bf12b");
+    }
+
+    #[test]
+    fn hidden_ids_are_pinned() {
+        let namer = Namer::new(&NamespaceSecrets::new([1; 32], [0; 32]));
+        assert_eq!(namer.id(Space::Status, &[7]).to_string(), "7b036197f4bc89fa43d5d3fb046571e2");
     }
 
     /// Rival proposals share a key and a version, and come from different clients.

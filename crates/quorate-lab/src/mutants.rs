@@ -31,6 +31,9 @@ struct Mutant {
     /// Whether it shows only in runs that rotate the data key.
     #[serde(default)]
     rotate: bool,
+    /// Whether to hunt it on the model of the cluster, with a hundred times the seeds.
+    #[serde(default)]
+    model: bool,
     /// For a rule that the simulator does not see: the arguments of a `cargo test` that must fail.
     test: Option<String>,
 }
@@ -206,10 +209,10 @@ impl Workshop {
     }
 
     /// The first schedule or seed that fails with mutant `name`, or with none if that is empty.
-    fn simulate(&self, name: &str, what: &str, rotate: bool) -> Catch {
+    fn simulate(&self, name: &str, what: &str, mode: Option<&str>) -> Catch {
         let mut command = Command::new(self.root.join("target/release/quorate-lab"));
         command.env(VARIABLE, name).args(["sim", "--max-failures=1", what]);
-        command.arg(format!("--threads={}", self.threads)).args(rotate.then_some("--rotate"));
+        command.arg(format!("--threads={}", self.threads)).args(mode);
         complaint(&command.output()?, &["seed ", "schedule "])
     }
 
@@ -221,7 +224,7 @@ impl Workshop {
             for _ in 0..self.threads.get() {
                 scope.spawn(|| {
                     while let Some(name) = next() {
-                        let catch = self.simulate(name, "--directed", false);
+                        let catch = self.simulate(name, "--directed", None);
                         catches.lock().expect("nothing panics").insert(name, catch);
                     }
                 });
@@ -251,20 +254,21 @@ impl Args {
         let threads = self.threads.map_or_else(thread::available_parallelism, Ok)?;
         let copy = Workshop::build(&self.source, threads)?;
 
-        let simulated = mutants.iter().filter(|(_, mutant)| mutant.test.is_none());
+        let simulated = mutants.iter().filter(|(_, mutant)| mutant.test.is_none() && !mutant.model);
         let names = simulated.map(|(name, _)| name.as_str()).chain([""]);
         let mut directed = copy.run_schedules(names.collect());
-        let mut hunt = |name: &str, seeds: u64, rotate| match directed.remove(name) {
-            Some(Ok(None)) | None => copy.simulate(name, &format!("--seeds=0..{seeds}"), rotate),
+        let mut hunt = |name: &str, seeds: u64, mode| match directed.remove(name) {
+            Some(Ok(None)) | None => copy.simulate(name, &format!("--seeds=0..{seeds}"), mode),
             Some(caught) => caught,
         };
-        let control = hunt("", self.seeds.min(500), false)?;
+        let control = hunt("", self.seeds.min(500), None)?;
         ensure!(control.is_none(), "the unbroken protocol fails: {control:?}");
         let mut escaped = Vec::new();
-        for (name, Mutant { rule, rotate, test, .. }) in &mutants {
+        for (name, Mutant { rule, rotate, model, test, .. }) in &mutants {
             let catch = match test {
                 Some(arguments) => copy.test(name, arguments)?,
-                None => hunt(name, self.seeds, *rotate)?,
+                None if *model => hunt(name, 100 * self.seeds, Some("--model"))?,
+                None => hunt(name, self.seeds, rotate.then_some("--rotate"))?,
             };
             match catch {
                 Some(catch) => println!("caught   {name:<28} {catch}"),

@@ -192,7 +192,8 @@ impl<'a> Envelope<'a> {
         fn field<T: BorshDeserialize>(flag: u8, rest: &mut &[u8]) -> Option<Option<T>> {
             if flag == 0 { Some(None) } else { T::deserialize(rest).ok().map(Some) }
         }
-        let (body, &[a, b, c, d, low, high, space, kind, flags, _]) = plaintext.split_last_chunk()?;
+        let (body, &[a, b, c, d, low, high, space, kind, flags, _]) =
+            plaintext.split_last_chunk()?;
         let (bytes, rest) = body.split_at_checked(u32::from_le_bytes([a, b, c, d]) as usize)?;
         let (name, mut rest) = rest.split_at_checked(u16::from_le_bytes([low, high]).into())?;
         let deadline = field(flags & DEADLINE, &mut rest)?;
@@ -244,7 +245,8 @@ mod tests {
     use super::*;
     use crate::record::MAX_CIPHERTEXT;
 
-    const ID: TransactionId = TransactionId { status: 5, aborts: 6, nonce: 7, birth: 8, patience: 9 };
+    const ID: TransactionId =
+        TransactionId { status: 5, aborts: 6, nonce: 7, birth: 8, patience: 9 };
 
     fn with_every_field<'a>(name: &'a [u8], bytes: &'a [u8]) -> Envelope<'a> {
         let content = Some(Content { deadline: Some(3), ..Content::string(bytes) });
@@ -279,7 +281,10 @@ mod tests {
         let deleted = Envelope::plain(b"k", None).encode();
         assert_eq!(deleted.len(), with_every_field(&[0; 49], &[0; 30]).encode().len());
         assert_eq!(into_value(b"k", Some(deleted)), Ok(None));
-        assert_eq!(into_value(b"k", Some(Envelope::plain(b"k", Some(b"")).encode())), Ok(Some(vec![])));
+        assert_eq!(
+            into_value(b"k", Some(Envelope::plain(b"k", Some(b"")).encode())),
+            Ok(Some(vec![]))
+        );
         assert!((256..=LARGEST).all(|length| (length..=length * 9 / 8).contains(&padded(length))));
         let largest = with_every_field(&[0; MAX_NAME], &vec![0; MAX_VALUE]).encode();
         assert!(largest.len() == LARGEST && LARGEST + 40 <= MAX_CIPHERTEXT);

@@ -1,6 +1,8 @@
 //! Why an operation failed.
 
 use crate::client::{Cause, Failure};
+use crate::composite::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS};
+use crate::envelope::TransactionId;
 use crate::record::{MAX_NAME, MAX_VALUE};
 use crate::wire::Denial;
 
@@ -11,9 +13,16 @@ pub enum Error {
     #[error("not applied: {0}")]
     NotApplied(Reason),
     /// The write may have taken effect, or may yet. Trying again could apply it twice, and a read
-    /// does not decide it: `Client::settle` does.
-    #[error("outcome unknown: {0}. Call `settle` on the key before you repeat the write")]
+    /// does not decide it: `Client::settle` does, or `Client::resolve` for a transaction.
+    #[error("outcome unknown: {}. {}", .0, advice(.0))]
     OutcomeUnknown(Reason),
+}
+
+fn advice(reason: &Reason) -> &'static str {
+    match reason {
+        Reason::Undecided(..) => "Call `resolve` with its id before you repeat it",
+        _ => "Call `settle` on the key before you repeat the write",
+    }
 }
 
 impl Error {
@@ -39,6 +48,30 @@ impl Error {
     pub fn reason(&self) -> &Reason {
         let (Self::NotApplied(reason) | Self::OutcomeUnknown(reason)) = self;
         reason
+    }
+
+    /// The id to resolve, if this is a transaction's unknown outcome.
+    pub fn transaction(&self) -> Option<TransactionId> {
+        if let Reason::Undecided(undecided) = self.reason() { Some(undecided.0) } else { None }
+    }
+
+    pub(crate) fn undecided(id: TransactionId, error: Self) -> Self {
+        Self::OutcomeUnknown(Reason::Undecided(Box::new((id, error.reason().clone()))))
+    }
+
+    /// The error of a step whose own effect, if any, is none of the caller's.
+    pub(crate) fn into_not_applied(self) -> Self {
+        Self::NotApplied(self.reason().clone())
+    }
+
+    pub(crate) fn is_conflict(&self) -> bool {
+        self.kind() == ErrorKind::Conflict
+    }
+}
+
+impl From<Cause> for Error {
+    fn from(cause: Cause) -> Self {
+        Self::NotApplied(Reason::Protocol(cause))
     }
 }
 
@@ -86,6 +119,17 @@ pub enum Reason {
     /// The value has this many bytes.
     #[error("the value has {0} bytes, and the limit is {MAX_VALUE}")]
     ValueTooLong(usize),
+    /// The transaction or snapshot has too many keys, or writes too much.
+    #[error(
+        "a transaction may have {MAX_TRANSACTION_KEYS} keys, and write {MAX_TRANSACTION_BYTES} bytes"
+    )]
+    TransactionTooLarge,
+    /// A transaction's declared keys are not distinct, or its function changed one that it may not write.
+    #[error("a transaction must declare each key once, and change only those that it may write")]
+    Undeclared,
+    /// This transaction's commit was sent, and did not end for this reason.
+    #[error("{} (transaction {})", .0.1, .0.0)]
+    Undecided(Box<(TransactionId, Reason)>),
     /// The update's function panicked on the current value.
     #[error("the update function panicked")]
     Panicked,
@@ -106,18 +150,21 @@ impl Reason {
             Self::NameTooLong(_) | Self::ValueTooLong(_) | Self::Panicked => {
                 ErrorKind::InvalidInput
             }
+            Self::TransactionTooLarge | Self::Undeclared => ErrorKind::InvalidInput,
+            Self::Undecided(undecided) => undecided.1.kind(),
             Self::Malformed => ErrorKind::BadRecord,
             Self::System(_) | Self::Stopped => ErrorKind::System,
             Self::Protocol(cause) => match cause {
-                Cause::Deadline { .. } => ErrorKind::Timeout,
+                Cause::Deadline { .. } | Cause::Locked => ErrorKind::Timeout,
                 Cause::Unavailable { .. } => ErrorKind::Unavailable,
                 Cause::Overloaded | Cause::TooManyInDoubt { .. } => ErrorKind::Overloaded,
                 Cause::Forgotten | Cause::Rotated => ErrorKind::Conflict,
                 Cause::NoRoom { .. } | Cause::Denied(Denial::DiskFull) => ErrorKind::NoRoom,
                 Cause::Denied(_) | Cause::ReadOnly | Cause::LeftBehind(_) => ErrorKind::Denied,
-                Cause::Undecryptable(_) | Cause::VersionExhausted | Cause::Restored(_) => {
-                    ErrorKind::BadRecord
-                }
+                Cause::Undecryptable(_)
+                | Cause::VersionExhausted
+                | Cause::Restored(_)
+                | Cause::BadStatus => ErrorKind::BadRecord,
             },
         }
     }

@@ -64,7 +64,8 @@ pub fn check_transactions(history: &[Transaction]) -> Result<(), Unserializable>
         if required().flat_map(|it| &it.reads).any(|cell| !position.has(cell) && !is_coming(cell)) {
             continue;
         }
-        let fits = |(_, it): &(usize, &&Transaction)| it.reads.iter().all(|cell| position.has(cell));
+        let fits =
+            |(_, it): &(usize, &&Transaction)| it.reads.iter().all(|cell| position.has(cell));
         let mut choices = Vec::from_iter(candidates().filter(fits));
         // A read that fits can always go first. Otherwise the most urgent operation is tried first.
         match choices.iter().find(|(_, operation)| operation.writes.is_empty()) {

@@ -30,6 +30,9 @@ pub struct Args {
     /// Rotate the data key during the faults, against a thief whom the liars help.
     #[arg(long)]
     rotate: bool,
+    /// Run only transactions, on a model of the cluster. A seed is a hundred times cheaper.
+    #[arg(long, conflicts_with_all = ["faults", "directed", "rotate"])]
+    model: bool,
     /// Stop once this many seeds have failed.
     #[arg(long, default_value = "10")]
     max_failures: NonZeroUsize,
@@ -47,7 +50,7 @@ fn seeds(text: &str) -> anyhow::Result<Range<u64>> {
 impl Args {
     /// Runs the seeds and prints the report. Fails if any seed does.
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { seeds, faults, threads, directed, trace, rotate, max_failures } = self;
+        let Self { seeds, faults, threads, directed, trace, rotate, model, max_failures } = self;
         if let Some(only) = directed {
             let failed = run_directed(only.as_deref(), trace);
             println!("{failed} directed schedules failed");
@@ -60,7 +63,8 @@ impl Args {
         anyhow::ensure!(!trace || seeds.end - seeds.start == 1, "--trace takes one seed");
         let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
         let began = Instant::now();
-        let report = run_all(seeds, Options { faults, trace, rotate }, threads, max_failures.get());
+        let report =
+            run_all(seeds, Options { faults, trace, rotate, model }, threads, max_failures.get());
         for (what, times) in &report.coverage {
             println!("{times:>12}  {what}");
         }

@@ -50,6 +50,8 @@ pub enum Task {
     Check(usize),
     /// This user begins a random operation.
     Submit(usize),
+    /// This user begins a random call on the bank's accounts.
+    Bank(usize),
     /// A random user is doomed to die in the middle of its updates.
     Abandon,
     /// A random fault strikes.

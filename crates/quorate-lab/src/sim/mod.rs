@@ -4,6 +4,7 @@
 //! it recover, and judges what happened. The seed decides everything, so a failure replays.
 
 mod audits;
+mod bank;
 mod bounds;
 mod capacity;
 mod careless;
@@ -61,6 +62,8 @@ pub struct Options {
     pub trace: bool,
     /// Whether the owner rotates the data key, to lock out a thief whom the liars help.
     pub rotate: bool,
+    /// Whether to run only transactions, on a model of the cluster.
+    pub model: bool,
 }
 
 /// How one run went.
@@ -76,6 +79,9 @@ pub struct Run {
 
 /// Runs one seed.
 pub fn run(seed: u64, options: Options) -> Run {
+    if options.model {
+        return bank::model::run(seed, options.trace);
+    }
     let plan = |env: &mut Env| Plan::draw(env, options.faults);
     if options.rotate {
         let plan = |env: &mut Env| Plan { generation: FIRST_GENERATION, ..plan(env) };
@@ -128,6 +134,10 @@ fn simulate(
             coverage: world.env.coverage,
         }
     };
+    catching_panics(course)
+}
+
+fn catching_panics(course: impl FnOnce() -> Run) -> Run {
     catch_unwind(AssertUnwindSafe(course)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let detail = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default().into();

@@ -30,6 +30,8 @@ use crate::history::{self, Action, Entry, Outcome, Value};
 pub enum Check {
     /// The users' history, with its final reads, is linearizable.
     Linearizable,
+    /// The history of the bank's accounts is strictly serializable, and no multi-get is torn.
+    Serializable,
     /// At most f of the honest replicas that answer for a key lack what was saved or read.
     Durable,
     /// A replica that ends a merge holds all that was saved before it began.

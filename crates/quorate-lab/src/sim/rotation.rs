@@ -325,6 +325,9 @@ impl World {
 
     fn forge(&mut self) {
         let index = self.env.below(self.keys.len());
+        if self.bank.owns(self.keys[index].id) {
+            return;
+        }
         let (key, value) = (self.keys[index], self.oracle.tick() * CALLS);
         let generation = self.env.one_of([1, 1, 1, 2, 3, u32::MAX]);
         let lead = self.env.one_of([0, 1 << 40]);

@@ -66,6 +66,10 @@ impl World {
             let (delay, user) = (near_a_burst(self, 30), self.env.below(self.users.len()));
             self.env.after(delay, Task::Submit(user));
         }
+        for _ in 0..self.enter_bank() {
+            let (delay, user) = (near_a_burst(self, 60), self.env.below(self.users.len()));
+            self.env.after(delay, Task::Bank(user));
+        }
         for (task, count) in [
             (Task::Strike, self.plan.strikes),
             (Task::Start(Host::Operator), self.plan.map_changes),
@@ -176,6 +180,7 @@ impl World {
             }
         }
         self.demand("operations end", Self::is_idle);
+        self.audit_bank();
         self.demand_service();
         let reader = self.env.below(self.users.len());
         (0..self.keys.len()).for_each(|key| self.submit(reader, key, Kind::Get, PATIENCE));
@@ -189,6 +194,9 @@ impl World {
             .into_iter()
             .for_each(|i| self.retire_machine(i));
         self.oracle.judge_history(self.rotator.is_some());
+        if let Err((check, detail)) = self.bank.judge() {
+            self.oracle.fail(check, detail);
+        }
     }
 }
 

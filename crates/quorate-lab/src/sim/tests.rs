@@ -8,6 +8,8 @@ fn seeds_pass_and_reach_the_rare_paths() {
     for path in [
         "audit: kept",
         "audit: perjury proved",
+        "bank: transaction committed",
+        "bank: transaction unknown",
         "calm: rebuilt from an empty disk",
         "change: dead newcomer swapped",
         "change: drain",
@@ -74,6 +76,15 @@ fn rotations_lock_out_the_thief_and_lose_nothing() {
     for path in
         ["failure: caught by a rotation", "rotation: complete", "thief: signed what must not count"]
     {
+        assert!(report.coverage.contains_key(path), "never ran: {path}");
+    }
+}
+
+#[test]
+fn transactions_are_serializable_on_the_model() {
+    let report = run_all(0..5000, Options { model: true, ..Options::default() }, 4, 3);
+    assert_eq!(report.failures, []);
+    for path in ["bank: transaction unknown", "bank: snapshot", "bank: multi-get"] {
         assert!(report.coverage.contains_key(path), "never ran: {path}");
     }
 }

@@ -7,6 +7,7 @@ use std::task::Poll;
 use quorate_protocol::client::{
     Cause, Client, Config, Event, Failure, Operation, Output, Success, Token,
 };
+use quorate_protocol::composite::Executor;
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::limits::Limits;
@@ -53,6 +54,8 @@ pub struct User {
     pub key: SecretKey,
     pub credential: Credential,
     pub client: Option<Client<Transparent>>,
+    /// It lives as long as the client.
+    pub executor: Option<Executor>,
     running: BTreeMap<Token, Running>,
     /// By an honest replica, since its last operation began.
     pub was_told_forgotten: bool,
@@ -118,6 +121,7 @@ impl World {
             key,
             credential,
             client: None,
+            executor: None,
             running: BTreeMap::new(),
             was_told_forgotten: false,
             in_doubt: BTreeSet::new(),
@@ -139,6 +143,8 @@ impl World {
         let user = &mut self.users[index];
         let (key, credential) = (user.key.clone(), user.credential.clone());
         let (seed, nonce) = self.env.rng.random();
+        let may_write = credential.grant.body.role == Role::Writer;
+        user.executor = Some(self.bank.open(index, may_write, seed));
         let config = Config { map, credential, key, seed, tuning: self.plan.client };
         user.client =
             Some(Client::new(config, Transparent { generation: self.plan.generation, nonce }));
@@ -155,6 +161,8 @@ impl World {
         }
         self.oracle.unknowns.client_died(index as u32);
         self.users[index].in_doubt.clear();
+        self.users[index].executor = None;
+        self.bank.close(index);
         let Some(client) = self.users[index].client.take() else { return };
         let [_, two, more] = client.counters().read_rounds;
         self.env.add("read: two rounds", two);
@@ -206,8 +214,8 @@ impl World {
         let kind = if user.credential.grant.body.role == Role::Reader { Kind::Get } else { kind };
         let (id, value) = (self.keys[key].id, token * CALLS);
         let varies = !self.plan.directed;
-        let (operation, action) = match kind {
-            Kind::Carry => (Operation::Update(Box::new(|_| None)), Action::Get { found: None }),
+        let (mut operation, action) = match kind {
+            Kind::Carry => (Operation::Carry, Action::Get { found: None }),
             Kind::Get => (Operation::Get, Action::Get { found: None }),
             Kind::Settle => {
                 self.oracle.settling.insert(self.keys[key]);
@@ -218,9 +226,9 @@ impl World {
                 if let Some((version, values)) =
                     self.oracle.versions.latest(id).filter(|_| varies && token % 3 == 0) =>
             {
-                let swap = (version, plaintext(id, &[values, &[value]].concat()));
+                let new = plaintext(id, &[values, &[value]].concat());
                 let action = Action::Update { read: values.last().copied(), wrote: Some(value) };
-                (Operation::Swap(Box::new(swap)), action)
+                (Operation::Swap(Box::new((version, Box::new(move |_| Some(new.clone()))))), action)
             }
             Kind::Update | Kind::Swap => {
                 let manner = (kind == Kind::Swap, varies && token % 8 == 1);
@@ -233,7 +241,9 @@ impl World {
         let entry = Entry { client: index as u32, key: key as u64, action, start, end: 0, outcome };
         user.running
             .insert(token, Running { entry, last_call, must_succeed: patience == PATIENCE, kind });
-        client.submit(now, token, id, operation, now.steady + patience);
+        let deadline = now.steady + patience;
+        user.executor.as_mut()?.follow(now, token, (id, &mut operation), &(deadline..=deadline));
+        client.submit(now, token, id, operation, deadline);
         self.poll_soon(host);
         Some(token)
     }
@@ -261,12 +271,21 @@ impl World {
     pub fn poll_user(&mut self, index: usize) {
         let host = Host::User(index);
         let (now, skew) = (self.clock(host), self.process(host).skew);
-        let Some(client) = &mut self.users[index].client else { return };
+        let User { client: Some(client), executor: Some(executor), .. } = &mut self.users[index]
+        else {
+            return;
+        };
         let generation = client.rotation().map_or(FIRST_GENERATION, |decree| decree.generation);
         self.oracle.leads.note_clock(index, skew, generation);
         let mut outputs = Vec::new();
+        let mut certificates = Vec::new();
+        self.bank
+            .run(index, now, executor, |token, id, it, by| client.submit(now, token, id, it, by));
         client.poll(now, &mut outputs);
-        if let Some(wake) = client.next_wake() {
+        executor.sift(&mut outputs, |certificate| certificates.push(certificate.clone()));
+        self.bank.sift(&mut self.env, index, now, &mut outputs);
+        let wakes = [client.next_wake(), executor.next_wake(), self.bank.next_wake(index)];
+        if let Some(wake) = wakes.into_iter().flatten().min() {
             self.wake_at(host, wake);
         }
         for output in outputs {
@@ -288,6 +307,7 @@ impl World {
                     if !self.abandoners.lets_pass(index, node, &request) {
                         continue;
                     }
+                    self.note_hidden_keys(&request);
                     self.observe_request(&request);
                     self.maybe_set_trap(host, &request);
                     self.network.send(&mut self.env, host, node, request);
@@ -296,6 +316,9 @@ impl World {
                 Output::NewMap(_) => self.env.count("client: learned a map"),
                 Output::InDoubt(id, is_in_doubt) => self.note_doubt(index, id, is_in_doubt),
             }
+        }
+        for certificate in certificates {
+            self.judge_certificate(certificate.key, Action::Delete, &certificate);
         }
         self.maybe_audit(index);
         self.bury_abandoners();
@@ -407,6 +430,7 @@ impl World {
             Cause::NoRoom { .. } => "failure: no room",
             Cause::Denied(Denial::DiskFull) if self.nemesis.has_filled_disks => "failure: no room",
             Cause::Forgotten => "failure: forgotten",
+            Cause::Locked if self.bank.is_open() => "failure: locked",
             Cause::Restored(_) if self.rotator.as_ref().is_some_and(|r| r.is_undone) => {
                 "failure: restored"
             }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quorate_protocol::client::Cipher;
 use quorate_protocol::crypto::encode;
-use quorate_protocol::envelope::Envelope;
+use quorate_protocol::envelope::{Envelope, Space};
 use quorate_protocol::record::{Id, Key, Version};
 
 use crate::history::Value;
@@ -23,10 +23,15 @@ pub fn forged(id: Id, value: Value) -> Bytes {
     [&[0; NONCE], &plaintext(id, &[value])[..]].concat().into()
 }
 
-/// Reads a plaintext. One that nobody wrote gets a number that nobody uses.
+/// Reads a plaintext. One that nobody wrote gets a number that nobody uses. The bank's records have
+/// longer or hidden names and a checker of their own, so here they count as deletes.
 pub fn lineage(plaintext: &[u8]) -> Lineage {
     let read = |envelope: Envelope| {
-        envelope.value().map_or(Some(Lineage::new()), |value| borsh::from_slice(value).ok())
+        let is_plain = envelope.space == Space::User && envelope.name.len() == size_of::<Id>();
+        envelope
+            .value()
+            .filter(|_| is_plain)
+            .map_or(Some(Lineage::new()), |value| borsh::from_slice(value).ok())
     };
     Envelope::decode(plaintext).and_then(read).unwrap_or(vec![Value::MAX])
 }

@@ -7,6 +7,7 @@ use quorate_protocol::record::{Id, Key, Namespace};
 use quorate_protocol::time::{Micros, Now, SECOND};
 use rand::RngExt;
 
+use super::bank::Bank;
 use super::bounds::Abandoners;
 use super::env::{Env, Host, Task};
 use super::lister::Lister;
@@ -57,6 +58,7 @@ pub struct World {
     pub tenant: Option<Tenant>,
     /// Present if the users carry a steady load, which the oracle does not follow.
     pub trial: Option<Trial>,
+    pub bank: Bank,
     pub oracle: Oracle,
     pub keys: Vec<Key>,
     pub steps: u64,
@@ -79,6 +81,7 @@ impl World {
             lister: None,
             tenant: None,
             trial: None,
+            bank: Bank::new(8 * plan.weather.latency),
             oracle: Oracle::default(),
             keys,
             steps: 0,
@@ -176,6 +179,11 @@ impl World {
             Task::Submit(index) => {
                 if !self.defer(Host::User(index), task) {
                     self.submit_any(index);
+                }
+            }
+            Task::Bank(index) => {
+                if !self.defer(Host::User(index), task) {
+                    self.call_bank(index);
                 }
             }
             Task::Abandon => self.abandon_a_burst(),

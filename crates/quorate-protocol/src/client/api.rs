@@ -59,8 +59,10 @@ pub enum Operation {
     /// Read, and write the same plaintext directly after it, so that no earlier proposal can be
     /// chosen there. If the key has no record, write this plaintext, which stands for an absent key.
     Settle(Vec<u8>),
-    /// An update that writes this plaintext if it finds this [version](Success::version).
-    Swap(Box<(Version, Vec<u8>)>),
+    /// An update that calls its function only if it finds this [version](Success::version).
+    Swap(Box<(Version, UpdateFn)>),
+    /// An update that writes nothing. Like any other, it carries its key into the current generation.
+    Carry,
     /// An update whose function may take time.
     Poll(PollFn),
     /// Call again the function for which the key's updates wait, if any. It ends at once.
@@ -133,6 +135,10 @@ pub enum Cause {
     Restored(u32),
     #[error("a rotation of the data key caught the write, and another client moved the key first")]
     Rotated,
+    #[error("the deadline passed while other transactions held or kept changing the keys")]
+    Locked,
+    #[error("a record that holds the decisions of transactions can't be read")]
+    BadStatus,
 }
 
 /// Why a named replica is no help.

@@ -188,6 +188,7 @@ impl<C: Cipher> Client<C> {
             }
             Operation::Update(function) => Function::Call(function),
             Operation::Swap(swap) => Function::Swap(swap),
+            Operation::Carry => Function::Call(Box::new(|_| None)),
             Operation::Poll(function) => Function::Poll(function),
             Operation::Settle(absent) => {
                 Function::Call(Box::new(move |found| Some(found.unwrap_or(&absent).to_vec())))

@@ -3,15 +3,24 @@
 //! A composite operation is a future or a stream over a [`Runtime`], which gives it its only clock
 //! and its only way to the replicas. The library's runtime hands operations to a client's thread, so
 //! the composite runs in its caller's task, and may await the caller's own code. The simulator's
-//! runtime polls it in virtual time.
+//! runtime polls it in virtual time. Those that must outlive their callers run on an [`Executor`].
 
+mod executor;
 mod position;
+mod resolve;
 mod scan;
+mod transaction;
 mod update;
 mod window;
 
+pub use self::executor::{Executor, Jobs, Namer, Setup, Spawned, Spawner};
 pub use self::position::ScanPosition;
+pub use self::resolve::Seen;
 pub use self::scan::{Entry, Listed, Lists, Purpose, Scan};
+pub use self::transaction::{
+    Committed, Declared, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, PATIENCE, Provenance,
+    Transaction, may_be_torn,
+};
 pub use self::update::update;
 pub use self::window::{MAX_BYTES, Window};
 use crate::client::{Operation, Success};

@@ -256,7 +256,9 @@ fn entry(
     }
     let envelope = match Envelope::decode(&plaintext) {
         Some(Envelope { space: Space::Status | Space::Receipt, .. }) => return Ok(None),
-        Some(envelope @ Envelope { intent: None, .. }) if runtime.id(envelope.name) == id => envelope,
+        Some(envelope @ Envelope { intent: None, .. }) if runtime.id(envelope.name) == id => {
+            envelope
+        }
         _ => return Err(Error::NotApplied(Reason::Malformed)),
     };
     let Some(length) = envelope.value().map(<[u8]>::len) else { return Ok(None) };
@@ -319,8 +321,7 @@ impl<R: Lists> Group<R> {
             for index in self.running.len() + self.finished.len()..ahead.min(self.ids.len()) {
                 let operation = match purpose {
                     Purpose::Read => Operation::Get,
-                    // An update carries its key over, even if it writes nothing.
-                    Purpose::Carry => Operation::Update(Box::new(|_| None)),
+                    Purpose::Carry => Operation::Carry,
                 };
                 let call = runtime.start(self.ids[index], operation);
                 self.running.push(join(future::ready((self.done + index as u64, now)), call));

@@ -65,9 +65,9 @@ impl Runtime for Simulated {
         self.0.borrow().now
     }
 
-    /// A simulated key's name is its id.
+    /// A simulated key's name starts with its id.
     fn id(&self, name: &[u8]) -> Id {
-        Id(name.try_into().unwrap_or_default())
+        Id(name.first_chunk().copied().unwrap_or_default())
     }
 }
 

@@ -34,7 +34,7 @@ pub(crate) enum Function {
     /// It is a get, and comes before the instance's updates.
     Read,
     Call(UpdateFn),
-    Swap(Box<(Version, Vec<u8>)>),
+    Swap(Box<(Version, UpdateFn)>),
     Poll(PollFn),
 }
 
@@ -211,7 +211,9 @@ impl Updates {
             let written = match &mut rider.function {
                 Function::Read => continue,
                 Function::Call(function) => function(current.as_deref()),
-                Function::Swap(swap) => (version == Some(swap.0)).then(|| swap.1.clone()),
+                Function::Swap(swap) => {
+                    (version == Some(swap.0)).then(|| swap.1(current.as_deref())).flatten()
+                }
                 Function::Poll(function) => match function(current.as_deref()) {
                     Poll::Ready(written) => written,
                     Poll::Pending if may_wait => return Poll::Pending,

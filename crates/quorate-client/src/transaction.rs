@@ -1,0 +1,125 @@
+//! The calls that span several keys. The core has their logic, and the client's thread runs it.
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, TryFutureExt};
+use quorate_protocol::composite::{self, Committed, Seen, Transaction};
+use quorate_protocol::credential::Role;
+use quorate_protocol::envelope::{Content, TransactionId};
+use quorate_protocol::time::{Micros, Now};
+
+use crate::{Client, Error, Version};
+
+/// A key that a transaction names in advance, for [`Client::transact_declared`].
+pub type Declared = composite::Declared<Version>;
+
+/// A call on several keys that is already under way. Await it under any runtime, or call
+/// [`Running::wait`]. Dropping it discards the result and nothing else.
+#[must_use = "only the result says whether the operation took effect"]
+pub struct Running<T>(BoxFuture<'static, Result<T, Error>>);
+
+impl<T> Running<T> {
+    /// Blocks this thread until the call ends.
+    pub fn wait(self) -> Result<T, Error> {
+        futures_executor::block_on(self)
+    }
+}
+
+impl<T> Future for Running<T> {
+    type Output = Result<T, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.0.poll_unpin(context)
+    }
+}
+
+pub(crate) fn value(seen: Seen) -> Option<Vec<u8>> {
+    seen.content.map(|content| content.bytes)
+}
+
+impl Client {
+    /// Runs `function` as a transaction: all its reads and writes happen at one instant, or none do.
+    ///
+    /// The function may run many times, and only its last run counts, so it should have no other
+    /// effect. If it returns an error, nothing is written. An unknown outcome carries an
+    /// [id](Error::transaction) for [`resolve`](Self::resolve). Unlike other calls, this does nothing
+    /// until it is polled.
+    ///
+    /// ```
+    /// # #[allow(dead_code)]
+    /// # mod fixture { include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/support/cluster.rs")); }
+    /// # #[tokio::main]
+    /// # async fn main() -> anyhow::Result<()> {
+    /// # let cluster = fixture::TestCluster::start(1);
+    /// # let client = cluster.client();
+    /// client.put("draft", "hello").await?;
+    /// let publish = async |tx: &mut quorate_client::Transaction| {
+    ///     let Some(text) = tx.get("draft").await? else { anyhow::bail!("there is no draft") };
+    ///     tx.set("published", text);
+    ///     tx.delete("draft");
+    ///     Ok(())
+    /// };
+    /// client.transact(publish).await?;
+    /// assert_eq!(client.snapshot(["draft", "published"]).await?, [None, Some("hello".into())]);
+    /// # Ok(())
+    /// # }
+    /// ```
+    pub async fn transact<T, E: From<Error>>(
+        &self,
+        function: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
+    ) -> Result<Committed<T>, E> {
+        let may_write = self.access().credential.grant.body.role == Role::Writer;
+        self.spawner().clone().transact((self.deadline(), may_write), function).await
+    }
+
+    /// Like [`transact`](Self::transact), for distinct keys that are known in advance. That saves a round.
+    ///
+    /// `function` is given the keys' contents in their order, and changes them in place. It runs on the
+    /// client's thread: it must be quick, and must not wait for this client. The result is `None`, and
+    /// nothing is written, if a key lacks its required version.
+    pub fn transact_declared<T: Send + 'static>(
+        &self,
+        keys: Vec<Declared>,
+        function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
+    ) -> Running<Option<Committed<T>>> {
+        let keys = keys.into_iter().map(|Declared { name, may_write, required }| {
+            composite::Declared { name, may_write, required: required.map(|version| version.0) }
+        });
+        Running(self.spawner().transact_declared(self.deadline(), keys.collect(), function).boxed())
+    }
+
+    /// Reads keys as they all were at one instant. A reader's credential is enough.
+    pub fn snapshot(
+        &self,
+        names: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Running<Vec<Option<Vec<u8>>>> {
+        let names = names.into_iter().map(|name| name.as_ref().to_vec()).collect();
+        let seen = self.spawner().snapshot(self.deadline(), names);
+        Running(seen.map_ok(|seen| seen.into_iter().map(value).collect()).boxed())
+    }
+
+    /// The key's version, for a transaction to require. Unlike [`get_versioned`](Self::get_versioned),
+    /// it first cleans up for a transaction that has just written the key, which changes the version.
+    pub fn watch(&self, name: impl AsRef<[u8]>) -> Running<Version> {
+        let version = self.spawner().watch(self.deadline(), name.as_ref().to_vec());
+        Running(version.map_ok(Version).boxed())
+    }
+
+    /// Whether a transaction whose outcome was unknown has committed. If not, it never will. Any
+    /// writer of the namespace may ask, at any later time.
+    pub fn resolve(&self, id: TransactionId) -> Running<bool> {
+        Running(self.spawner().resolve(self.deadline(), id).boxed())
+    }
+
+    /// Looks for transactions that crashed clients have left, and finishes or aborts those that an
+    /// earlier call also found. Gateways do so once a second. It does nothing for a reader.
+    pub fn sweep(&self) -> Running<()> {
+        Running(self.spawner().sweep(self.deadline()).boxed())
+    }
+
+    fn deadline(&self) -> Micros {
+        Now::read().steady + self.timeout_micros()
+    }
+}

@@ -1,0 +1,241 @@
+//! The bank: a few accounts on which users run transactions, snapshots and single-key calls.
+//!
+//! It runs the product's executor, and has a history and a checker of its own. Some of the cluster's
+//! runs have a bank, and the [`model`] runs one alone, on registers.
+
+mod calls;
+mod cluster;
+pub mod model;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use futures_channel::oneshot;
+use futures_util::FutureExt;
+use futures_util::future::LocalBoxFuture;
+use quorate_protocol::client::{Cause, Operation, Output, Success, Token};
+use quorate_protocol::composite::{Executor, Setup, Spawner};
+use quorate_protocol::crypto::{Digest, HashDomain};
+use quorate_protocol::envelope::{Space, TransactionId};
+use quorate_protocol::error::{Error, Reason};
+use quorate_protocol::record::Id;
+use quorate_protocol::time::{Micros, Now};
+
+pub use self::calls::Kind;
+use self::calls::{Caller, Ledger, Record};
+use super::env::{Env, Host};
+use super::oracle::Check;
+use crate::history::{Outcome, Transaction, check_transactions};
+
+/// The bank's tokens count from here, which is above those of users' other operations.
+const FIRST_TOKEN: Token = 1 << 40;
+
+type Answer = oneshot::Sender<Result<Success, Error>>;
+
+/// An account's name starts with its id.
+fn id_of(space: Space, name: &[u8]) -> Id {
+    let hidden = Digest::of(HashDomain::Ciphertext, &(space as u8, name)).0;
+    let bytes = if space == Space::User { name } else { &hidden };
+    Id(bytes.first_chunk().copied().unwrap_or_default())
+}
+
+/// One life of a user's client.
+struct Teller {
+    spawner: Spawner,
+    may_write: bool,
+    now: Cell<Micros>,
+    /// The earliest time for which one of its calls waits.
+    wake: Cell<Option<Micros>>,
+    /// The single-key operations that its calls have asked for.
+    started: RefCell<Vec<(Id, Operation, Micros, Answer)>>,
+}
+
+struct Call {
+    user: usize,
+    kind: Kind,
+    start: u64,
+    record: Record,
+    future: LocalBoxFuture<'static, Result<(), Error>>,
+}
+
+pub struct Bank {
+    accounts: Vec<Id>,
+    /// The kinds that random calls are drawn from.
+    mix: Vec<Kind>,
+    /// The ids of the status records and receipts that have been written.
+    hidden: BTreeSet<Id>,
+    patience: Micros,
+    tellers: BTreeMap<usize, Rc<Teller>>,
+    calls: Vec<Call>,
+    answers: BTreeMap<Token, Answer>,
+    ledger: Ledger,
+    history: Vec<Transaction>,
+    /// The transactions of unknown outcome, each with its place in the history.
+    unresolved: Vec<(TransactionId, usize)>,
+    /// How many calls have failed, and the first that broke its contract.
+    pub failures: u64,
+    breach: Option<String>,
+    ticks: u64,
+}
+
+impl Bank {
+    /// A bank with no accounts yet. `patience` is the least of its transactions'.
+    pub fn new(patience: Micros) -> Self {
+        Self {
+            accounts: Vec::new(),
+            mix: Vec::new(),
+            hidden: BTreeSet::new(),
+            patience,
+            tellers: BTreeMap::new(),
+            calls: Vec::new(),
+            answers: BTreeMap::new(),
+            ledger: Ledger::default(),
+            history: Vec::new(),
+            unresolved: Vec::new(),
+            failures: 0,
+            breach: None,
+            ticks: 0,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.accounts.is_empty()
+    }
+
+    pub fn owns(&self, id: Id) -> bool {
+        self.accounts.contains(&id) || self.hidden.contains(&id)
+    }
+
+    fn tick(&mut self) -> u64 {
+        self.ticks += 1;
+        self.ticks
+    }
+
+    /// Makes the executor of a client that starts with this seed.
+    pub fn open(&mut self, user: usize, may_write: bool, seed: [u8; 32]) -> Executor {
+        let ((spawner, jobs), (now, wake, started)) = (Spawner::new(), Default::default());
+        self.tellers.insert(user, Rc::new(Teller { spawner, may_write, now, wake, started }));
+        let (seed, patience) = (seed.map(|byte| !byte), self.patience);
+        Executor::new(Setup {
+            namer: Arc::new(id_of),
+            may_write,
+            seed,
+            patience,
+            notify: Box::new(|| ()),
+            jobs,
+        })
+    }
+
+    /// The user's client has died. Its calls never return.
+    pub fn close(&mut self, user: usize) {
+        self.tellers.remove(&user);
+        for call in Vec::from_iter(self.calls.extract_if(.., |call| call.user == user)) {
+            self.record(&call, Outcome::Pending);
+        }
+    }
+
+    /// Begins a call, unless the user's client is down.
+    pub fn begin(&mut self, env: &mut Env, user: usize, kind: Kind, deadline: Micros) {
+        let Some(teller) = self.tellers.get(&user).cloned() else { return };
+        let kind = if teller.may_write { kind } else { kind.for_a_reader() };
+        let (start, record, ledger) = (self.tick(), Record::default(), self.ledger.clone());
+        env.trace(Host::User(user), format_args!("begins bank call {start}: {kind:?}"));
+        let caller = Caller { teller, deadline, record: record.clone(), ledger, start };
+        let future = caller.call(env, kind, &self.accounts, &self.unresolved);
+        self.calls.push(Call { user, kind, start, record, future });
+    }
+
+    /// Runs the user's executor, and passes `submit` what that and the calls have started.
+    pub fn run(
+        &mut self,
+        user: usize,
+        now: Now,
+        executor: &mut Executor,
+        mut submit: impl FnMut(Token, Id, Operation, Micros),
+    ) {
+        for (id, mut operation, deadline, answer) in self.tellers[&user].started.take() {
+            let token = FIRST_TOKEN + self.tick();
+            self.answers.insert(token, answer);
+            executor.follow(now, token, (id, &mut operation), &(deadline..=deadline));
+            submit(token, id, operation, deadline);
+        }
+        executor.run(now, submit);
+    }
+
+    /// Takes its own results out of `outputs`, and polls the user's calls.
+    pub fn sift(&mut self, env: &mut Env, user: usize, now: Now, outputs: &mut Vec<Output>) {
+        let is_own = |output: &mut Output| matches!(output, Output::Done(FIRST_TOKEN.., _));
+        for output in outputs.extract_if(.., is_own) {
+            if let Output::Done(token, result) = output
+                && let Some(answer) = self.answers.remove(&token)
+            {
+                _ = answer.send(result.map_err(Error::from));
+            }
+        }
+        self.tellers[&user].now.set(now.steady);
+        self.tellers[&user].wake.take();
+        for mut call in Vec::from_iter(self.calls.extract_if(.., |call| call.user == user)) {
+            match call.future.poll_unpin(&mut Context::from_waker(Waker::noop())) {
+                Poll::Pending => self.calls.push(call),
+                Poll::Ready(result) => self.finish(env, &call, result),
+            }
+        }
+    }
+
+    pub fn next_wake(&self, user: usize) -> Option<Micros> {
+        let teller = &self.tellers[&user];
+        if teller.started.borrow().is_empty() { teller.wake.get() } else { Some(0) }
+    }
+
+    fn finish(&mut self, env: &mut Env, call: &Call, result: Result<(), Error>) {
+        let line = format_args!("ends bank call {}: {result:?}, {:?}", call.start, call.record);
+        env.trace(Host::User(call.user), line);
+        let outcome = match &result {
+            Ok(()) => Outcome::Done,
+            Err(error) if error.is_outcome_unknown() => Outcome::Unknown,
+            Err(_) => Outcome::NotApplied,
+        };
+        env.count(call.kind.coverage(outcome));
+        if let Err(error) = &result {
+            self.failures += 1;
+            self.unresolved.extend(error.transaction().map(|id| (id, self.history.len())));
+            let is_named = error.transaction().is_some();
+            let is_expected = match error.reason() {
+                Reason::Protocol(cause) => *cause != Cause::BadStatus,
+                _ => is_named,
+            };
+            if !is_expected
+                || call.kind.is_transaction() && outcome == Outcome::Unknown && !is_named
+            {
+                self.breach.get_or_insert(format!("{:?}: {error}", call.kind));
+            }
+        }
+        self.record(call, outcome);
+    }
+
+    fn record(&mut self, call: &Call, outcome: Outcome) {
+        let (client, start, end, record) =
+            (call.user as u32, call.start, self.tick(), call.record.take());
+        for (reads, writes) in record.operations {
+            self.history.push(Transaction { client, reads, writes, start, end, outcome });
+        }
+        for (place, has_committed) in record.resolved {
+            let outcome = if has_committed { Outcome::Done } else { Outcome::NotApplied };
+            let resolved = &mut self.history[place];
+            if resolved.outcome == Outcome::Unknown {
+                (resolved.outcome, resolved.end) = (outcome, end);
+            } else if resolved.outcome != outcome {
+                self.breach.get_or_insert(format!("{resolved:?} was resolved both ways"));
+            }
+        }
+        self.breach = self.breach.take().or(record.tear);
+    }
+
+    pub fn judge(&self) -> Result<(), (Check, String)> {
+        let verdict = check_transactions(&self.history).err().map(|error| error.to_string());
+        self.breach.clone().or(verdict).map_or(Ok(()), |detail| Err((Check::Serializable, detail)))
+    }
+}

@@ -1,0 +1,382 @@
+//! The calls that users make on the bank's accounts, and what each tells the history.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Poll;
+
+use futures_channel::oneshot;
+use futures_util::FutureExt;
+use futures_util::future::{LocalBoxFuture, try_join_all};
+use quorate_protocol::client::{Operation, Success, UpdateFn};
+use quorate_protocol::composite::{Declared, Provenance, Seen, Transaction, may_be_torn};
+use quorate_protocol::crypto::encode;
+use quorate_protocol::envelope::{self, Content, Envelope, TransactionId};
+use quorate_protocol::error::Error;
+use quorate_protocol::record::Id;
+use quorate_protocol::time::Micros;
+use rand::seq::SliceRandom;
+
+use super::Teller;
+use crate::history::{Cells, Outcome, Value};
+use crate::sim::env::Env;
+use crate::sim::values::Lineage;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Get,
+    Put,
+    Update,
+    /// A get, and then a swap on its version.
+    Swap,
+    Settle,
+    Transact,
+    Declared,
+    /// A watch and a get, and then a transaction that requires the version.
+    Watched,
+    Snapshot,
+    /// A transaction that writes nothing.
+    Inspect,
+    MultiGet,
+    /// It resolves every transaction whose outcome was unknown.
+    Resolve,
+    Sweep,
+    /// A transaction that writes every account, and so leaves no intent of another.
+    Audit,
+}
+
+impl Kind {
+    /// Draws the kinds of one run, each as often as it should come.
+    pub fn mix(env: &mut Env) -> Vec<Self> {
+        use Kind::*;
+        let mut mix = vec![Transact, Declared, Get];
+        for kind in [
+            Get, Get, Put, Put, Update, Swap, Settle, Transact, Declared, Watched, Snapshot,
+            Inspect, MultiGet, Resolve,
+        ] {
+            mix.extend(vec![kind; env.one_of([0, 0, 1, 3])]);
+        }
+        mix
+    }
+
+    pub fn for_a_reader(self) -> Self {
+        match self {
+            Self::Transact | Self::Inspect => Self::Inspect,
+            Self::Declared | Self::Snapshot => Self::Snapshot,
+            Self::Update | Self::MultiGet => Self::MultiGet,
+            _ => Self::Get,
+        }
+    }
+
+    pub fn is_transaction(self) -> bool {
+        matches!(self, Self::Transact | Self::Declared | Self::Watched | Self::Audit)
+    }
+
+    pub fn coverage(self, outcome: Outcome) -> &'static str {
+        match (self, outcome) {
+            (_, Outcome::Done) if self.is_transaction() => "bank: transaction committed",
+            (_, Outcome::Unknown) if self.is_transaction() => "bank: transaction unknown",
+            _ if self.is_transaction() => "bank: transaction not applied",
+            (Self::Snapshot | Self::Inspect, Outcome::Done) => "bank: snapshot",
+            (Self::MultiGet, Outcome::Done) => "bank: multi-get",
+            (_, Outcome::Done) => "bank: other call",
+            _ => "bank: other call failed",
+        }
+    }
+}
+
+/// What a call has done so far.
+#[derive(Debug, Default)]
+pub struct Notes {
+    /// The reads and writes of each of its atomic steps.
+    pub operations: Vec<(Cells, Cells)>,
+    /// Places in the history, and whether each committed.
+    pub resolved: Vec<(usize, bool)>,
+    pub tear: Option<String>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Record(Arc<Mutex<Notes>>);
+
+impl Record {
+    fn notes(&self) -> MutexGuard<'_, Notes> {
+        self.0.lock().expect("a run has one thread")
+    }
+
+    pub fn take(&self) -> Notes {
+        std::mem::take(&mut self.notes())
+    }
+}
+
+/// Gives out the values. Each is a lineage, whose last number stands for it.
+#[derive(Clone, Default)]
+pub struct Ledger(Arc<Mutex<Books>>);
+
+#[derive(Default)]
+pub struct Books {
+    /// Whether values come back, which only a comparison of versions notices.
+    pub repeats: bool,
+    /// For each number, the lineages that the run which wrote it had read in the keys that it wrote.
+    runs: Vec<BTreeMap<u64, Lineage>>,
+}
+
+impl Ledger {
+    pub fn books(&self) -> MutexGuard<'_, Books> {
+        self.0.lock().expect("a run has one thread")
+    }
+}
+
+/// What a call does with one account.
+#[derive(Clone)]
+struct Use {
+    account: u64,
+    id: Id,
+    name: Vec<u8>,
+    reads: bool,
+    writes: bool,
+    deletes: bool,
+}
+
+type Bytes = Option<Vec<u8>>;
+
+fn lineage(value: &Bytes) -> Lineage {
+    value.as_ref().map_or(Vec::new(), |bytes| borsh::from_slice(bytes).unwrap_or(vec![Value::MAX]))
+}
+
+fn cell(key: &Use, value: &Bytes) -> (u64, Option<Value>) {
+    (key.account, lineage(value).last().copied())
+}
+
+fn bytes(seen: Seen) -> Bytes {
+    seen.content.map(|content| content.bytes)
+}
+
+/// The function of every write. It records its latest run, and returns the keys' new values.
+fn apply((ledger, record): &(Ledger, Record), keys: &[Use], old: &[Bytes]) -> Vec<Bytes> {
+    let mut books = ledger.books();
+    let (number, uses) = (books.runs.len() as Value, || keys.iter().zip(old));
+    let read = |(key, old): (&Use, &Bytes)| if key.reads { lineage(old) } else { Vec::new() };
+    books.runs.push(uses().filter(|it| it.0.writes).map(|it| (it.0.account, read(it))).collect());
+    let new = Vec::from_iter(uses().map(|(key, old)| match key {
+        Use { writes: false, .. } => old.clone(),
+        Use { deletes: true, .. } => None,
+        _ if books.repeats => Some(encode(&vec![1 - read((key, old)).last().unwrap_or(&0)])),
+        _ => Some(encode(&[read((key, old)), vec![number]].concat())),
+    }));
+    let reads = uses().filter(|it| it.0.reads).map(|(key, old)| cell(key, old));
+    let writes = keys.iter().zip(&new).filter(|it| it.0.writes).map(|(key, new)| cell(key, new));
+    record.notes().operations = vec![(reads.collect(), writes.collect())];
+    new
+}
+
+pub struct Caller {
+    pub teller: Rc<Teller>,
+    pub deadline: Micros,
+    pub record: Record,
+    pub ledger: Ledger,
+    pub start: u64,
+}
+
+impl Caller {
+    pub fn call(
+        self,
+        env: &mut Env,
+        kind: Kind,
+        accounts: &[Id],
+        unresolved: &[(TransactionId, usize)],
+    ) -> LocalBoxFuture<'static, Result<(), Error>> {
+        let is_audit = kind == Kind::Audit;
+        let mut keys = Vec::from_iter((0..).zip(accounts).map(|(account, &id)| {
+            let (reads, writes) = env.one_of([
+                (true, true),
+                (true, true),
+                (true, true),
+                (true, false),
+                (false, true),
+            ]);
+            let (name, deletes) = ([&id.0[..], b"$"].concat(), env.chance(0.1));
+            Use { account, id, name, reads: reads || is_audit, writes: writes || is_audit, deletes }
+        }));
+        keys.shuffle(&mut env.rng);
+        keys.truncate(if is_audit { accounts.len() } else { env.one_of([1, 2, 2, 2, 3, 4]) });
+        keys[0].writes = true;
+        keys[0].reads = kind != Kind::Put;
+        let (delay, unresolved) =
+            (env.one_of([0, 0, 0, 1]) * env.between(1, 20_000), unresolved.to_vec());
+        async move {
+            let (spawner, deadline) = (&self.teller.spawner, self.deadline);
+            match kind {
+                Kind::Get => self.read(&keys[0], Operation::Get).await.map(drop),
+                Kind::Settle => {
+                    let settle = Operation::Settle(Envelope::plain(&keys[0].name, None).encode());
+                    self.read(&keys[0], settle).await.map(drop)
+                }
+                Kind::Put => {
+                    let value = apply(&self.books(), &keys[..1], &[None]).remove(0);
+                    let put =
+                        Operation::Put(Envelope::plain(&keys[0].name, value.as_deref()).encode());
+                    self.start(keys[0].id, put).await.map(drop)
+                }
+                Kind::Update => {
+                    self.read(&keys[0], Operation::Update(self.update(&keys[0]))).await.map(drop)
+                }
+                Kind::Swap => {
+                    let version =
+                        self.start(keys[0].id, Operation::Get).await?.version.unwrap_or_default();
+                    let swap = Operation::Swap(Box::new((version, self.update(&keys[0]))));
+                    self.read(&keys[0], swap).await.map(drop)
+                }
+                Kind::Transact | Kind::Audit => self.transact(keys, delay).await,
+                Kind::Inspect => {
+                    keys.iter_mut().for_each(|key| (key.reads, key.writes) = (true, false));
+                    self.transact(keys, delay).await
+                }
+                Kind::Declared | Kind::Watched => self.declared(keys, kind == Kind::Watched).await,
+                Kind::Snapshot => {
+                    let names = keys.iter().map(|key| key.name.clone()).collect();
+                    let seen = spawner.snapshot(deadline, names).await?;
+                    let reads = keys.iter().zip(seen).map(|(key, seen)| cell(key, &bytes(seen)));
+                    self.record.notes().operations = vec![(reads.collect(), Vec::new())];
+                    Ok(())
+                }
+                Kind::MultiGet => self.multi_get(&keys).await,
+                Kind::Resolve => {
+                    for (id, place) in unresolved {
+                        let has_committed = spawner.resolve(deadline, id).await?;
+                        self.record.notes().resolved.push((place, has_committed));
+                    }
+                    Ok(())
+                }
+                Kind::Sweep => spawner.sweep(deadline).await,
+            }
+        }
+        .boxed_local()
+    }
+
+    fn books(&self) -> (Ledger, Record) {
+        (self.ledger.clone(), self.record.clone())
+    }
+
+    fn start(
+        &self,
+        id: Id,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Success, Error>> + use<> {
+        let (answer, result) = oneshot::channel();
+        self.teller.started.borrow_mut().push((id, operation, self.deadline, answer));
+        result.map(|result| result.expect("a call dies with its client"))
+    }
+
+    async fn sleep(&self, duration: Micros) {
+        let (Teller { now, wake, .. }, end) = (&*self.teller, self.teller.now.get() + duration);
+        poll_fn(|_| {
+            wake.set(wake.get().into_iter().chain((now.get() < end).then_some(end)).min());
+            if now.get() < end { Poll::Pending } else { Poll::Ready(()) }
+        })
+        .await;
+    }
+
+    /// Runs an operation, and records it as a read unless its function has written.
+    async fn read(&self, key: &Use, operation: Operation) -> Result<Bytes, Error> {
+        let is_settle = matches!(operation, Operation::Settle(_));
+        let Success { found, certificate, .. } = self.start(key.id, operation).await?;
+        let value = envelope::into_value(&key.name, found).map_err(Error::NotApplied)?;
+        if certificate.is_none() || is_settle {
+            self.record.notes().operations = vec![(vec![cell(key, &value)], Vec::new())];
+        }
+        Ok(value)
+    }
+
+    fn update(&self, key: &Use) -> UpdateFn {
+        let (books, keys) = (self.books(), [key.clone()]);
+        Box::new(move |found| {
+            let old = Envelope::of(envelope::Space::User, &keys[0].name, found)
+                .ok()?
+                .value()
+                .map(Vec::from);
+            let new = apply(&books, &keys, &[old]).remove(0);
+            Some(Envelope::plain(&keys[0].name, new.as_deref()).encode())
+        })
+    }
+
+    /// With an odd start, the first value decides whether it uses the last key.
+    async fn transact(&self, keys: Vec<Use>, delay: Micros) -> Result<(), Error> {
+        let is_fickle = self.start % 2 == 1
+            && keys.len() > 1
+            && !keys.iter().all(|key| key.writes && key.reads);
+        let function = async |tx: &mut Transaction| {
+            let mut keys = &keys[..];
+            if is_fickle && cell(&keys[0], &tx.get(&keys[0].name).await?).1.unwrap_or(0) % 2 == 1 {
+                keys = &keys[..keys.len() - 1];
+            }
+            let read = keys.iter().filter(|key| key.reads).map(|key| &key.name);
+            let mut values = tx.get_all(read).await?.into_iter();
+            let old = Vec::from_iter(
+                keys.iter().map(|key| key.reads.then(|| values.next()).flatten().flatten()),
+            );
+            self.sleep(delay).await;
+            for (key, new) in
+                keys.iter().zip(apply(&self.books(), keys, &old)).filter(|it| it.0.writes)
+            {
+                match new {
+                    Some(value) => tx.set(&key.name, value),
+                    None => tx.delete(&key.name),
+                }
+            }
+            Ok::<_, Error>(())
+        };
+        let terms = (self.deadline, self.teller.may_write);
+        self.teller.spawner.clone().transact(terms, function).await.map(drop)
+    }
+
+    async fn declared(&self, keys: Vec<Use>, is_watched: bool) -> Result<(), Error> {
+        let declare =
+            |key: &Use| Declared { name: key.name.clone(), may_write: key.writes, required: None };
+        let (mut declared, mut watched) = (Vec::from_iter(keys.iter().map(declare)), None);
+        if let Some((key, last)) = keys.last().zip(declared.last_mut()).filter(|_| is_watched) {
+            last.required = Some(self.teller.spawner.watch(self.deadline, key.name.clone()).await?);
+            watched = Some(cell(key, &self.read(key, Operation::Get).await?));
+        }
+        let books = self.books();
+        let function = move |contents: &mut [Option<Content>]| {
+            let old = Vec::from_iter(contents.iter().map(|it| it.clone().map(|it| it.bytes)));
+            let new = apply(&books, &keys, &old).into_iter().map(|new| new.map(Content::string));
+            contents.iter_mut().zip(new).for_each(|(content, new)| *content = new);
+            // What was read under the watch must still be there at the commit.
+            books.1.notes().operations[0].0.extend(watched);
+        };
+        if self.teller.spawner.transact_declared(self.deadline, declared, function).await?.is_none()
+        {
+            self.record.take();
+        }
+        Ok(())
+    }
+
+    /// Each key is a get of its own. None may be older than a transaction that another shows.
+    async fn multi_get(&self, keys: &[Use]) -> Result<(), Error> {
+        let first = try_join_all(keys.iter().map(|key| self.start(key.id, Operation::Get))).await?;
+        let mut later = vec![None; keys.len()];
+        if may_be_torn(first.iter().map(Provenance::of)) {
+            let reads =
+                keys.iter().zip(&first).map(|(key, it)| (key.name.clone(), Provenance::of(it)));
+            later = self.teller.spawner.mend_torn_reads(self.deadline, reads.collect()).await?;
+        }
+        let (mut notes, books, mut shown) =
+            (self.record.notes(), self.ledger.books(), BTreeMap::new());
+        for ((key, first), later) in keys.iter().zip(first).zip(later) {
+            let first = envelope::into_value(&key.name, first.found).map_err(Error::NotApplied)?;
+            let value = later.map_or(first, bytes);
+            notes.operations.push((vec![cell(key, &value)], Vec::new()));
+            shown.insert(key.account, lineage(&value));
+        }
+        let numbers = shown.values().flatten().filter(|_| !books.repeats);
+        let is_behind = |(account, before): (&u64, &Lineage)| {
+            shown.get(account).and_then(|it| it.last()).is_some_and(|last| before.contains(last))
+        };
+        if numbers.flat_map(|&number| books.runs.get(number as usize)).flatten().any(is_behind) {
+            notes.tear = Some(format!("a multi-get shows half of a transaction: {shown:?}"));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,305 @@
+//! Runs the bank alone, on registers that stand in for the client and its replicas.
+//!
+//! Most of the rules of transactions guard against a race of five or six steps, which runs of the whole
+//! cluster meet too seldom. Here each step of an operation is one event with a delay of its own, so a
+//! seed is a hundred times cheaper. The registers keep the cluster's quirks: a put takes its version
+//! before it lands, an update can succeed on a base that a put has replaced, and one whose outcome
+//! is unknown may land later.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::task::Poll;
+
+use quorate_protocol::certificate::Certificate;
+use quorate_protocol::client::{Cause, Failure, Operation, Output, Success, Token};
+use quorate_protocol::composite::Executor;
+use quorate_protocol::envelope::{Envelope, Space};
+use quorate_protocol::record::{Id, Key, Namespace, Stamp, Version};
+use quorate_protocol::time::{Micros, Now, SECOND};
+use rand::RngExt;
+
+use super::{Bank, Kind};
+use crate::sim::env::{Env, Host};
+use crate::sim::oracle::{Check, Finding};
+use crate::sim::{Run, catching_panics};
+
+/// The usual delay of a step.
+const STEP: Micros = 100;
+
+type Record = (Version, Option<Vec<u8>>);
+
+/// An operation, and the life of the client that waits for it, if any still does.
+struct Running {
+    waiter: Option<(usize, u64, Token)>,
+    id: Id,
+    operation: Operation,
+    deadline: Micros,
+}
+
+enum Event {
+    Call(usize),
+    Crash(usize),
+    Poll(usize),
+    /// A get reads, a put takes its version, or an update prepares.
+    Read(Running),
+    /// An update runs its function on the base that it has prepared.
+    Evaluate(Running, Record),
+    /// A put lands, or an update does unless its base has another successor.
+    Write(Running, Record, Record),
+    End((usize, u64, Token), Result<Success, Failure>),
+}
+
+struct Model {
+    env: Env,
+    bank: Bank,
+    /// Each client's executor, and how often it has started.
+    clients: Vec<(Executor, u64)>,
+    records: BTreeMap<Id, Record>,
+    /// The bases that have a successor.
+    decided: BTreeSet<(Id, Version)>,
+    agenda: BTreeMap<(Micros, u64), Event>,
+    events: u64,
+    polls: BTreeSet<(Micros, usize)>,
+    /// The shares of slow steps and of updates whose outcome is unknown, and the longest delay.
+    stragglers: f64,
+    unknowns: f64,
+    worst: Micros,
+}
+
+/// Runs one seed.
+pub fn run(seed: u64, trace: bool) -> Run {
+    catching_panics(|| {
+        let mut model = Model::new(Env::new(seed, trace));
+        model.storm();
+        let finding = model.calm().err().map(|(check, detail)| Finding { check, detail });
+        Run { finding, digest: model.events, coverage: model.env.coverage }
+    })
+}
+
+impl Model {
+    fn new(mut env: Env) -> Self {
+        let mut bank = Bank::new(10 * STEP);
+        bank.accounts = (0..env.one_of([2, 2, 2, 3])).map(|_| Id(env.rng.random())).collect();
+        bank.mix = Kind::mix(&mut env);
+        bank.mix.extend(env.chance(0.02).then_some(Kind::Sweep));
+        bank.ledger.books().repeats = env.chance(0.3);
+        let open = |user| (bank.open(user, user != 2, env.rng.random()), 0);
+        let clients = (0..4).map(open).collect();
+        let (stragglers, unknowns) = (env.one_of([0.03, 0.1, 0.2]), env.one_of([0.0, 0.03, 0.15]));
+        let (worst, (records, decided, agenda, polls)) =
+            (STEP * env.one_of([20, 60, 300]), Default::default());
+        Self {
+            env,
+            bank,
+            clients,
+            records,
+            decided,
+            agenda,
+            events: 0,
+            polls,
+            stragglers,
+            unknowns,
+            worst,
+        }
+    }
+
+    fn after(&mut self, delay: Micros, event: Event) {
+        self.events += 1;
+        self.agenda.insert((self.env.now + delay, self.events), event);
+    }
+
+    fn next(&mut self, event: Event) {
+        let longest = if self.env.chance(self.stragglers) { self.worst } else { STEP };
+        let delay = self.env.up_to(longest);
+        self.after(delay, event);
+    }
+
+    fn storm(&mut self) {
+        let length = self.env.one_of([self.worst, 3 * self.worst, 40 * STEP]);
+        let (calls, crashes) = (self.env.one_of([8, 16, 28]), self.env.one_of([0, 0, 1, 3]));
+        for index in 0..calls + crashes {
+            let (delay, user) = (self.env.up_to(length), self.env.below(self.clients.len()));
+            self.after(delay, if index < calls { Event::Call(user) } else { Event::Crash(user) });
+        }
+        self.drain();
+    }
+
+    /// With no faults, sweeps must empty the status records, and what was unknown must be resolved.
+    fn calm(&mut self) -> Result<(), (Check, String)> {
+        (self.stragglers, self.unknowns) = (0.0, 0.0);
+        let sweeps = if self.env.chance(0.03) { 2 } else { 0 };
+        for kind in vec![Kind::Sweep; sweeps].into_iter().chain([Kind::Resolve, Kind::Audit]) {
+            let failures = self.bank.failures;
+            self.env.now += 30 * SECOND;
+            self.begin(0, kind, 60 * SECOND);
+            self.drain();
+            if self.bank.failures > failures || !self.bank.calls.is_empty() {
+                return Err((Check::Liveness, format!("the last {kind:?} failed")));
+            }
+        }
+        let records = self.records.values().filter_map(|(_, it)| Envelope::decode(it.as_deref()?));
+        let mut statuses = records.filter(|record| sweeps > 0 && record.space == Space::Status);
+        if statuses.any(|status| {
+            status.value().is_some_and(|value| !value.ends_with(&[0; 4]) || value.len() > 8)
+        }) {
+            return Err((Check::Drained, "a status record keeps an entry".into()));
+        }
+        self.bank.judge()
+    }
+
+    fn drain(&mut self) {
+        while let Some(((time, _), event)) = self.agenda.pop_first() {
+            self.env.now = time;
+            match event {
+                Event::Call(user) => {
+                    let kind = self.env.pick(&self.bank.mix).unwrap_or(Kind::Get);
+                    let hasty = self.env.between(10 * STEP, 2 * self.worst);
+                    let timeout =
+                        self.env.one_of([hasty, 20 * self.worst, 20 * self.worst, 20 * self.worst]);
+                    self.begin(user, kind, timeout);
+                }
+                Event::Crash(user) => {
+                    self.env.trace(Host::User(user), format_args!("crashes"));
+                    self.bank.close(user);
+                    let executor = self.bank.open(user, user != 2, self.env.rng.random());
+                    self.clients[user] = (executor, self.clients[user].1 + 1);
+                }
+                Event::Poll(user) => {
+                    self.polls.remove(&(time, user));
+                    self.poll(user, Vec::new());
+                }
+                Event::Read(running) => self.read(running),
+                Event::Evaluate(running, base) => self.evaluate(running, base),
+                Event::Write(running, base, record) => self.write(running, base, record),
+                Event::End((user, life, token), result) if life == self.clients[user].1 => {
+                    self.poll(user, vec![Output::Done(token, result)]);
+                }
+                Event::End(..) => {}
+            }
+        }
+    }
+
+    fn begin(&mut self, user: usize, kind: Kind, timeout: Micros) {
+        let deadline = self.env.now + timeout;
+        self.bank.begin(&mut self.env, user, kind, deadline);
+        self.poll(user, Vec::new());
+    }
+
+    fn poll(&mut self, user: usize, mut outputs: Vec<Output>) {
+        let (now, mut started) = (Now { steady: self.env.now, wall: self.env.now + 1 }, Vec::new());
+        let (executor, life) = &mut self.clients[user];
+        self.bank.run(user, now, executor, |token, id, operation, deadline| {
+            let operation =
+                if let Operation::Admitted(inner) = operation { *inner } else { operation };
+            started.push(Running { waiter: Some((user, *life, token)), id, operation, deadline });
+        });
+        executor.sift(&mut outputs, |_| ());
+        self.bank.sift(&mut self.env, user, now, &mut outputs);
+        let wake = [executor.next_wake(), self.bank.next_wake(user)].into_iter().flatten().min();
+        if let Some(wake) = wake.map(|wake| wake.max(now.steady))
+            && self.polls.insert((wake, user))
+        {
+            self.after(wake - now.steady, Event::Poll(user));
+        }
+        started.into_iter().for_each(|running| self.next(Event::Read(running)));
+    }
+
+    fn end(&mut self, running: &mut Running, result: Result<Success, Failure>) {
+        if let Some(waiter) = running.waiter.take() {
+            self.next(Event::End(waiter, result));
+        }
+    }
+
+    fn succeed(&mut self, mut running: Running, (version, found): Record, wrote: Option<Version>) {
+        let certificate = wrote.map(|version| Certificate {
+            epoch: 0,
+            key: Key { namespace: Namespace([0; 8]), id: running.id },
+            stamp: Stamp { version, ..Stamp::ABSENT },
+            path: Default::default(),
+            votes: [].into(),
+            map: Default::default(),
+        });
+        self.end(&mut running, Ok(Success { found, version: Some(version), certificate }));
+    }
+
+    /// Whether the operation's client is alive and has time. Otherwise it ends as not applied.
+    fn may_go_on(&mut self, running: &mut Running) -> bool {
+        if self.env.now >= running.deadline {
+            let cause = Cause::Deadline { group: 0, unanswered: Vec::new() };
+            self.end(running, Err(Failure { outcome_unknown: false, cause }));
+        }
+        running.waiter.is_some_and(|(user, life, _)| life == self.clients[user].1)
+    }
+
+    fn read(&mut self, mut running: Running) {
+        if !self.may_go_on(&mut running) {
+            return;
+        }
+        let record = self.records.get(&running.id).cloned().unwrap_or_default();
+        match &running.operation {
+            Operation::Get | Operation::Wake => self.succeed(running, record, None),
+            Operation::Put(plaintext) => {
+                let version = Version {
+                    counter: record.0.counter + 1,
+                    tag: self.env.rng.random(),
+                    ..Version::ABSENT
+                };
+                let put = (version, Some(plaintext.clone()));
+                self.next(Event::Write(running, Record::default(), put));
+            }
+            _ => self.next(Event::Evaluate(running, record)),
+        }
+    }
+
+    fn evaluate(&mut self, mut running: Running, base: Record) {
+        if !self.may_go_on(&mut running) {
+            return;
+        }
+        let found = base.1.as_deref();
+        let written = match &mut running.operation {
+            Operation::Update(function) => function(found),
+            Operation::Swap(swap) if swap.0 == base.0 => swap.1(found),
+            Operation::Settle(absent) => Some(found.unwrap_or(absent).to_vec()),
+            Operation::Poll(function) => match function(found) {
+                Poll::Ready(written) => written,
+                Poll::Pending if self.env.chance(0.9) => {
+                    return self.next(Event::Evaluate(running, base));
+                }
+                Poll::Pending => None,
+            },
+            _ => None,
+        };
+        if written.is_none() {
+            return self.succeed(running, base, None);
+        }
+        let successor = (Version { step: base.0.step + 1, ..base.0 }, written);
+        if self.env.chance(self.unknowns) {
+            let deadline = Cause::Deadline { group: 0, unanswered: Vec::new() };
+            let cause = if self.env.chance(0.5) { Cause::Forgotten } else { deadline };
+            self.end(&mut running, Err(Failure { outcome_unknown: true, cause }));
+            let delay = self.env.between(1, 2 * self.worst);
+            if self.env.chance(0.7) {
+                self.after(delay, Event::Write(running, base, successor));
+            }
+        } else {
+            self.next(Event::Write(running, base, successor));
+        }
+    }
+
+    fn write(&mut self, running: Running, base: Record, record: Record) {
+        let version = record.0;
+        if version.step > 0 && !self.decided.insert((running.id, base.0)) {
+            return self.next(Event::Read(running));
+        }
+        let line = format_args!(
+            "{:?} gets {version:?}: {:?}",
+            running.id,
+            record.1.as_deref().map(Envelope::decode)
+        );
+        self.env.trace(Host::Server(0), line);
+        let current = self.records.entry(running.id).or_default();
+        if version > current.0 {
+            *current = record;
+        }
+        self.succeed(running, base, Some(version));
+    }
+}

@@ -1,0 +1,372 @@
+//! Runs composite operations beside a client, on its thread and by its clock.
+//!
+//! Work that must go on whether or not a caller polls it runs here: transactions, their cleanup, and
+//! the gets and updates that have met an intent. A driver calls the [`Executor`] around its client.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::task::{Context, Poll, Wake, Waker};
+
+use futures_channel::{mpsc, oneshot};
+use futures_util::future::LocalBoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use rand::rngs::ChaCha12Rng;
+use rand::{Rng, SeedableRng};
+
+use super::resolve::Sequel;
+use super::transaction::Transactions;
+use crate::certificate::Certificate;
+use crate::client::{Cause, Failure, Operation, Output, Success, Token};
+use crate::envelope::Space;
+use crate::error::{Error, Reason};
+use crate::record::Id;
+use crate::table::SerialTable;
+use crate::time::{Micros, Now};
+
+/// Set in the tokens of the tasks' own operations. A driver's tokens must have it clear.
+const OWN: Token = 1 << 31;
+
+/// Gives the id of a name in a space.
+pub type Namer = Arc<dyn Fn(Space, &[u8]) -> Id + Send + Sync>;
+
+type Job = Box<dyn FnOnce(&Handle) + Send>;
+type Ended = Result<Success, Failure>;
+/// An operation that a task has started, with its deadline.
+type Call = (Id, Operation, Micros, oneshot::Sender<Ended>);
+
+/// What an executor is made from. Unlike the executor, it can move to another thread.
+pub struct Setup {
+    /// Gives the ids of names.
+    pub namer: Namer,
+    /// Whether the client's credential is a writer's.
+    pub may_write: bool,
+    /// Seeds the ids of transactions. It must never be reused.
+    pub seed: [u8; 32],
+    /// The least time that others must leave a transaction before they abort it.
+    pub patience: Micros,
+    /// Makes the driver poll soon. Any thread may call it.
+    pub notify: Box<dyn Fn() + Send + Sync>,
+    /// The other end of the [`Spawner`].
+    pub jobs: Jobs,
+}
+
+/// Starts tasks on an executor, from any thread.
+#[derive(Clone)]
+pub struct Spawner(mpsc::UnboundedSender<Job>);
+
+/// The tasks that a [`Spawner`] has sent.
+pub struct Jobs(mpsc::UnboundedReceiver<Job>);
+
+impl Spawner {
+    /// Makes both ends.
+    pub fn new() -> (Self, Jobs) {
+        let (sender, receiver) = mpsc::unbounded();
+        (Self(sender), Jobs(receiver))
+    }
+
+    /// Starts a task at once, with a deadline on the steady clock. Dropping the future cancels nothing.
+    /// If the executor is dropped first, the task fails with `stopped`.
+    pub(super) fn run<T: Send + 'static, F: Future<Output = Result<T, Error>> + 'static>(
+        &self,
+        (deadline, stopped): (Micros, fn(Reason) -> Error),
+        task: impl FnOnce(Handle) -> F + Send + 'static,
+    ) -> Spawned<T> {
+        let (sender, receiver) = oneshot::channel();
+        let sent = self.0.unbounded_send(Box::new(move |handle| {
+            handle.spawn(task(handle.until(deadline)).map(|result| _ = sender.send(result)));
+        }));
+        Spawned { receiver, stopped: if sent.is_ok() { stopped } else { Error::NotApplied } }
+    }
+}
+
+/// A composite operation that is already under way. Dropping it discards the result and nothing else.
+#[must_use = "only the result says whether the operation took effect"]
+pub struct Spawned<T> {
+    receiver: oneshot::Receiver<Result<T, Error>>,
+    stopped: fn(Reason) -> Error,
+}
+
+impl<T> Future for Spawned<T> {
+    type Output = Result<T, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let ended = self.receiver.poll_unpin(context);
+        ended.map(|result| result.unwrap_or_else(|_| Err((self.stopped)(Reason::Stopped))))
+    }
+}
+
+struct Signal {
+    is_woken: AtomicBool,
+    is_polling: AtomicBool,
+    notify: Box<dyn Fn() + Send + Sync>,
+}
+
+impl Wake for Signal {
+    fn wake(self: Arc<Self>) {
+        if !self.is_woken.swap(true, SeqCst) && !self.is_polling.load(SeqCst) {
+            (self.notify)();
+        }
+    }
+}
+
+/// Who waits for an operation's result.
+enum Waiter {
+    Task(oneshot::Sender<Ended>),
+    Driver(Sequel),
+}
+
+/// The tasks of one client.
+pub struct Executor {
+    handle: Handle,
+    jobs: Jobs,
+    tasks: FuturesUnordered<LocalBoxFuture<'static, ()>>,
+    waiters: SerialTable<Waiter>,
+    calls_made: u32,
+    signal: Arc<Signal>,
+}
+
+struct Shared {
+    namer: Namer,
+    may_write: bool,
+    now: Cell<Now>,
+    rng: RefCell<ChaCha12Rng>,
+    transactions: RefCell<Transactions>,
+    /// What the tasks have asked for since the executor last looked.
+    spawned: RefCell<Vec<LocalBoxFuture<'static, ()>>>,
+    calls: RefCell<Vec<Call>>,
+    ended: RefCell<Vec<Output>>,
+    /// By their times, and then by the order in which they were made.
+    timers: RefCell<BTreeMap<(Micros, u64), Waker>>,
+    timers_made: Cell<u64>,
+}
+
+impl Executor {
+    /// An executor with no tasks.
+    pub fn new(Setup { namer, may_write, seed, patience, notify, jobs }: Setup) -> Self {
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let (now, spawned, calls, ended, timers, timers_made) = Default::default();
+        let shared = Rc::new(Shared {
+            namer,
+            may_write,
+            now,
+            transactions: RefCell::new(Transactions::new(rng.next_u64(), patience)),
+            rng: RefCell::new(rng),
+            spawned,
+            calls,
+            ended,
+            timers,
+            timers_made,
+        });
+        Self {
+            handle: Handle { shared, deadline: 0 },
+            jobs,
+            tasks: FuturesUnordered::new(),
+            waiters: SerialTable::default(),
+            calls_made: 0,
+            signal: Arc::new(Signal { is_woken: true.into(), is_polling: false.into(), notify }),
+        }
+    }
+
+    /// Follows an operation that the driver is about to submit, so that what it finds has no intent.
+    pub fn follow(
+        &mut self,
+        now: Now,
+        token: Token,
+        (id, operation): (Id, &mut Operation),
+        deadlines: &RangeInclusive<Micros>,
+    ) {
+        debug_assert_eq!(token & OWN, 0);
+        if let Some(sequel) = Sequel::of(now, id, operation, deadlines) {
+            self.waiters.insert(token, Waiter::Driver(sequel));
+        }
+    }
+
+    /// Runs the tasks, and passes `submit` the operations that they start, each with its deadline. Call
+    /// it before each poll of the client.
+    pub fn run(&mut self, now: Now, mut submit: impl FnMut(Token, Id, Operation, Micros)) {
+        self.signal.is_polling.store(true, SeqCst);
+        self.handle.shared.now.set(now);
+        self.run_tasks();
+        for (id, operation, deadline, sender) in self.handle.shared.calls.take() {
+            self.calls_made = self.calls_made.wrapping_add(1);
+            let token = Token::from(self.calls_made) << 32 | OWN | Token::from(self.calls_made);
+            self.waiters.insert(token, Waiter::Task(sender));
+            submit(token, id, operation, deadline);
+        }
+    }
+
+    /// Takes out of the client's outputs the results that tasks go on with, and adds those that tasks
+    /// have finished. `saved` is shown the certificates of the tasks' writes. Call it after each poll.
+    pub fn sift(&mut self, outputs: &mut Vec<Output>, mut saved: impl FnMut(&Certificate)) {
+        outputs.retain_mut(|output| {
+            let Output::Done(token, result) = output else { return true };
+            let take = |result: &mut Ended| std::mem::replace(result, Ok(Success::default()));
+            match self.waiters.remove(token) {
+                Some(Waiter::Task(sender)) => {
+                    result.iter().flat_map(|success| &success.certificate).for_each(&mut saved);
+                    _ = sender.send(take(result));
+                }
+                Some(Waiter::Driver(sequel)) if result.as_ref().is_ok_and(Sequel::is_needed) => {
+                    let (token, shared) = (*token, self.handle.shared.clone());
+                    let done =
+                        move |result| shared.ended.borrow_mut().push(Output::Done(token, result));
+                    let success = take(result).unwrap_or_default();
+                    self.handle.spawn(sequel.run(&self.handle, success).map(done));
+                    self.signal.is_woken.store(true, SeqCst);
+                }
+                _ => return true,
+            }
+            false
+        });
+        outputs.append(&mut self.handle.shared.ended.borrow_mut());
+        self.signal.is_polling.store(false, SeqCst);
+    }
+
+    fn run_tasks(&mut self) {
+        let shared = &self.handle.shared;
+        let is_due = |&(time, _): &(Micros, u64)| time <= shared.now.get().steady;
+        while let Some(timer) = shared.timers.borrow_mut().first_entry().filter(|t| is_due(t.key()))
+        {
+            timer.remove().wake();
+        }
+        if !self.signal.is_woken.swap(false, SeqCst) {
+            return;
+        }
+        let waker = Waker::from(self.signal.clone());
+        let context = &mut Context::from_waker(&waker);
+        while let Poll::Ready(Some(job)) = self.jobs.0.poll_next_unpin(context) {
+            job(&self.handle);
+        }
+        loop {
+            self.tasks.extend(shared.spawned.take());
+            while let Poll::Ready(Some(())) = self.tasks.poll_next_unpin(context) {}
+            if shared.spawned.borrow().is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// When to poll for the tasks' sake, on the steady clock. The client has a time of its own.
+    pub fn next_wake(&self) -> Option<Micros> {
+        let timer = || self.handle.shared.timers.borrow().first_key_value().map(|(key, _)| key.0);
+        self.signal.is_woken.load(SeqCst).then_some(0).or_else(timer)
+    }
+
+    /// Whether every task has ended.
+    pub fn is_idle(&self) -> bool {
+        self.tasks.is_empty() && !self.signal.is_woken.load(SeqCst)
+    }
+}
+
+impl Drop for Executor {
+    fn drop(&mut self) {
+        // These tasks hold handles, and so would keep themselves alive.
+        drop(self.handle.shared.spawned.take());
+    }
+}
+
+/// What a task may do, and the time by which its operations must end.
+#[derive(Clone)]
+pub(super) struct Handle {
+    shared: Rc<Shared>,
+    pub(super) deadline: Micros,
+}
+
+impl Handle {
+    /// The same, with another deadline.
+    pub(super) fn until(&self, deadline: Micros) -> Self {
+        Self { shared: self.shared.clone(), deadline }
+    }
+
+    /// Starts an operation at once, on the record as it is. Dropping the future cancels nothing.
+    pub(super) fn start(
+        &self,
+        id: Id,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Success, Error>> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.shared.calls.borrow_mut().push((id, operation, self.deadline, sender));
+        receiver.map(|ended| Ok(ended.expect("the executor outlives its tasks")?))
+    }
+
+    pub(super) fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        self.shared.spawned.borrow_mut().push(task.boxed_local());
+    }
+
+    /// Waits until this time on the steady clock.
+    pub(super) fn sleep_until(&self, time: Micros) -> Sleep {
+        let number = self.shared.timers_made.replace(self.shared.timers_made.get() + 1);
+        Sleep { shared: self.shared.clone(), key: (time, number) }
+    }
+
+    /// Waits before another try at a key that a transaction holds, unless the deadline comes first.
+    pub(super) async fn pause(&self, duration: Micros) -> Result<(), Error> {
+        let end = self.now().steady + duration.max(1);
+        self.sleep_until(end.min(self.deadline)).await;
+        if self.now().steady < self.deadline { Ok(()) } else { Err(Cause::Locked.into()) }
+    }
+
+    pub(super) fn now(&self) -> Now {
+        self.shared.now.get()
+    }
+
+    pub(super) fn random(&self) -> u64 {
+        self.shared.rng.borrow_mut().next_u64()
+    }
+
+    pub(super) fn id(&self, space: Space, name: &[u8]) -> Id {
+        (self.shared.namer)(space, name)
+    }
+
+    pub(super) fn may_write(&self) -> bool {
+        self.shared.may_write
+    }
+
+    /// Gives `action` what the client's transactions share.
+    pub(super) fn with<T>(&self, action: impl FnOnce(&mut Transactions) -> T) -> T {
+        action(&mut self.shared.transactions.borrow_mut())
+    }
+}
+
+/// A timer. Dropping it cancels it.
+pub(super) struct Sleep {
+    shared: Rc<Shared>,
+    key: (Micros, u64),
+}
+
+impl Future for Sleep {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        if self.key.0 <= self.shared.now.get().steady {
+            return Poll::Ready(());
+        }
+        self.shared.timers.borrow_mut().insert(self.key, context.waker().clone());
+        Poll::Pending
+    }
+}
+
+impl Drop for Sleep {
+    fn drop(&mut self) {
+        self.shared.timers.borrow_mut().remove(&self.key);
+    }
+}
+
+/// Runs futures together, and gives their outputs in order. The first error drops the others.
+pub(super) async fn all<T, E>(
+    futures: impl IntoIterator<Item = impl Future<Output = Result<T, E>>>,
+) -> Result<Vec<T>, E> {
+    let numbered = futures.into_iter().enumerate().map(|(index, it)| it.map(move |it| (index, it)));
+    let mut running = FuturesUnordered::from_iter(numbered);
+    let mut outputs = Vec::from_iter((0..running.len()).map(|_| None));
+    while let Some((index, output)) = running.next().await {
+        outputs[index] = Some(output?);
+    }
+    Ok(outputs.into_iter().flatten().collect())
+}

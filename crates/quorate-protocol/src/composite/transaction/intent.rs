@@ -1,0 +1,190 @@
+//! What a get or an update does when it meets an intent.
+
+use super::recovery;
+use super::status::{self, Entry, Listed, Writes};
+use crate::client::{Operation, Success};
+use crate::composite::executor::{Handle, all};
+use crate::envelope::{self, Envelope, Space, TransactionId};
+use crate::error::Error;
+use crate::record::{Id, Version};
+use crate::time::Micros;
+
+/// A get waits a little for the decision of a transaction with more keys, before it checks them all.
+const FEW_KEYS: usize = 16;
+/// Bits of a version's step. They tell the old content under an intent from the new one.
+const UNDER_INTENT: u64 = 1 << 63;
+const COMMITTED: u64 = 1 << 62;
+
+pub(in crate::composite) fn intent_of(success: &Success) -> Option<TransactionId> {
+    envelope::unless_plain(success.found.as_deref()?)?.intent
+}
+
+pub(super) fn is_under_intent(version: Version) -> bool {
+    version.step & UNDER_INTENT != 0
+}
+
+/// The plaintext that replaces an intent, given the key's new content if it has one.
+fn replacement(locked: Envelope, written: Option<&Option<envelope::Content>>) -> Vec<u8> {
+    let old = Envelope { intent: None, ..locked };
+    let Some(new) = written else { return old.encode() };
+    let content = new.as_ref().map(|content| content.borrowed());
+    Envelope { content, mark: locked.intent.map(|id| id.nonce), ..old }.encode()
+}
+
+/// A read's result without its intent, if it has one. `writes` are given if that has committed.
+pub(super) fn unlocked(key: Id, read: Success, writes: Option<&Writes>) -> Success {
+    let envelope = read.found.as_deref().and_then(envelope::unless_plain);
+    let Some(locked) = envelope.filter(|envelope| envelope.intent.is_some()) else { return read };
+    let written = writes.and_then(|writes| writes.get(&key));
+    let bits = UNDER_INTENT | written.map_or(0, |_| COMMITTED);
+    let version = read.version.map(|version| Version { step: version.step | bits, ..version });
+    Success { found: Some(replacement(locked, written)), version, ..read }
+}
+
+/// Starts an update that replaces the intent of `id`, if the key has it. `writes` are given if the
+/// transaction has committed, and otherwise it must never commit.
+pub(super) fn clean(
+    handle: &Handle,
+    key: Id,
+    id: TransactionId,
+    writes: Option<&Writes>,
+) -> impl Future<Output = Result<Success, Error>> + use<> {
+    let written = writes.and_then(|writes| writes.get(&key)).cloned();
+    let replace = move |found: Option<&[u8]>| {
+        let locked = envelope::unless_plain(found?).filter(|found| found.intent == Some(id))?;
+        Some(replacement(locked, written.as_ref()))
+    };
+    handle.start(key, Operation::Update(Box::new(replace)))
+}
+
+/// A wait for a transaction's decision.
+struct Wait<'a> {
+    handle: &'a Handle,
+    id: TransactionId,
+    began: Micros,
+}
+
+impl<'a> Wait<'a> {
+    fn new(handle: &'a Handle, id: TransactionId) -> Self {
+        Self { handle, id, began: handle.now().steady }
+    }
+
+    fn so_far(&self) -> Micros {
+        self.handle.now().steady - self.began
+    }
+
+    /// Pauses before the next look. Once the transaction's patience has passed, a writer aborts it.
+    async fn go_on(&self) -> Result<(), Error> {
+        let patience = self.id.patience();
+        self.handle.pause((self.so_far() / 8).clamp(patience / 2048, patience / 8)).await?;
+        if self.handle.may_write() && self.so_far() >= patience {
+            match recovery::abort(self.handle, self.id).await {
+                Err(error) if !error.is_conflict() => return Err(error.into_not_applied()),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Finishes a get that has found `read`. It writes nothing unless it has to abort the transaction.
+pub(in crate::composite) async fn read_through(
+    handle: &Handle,
+    key: Id,
+    read: Success,
+) -> Result<Success, Error> {
+    let Some(id) = intent_of(&read) else { return Ok(read) };
+    let wait = Wait::new(handle, id);
+    loop {
+        let status = status::read(handle, id.status).await?;
+        let Some(entry) = status.entry(id) else {
+            // It may have committed and cleaned up since the first read. If its intent or a later one
+            // is there now, the content under that was the key's at some time since.
+            return Ok(unlocked(key, handle.start(key, Operation::Get).await?, None));
+        };
+        let is_worth_checking = entry.keys.len() <= FEW_KEYS || wait.so_far() > id.patience() / 4;
+        if entry.writes.is_some() || is_worth_checking && is_undisturbed(handle, key, entry).await?
+        {
+            return Ok(unlocked(key, read, entry.writes.as_ref()));
+        }
+        wait.go_on().await?;
+    }
+}
+
+/// Whether the other keys of an open entry are as its transaction would have validated them. If one
+/// has changed since, the transaction may yet commit, and would be serialized before that change.
+async fn is_undisturbed(handle: &Handle, key: Id, entry: &Entry) -> Result<bool, Error> {
+    let check = async |listed: &Listed| {
+        let now = handle.start(listed.id, Operation::Get).await?;
+        let put = |version: Option<Version>| version.map(|it| Version { step: 0, ..it });
+        Ok::<_, Error>(match listed.is_locked {
+            true => intent_of(&now) == Some(entry.id) || put(now.version) == put(listed.version),
+            false => now.version == listed.version,
+        })
+    };
+    let others = entry.keys.iter().filter(|listed| listed.id != key);
+    Ok(!all(others.map(check)).await?.contains(&false))
+}
+
+/// Finishes an update that has found `found`. `update` must write nothing over an intent.
+pub(in crate::composite) async fn write_through(
+    handle: &Handle,
+    key: Id,
+    mut found: Success,
+    update: impl Fn() -> Operation,
+) -> Result<Success, Error> {
+    while let Some(id) = intent_of(&found) {
+        found = after_decision(handle, (key, id), |_, _| Ok::<_, Error>(()), &update).await?;
+    }
+    Ok(found)
+}
+
+/// Waits until the intent of `id` is decided or gone, and then runs `update`. That follows the cleanup
+/// in one instance, whose prepare comes after the decision is known.
+///
+/// `keep_waiting` is shown the transaction's entry and the time so far, and may end the wait.
+pub(super) async fn after_decision<E: From<Error>>(
+    handle: &Handle,
+    (key, id): (Id, TransactionId),
+    keep_waiting: impl Fn(Option<&Entry>, Micros) -> Result<(), E>,
+    update: impl FnOnce() -> Operation,
+) -> Result<Success, E> {
+    let wait = Wait::new(handle, id);
+    let cleanup = loop {
+        let status = status::read(handle, id.status).await?;
+        let entry = status.entry(id);
+        let writes = entry.and_then(|entry| entry.writes.as_ref());
+        if writes.is_some() || status.is_closed_to(id) {
+            break Some(clean(handle, key, id, writes));
+        }
+        if entry.is_none() && intent_of(&handle.start(key, Operation::Get).await?) != Some(id) {
+            break None;
+        }
+        keep_waiting(entry, wait.so_far())?;
+        wait.go_on().await?;
+    };
+    let success = handle.start(key, update()).await?;
+    if let Some(cleanup) = cleanup.filter(|_| intent_of(&success) == Some(id))
+        && let Err(error) = cleanup.await
+        && !error.is_conflict()
+    {
+        return Err(error.into_not_applied().into());
+    }
+    Ok(success)
+}
+
+/// Waits until the intent of `id` is decided, and replaces it.
+pub(super) async fn clear(handle: &Handle, key: Id, id: TransactionId) -> Result<(), Error> {
+    after_decision(handle, (key, id), |_, _| Ok(()), || Operation::Carry).await.map(drop)
+}
+
+/// The key's version, once an intent that it has now is cleaned up.
+pub(super) async fn lasting_version(handle: &Handle, name: &[u8]) -> Result<Version, Error> {
+    let key = handle.id(Space::User, name);
+    let mut read = handle.start(key, Operation::Get).await?;
+    if let Some(id) = intent_of(&read).filter(|_| handle.may_write()) {
+        clear(handle, key, id).await?;
+        read = handle.start(key, Operation::Get).await?;
+    }
+    Ok(read_through(handle, key, read).await?.version.expect("a get has a version"))
+}

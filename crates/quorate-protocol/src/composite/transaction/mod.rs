@@ -1,0 +1,177 @@
+//! Strictly serializable transactions and snapshots, made of gets and updates.
+//!
+//! An *intent* is a lock: a key's record with its old content and a transaction's id. A transaction
+//! places one on each key that it writes, and adds an open entry to a [status record](status). It then
+//! validates its intents and the versions of the keys that it only read, and commits by one update
+//! of that entry. Cleanup replaces the intents afterwards. The design follows Cherry Garcia, but the
+//! decision lies in a reusable record that no put can reach.
+//!
+//! A put may erase an intent at any time. So a transaction is serialized at its commit, or just before
+//! the first change to a key that it has validated.
+
+mod attempt;
+pub(super) mod intent;
+mod interactive;
+mod multi_get;
+mod recovery;
+mod scheduler;
+mod snapshot;
+mod status;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+
+use futures_util::{FutureExt, future};
+
+pub use self::interactive::Transaction;
+pub use self::multi_get::{Provenance, may_be_torn};
+use self::scheduler::{Claim, Ending, Function, Scheduler, Seniority};
+use self::status::Statuses;
+use super::executor::{Handle, Spawned, Spawner};
+use super::resolve::Seen;
+use crate::certificate::Certificate;
+use crate::envelope::{Content, TransactionId};
+use crate::error::{Error, Reason};
+use crate::record::{MAX_NAME, Version};
+use crate::time::{MILLISECOND, Micros};
+
+/// The most keys of a transaction or a snapshot.
+pub const MAX_TRANSACTION_KEYS: usize = 1024;
+/// The most bytes of values that a transaction writes.
+pub const MAX_TRANSACTION_BYTES: usize = 256 << 10;
+/// The product's [`Setup::patience`](super::Setup::patience).
+pub const PATIENCE: Micros = 250 * MILLISECOND;
+
+/// What the transactions of one client share.
+pub(super) struct Transactions {
+    scheduler: Scheduler,
+    statuses: Statuses,
+}
+
+impl Transactions {
+    pub(super) fn new(seed: u64, patience: Micros) -> Self {
+        Self { scheduler: Scheduler::new(seed), statuses: Statuses::new(seed as u8, patience) }
+    }
+}
+
+/// A key that a transaction names in advance.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Declared<V = Version> {
+    /// The key's name.
+    pub name: Vec<u8>,
+    /// Whether the transaction may change it.
+    pub may_write: bool,
+    /// The version that the key must have, if any.
+    pub required: Option<V>,
+}
+
+/// A transaction that has committed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Committed<T> {
+    /// What its function returned, in the run that counted.
+    pub value: T,
+    /// Those of its intents, and last that of its decision. It has none if it wrote nothing.
+    pub certificates: Vec<Certificate>,
+}
+
+fn check_names<'a>(names: impl ExactSizeIterator<Item = &'a Vec<u8>>) -> Result<(), Error> {
+    let (count, longest) = (names.len(), names.map(Vec::len).max().unwrap_or(0));
+    match (count, longest) {
+        (..=MAX_TRANSACTION_KEYS, ..=MAX_NAME) => Ok(()),
+        (_, ..=MAX_NAME) => Err(Error::NotApplied(Reason::TransactionTooLarge)),
+        _ => Err(Error::NotApplied(Reason::NameTooLong(longest))),
+    }
+}
+
+impl Spawner {
+    /// Runs `function` on the contents of `keys`, in their order, and commits its changes to them. It
+    /// gives `None` if a key lacks its required version.
+    pub fn transact_declared<T: Send + 'static>(
+        &self,
+        deadline: Micros,
+        keys: Vec<Declared>,
+        function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
+    ) -> Spawned<Option<Committed<T>>> {
+        self.run((deadline, Error::OutcomeUnknown), |handle| declared(handle, keys, function))
+    }
+
+    /// Reads `names` as they all were at one instant.
+    pub fn snapshot(&self, deadline: Micros, names: Vec<Vec<u8>>) -> Spawned<Vec<Seen>> {
+        self.run((deadline, Error::NotApplied), async move |handle| {
+            check_names(names.iter())?;
+            snapshot::snapshot(&handle, &names).await
+        })
+    }
+
+    /// Reads keys again until they show no transaction by half. Each comes with what a get has found.
+    pub fn mend_torn_reads(
+        &self,
+        deadline: Micros,
+        reads: Vec<(Vec<u8>, Provenance)>,
+    ) -> Spawned<Vec<Option<Seen>>> {
+        self.run((deadline, Error::NotApplied), |handle| multi_get::mend(handle, reads))
+    }
+
+    /// A version of `name` to require. It finishes an intent first, whose cleanup would change that.
+    pub fn watch(&self, deadline: Micros, name: Vec<u8>) -> Spawned<Version> {
+        self.run((deadline, Error::NotApplied), async move |handle| {
+            check_names([&name].into_iter())?;
+            intent::lasting_version(&handle, &name).await
+        })
+    }
+
+    /// Whether a transaction of unknown outcome committed. If it is undecided, this aborts it.
+    pub fn resolve(&self, deadline: Micros, id: TransactionId) -> Spawned<bool> {
+        self.run((deadline, Error::NotApplied), async move |handle| {
+            recovery::resolve(&handle, id).await.map_err(Error::into_not_applied)
+        })
+    }
+
+    /// Reads every status record, and finishes or aborts the transactions that have been left there.
+    pub fn sweep(&self, deadline: Micros) -> Spawned<()> {
+        self.run((deadline, Error::NotApplied), async move |handle| recovery::sweep(&handle).await)
+    }
+}
+
+async fn declared<T: 'static>(
+    handle: Handle,
+    keys: Vec<Declared>,
+    mut function: impl FnMut(&mut [Option<Content>]) -> T + 'static,
+) -> Result<Option<Committed<T>>, Error> {
+    check_names(keys.iter().map(|key| &key.name))?;
+    if BTreeSet::from_iter(keys.iter().map(|key| &key.name)).len() < keys.len() {
+        return Err(Error::NotApplied(Reason::Undeclared));
+    }
+    let last = Rc::new(RefCell::new(None));
+    let (own, may_write) = (last.clone(), Vec::from_iter(keys.iter().map(|key| key.may_write)));
+    let mut run = move |seen: Vec<Seen>| {
+        let mut contents = Vec::from_iter(seen.iter().map(|seen| seen.content.clone()));
+        let value = catch_unwind(AssertUnwindSafe(|| function(&mut contents)));
+        *own.borrow_mut() = Some(value.map_err(|_| Reason::Panicked)?);
+        let is_allowed = |at: usize| may_write[at] || contents[at] == seen[at].content;
+        if (0..seen.len()).all(is_allowed) { Ok(Some(contents)) } else { Err(Reason::Undeclared) }
+    };
+    let certificates = if keys.iter().any(|key| key.may_write) {
+        let function: Function = Box::new(move |seen| future::ready(run(seen)).boxed_local());
+        let claims = keys.into_iter().map(|key| Claim::new(&handle, key, None)).collect();
+        match scheduler::submit(&handle, claims, function, Seniority::default()).await? {
+            Ending::Committed(certificates) => certificates,
+            Ending::Changed | Ending::Withdrawn(_) => return Ok(None),
+        }
+    } else {
+        let names = Vec::from_iter(keys.iter().map(|key| key.name.clone()));
+        let seen = snapshot::snapshot(&handle, &names).await?;
+        if keys
+            .iter()
+            .zip(&seen)
+            .any(|(key, it)| key.required.is_some() && key.required != it.version)
+        {
+            return Ok(None);
+        }
+        run(seen).map(|_| Vec::new()).map_err(Error::NotApplied)?
+    };
+    Ok(last.take().map(|value| Committed { value, certificates }))
+}

@@ -1,0 +1,105 @@
+//! Keeps independent gets of several keys from showing half of a transaction.
+//!
+//! A key is read again whenever another shows a different mark that had not been seen before the
+//! key's get began. A rotation may drop a deleted key with its mark, so the same goes for a later
+//! generation. Keys that no transaction has written need no second get.
+
+use std::collections::BTreeSet;
+
+use super::snapshot::{OPTIMISTIC_PASSES, back_off, get_all, read_locked};
+use crate::client::Success;
+use crate::composite::executor::Handle;
+use crate::composite::resolve::Seen;
+use crate::envelope::{self, Nonce};
+use crate::error::Error;
+use crate::record::Version;
+use crate::rotation::FIRST_GENERATION;
+
+/// The most gets in flight, and the most keys that it locks.
+const WINDOW: usize = 1024;
+const MAX_LOCKED: usize = 8192;
+
+/// What a get's result shows of the transactions before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Provenance {
+    mark: Option<Nonce>,
+    generation: u32,
+}
+
+impl Provenance {
+    /// That of a get's result.
+    pub fn of(Success { found, version, .. }: &Success) -> Self {
+        Self::new(
+            found.as_deref().and_then(envelope::unless_plain).and_then(|it| it.mark),
+            *version,
+        )
+    }
+
+    fn new(mark: Option<Nonce>, version: Option<Version>) -> Self {
+        Self { mark, generation: version.unwrap_or_default().generation.max(FIRST_GENERATION) }
+    }
+}
+
+/// Whether gets with these results need [mending](crate::composite::Spawner::mend_torn_reads).
+pub fn may_be_torn(results: impl IntoIterator<Item = Provenance>) -> bool {
+    let mut results = results.into_iter();
+    results.next().is_some_and(|first| results.any(|other| other != first))
+}
+
+struct Key {
+    name: Vec<u8>,
+    provenance: Provenance,
+    /// The latest result, once it has been read again.
+    seen: Option<Seen>,
+    is_stale: bool,
+    /// Whether it has shown a new mark in a later pass. A writer reads all such keys under locks.
+    is_hot: bool,
+}
+
+/// Gives each key's later result, or `None` if its first one stands.
+pub(super) async fn mend(
+    handle: Handle,
+    reads: Vec<(Vec<u8>, Provenance)>,
+) -> Result<Vec<Option<Seen>>, Error> {
+    let key =
+        |(name, provenance)| Key { name, provenance, seen: None, is_stale: false, is_hot: false };
+    let mut keys = Vec::from_iter(reads.into_iter().map(key));
+    let (mut marks, mut generation, mut were_locked) = (BTreeSet::new(), 0, false);
+    for pass in 0.. {
+        let shown = keys.iter().filter_map(|key| key.provenance.mark);
+        let new_marks = BTreeSet::from_iter(shown.filter(|&mark| marks.insert(mark)));
+        let latest = keys.iter().map(|key| key.provenance.generation).max().unwrap_or(0);
+        for key in keys.iter_mut().filter(|key| !(were_locked && key.is_hot)) {
+            let own = key.provenance.mark.filter(|mark| new_marks.contains(mark));
+            key.is_stale |= new_marks.len() > usize::from(own.is_some());
+            key.is_stale |= latest > generation && latest > key.provenance.generation;
+            key.is_hot |= pass > 0 && own.is_some();
+        }
+        generation = generation.max(latest);
+        if !keys.iter().any(|key| key.is_stale) {
+            break;
+        }
+
+        let hot = || keys.iter().filter(|key| key.is_hot);
+        let is_starving = pass >= OPTIMISTIC_PASSES && hot().any(|key| key.is_stale);
+        were_locked =
+            is_starving && handle.may_write() && (2..=MAX_LOCKED).contains(&hot().count());
+        if is_starving && !were_locked {
+            back_off(&handle, pass).await?;
+        }
+        let is_next = |key: &&mut Key| if were_locked { key.is_hot } else { key.is_stale };
+        let mut next = Vec::from_iter(keys.iter_mut().filter(is_next));
+        for window in next.chunks_mut(if were_locked { MAX_LOCKED } else { WINDOW }) {
+            let names = Vec::from_iter(window.iter().map(|key| key.name.clone()));
+            let results = match were_locked {
+                true => read_locked(&handle, &names).await?,
+                false => get_all(&handle, &names).await?,
+            };
+            for (key, seen) in window.iter_mut().zip(results) {
+                key.provenance = Provenance::new(seen.mark, seen.version);
+                (key.seen, key.is_stale) = (Some(seen), false);
+            }
+        }
+    }
+    Ok(keys.into_iter().map(|key| key.seen).collect())
+}

@@ -1,0 +1,208 @@
+//! Orders one client's transactions, and merges those that have waited.
+//!
+//! A transaction waits while an attempt of this client has a key that it would lock, or an earlier
+//! transaction waits for one. Those that can go on at the same time become the *members* of one
+//! attempt, so a hot key is locked once for hundreds of them.
+
+use std::cell::Cell;
+use std::collections::{BTreeSet, VecDeque};
+use std::rc::Rc;
+
+use futures_channel::oneshot;
+use futures_util::future::{Either, LocalBoxFuture, select};
+
+use super::{Declared, MAX_TRANSACTION_KEYS, attempt};
+use crate::certificate::Certificate;
+use crate::client::Cause;
+use crate::composite::executor::Handle;
+use crate::composite::resolve::Seen;
+use crate::envelope::{Content, Space, TransactionId};
+use crate::error::{Error, Reason};
+use crate::record::{Id, Version};
+use crate::table::{Table, table};
+use crate::time::Micros;
+
+/// Past this many waiting transactions, a client refuses more.
+const MAX_WAITING: usize = 1 << 14;
+
+/// Maps what a member's keys hold to their new contents, or to `None` if it needs other keys.
+pub(super) type Function = Box<dyn FnMut(Vec<Seen>) -> LocalBoxFuture<'static, Decision>>;
+pub(super) type Decision = Result<Option<Vec<Option<Content>>>, Reason>;
+
+/// A key of a member.
+#[derive(Clone)]
+pub(super) struct Claim {
+    pub(super) id: Id,
+    pub(super) name: Vec<u8>,
+    pub(super) locks: bool,
+    pub(super) required: Option<Version>,
+    /// What an earlier read has found, if there was one.
+    pub(super) seen: Option<Seen>,
+}
+
+impl Claim {
+    pub(super) fn new(handle: &Handle, key: Declared, seen: Option<Seen>) -> Self {
+        let Declared { name, may_write, required } = key;
+        Self { id: handle.id(Space::User, &name), name, locks: may_write, required, seen }
+    }
+}
+
+/// What a transaction keeps from one attempt to the next.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Seniority {
+    /// When it was first submitted, since the Unix epoch, or 0 before that.
+    pub(super) birth: Micros,
+    /// How many of its attempts have failed, and how many of those were too slow.
+    pub(super) failures: u32,
+    pub(super) aborts: u32,
+}
+
+/// How a member's part in attempts has ended, unless it has failed.
+pub(super) enum Ending {
+    Committed(Vec<Certificate>),
+    /// A key lacks its required version.
+    Changed,
+    /// Its function needs other keys, or was too slow. Nothing of it is applied.
+    Withdrawn(Seniority),
+}
+
+/// Where a member is, for the task that answers at its deadline.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    /// The deadline of the attempt that it is in, if any.
+    pub(super) running_until: Option<Micros>,
+    /// Present while that attempt may commit its writes.
+    pub(super) committing: Option<TransactionId>,
+}
+
+pub(super) struct Member {
+    pub(super) claims: Vec<Claim>,
+    pub(super) function: Function,
+    pub(super) deadline: Micros,
+    pub(super) seniority: Seniority,
+    /// Whether it must have an attempt to itself.
+    pub(super) is_alone: bool,
+    pub(super) progress: Rc<Cell<Progress>>,
+    /// It is closed once the caller has been answered at its deadline.
+    pub(super) caller: oneshot::Sender<Result<Ending, Error>>,
+}
+
+impl Member {
+    pub(super) fn locked(&self) -> impl Iterator<Item = Id> {
+        self.claims.iter().filter(|claim| claim.locks).map(|claim| claim.id)
+    }
+}
+
+pub(super) struct Scheduler {
+    /// The keys that attempts have, and those that members wait for. Neither is ever iterated.
+    taken: Table<Id, ()>,
+    wanted: Table<Id, ()>,
+    waiting: VecDeque<Member>,
+}
+
+impl Scheduler {
+    pub(super) fn new(seed: u64) -> Self {
+        Self { taken: table(seed), wanted: table(seed), waiting: VecDeque::new() }
+    }
+
+    fn is_free(&self, id: Id) -> bool {
+        !self.taken.contains_key(&id) && !self.wanted.contains_key(&id)
+    }
+
+    fn enqueue(&mut self, mut member: Member) {
+        // What it has only read would be stale by its turn, and fail the whole attempt.
+        member.claims.iter_mut().filter(|claim| !claim.locks).for_each(|claim| claim.seen = None);
+        self.wanted.extend(member.locked().map(|id| (id, ())));
+        self.waiting.push_back(member);
+    }
+
+    fn start(&mut self, handle: &Handle, members: Vec<Member>) {
+        self.taken.extend(members.iter().flat_map(Member::locked).map(|id| (id, ())));
+        let deadline = members.iter().map(|member| member.deadline).max().unwrap_or(0);
+        let progress = Progress { running_until: Some(deadline), committing: None };
+        members.iter().for_each(|member| member.progress.set(progress));
+        handle.spawn(attempt::run(handle.until(deadline), members));
+    }
+
+    /// Takes the members that can go on together, and leaves the others in their order.
+    fn next_members(&mut self) -> Vec<Member> {
+        let (mut members, mut keys) = (Vec::<Member>::new(), BTreeSet::new());
+        self.wanted.clear();
+        for member in std::mem::take(&mut self.waiting) {
+            let fits = members.first().is_none_or(|first| {
+                let has_room = keys.len() + member.claims.len() <= MAX_TRANSACTION_KEYS;
+                has_room && !first.is_alone && !member.is_alone
+            });
+            if member.caller.is_canceled() {
+                continue;
+            } else if fits && member.locked().all(|id| self.is_free(id)) {
+                keys.extend(member.claims.iter().map(|claim| claim.id));
+                members.push(member);
+            } else {
+                self.enqueue(member);
+            }
+        }
+        members
+    }
+
+    /// Frees the keys of an attempt that has ended. Its members that must try again go first.
+    pub(super) fn release(&mut self, handle: &Handle, keys: &[Id], retries: Vec<Member>) {
+        keys.iter().for_each(|id| _ = self.taken.remove(id));
+        if retries.is_empty() && keys.iter().all(|&id| self.is_free(id)) {
+            return;
+        }
+        retries.into_iter().rev().for_each(|member| self.waiting.push_front(member));
+        while let members = self.next_members()
+            && !members.is_empty()
+        {
+            self.start(handle, members);
+        }
+    }
+}
+
+/// Makes attempts at a transaction until one ends it, or the deadline does.
+pub(super) async fn submit(
+    handle: &Handle,
+    claims: Vec<Claim>,
+    function: Function,
+    mut seniority: Seniority,
+) -> Result<Ending, Error> {
+    if seniority.birth == 0 {
+        seniority.birth = handle.now().wall;
+    }
+    let ((caller, ending), progress) = (oneshot::channel(), Rc::<Cell<Progress>>::default());
+    // A required version is checked by the lock, which no other member can then share.
+    let is_alone = claims.iter().any(|claim| claim.required.is_some());
+    let deadline = handle.deadline;
+    let member = Member {
+        claims,
+        function,
+        deadline,
+        seniority,
+        is_alone,
+        progress: progress.clone(),
+        caller,
+    };
+    handle.with(|it| match &mut it.scheduler {
+        _ if !handle.may_write() => Err(Cause::ReadOnly),
+        scheduler if scheduler.waiting.len() >= MAX_WAITING => Err(Cause::Overloaded),
+        scheduler if member.locked().all(|id| scheduler.is_free(id)) => {
+            scheduler.start(handle, vec![member]);
+            Ok(())
+        }
+        scheduler => {
+            scheduler.enqueue(member);
+            Ok(())
+        }
+    })?;
+    let ended = match (select(ending, handle.sleep_until(deadline)).await, progress.get()) {
+        (Either::Left((ended, _)), _) => ended,
+        // The attempt is about to fail, and can say why.
+        (Either::Right((_, ending)), at) if at.running_until == Some(deadline) => ending.await,
+        (_, Progress { committing: Some(id), .. }) => {
+            return Err(Error::undecided(id, Cause::Locked.into()));
+        }
+        _ => return Err(Cause::Locked.into()),
+    };
+    ended.expect("a member is answered before it is dropped")
+}

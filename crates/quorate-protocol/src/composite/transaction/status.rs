@@ -1,0 +1,294 @@
+//! Status records, which hold the decisions of unfinished transactions.
+//!
+//! A namespace has 256, in a hidden space. Each has an abort count, and an entry for each unfinished
+//! transaction that chose it. Only updates ever write one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Poll, ready};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::recovery;
+use crate::certificate::Certificate;
+use crate::client::{Cause, Operation};
+use crate::composite::executor::Handle;
+use crate::crypto::encode;
+use crate::envelope::{Content, Envelope, Nonce, Space, TransactionId};
+use crate::error::Error;
+use crate::record::{Id, MAX_VALUE, Version};
+use crate::time::{MILLISECOND, Micros, SECOND};
+
+/// How many records one client spreads its transactions over. Past that they share updates.
+const SPREAD: u8 = 16;
+/// A transaction's patience, in rounds. It needs three from its last lock to its decision.
+const PATIENCE_ROUNDS: u64 = 10;
+/// An entry whose transaction began this long ago is stale at first sight, if the clocks agree.
+const ANCIENT: Micros = 60 * SECOND;
+
+/// The new contents of the keys that a transaction changes.
+pub(super) type Writes = BTreeMap<Id, Option<Content>>;
+
+/// The value of a status record.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Status {
+    pub(super) aborts: u32,
+    pub(super) entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Entry {
+    pub(super) id: TransactionId,
+    pub(super) keys: Vec<Listed>,
+    /// `None` while the entry is open. The commit sets it.
+    pub(super) writes: Option<Writes>,
+}
+
+/// A key of a transaction, with the version at which it was read before the entry was added.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Listed {
+    pub(super) id: Id,
+    pub(super) is_locked: bool,
+    pub(super) version: Option<Version>,
+}
+
+impl Entry {
+    pub(super) fn locked(&self) -> impl Iterator<Item = Id> {
+        self.keys.iter().filter(|key| key.is_locked).map(|key| key.id)
+    }
+}
+
+impl Status {
+    fn decode(number: u8, found: Option<&[u8]>) -> Result<Self, Error> {
+        let name = [number];
+        let envelope = Envelope::of(Space::Status, &name, found).map_err(|_| Cause::BadStatus)?;
+        let status = envelope.value().map_or(Ok(Self::default()), borsh::from_slice);
+        Ok(status.map_err(|_| Cause::BadStatus)?)
+    }
+
+    pub(super) fn entry(&self, id: TransactionId) -> Option<&Entry> {
+        self.entries.iter().find(|entry| entry.id == id)
+    }
+
+    /// Whether the transaction has no entry and can never get one. If any intent of it is still in
+    /// place after that, it has aborted.
+    pub(super) fn is_closed_to(&self, id: TransactionId) -> bool {
+        self.entry(id).is_none() && self.aborts != id.aborts
+    }
+
+    /// This and the next two return whether they changed anything.
+    pub(super) fn open(&mut self, entry: &Entry) -> bool {
+        let may_open = self.aborts == entry.id.aborts;
+        self.entries.extend(may_open.then(|| entry.clone()));
+        may_open
+    }
+
+    pub(super) fn commit(&mut self, id: TransactionId, writes: &Writes) -> bool {
+        let entry = self.entries.iter_mut().find(|entry| entry.id == id);
+        entry.map(|entry| entry.writes = Some(writes.clone())).is_some()
+    }
+
+    pub(super) fn abort(&mut self, id: TransactionId) -> bool {
+        let is_undecided = self.entry(id).map_or(!self.is_closed_to(id), |it| it.writes.is_none());
+        if is_undecided {
+            self.entries.retain(|entry| entry.id != id);
+            self.aborts = self.aborts.wrapping_add(1);
+        }
+        is_undecided
+    }
+}
+
+/// What one client knows of the status records.
+pub(super) struct Statuses {
+    /// The first of the records that it uses.
+    home: u8,
+    records: BTreeMap<u8, Known>,
+    least_patience: Micros,
+    /// The smoothed time of one round.
+    pub(super) round: Micros,
+}
+
+#[derive(Default)]
+struct Known {
+    aborts: Option<u32>,
+    /// The client's attempts that are under way there.
+    running: Vec<Nonce>,
+    /// The entries that the client's next update of the record drops.
+    finished: Vec<Nonce>,
+    /// When it first saw each of the other entries.
+    sightings: BTreeMap<Nonce, Micros>,
+}
+
+impl Statuses {
+    pub(super) fn new(home: u8, least_patience: Micros) -> Self {
+        Self { home, records: BTreeMap::new(), least_patience, round: 0 }
+    }
+
+    fn of(&mut self, number: u8) -> &mut Known {
+        self.records.entry(number).or_default()
+    }
+
+    pub(super) fn patience(&self) -> Micros {
+        self.least_patience.max(PATIENCE_ROUNDS * self.round)
+    }
+
+    pub(super) fn time_round(&mut self, sample: Micros) {
+        self.round = if self.round == 0 { sample } else { (3 * self.round + sample) / 4 };
+    }
+
+    /// Leaves records that are full or unreadable.
+    pub(super) fn move_home(&mut self) {
+        self.home = self.home.wrapping_add(SPREAD);
+    }
+}
+
+impl TransactionId {
+    pub(super) fn patience(self) -> Micros {
+        Micros::from(self.patience) * MILLISECOND
+    }
+}
+
+/// A place in a status record, for one attempt. While it is held, the client does not take the
+/// attempt's entry for an abandoned one.
+pub(super) struct Place {
+    handle: Handle,
+    pub(super) id: TransactionId,
+}
+
+impl Place {
+    /// Each of the transaction's `aborts` so far doubles its patience, up to a point.
+    pub(super) async fn take(handle: &Handle, birth: Micros, aborts: u32) -> Result<Self, Error> {
+        let nonce = handle.random();
+        let (status, known) = handle.with(|it| {
+            let (home, statuses) = (it.statuses.home, &mut it.statuses);
+            let numbers = (0..SPREAD).map(|offset| home.wrapping_add(offset));
+            let number = numbers.min_by_key(|&n| statuses.of(n).running.len()).unwrap_or(home);
+            statuses.of(number).running.push(nonce);
+            (number, statuses.of(number).aborts)
+        });
+        let id = TransactionId { status, aborts: known.unwrap_or(0), nonce, birth, patience: 0 };
+        let mut place = Self { handle: handle.clone(), id };
+        if known.is_none() {
+            let began = handle.now().steady;
+            place.id.aborts = read(handle, status).await?.aborts;
+            handle.with(|it| it.statuses.time_round(handle.now().steady - began));
+        }
+        let patience = handle.with(|it| it.statuses.patience()) << aborts.min(3);
+        place.id.patience = patience.div_ceil(MILLISECOND).try_into().unwrap_or(u16::MAX);
+        Ok(place)
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let TransactionId { status, nonce, .. } = self.id;
+        self.handle.with(|it| it.statuses.of(status).running.retain(|other| *other != nonce));
+    }
+}
+
+pub(super) fn id_of(handle: &Handle, number: u8) -> Id {
+    handle.id(Space::Status, &[number])
+}
+
+pub(super) async fn read(handle: &Handle, number: u8) -> Result<Status, Error> {
+    let success = handle.start(id_of(handle, number), Operation::Get).await?;
+    observe(handle, number, success.found.as_deref())
+}
+
+/// Notes a record's abort count, and starts to recover the entries that have stayed in it too long.
+fn observe(handle: &Handle, number: u8, found: Option<&[u8]>) -> Result<Status, Error> {
+    let (status, now) = (Status::decode(number, found)?, handle.now());
+    handle.with(|it| {
+        let known = it.statuses.of(number);
+        known.aborts = Some(status.aborts);
+        let earlier = std::mem::take(&mut known.sightings);
+        for &Entry { id, .. } in status.entries.iter().filter(|_| handle.may_write()) {
+            let (mut since, limit) = (earlier.get(&id.nonce).copied(), 4 * id.patience());
+            let is_ancient = now.wall.saturating_sub(id.birth) > ANCIENT + limit;
+            let is_stale = since.map_or(is_ancient, |since| now.steady - since >= limit);
+            if is_stale && !known.running.contains(&id.nonce) {
+                handle.spawn(recovery::recover(handle.clone(), id));
+                since = None;
+            }
+            known.sightings.insert(id.nonce, since.unwrap_or(now.steady));
+        }
+    });
+    Ok(status)
+}
+
+/// How an update of a status record ended.
+pub(super) struct Updated {
+    /// What its change was last given.
+    pub(super) found: Status,
+    /// Present if that change is saved.
+    pub(super) certificate: Option<Certificate>,
+}
+
+/// Starts an update, which also drops the client's finished entries. `change` says whether it has
+/// changed anything. A change that would make the record too long is left out.
+pub(super) fn update<F: Fn(&mut Status) -> Poll<bool> + Send + 'static>(
+    handle: &Handle,
+    (number, is_admitted): (u8, bool),
+    change: F,
+) -> impl Future<Output = Result<Updated, Error>> + use<F> {
+    let finished = handle.with(|it| std::mem::take(&mut it.statuses.of(number).finished));
+    let has_changed = Arc::new(AtomicBool::new(false));
+    let own = has_changed.clone();
+    let operation = Operation::Poll(Box::new(move |found| {
+        own.store(false, Relaxed);
+        let Ok(mut status) = Status::decode(number, found) else { return Poll::Ready(None) };
+        let count = status.entries.len();
+        status.entries.retain(|entry| !finished.contains(&entry.id.nonce));
+        let has_dropped = status.entries.len() < count;
+        let has_changed = ready!(change(&mut status));
+        let value = (has_changed || has_dropped).then(|| encode(&status));
+        Poll::Ready(value.filter(|value| value.len() <= MAX_VALUE).map(|value| {
+            own.store(has_changed, Relaxed);
+            Envelope { space: Space::Status, ..Envelope::plain(&[number], Some(&value)) }.encode()
+        }))
+    }));
+    let operation = if is_admitted { Operation::Admitted(Box::new(operation)) } else { operation };
+    let (call, handle) = (handle.start(id_of(handle, number), operation), handle.clone());
+    async move {
+        let success = call.await?;
+        let found = observe(&handle, number, success.found.as_deref())?;
+        Ok(Updated {
+            found,
+            certificate: success.certificate.filter(|_| has_changed.load(Relaxed)),
+        })
+    }
+}
+
+/// Has the client's next update of the record drop the entry, and makes one if none comes soon.
+pub(super) fn drop_entry(handle: &Handle, id: TransactionId) {
+    let (is_first, delay) = handle.with(|it| {
+        let finished = &mut it.statuses.of(id.status).finished;
+        finished.push(id.nonce);
+        (finished.len() == 1, it.statuses.least_patience / 4)
+    });
+    if is_first {
+        let handle = handle.clone();
+        handle.clone().spawn(async move {
+            handle.sleep_until(handle.now().steady + delay).await;
+            if handle.with(|it| it.statuses.of(id.status).finished.contains(&id.nonce)) {
+                let handle = recovery::in_background(&handle);
+                _ = update(&handle, (id.status, false), |_| Poll::Ready(false)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn the_format_is_pinned() {
+    let id = TransactionId { status: 1, aborts: 2, nonce: 3, birth: 4, patience: 5 };
+    let version = Some(Version { generation: 6, counter: 7, tag: 8, step: 9 });
+    let keys = vec![Listed { id: Id([10; 16]), is_locked: true, version }];
+    let writes = Some(Writes::from([(Id([10; 16]), Some(Content::string(vec![11])))]));
+    let status = Status { aborts: 2, entries: vec![Entry { id, keys, writes }] };
+    let key = "0a".repeat(16);
+    let version = "06000000070000000000000008000000000000000900000000000000";
+    let pinned =
+        format!("0200000001000000{id}01000000{key}0101{version}0101000000{key}010100010000000b");
+    assert_eq!(hex::encode(encode(&status)), pinned);
+}
