@@ -46,12 +46,12 @@ pub enum Change {
 }
 
 impl Change {
-    fn into_plaintext(self, name: &[u8]) -> Result<Option<Vec<u8>>, Reason> {
+    fn into_plaintext(self, name: &[u8], found: Option<&[u8]>) -> Result<Option<Vec<u8>>, Reason> {
         match self {
             Self::Keep => Ok(None),
-            Self::Delete => Ok(Some(Envelope::plain(name, None).encode())),
+            Self::Delete => Ok(Some(envelope::successor(name, found, None))),
             Self::Set(value) if value.len() > MAX_VALUE => Err(Reason::ValueTooLong(value.len())),
-            Self::Set(value) => Ok(Some(Envelope::plain(name, Some(&value)).encode())),
+            Self::Set(value) => Ok(Some(envelope::successor(name, found, Some(&value)))),
         }
     }
 }
@@ -188,9 +188,10 @@ impl Client {
         let name = name.as_ref();
         self.start(name, [expected, new], || {
             let (own_name, expected) = (Name::from_slice(name), expected.map(<[u8]>::to_vec));
-            let new = Envelope::plain(name, new).encode();
+            let new = new.map(<[u8]>::to_vec);
             let swap = move |found: Option<&[u8]>| {
-                (envelope::value(&own_name, found) == Ok(expected.as_deref())).then(|| new.clone())
+                (envelope::value(&own_name, found) == Ok(expected.as_deref()))
+                    .then(|| envelope::successor(&own_name, found, new.as_deref()))
             };
             (Operation::Update(Box::new(swap)), Finish::update(name, None))
         })
@@ -206,11 +207,11 @@ impl Client {
     ) -> Pending<Updated> {
         let name = name.as_ref();
         self.start(name, [new], || {
-            let new = Envelope::plain(name, new).encode();
-            (
-                Operation::Swap(Box::new((version.0, Box::new(move |_| Some(new.clone()))))),
-                Finish::update(name, None),
-            )
+            let (own_name, new) = (Name::from_slice(name), new.map(<[u8]>::to_vec));
+            let swap = move |found: Option<&[u8]>| {
+                Some(envelope::successor(&own_name, found, new.as_deref()))
+            };
+            (Operation::Swap(Box::new((version.0, Box::new(swap)))), Finish::update(name, None))
         })
     }
 
@@ -247,14 +248,14 @@ impl Client {
         check_limits(name, []).map_err(Error::NotApplied)?;
         // With a borrowed name, the compiler can't tell that the future is `Send`.
         let own_name = name.to_vec();
-        let decide = async move |found| {
-            let decision = match envelope::into_value(&own_name, found) {
+        let decide = async move |found: Option<Vec<u8>>| {
+            let decision = match envelope::into_value(&own_name, found.clone()) {
                 Ok(value) => Ok(function(value).await),
                 Err(reason) => Err(reason),
             };
-            match decision
-                .and_then(|(change, result)| Ok((change.into_plaintext(&own_name)?, result)))
-            {
+            match decision.and_then(|(change, result)| {
+                Ok((change.into_plaintext(&own_name, found.as_deref())?, result))
+            }) {
                 Ok((plaintext, result)) => (plaintext, Ok(result)),
                 Err(reason) => (None, Err(Error::NotApplied(reason))),
             }
@@ -378,14 +379,14 @@ impl Client {
         micros(self.timeout)
     }
 
-    fn write(&self, envelope: Envelope) -> Pending<Certificate> {
+    pub(crate) fn write(&self, envelope: Envelope) -> Pending<Certificate> {
         let operation = if envelope.value().is_some() { Operation::Put } else { Operation::Delete };
         let prepare = || (operation(envelope.encode()), Finish::put());
         self.start(envelope.name, [envelope.value()], prepare)
     }
 
     /// Checks the limits before `prepare` copies anything.
-    fn start<T, const N: usize>(
+    pub(crate) fn start<T, const N: usize>(
         &self,
         name: &[u8],
         values: [Option<&[u8]>; N],
@@ -479,23 +480,27 @@ pub(crate) fn update_operation(
     name: &[u8],
     mut function: impl FnMut(Option<&[u8]>) -> Change + Send + 'static,
 ) -> (Operation, Veto) {
-    let (name, veto) = (Name::from_slice(name), Veto::default());
+    let name = Name::from_slice(name);
+    vetoable(move |found| {
+        let current = envelope::value(&name, found)?;
+        catch_panic(|| function(current))?.into_plaintext(&name, found)
+    })
+}
+
+/// An update that writes nothing where `decide` fails, and leaves the reason in the veto.
+pub(crate) fn vetoable(
+    mut decide: impl FnMut(Option<&[u8]>) -> Result<Option<Vec<u8>>, Reason> + Send + 'static,
+) -> (Operation, Veto) {
+    let veto = Veto::default();
     let own_veto = veto.clone();
     let update = move |found: Option<&[u8]>| {
-        let decision = decide(&name, found, &mut function);
+        let decision = decide(found);
         *own_veto.lock().expect("never poisoned") = decision.as_ref().err().cloned();
         decision.ok().flatten()
     };
     (Operation::Update(Box::new(update)), veto)
 }
 
-/// The plaintext that `function` wants written after `found`, if any.
-fn decide(
-    name: &[u8],
-    found: Option<&[u8]>,
-    function: &mut impl FnMut(Option<&[u8]>) -> Change,
-) -> Result<Option<Vec<u8>>, Reason> {
-    let current = envelope::value(name, found)?;
-    let change = catch_unwind(AssertUnwindSafe(|| function(current)));
-    change.map_err(|_| Reason::Panicked)?.into_plaintext(name)
+pub(crate) fn catch_panic<T>(function: impl FnOnce() -> T) -> Result<T, Reason> {
+    catch_unwind(AssertUnwindSafe(function)).map_err(|_| Reason::Panicked)
 }

@@ -50,6 +50,7 @@ mod client;
 mod config;
 mod driver;
 mod error;
+mod expiry;
 mod health;
 mod lanes;
 mod link;
@@ -80,7 +81,7 @@ pub use quorate_net::{Traffic, raise_file_limit};
 /// The formats behind maps, credentials and certificates.
 pub use quorate_protocol as protocol;
 pub use quorate_protocol::certificate::{Certificate, CertificateError};
-pub use quorate_protocol::client::{Cause, Counters, Obstacle, Reputation};
+pub use quorate_protocol::client::{Cause, Counters, Obstacle, Reputation, Times};
 pub use quorate_protocol::composite::{
     Committed, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Provenance, Transaction, may_be_torn,
 };

@@ -7,7 +7,7 @@ use quorate_protocol::composite::{MAX_BYTES, Window};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
 use crate::lanes::Lanes;
-use crate::{Client, Entry, Error, Pending};
+use crate::{Client, Content, Entry, Error, Pending};
 
 /// Longer than a scan's, since puts must queue in order to share fsyncs.
 const DELAY: Micros = 10 * MILLISECOND;
@@ -23,7 +23,7 @@ const DELAY: Micros = 10 * MILLISECOND;
 ///
 /// let mut loader = Loader::new(&client);
 /// for value in ["first", "last"] {
-///     loader.put(Entry { name: "a".into(), value: value.into() })?;
+///     loader.put(Entry { name: "a".into(), value: value.into(), deadline: None })?;
 /// }
 /// loader.drain()?;
 /// assert_eq!(client.get("a").wait()?, Some("last".into()));
@@ -62,7 +62,7 @@ impl Loader {
     /// Starts a put, once there is room. Puts of one key take effect in order.
     ///
     /// An error is that of an earlier put, and this one has then not been started.
-    pub fn put(&mut self, Entry { name, value }: Entry) -> Result<(), Error> {
+    pub fn put(&mut self, Entry { name, value, deadline }: Entry) -> Result<(), Error> {
         while self.running.len() >= self.window.size()
             || self.bytes >= MAX_BYTES
             || self.client.room().is_full(self.running.len(), self.bytes)
@@ -71,7 +71,8 @@ impl Loader {
             self.finish_oldest()?;
         }
         let (bytes, began) = (name.len() + value.len(), Now::read().steady);
-        let pending = self.lanes.next(|| self.client.id(&name)).put(&name, value);
+        let content = Content { deadline, ..Content::string(value) };
+        let pending = self.lanes.next(|| self.client.id(&name)).put_content(&name, content);
         self.bytes += bytes;
         self.names.insert(name.clone());
         self.running.push_back(Put { name, bytes, began, pending });

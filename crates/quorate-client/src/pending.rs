@@ -54,6 +54,10 @@ impl<T> Finish<T> {
         Self { name: Name::from_slice(name), veto, uncertain: Error::OutcomeUnknown, convert }
     }
 
+    pub(crate) fn read(name: &[u8], convert: Convert<T>) -> Self {
+        Self { uncertain: Error::NotApplied, ..Self::write(name, None, convert) }
+    }
+
     pub(crate) fn output(&self, ended: Result<Success, Error>) -> Result<T, Error> {
         let success = ended.map_err(|error| match error {
             Error::OutcomeUnknown(reason) => (self.uncertain)(reason),
@@ -99,7 +103,7 @@ impl Finish<Versioned> {
             let version = Version(version.expect("a get succeeds only with a version"));
             Ok(Versioned { value: envelope::into_value(name, found)?, version })
         };
-        Self { uncertain: Error::NotApplied, ..Self::write(name, None, convert) }
+        Self::read(name, convert)
     }
 }
 

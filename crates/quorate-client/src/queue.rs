@@ -95,7 +95,7 @@ impl Queue {
         for (slot, result) in self.ended.drain(..) {
             let (tag, finish) = self.unfinished.remove(slot);
             let success =
-                result.map(|(found, version)| Success { found, version, certificate: None });
+                result.map(|(found, version)| Success { found, version, ..Success::default() });
             let provenance = success.as_ref().ok().map(Provenance::of);
             each(tag, finish.output(success), provenance);
         }

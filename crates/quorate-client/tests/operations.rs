@@ -319,7 +319,9 @@ fn small_limits_on_what_is_in_flight_only_slow_bulk_work() {
         let client = Client::new(map(), &access, options()).unwrap();
         let (mut loader, value) = (Loader::new(&client), format!("{tuning:?}").into_bytes());
         for name in &names {
-            loader.put(Entry { name: name.clone().into(), value: value.clone() }).unwrap();
+            loader
+                .put(Entry { name: name.clone().into(), value: value.clone(), deadline: None })
+                .unwrap();
         }
         loader.drain().unwrap();
         assert_eq!(client.multi_get(&names).wait(), vec![Ok(Some(value)); names.len()]);

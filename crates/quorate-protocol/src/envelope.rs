@@ -231,6 +231,13 @@ pub fn value<'a>(name: &[u8], found: Option<&'a [u8]>) -> Result<Option<&'a [u8]
     }
 }
 
+/// The plaintext by which an update follows `found`. A new value keeps the old one's deadline.
+pub fn successor(name: &[u8], found: Option<&[u8]>, value: Option<&[u8]>) -> Vec<u8> {
+    let deadline = found.and_then(unless_plain).and_then(|old| old.content?.deadline);
+    let content = value.map(|bytes| Content { deadline, ..Content::string(bytes) });
+    Envelope { content, ..Envelope::plain(name, None) }.encode()
+}
+
 /// Like [`value`], but reuses the buffer.
 pub fn into_value(name: &[u8], found: Option<Vec<u8>>) -> Result<Option<Vec<u8>>, Reason> {
     let length = value(name, found.as_deref())?.map(<[u8]>::len);

@@ -102,6 +102,8 @@ pub enum ErrorKind {
     InvalidInput,
     /// The key's record can't be read or replaced until somebody mends it.
     BadRecord,
+    /// This machine's clock is too far from the replicas' to judge a key's deadline.
+    Clock,
     /// The client's thread has ended, or the system refused it a resource.
     System,
 }
@@ -158,6 +160,7 @@ impl Reason {
                 Cause::Deadline { .. } | Cause::Locked => ErrorKind::Timeout,
                 Cause::Unavailable { .. } => ErrorKind::Unavailable,
                 Cause::Overloaded | Cause::TooManyInDoubt { .. } => ErrorKind::Overloaded,
+                Cause::ClockSkew { .. } => ErrorKind::Clock,
                 Cause::Forgotten | Cause::Rotated => ErrorKind::Conflict,
                 Cause::NoRoom { .. } | Cause::Denied(Denial::DiskFull) => ErrorKind::NoRoom,
                 Cause::Denied(_) | Cause::ReadOnly | Cause::LeftBehind(_) => ErrorKind::Denied,

@@ -1,15 +1,17 @@
-//! `get`, `put`, `del`, `cas` and `settle`.
+//! `get`, `put`, `del`, `cas`, `settle`, `expire` and `ttl`.
 
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::ArgGroup;
-use quorate_client::{Certificate, Client, MAX_VALUE};
+use futures_executor::block_on;
+use quorate_client::{Certificate, Client, Content, MAX_VALUE};
 use serde_json::{Value, json};
 
 use crate::cli::Global;
@@ -35,6 +37,26 @@ pub(crate) enum Command {
         target: Target,
         #[command(flatten)]
         new: NewValue,
+        /// Have the key expire after this time, such as 90s or 12h
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        ttl: Option<Duration>,
+    },
+    /// Set when a key expires. Exits with 1 if it is absent
+    #[command(group = ArgGroup::new("when").required(true).args(["time", "never"]))]
+    Expire {
+        /// The key
+        key: OsString,
+        /// The time from now, such as 90s or 12h
+        #[arg(value_parser = humantime::parse_duration)]
+        time: Option<Duration>,
+        /// Keep the key for good
+        #[arg(long)]
+        never: bool,
+    },
+    /// Print the seconds until a key expires, or `never`. Exits with 1 if it is absent
+    Ttl {
+        /// The key
+        key: OsString,
     },
     /// Delete a key
     Del(Target),
@@ -109,9 +131,18 @@ impl Command {
             Self::Settle { key, raw } => {
                 return show(client.settle(names::parse(&key)).wait()?, raw, global);
             }
-            Self::Put { target, new } => {
+            Self::Expire { key, time, never: _ } => {
+                let found = block_on(client.expire(names::parse(&key), time))?;
+                return conclude(found, json!({ "found": found }), "saved", global);
+            }
+            Self::Ttl { key } => return show_ttl(&client, &names::parse(&key), global),
+            Self::Put { target, new, ttl } => {
                 let value = bytes(new.value, new.file, "--file")?.context("a value is needed")?;
-                let certificate = client.put(names::parse(&target.key), value).wait()?;
+                let key = names::parse(&target.key);
+                let certificate = match ttl {
+                    Some(ttl) => block_on(client.put_expiring(key, value, ttl))?,
+                    None => client.put(key, value).wait()?,
+                };
                 (target, certificate)
             }
             Self::Del(target) => {
@@ -156,6 +187,27 @@ fn show(value: Option<Vec<u8>>, raw: bool, global: &Global) -> anyhow::Result<Ex
         }
     }
     Ok(if value.is_some() { Exit::Success } else { Exit::No })
+}
+
+fn show_ttl(client: &Client, key: &[u8], global: &Global) -> anyhow::Result<Exit> {
+    let content = client.get_content(key).wait()?;
+    let left = match content {
+        Some(Content { deadline: Some(deadline), .. }) => {
+            Some(deadline.saturating_sub(client.times(key).wait()?.later) / 1000)
+        }
+        _ => None,
+    };
+    let text = left.map_or("never".into(), |millis| format!("{:.3}", millis as f64 / 1000.0));
+    conclude(content.is_some(), json!({"found": content.is_some(), "ttl_ms": left}), &text, global)
+}
+
+fn conclude(found: bool, json: Value, text: &str, global: &Global) -> anyhow::Result<Exit> {
+    match found {
+        _ if global.json => say(json)?,
+        true => say(text)?,
+        false => note("the key is absent"),
+    }
+    Ok(if found { Exit::Success } else { Exit::No })
 }
 
 fn mismatch(found: Option<&[u8]>, global: &Global) -> anyhow::Result<Exit> {

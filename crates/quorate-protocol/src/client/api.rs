@@ -11,7 +11,8 @@ use crate::limits::Limits;
 use crate::map::{GroupId, Map, Node, NodeId};
 use crate::offence::Offence;
 use crate::record::{Id, Key, Version};
-use crate::time::{MILLISECOND, Micros};
+pub use crate::rules::clock::{CLOCK_TOLERANCE, Times};
+use crate::time::{MILLISECOND, Micros, Now};
 use crate::wire::{Denial, Refusal, Reply, Request};
 
 /// Encrypts and decrypts. The protocol treats a plaintext as opaque: names, values and deletes are
@@ -67,6 +68,8 @@ pub enum Operation {
     Poll(PollFn),
     /// Call again the function for which the key's updates wait, if any. It ends at once.
     Wake,
+    /// Give the [times](Success::times), by clocks that were read at this moment or later.
+    Clock(Now),
     /// Do nothing, and fail at the deadline.
     Sleep,
     /// A later step of work that has begun. It is neither refused nor held back for overload.
@@ -86,6 +89,8 @@ pub struct Success {
     /// generation, since a rotation may drop the delete of a value that came meanwhile. `None` for a
     /// put, and for an update that was applied on another's result before that was saved.
     pub version: Option<Version>,
+    /// The result of [`Operation::Clock`].
+    pub times: Option<Box<Times>>,
     /// Present if it wrote. Updates that were applied together share the certificate of their
     /// combined result.
     pub certificate: Option<Certificate>,
@@ -113,6 +118,11 @@ pub enum Cause {
     Denied(Denial),
     #[error("group {group} has no room for the write: {why}")]
     NoRoom { group: GroupId, why: Refusal },
+    #[error(
+        "this machine's clock and those of group {group} differ by {millis} ms, so no deadline can \
+         be judged; set the wrong one"
+    )]
+    ClockSkew { group: GroupId, millis: u64 },
     #[error("the credential allows reading only")]
     ReadOnly,
     #[error("too many operations are in flight")]

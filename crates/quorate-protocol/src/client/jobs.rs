@@ -247,7 +247,7 @@ impl Jobs {
         };
         let result = match news {
             News::Read(found, version) => {
-                Ok(Success { found, version: Some(version), certificate: None })
+                Ok(Success { found, version: Some(version), ..Success::default() })
             }
             News::Saved(certificate) => {
                 Ok(Success { certificate: Some(certificate), ..Success::default() })

@@ -78,6 +78,8 @@ pub struct Client<C> {
     /// Keys whose updates may need to be started.
     stirred: Vec<Id>,
     with_votes: Vec<RequestId>,
+    /// The operations that wait for a round that reads the clocks.
+    clock_jobs: Vec<(JobId, Id)>,
 }
 
 impl<C: Cipher> Client<C> {
@@ -120,6 +122,7 @@ impl<C: Cipher> Client<C> {
             adoptions: Adoptions::default(),
             stirred: Vec::new(),
             with_votes: Vec::new(),
+            clock_jobs: Vec::new(),
         }
     }
 
@@ -176,6 +179,7 @@ impl<C: Cipher> Client<C> {
                 return self.cx.jobs.report(job, News::Failed(Cause::Overloaded));
             }
             Operation::Sleep => return,
+            Operation::Clock(since) => return self.read_clocks(job, id, since),
             Operation::Wake => {
                 self.stirred.push(id);
                 return self.cx.jobs.succeed(job, Success::default());
@@ -269,6 +273,7 @@ impl<C: Cipher> Client<C> {
             self.run_updates();
             self.cx.outbox.retain(|job| self.cx.jobs.is_open(job));
         }
+        self.ask_for_clocks();
         self.run_adoptions();
         self.cx.keep_failed_puts();
         self.resend_puts();
@@ -657,6 +662,7 @@ impl<C: Cipher> Client<C> {
                     self.start_prepare(Attempt { job, request, retreat })
                 }
                 Question::Write(write) => items.extend(write.into_items()),
+                Question::Clock(clock) => self.clock_jobs.extend(clock.jobs),
             }
         }
         items.retain(|(job, _)| self.cx.jobs.is_open(*job));

@@ -6,6 +6,7 @@
 //! runtime polls it in virtual time. Those that must outlive their callers run on an [`Executor`].
 
 mod executor;
+mod expiry;
 mod position;
 mod resolve;
 mod scan;

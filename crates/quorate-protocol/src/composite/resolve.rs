@@ -1,15 +1,16 @@
 //! Decides what a record that an operation has found stands for.
 //!
 //! A plain record stands for its content, and its operation ends at once. An operation that finds an
-//! intent goes on here, and ends with a plaintext that has none.
+//! intent or a deadline goes on here, and ends with a plaintext that has no intent and has not expired.
 
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
 use super::executor::Handle;
+use super::expiry;
 use super::transaction::intent::{self, intent_of};
-use crate::client::{Cause, Failure, Operation, Success};
+use crate::client::{Cause, Failure, Operation, Success, Times};
 use crate::envelope::{self, Content, Envelope, Nonce, Space};
 use crate::error::{Error, Reason};
 use crate::record::{Id, Version};
@@ -37,14 +38,15 @@ impl Seen {
 
 /// A linearizable read.
 pub(super) async fn get(handle: &Handle, name: &[u8]) -> Result<Seen, Error> {
-    let id = handle.id(Space::User, name);
-    let found = handle.start(id, Operation::Get).await?;
-    Seen::new(name, &intent::read_through(handle, id, found).await?)
+    let (id, began) = (handle.id(Space::User, name), handle.now());
+    let found = intent::read_through(handle, id, handle.start(id, Operation::Get).await?).await?;
+    Seen::new(name, &expiry::read_through(handle, (id, began), found).await?)
 }
 
 /// What it takes to go on with an operation, should that find a record which is not plain.
 pub(super) struct Sequel {
     id: Id,
+    began: Now,
     timeout: Micros,
     latest: Micros,
     rest: Rest,
@@ -71,16 +73,16 @@ impl Sequel {
             Operation::Settle(_) => (Rest::Settle, latest),
             Operation::Update(_) | Operation::Swap(_) | Operation::Poll(_) => {
                 let update = Update(Arc::new(std::mem::replace(operation, Operation::Get).into()));
-                *operation = update.guarded();
+                *operation = update.guarded(None);
                 (Rest::Update(update), latest)
             }
             _ => return None,
         };
-        Some(Self { id, timeout: deadline.saturating_sub(now.steady), latest, rest })
+        Some(Self { id, began: now, timeout: deadline.saturating_sub(now.steady), latest, rest })
     }
 
     pub(super) fn is_needed(success: &Success) -> bool {
-        intent_of(success).is_some()
+        intent_of(success).is_some() || expiry::deadline_of(success.found.as_deref()).is_some()
     }
 
     pub(super) fn run(
@@ -101,16 +103,25 @@ impl Sequel {
     }
 
     async fn finish(self, handle: &Handle, found: Success) -> Result<Success, Error> {
+        let call = (self.id, self.began);
         match self.rest {
-            Rest::Get => intent::read_through(handle, self.id, found).await,
+            Rest::Get => {
+                let read = intent::read_through(handle, self.id, found).await?;
+                expiry::read_through(handle, call, read).await
+            }
             // The transaction that holds the key is among the writes that a settle decides.
             Rest::Settle => {
                 let success =
                     intent::write_through(handle, self.id, found.clone(), || Operation::Carry);
-                Ok(Success { certificate: found.certificate, ..success.await? })
+                let read = expiry::read_through(handle, call, success.await?).await?;
+                Ok(Success { certificate: found.certificate, ..read })
             }
             Rest::Update(update) => {
-                intent::write_through(handle, self.id, found, || update.guarded()).await
+                let found = intent::write_through(handle, self.id, found, || update.guarded(None));
+                expiry::write_through(handle, call, found.await?, |times| {
+                    update.guarded(Some(times))
+                })
+                .await
             }
         }
     }
@@ -121,25 +132,29 @@ impl Sequel {
 struct Update(Arc<Mutex<Operation>>);
 
 impl Update {
-    /// An operation like it, which writes nothing over an intent and keeps the key's mark.
-    fn guarded(&self) -> Operation {
+    /// An operation like it, which writes nothing over an intent and keeps the key's mark. Over a
+    /// deadline it writes only if that has not passed by `times`.
+    fn guarded(&self, times: Option<Times>) -> Operation {
         let update = self.clone();
         let at_once = |update: Self| {
-            Box::new(move |found: Option<&[u8]>| match update.call(found) {
+            Box::new(move |found: Option<&[u8]>| match update.call(found, times) {
                 Poll::Ready(written) => written,
                 Poll::Pending => None,
             })
         };
         match &*self.0.lock().expect("its function catches panics") {
-            Operation::Poll(_) => Operation::Poll(Box::new(move |found| update.call(found))),
+            Operation::Poll(_) => Operation::Poll(Box::new(move |found| update.call(found, times))),
             Operation::Swap(swap) => Operation::Swap(Box::new((swap.0, at_once(update)))),
             _ => Operation::Update(at_once(update)),
         }
     }
 
-    fn call(&self, found: Option<&[u8]>) -> Poll<Option<Vec<u8>>> {
+    fn call(&self, found: Option<&[u8]>, times: Option<Times>) -> Poll<Option<Vec<u8>>> {
         let old = found.and_then(envelope::unless_plain);
-        if old.is_some_and(|old| old.intent.is_some()) {
+        let may_have_passed = |deadline| times.is_none_or(|times| times.has_passed(deadline));
+        if old.is_some_and(|old| old.intent.is_some())
+            || expiry::deadline_of(found).is_some_and(may_have_passed)
+        {
             return Poll::Ready(None);
         }
         let written = match &mut *self.0.lock().expect("its function catches panics") {

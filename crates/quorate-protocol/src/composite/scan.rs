@@ -28,6 +28,8 @@ pub struct Entry {
     pub name: Vec<u8>,
     /// Its value.
     pub value: Vec<u8>,
+    /// When it expires, in microseconds since the Unix epoch.
+    pub deadline: Option<Micros>,
 }
 
 /// What a listing gives: the slots that it covers, then their ids in order, then the end.
@@ -261,10 +263,10 @@ fn entry(
         }
         _ => return Err(Error::NotApplied(Reason::Malformed)),
     };
-    let Some(length) = envelope.value().map(<[u8]>::len) else { return Ok(None) };
-    let name = envelope.name.to_vec();
+    let Some(content) = envelope.content else { return Ok(None) };
+    let (name, length, deadline) = (envelope.name.to_vec(), content.bytes.len(), content.deadline);
     plaintext.truncate(length);
-    Ok(Some(Entry { name, value: plaintext }))
+    Ok(Some(Entry { name, value: plaintext, deadline }))
 }
 
 fn weight(read: &Read) -> usize {

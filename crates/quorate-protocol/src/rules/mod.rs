@@ -12,8 +12,10 @@
 //! | [`columns`] | The same for a key on which a quorum agrees | |
 //! | [`write`] | A put's version, and when a record is saved or a proposal chosen | ABD |
 //! | [`proposer`] | What an update builds on, and how an instance ended | CASPaxos and Gryff |
+//! | [`clock`] | Whether a key's deadline has passed | |
 //! | [`void`] | What a record from before a completed rotation stands for | |
 
+pub(crate) mod clock;
 pub(crate) mod columns;
 pub(crate) mod proposer;
 pub(crate) mod quorum;

@@ -140,8 +140,8 @@ impl Backup {
                 let (mut part, begun) = (Vec::with_capacity(PART_BYTES + MAX_LINE), Instant::now());
                 while ended.is_none() && part.len() < PART_BYTES && begun.elapsed() < PART_TIME {
                     match source.next() {
-                        Ok(Some(Entry { name, value })) => {
-                            part.extend(lines::encode(name, Some(value)));
+                        Ok(Some(Entry { name, value, deadline })) => {
+                            part.extend(lines::encode(name, Some(value), deadline));
                             progress.update(source.keys(), || source.tally().position.progress());
                         }
                         other => ended = Some(other),

@@ -3,7 +3,7 @@
 use std::iter;
 
 use anyhow::{Context, Result};
-use quorate_client::{Client, Entry};
+use quorate_client::{Client, Entry, ErrorKind, Pending};
 
 /// How many entries are read at a time, and about how many bytes.
 const CHUNK: usize = 2048;
@@ -46,14 +46,22 @@ fn compare_chunk(
         bytes += entry.value.len();
         chunk.push(entry);
     }
-    let reads = client.multi_get(chunk.iter().map(|entry| &entry.name)).wait();
-    let judge = |(Entry { name, value }, read)| match read {
-        Ok(None) => Ok((name, Found::Absent)),
-        Ok(Some(held)) if held == value => Ok((name, Found::Same)),
-        Err(error) if !quorate_client::Error::reason(&error).is_unreadable_record() => Err(error),
-        Ok(Some(_)) | Err(_) => Ok((name, Found::Different)),
+    let reads = Vec::from_iter(chunk.iter().map(|entry| client.get_content(&entry.name)));
+    let judge = |(Entry { name, value, deadline }, read): (_, Pending<_>)| {
+        // A client with small limits refuses a part of so many reads.
+        let read = read.wait().or_else(|error| match error.kind() {
+            ErrorKind::Overloaded => client.get_content(&name).wait(),
+            _ => Err(error),
+        });
+        match read {
+            Ok(None) => Ok((name, Found::Absent)),
+            Ok(Some(held)) if held.bytes == value && held.deadline == deadline => {
+                Ok((name, Found::Same))
+            }
+            Err(error) if !error.reason().is_unreadable_record() => Err(error),
+            Ok(Some(_)) | Err(_) => Ok((name, Found::Different)),
+        }
     };
-    let reads: Vec<Result<Option<Vec<u8>>, _>> = reads;
     let compared = chunk.into_iter().zip(reads).map(judge).collect::<Result<_, _>>();
     compared.context("can't read what the namespace holds; run the command again to go on")
 }

@@ -1,5 +1,5 @@
 //! JSON Lines: one object a line, with `key` and `value`. Bytes that are not UTF-8 go in
-//! `key_base64` or `value_base64` instead.
+//! `key_base64` or `value_base64` instead. A key that expires has `expires_at_us`.
 //!
 //! An export marks its first and last entries, so that one which was cut short can be told from a
 //! file that somebody wrote. The marks are fields, so every line of a whole export is an entry.
@@ -35,6 +35,8 @@ struct Line {
     value: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     value_base64: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_at_us: Option<u64>,
     #[serde(default, skip_serializing)]
     export_start: bool,
     #[serde(default, skip_serializing)]
@@ -44,14 +46,15 @@ struct Line {
 }
 
 /// One line, with its newline. Without a value, it has the key only.
-pub(super) fn encode(name: Vec<u8>, value: Option<Vec<u8>>) -> Vec<u8> {
+pub(super) fn encode(name: Vec<u8>, value: Option<Vec<u8>>, deadline: Option<u64>) -> Vec<u8> {
     let field = |bytes| match String::from_utf8(bytes) {
         Ok(text) => (Some(text), None),
         Err(error) => (None, Some(BASE64_STANDARD.encode(error.as_bytes()))),
     };
     let ((key, key_base64), (value, value_base64)) =
         (field(name), value.map_or((None, None), field));
-    let line = Line { key, key_base64, value, value_base64, ..Line::default() };
+    let line =
+        Line { key, key_base64, value, value_base64, expires_at_us: deadline, ..Line::default() };
     let mut bytes = serde_json::to_vec(&line).expect("strings always serialize");
     bytes.push(b'\n');
     bytes
@@ -59,8 +62,8 @@ pub(super) fn encode(name: Vec<u8>, value: Option<Vec<u8>>) -> Vec<u8> {
 
 /// What an export writes for an entry that follows `earlier` others. It leaves the line open, since
 /// this one may be the last.
-pub(super) fn export_entry(earlier: u64, Entry { name, value }: Entry) -> Vec<u8> {
-    let line = encode(name, Some(value));
+pub(super) fn export_entry(earlier: u64, Entry { name, value, deadline }: Entry) -> Vec<u8> {
+    let line = encode(name, Some(value), deadline);
     let open = line.strip_suffix(b"}\n").expect("a line is an object");
     match earlier {
         0 => [open, br#","export_start":true"#].concat(),
@@ -102,7 +105,7 @@ impl Decoder {
         let value = decode_field("value", line.value, line.value_base64)?;
         ensure!(name.len() <= MAX_NAME, Reason::NameTooLong(name.len()));
         ensure!(value.len() <= MAX_VALUE, Reason::ValueTooLong(value.len()));
-        Ok(Some(Entry { name, value }))
+        Ok(Some(Entry { name, value, deadline: line.expires_at_us }))
     }
 
     /// Decodes a line only if it may have a mark, which is much faster.

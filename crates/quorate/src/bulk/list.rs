@@ -35,7 +35,7 @@ impl List {
         while let Some(Entry { name, .. }) = source.next()? {
             match name.starts_with(self.prefix.as_encoded_bytes()) {
                 false => {}
-                true if json => output.write_all(&lines::encode(name, None))?,
+                true if json => output.write_all(&lines::encode(name, None, None))?,
                 true => writeln!(output, "{}", names::show(&name))?,
             }
         }

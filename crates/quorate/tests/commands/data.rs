@@ -241,3 +241,34 @@ fn an_owner_lists_its_credentials_with_labels_roles_and_expiry() {
     let left = humantime::parse_rfc3339(expires).unwrap().elapsed().unwrap_err().duration();
     assert_eq!(left.as_secs().div_ceil(86_400), 90);
 }
+
+#[test]
+fn a_key_expires_and_its_deadline_survives_a_rotation_an_export_and_a_backup() {
+    let (dev, other) = (Dev::start("--gateways 0"), Dev::start("--gateways 0"));
+    let ttl = |dev: &Dev| dev.run("ttl login --json").json()["ttl_ms"].as_u64();
+    dev.run("ttl login").fails(1, "absent");
+    dev.run("expire login 1h").fails(1, "absent");
+    dev.run("put login secret").ok();
+    assert_eq!(dev.run("ttl login").ok(), "never");
+    dev.run("expire login 1h").ok();
+    dev.run("put brief secret --ttl 50ms").ok();
+    eventually("the key expires", || {
+        !dev.run("get brief --json").json()["found"].as_bool().unwrap()
+    });
+
+    let keep = "--keep cluster/client/dev.credential";
+    dev.run(&format!("namespace rotate --owner cluster/client/dev.owner {keep}")).ok();
+    assert!((3_000_000..=3_600_000).contains(&ttl(&dev).unwrap()));
+    let export = dev.run("export -").ok();
+    assert!(export.contains("expires_at_us") && !export.contains("brief"), "{export}");
+    dev.run("backup-key key").ok();
+    dev.run("backup copy --recipient key.pub").ok();
+
+    finish(&mut other.command("import -"), export.as_bytes()).ok();
+    assert_eq!(other.run("export -").ok(), export);
+    other.run("expire login --never").ok();
+    assert_eq!(ttl(&other), None);
+    let (copy, key) = (dev.path("copy"), dev.path("key"));
+    other.run(&format!("restore {} --identity {} --overwrite", copy.display(), key.display())).ok();
+    assert_eq!(other.run("export -").ok(), export);
+}

@@ -218,7 +218,10 @@ impl Model {
             votes: [].into(),
             map: Default::default(),
         });
-        self.end(&mut running, Ok(Success { found, version: Some(version), certificate }));
+        self.end(
+            &mut running,
+            Ok(Success { found, version: Some(version), times: None, certificate }),
+        );
     }
 
     /// Whether the operation's client is alive and has time. Otherwise it ends as not applied.

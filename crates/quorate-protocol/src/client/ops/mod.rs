@@ -4,6 +4,7 @@ pub(super) mod adoption;
 pub(super) mod ballots;
 pub(super) mod carry;
 pub(super) mod checkpoints;
+pub(super) mod clock;
 pub(super) mod evidence;
 pub(super) mod in_doubt;
 pub(super) mod lookup;

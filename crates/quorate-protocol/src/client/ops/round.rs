@@ -41,6 +41,7 @@ pub(crate) struct Round {
     pub(crate) group: GroupId,
     /// One for each member, in the map's order.
     pub(crate) seats: SmallVec<[Seat; 10]>,
+    pub(crate) began: Micros,
     pub(crate) wake: Micros,
     /// For each member, the first of the timeouts since which it has been no help.
     blocked_since: Vec<Option<Micros>>,
@@ -62,6 +63,7 @@ impl Round {
             request,
             group,
             seats: smallvec![Seat::default(); members.links.len()],
+            began: now,
             wake,
             blocked_since: Vec::new(),
             in_line_since: now,

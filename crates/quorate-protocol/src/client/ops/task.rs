@@ -1,5 +1,6 @@
 //! A round together with the kind of question that it asks.
 
+use super::clock::Clock;
 use super::lookup::Lookup;
 use super::prepare::Prepare;
 use super::probe::Probe;
@@ -18,6 +19,7 @@ pub(crate) enum Question {
     Probe(Box<Probe>),
     Prepare(Box<Prepare>),
     Write(Box<Write>),
+    Clock(Box<Clock>),
 }
 
 pub(crate) struct Task {
@@ -33,6 +35,7 @@ impl Task {
             Question::Probe(probe) => vec![probe.job],
             Question::Prepare(prepare) => vec![prepare.job],
             Question::Write(write) => write.jobs().collect(),
+            Question::Clock(clock) => clock.jobs.iter().map(|(job, _)| *job).collect(),
         }
     }
 
@@ -47,6 +50,7 @@ impl Task {
                 prepare.promises.records.prune();
             }
             Question::Write(write) => write.forget(place),
+            Question::Clock(_) => {}
         }
     }
 
@@ -92,6 +96,11 @@ impl Task {
             Question::Prepare(prepare) => prepare.promises.records.note_thaw(place),
             _ => {}
         }
+        if let Reply::Found { found, .. } = &reply
+            && let Some(session) = &mut cx.link(self.round.group, place).session
+        {
+            session.clock = session.clock.max(Some((self.round.began, found.clock)));
+        }
         let is_sound = match (&mut self.question, reply) {
             (Question::Write(write), Reply::Refused { why: Refusal::LacksValue, .. })
                 if write.was_briefed(place) =>
@@ -108,6 +117,7 @@ impl Task {
             (Question::Lookup(lookup), Reply::Found { found, .. }) => {
                 lookup.answer(place, *found, cx.is_frozen(self.round.group, place))
             }
+            (Question::Clock(_), Reply::Found { .. }) => true,
             (Question::Read(read), Reply::Holds { answer, .. }) => read.answer(place, answer),
             (Question::Probe(probe), Reply::Probed { header, .. }) => {
                 probe.answers.add(place, header);
@@ -158,6 +168,7 @@ impl Task {
             Question::Probe(probe) => probe.advance(cx, round, late),
             Question::Prepare(prepare) => prepare.advance(cx, round),
             Question::Write(write) => write.advance(cx, round),
+            Question::Clock(clock) => clock.advance(cx, round),
         }
     }
 }

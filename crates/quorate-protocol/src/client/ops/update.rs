@@ -242,7 +242,12 @@ impl Updates {
         for Rider { job, found, version, wrote, .. } in self.riders.drain(..) {
             cx.jobs.succeed(
                 job,
-                Success { found, version, certificate: certificate.clone().filter(|_| wrote) },
+                Success {
+                    found,
+                    version,
+                    times: None,
+                    certificate: certificate.clone().filter(|_| wrote),
+                },
             );
         }
         self.proposer.succeeded();

@@ -14,11 +14,12 @@ use super::{MAX_TRANSACTION_BYTES, recovery};
 use crate::certificate::Certificate;
 use crate::client::{Cause, Operation, Success};
 use crate::composite::executor::{Handle, all};
-use crate::composite::resolve::Seen;
+use crate::composite::expiry;
+use crate::composite::resolve::{self, Seen};
 use crate::envelope::{Content, Envelope, Space, TransactionId};
 use crate::error::{Error, ErrorKind, Reason};
 use crate::record::Id;
-use crate::time::Micros;
+use crate::time::{Micros, Now};
 
 /// How many rounds a transaction that holds a key waits for an older one, before it gives way.
 const DEADLOCK_ROUNDS: u64 = 8;
@@ -63,6 +64,8 @@ struct Attempt {
     deferred: Vec<Member>,
     writes: Writes,
     place: Option<Place>,
+    /// The names of the keys that it has found expired.
+    expired: Vec<Vec<u8>>,
 }
 
 pub(super) async fn run(handle: Handle, members: Vec<Member>) {
@@ -72,6 +75,8 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
     let is_reported = attempt.report(&result);
     // The client's next attempt waits for the cleanup, so that other clients get the keys in between.
     attempt.clean_up(&result, is_reported).await;
+    // These gets delete the keys. If one fails, the next attempt finds its key expired again.
+    _ = all(attempt.expired.iter().map(|name| resolve::get(&handle, name))).await;
     if let Err(Halt::GaveWay(key, holder)) = result {
         // It holds nothing now, so it can wait long enough to abort a holder that has crashed.
         _ = intent::clear(&handle, key, holder).await;
@@ -94,8 +99,8 @@ impl Attempt {
             keys.entry(claim.id).or_insert_with(new).claim.locks |= claim.locks;
         }
         let members = members.into_iter().map(|member| (member, false)).collect();
-        let (deferred, writes, place) = Default::default();
-        Self { handle: handle.clone(), keys, members, deferred, writes, place }
+        let (deferred, writes, place, expired) = Default::default();
+        Self { handle: handle.clone(), keys, members, deferred, writes, place, expired }
     }
 
     /// Gives the certificate of the decision, if there is anything to decide.
@@ -103,7 +108,7 @@ impl Attempt {
         let seniorities = || self.members.iter().map(|(member, _)| member.seniority);
         let birth = seniorities().map(|it| it.birth).min().unwrap_or(0);
         let aborts = seniorities().map(|it| it.aborts).max().unwrap_or(0);
-        let handle = self.handle.clone();
+        let (handle, began) = (self.handle.clone(), self.handle.now());
         let place = async { Ok(Place::take(&handle, birth, aborts).await?) };
         let (place, ()) = try_join(place, self.read()).await?;
         let id = self.place.insert(place).id;
@@ -116,6 +121,7 @@ impl Attempt {
             key.certificate = lock.certificate;
         }
 
+        self.check_deadlines(began).await?;
         self.run_functions(id).await;
         if self.writes.is_empty() {
             return self.validate(id).await.map(|()| None);
@@ -143,6 +149,22 @@ impl Attempt {
             }
         };
         all(self.keys.values_mut().map(|key| read(&mut key.claim))).await.map(drop)
+    }
+
+    /// Gives up if a key has expired, since that counts as absent only once its delete is saved.
+    async fn check_deadlines(&mut self, began: Now) -> Result<(), Halt> {
+        let mut times = None;
+        for Key { claim, .. } in self.keys.values() {
+            let content = claim.seen.as_ref().and_then(|seen| seen.content.as_ref());
+            let Some(deadline) = content.and_then(|content| content.deadline) else { continue };
+            if times.is_none() {
+                times = Some(expiry::times(&self.handle, claim.id, began).await?);
+            }
+            if times.is_some_and(|times| times.has_passed(deadline)) {
+                self.expired.push(claim.name.clone());
+            }
+        }
+        if self.expired.is_empty() { Ok(()) } else { Err(Halt::Conflict) }
     }
 
     /// Places an intent. It does so at most once, so a lock of unknown outcome ends the attempt.

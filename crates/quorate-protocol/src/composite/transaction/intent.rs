@@ -4,6 +4,7 @@ use super::recovery;
 use super::status::{self, Entry, Listed, Writes};
 use crate::client::{Operation, Success};
 use crate::composite::executor::{Handle, all};
+use crate::composite::expiry;
 use crate::envelope::{self, Envelope, Space, TransactionId};
 use crate::error::Error;
 use crate::record::{Id, Version};
@@ -180,11 +181,15 @@ pub(super) async fn clear(handle: &Handle, key: Id, id: TransactionId) -> Result
 
 /// The key's version, once an intent that it has now is cleaned up.
 pub(super) async fn lasting_version(handle: &Handle, name: &[u8]) -> Result<Version, Error> {
-    let key = handle.id(Space::User, name);
+    let (key, began) = (handle.id(Space::User, name), handle.now());
     let mut read = handle.start(key, Operation::Get).await?;
     if let Some(id) = intent_of(&read).filter(|_| handle.may_write()) {
         clear(handle, key, id).await?;
         read = handle.start(key, Operation::Get).await?;
     }
-    Ok(read_through(handle, key, read).await?.version.expect("a get has a version"))
+    let read = read_through(handle, key, read).await?;
+    Ok(expiry::read_through(handle, (key, began), read)
+        .await?
+        .version
+        .expect("a get has a version"))
 }

@@ -14,6 +14,7 @@ use super::snapshot::{OPTIMISTIC_PASSES, agree, back_off, get_all};
 use super::{Committed, Declared, check_names, intent};
 use crate::client::Operation;
 use crate::composite::executor::{Handle, Spawned, Spawner, all};
+use crate::composite::expiry;
 use crate::composite::resolve::Seen;
 use crate::envelope::{Content, Space};
 use crate::error::Error;
@@ -172,8 +173,9 @@ impl Transaction {
 /// Reads keys for a run, and takes the old content under any intent. The commit checks them anyway.
 async fn glance(handle: Handle, names: Vec<Name>) -> Result<Vec<(Name, Seen)>, Error> {
     let read = async |name: Name| {
-        let id = handle.id(Space::User, &name);
+        let (id, began) = (handle.id(Space::User, &name), handle.now());
         let found = intent::unlocked(id, handle.start(id, Operation::Get).await?, None);
+        let found = expiry::read_through(&handle, (id, began), found).await?;
         Seen::new(&name, &found).map(|seen| (name, seen))
     };
     all(names.into_iter().map(read)).await

@@ -1,0 +1,112 @@
+//! The calls that set and show a key's deadline. No call returns a key that has expired.
+
+use std::time::Duration;
+
+use quorate_protocol::certificate::Certificate;
+use quorate_protocol::client::{Operation, Success, Times};
+use quorate_protocol::envelope::{Content, Envelope, Space};
+use quorate_protocol::time::{Micros, Now};
+
+use crate::client::{catch_panic, vetoable};
+use crate::pending::{Finish, Name};
+use crate::{Client, Error, MAX_VALUE, Pending, Reason, Updated};
+
+/// The plaintext that `function` wants written after `found`, if it changes anything.
+pub(crate) fn change_content(
+    name: &[u8],
+    found: Option<&[u8]>,
+    function: impl FnOnce(&mut Option<Content>),
+) -> Result<Option<Vec<u8>>, Reason> {
+    let old = Envelope::of(Space::User, name, found)?;
+    let mut content = old.content.map(|content| content.owned());
+    catch_panic(|| function(&mut content))?;
+    let new = Envelope { content: content.as_ref().map(Content::borrowed), ..old };
+    match new.value().map_or(0, <[u8]>::len) {
+        length if length > MAX_VALUE => Err(Reason::ValueTooLong(length)),
+        _ => Ok((new != old).then(|| new.encode())),
+    }
+}
+
+impl Client {
+    /// Writes `value`, whatever the key holds, and has it expire after `lifetime`. Unlike other calls,
+    /// this does nothing until it is polled.
+    pub async fn put_expiring(
+        &self,
+        name: impl AsRef<[u8]>,
+        value: impl AsRef<[u8]>,
+        lifetime: Duration,
+    ) -> Result<Certificate, Error> {
+        let deadline = Some(self.deadline_after(&name, lifetime).await?);
+        self.put_content(name, Content { deadline, ..Content::string(value) }).await
+    }
+
+    /// Has the key expire after `lifetime`, or never. Returns false if it is absent. Unlike other
+    /// calls, this does nothing until it is polled.
+    pub async fn expire(
+        &self,
+        name: impl AsRef<[u8]>,
+        lifetime: Option<Duration>,
+    ) -> Result<bool, Error> {
+        let deadline = match lifetime {
+            Some(lifetime) => Some(self.deadline_after(&name, lifetime).await?),
+            None => None,
+        };
+        let set = move |content: &mut Option<Content>| {
+            content.iter_mut().for_each(|content| content.deadline = deadline);
+        };
+        Ok(self.update_content(name, set).await?.previous.is_some())
+    }
+
+    async fn deadline_after(
+        &self,
+        name: impl AsRef<[u8]>,
+        time: Duration,
+    ) -> Result<Micros, Error> {
+        let time = time.as_micros().try_into().unwrap_or(Micros::MAX);
+        Ok(self.times(name).await?.later.saturating_add(time))
+    }
+
+    /// The time by this machine's clock, and by those of the key's group. It fails if they differ by
+    /// more than two seconds.
+    pub fn times(&self, name: impl AsRef<[u8]>) -> Pending<Times> {
+        let convert = |_: &[u8], success: Success| Ok(*success.times.expect("it gives times"));
+        self.start(name.as_ref(), [], || {
+            (Operation::Clock(Now::read()), Finish::read(b"", convert))
+        })
+    }
+
+    /// Like [`get`](Self::get), with the key's deadline.
+    pub fn get_content(&self, name: impl AsRef<[u8]>) -> Pending<Option<Content>> {
+        let convert = |name: &[u8], success: Success| {
+            let envelope = Envelope::of(Space::User, name, success.found.as_deref())?;
+            Ok(envelope.content.map(|content| content.owned()))
+        };
+        self.start(name.as_ref(), [], || (Operation::Get, Finish::read(name.as_ref(), convert)))
+    }
+
+    /// Like [`put`](Self::put), with a deadline. Count a new one from [`Times::later`].
+    pub fn put_content(
+        &self,
+        name: impl AsRef<[u8]>,
+        content: Content<impl AsRef<[u8]>>,
+    ) -> Pending<Certificate> {
+        let content = Some(content.borrowed());
+        self.write(Envelope { content, ..Envelope::plain(name.as_ref(), None) })
+    }
+
+    /// Like [`update`](Self::update), but `function` changes the value and the deadline in place. If it
+    /// changes neither, nothing is written.
+    pub fn update_content(
+        &self,
+        name: impl AsRef<[u8]>,
+        mut function: impl FnMut(&mut Option<Content>) + Send + 'static,
+    ) -> Pending<Updated> {
+        let name = name.as_ref();
+        self.start(name, [], || {
+            let own_name = Name::from_slice(name);
+            let (update, veto) =
+                vetoable(move |found| change_content(&own_name, found, &mut function));
+            (update, Finish::update(name, Some(veto)))
+        })
+    }
+}

@@ -1,0 +1,79 @@
+//! What time it is, for a key's deadline.
+//!
+//! A client has two times: its own and the replicas'. With f liars and one wrong clock, the earlier
+//! of them is never ahead of the true time, and the later is never behind it.
+
+use std::ops::RangeInclusive;
+
+use super::quorum::Faults;
+use crate::time::{Micros, SECOND};
+
+/// How far a client's clock may be from the replicas'.
+pub const CLOCK_TOLERANCE: Micros = 2 * SECOND;
+
+/// A client's time and the replicas', since the Unix epoch. They agree within [`CLOCK_TOLERANCE`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Times {
+    /// A deadline has passed only if this has reached it.
+    pub earlier: Micros,
+    /// A new deadline counts from this.
+    pub later: Micros,
+}
+
+impl Times {
+    /// Whether a key with this deadline has expired.
+    pub fn has_passed(&self, deadline: Micros) -> bool {
+        deadline <= self.earlier
+    }
+}
+
+/// Takes one clock from each of some members, and what the client's own showed while it asked them.
+/// Gives nothing short of a quorum, and how far the two times differ if that is too far.
+pub(crate) fn times(
+    faults: Faults,
+    clocks: &mut [(usize, Micros)],
+    own: RangeInclusive<Micros>,
+) -> Option<Result<Times, Micros>> {
+    if !faults.is_quorum(clocks.iter().map(|(member, _)| *member)) {
+        return None;
+    }
+    clocks.sort_unstable_by_key(|(_, clock)| *clock);
+    // f+1 have not passed the first of these, and f+1 have reached the second.
+    let (lowest, highest) = (clocks[faults.0].1, clocks[clocks.len() - 1 - faults.0].1);
+    let (first, last) = own.into_inner();
+    let replicas = last.clamp(lowest, highest);
+    let own = replicas.clamp(first.min(last), last);
+    let times = Times { earlier: own.min(replicas), later: own.max(replicas) };
+    let gap = times.later - times.earlier;
+    Some(if gap <= CLOCK_TOLERANCE { Ok(times) } else { Err(gap) })
+}
+
+#[test]
+fn liars_and_one_wrong_clock_move_neither_time_the_wrong_way() {
+    let judge = |clocks: &[u64], own: RangeInclusive<u64>| {
+        let mut clocks = Vec::from_iter(clocks.iter().map(|clock| clock * SECOND).enumerate());
+        let times = times(Faults(1), &mut clocks, own.start() * SECOND..=own.end() * SECOND);
+        times.map(|it| {
+            it.map(|it| (it.earlier / SECOND, it.later / SECOND)).map_err(|it| it / SECOND)
+        })
+    };
+    // The true time is 100.
+    for (clocks, own, expected) in [
+        (&[100, 100][..], 100..=100, None),
+        (&[100, 100, 900], 100..=100, Some(Ok((100, 100)))),
+        (&[0, 100, 100], 100..=100, Some(Ok((100, 100)))),
+        // A liar backs the client's wrong clock.
+        (&[100, 100, 102], 102..=102, Some(Ok((100, 102)))),
+        (&[98, 100, 100, 100], 98..=98, Some(Ok((98, 100)))),
+        (&[100, 100, 100, 900], 900..=900, Some(Err(800))),
+        (&[50, 100, 100], 50..=50, Some(Err(50))),
+        // A liar backs a replica's wrong clock, until the last member has answered.
+        (&[100, 102, 102], 100..=100, Some(Ok((100, 102)))),
+        (&[100, 900, 900], 100..=100, Some(Err(800))),
+        (&[100, 100, 900, 900], 100..=100, Some(Ok((100, 100)))),
+        // The answers took long, which is no skew.
+        (&[100, 100, 100], 100..=130, Some(Ok((100, 100)))),
+    ] {
+        assert_eq!(judge(clocks, own.clone()), expected, "{clocks:?} and {own:?}");
+    }
+}
