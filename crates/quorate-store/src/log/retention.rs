@@ -96,6 +96,11 @@ impl Retention {
         self.covers(key, u32::MAX, position)
     }
 
+    /// Whether any rule covers the key at all. Other keys' reads pay little for a sweep.
+    pub fn may_hide(&self, key: &Key) -> bool {
+        self.hides(key, 0)
+    }
+
     pub fn drops(&self, entry: &Entry, position: Position) -> bool {
         // An entry can't say how far past the limit its generation is.
         let generation =

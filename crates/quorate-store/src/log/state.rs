@@ -184,7 +184,7 @@ impl State {
         // A sweep that ends after this is read has yet to hide what the index may still show.
         let is_sweeping = self.rules.is_sweeping();
         self.index.get(key).filter(|&(_, location)| {
-            !is_sweeping || {
+            !is_sweeping || !self.rules.retention().may_hide(key) || {
                 let segment = segments.at(location);
                 let ordinal = segment.live.lock().ordinal(location);
                 !self.rules.retention().hides(key, segment.name.first + ordinal as u64)
@@ -316,15 +316,17 @@ impl Storage for State {
         keys: &[Key],
         out: &mut Vec<Option<Fingerprint>>,
     ) -> Result<(), Damaged> {
-        let start = out.len();
-        let was_sweeping = self.rules.is_sweeping();
-        if !was_sweeping {
-            self.index.fingerprints(keys, out);
-        }
+        let (start, was_sweeping) = (out.len(), self.rules.is_sweeping());
+        self.index.fingerprints(keys, out);
         // The commit that brings a rule may bring records that the rule drops.
         if was_sweeping || self.rules.is_sweeping() {
-            out.truncate(start);
-            out.extend(keys.iter().map(|key| self.find(key).map(|(fingerprint, _)| fingerprint)));
+            let retention = self.rules.retention();
+            let doubtful =
+                Vec::from_iter((0..keys.len()).filter(|&n| retention.may_hide(&keys[n])));
+            drop(retention);
+            for n in doubtful {
+                out[start + n] = self.find(&keys[n]).map(|(fingerprint, _)| fingerprint);
+            }
         }
         Ok(())
     }
