@@ -64,3 +64,35 @@ against 3.1 µs, busy machine). They are 2 KiB now all the same, because a read 
 Summaries omit records that were already superseded. If the commits that superseded them were then cut off the log's end,
 it looked like a torn write, and the keys read as absent. No test had combined the two. A summary now records the feed's
 end, and a log shorter than that counts as damaged.
+
+## A replica with little memory
+
+These runs were on a quiet machine, with the first index and block layout.
+
+`bench/capacity` runs three voting replicas of an f = 1 group, under memory cgroups. It loads 8 B values with 16 B names, overwrites
+them, kills and restarts one replica, and then reads. Each column is one run, with no error and no wrong answer. In the second, the two
+other replicas kept their data in memory, so a third of the gets went to the disk.
+
+```sh
+PROCESSES=6 ROUND=8 DURATION=4 bench/capacity                  # 2 minutes, 13 GB of disk
+KEYS=100000000 PEERS_DIR=/dev/shm PROCESSES=6 ROUND=15 DURATION=4 UNTIL=740 bench/capacity    # 15 minutes, 41 GB, and 82 GB of memory
+```
+
+| | 10 million keys | 100 million keys |
+|---|---|---|
+| Memory cap, and data at its peak | 781 MiB, 4.2 GB | 4,214 MiB, 41 GB |
+| Overwrites, and the last round's rate | 13 million, 306,000 a second | 80 million, 292,000 a second |
+| Index a key, loaded and restarted | 36.4 and 38.4 B | 35.4 and 38.2 B |
+| Whole process, a key | 45 to 50 B | 37 to 41 B |
+| Disk a key, loaded | 228 B | 229 B |
+| Disk a key, at its peak under overwrites | 424 B | 409 B |
+| Restart to voting, on two cores with a cold cache | 3.1 s | 19.3 s, and 21.1 s when repeated |
+| One get at a time: p50, p99 | 0.37, 0.59 ms | 0.28, 1.0 ms |
+| 20,000 gets a second: p50, p99 | 0.77, 1.3 ms | 0.52, 1.4 ms |
+| Meanwhile, p99 of gets that need no disk | 0.98 ms | 1.1 ms |
+| Closed loop: gets a second, and p99 | 90,000, 31 ms | 99,000, 31 ms |
+
+At 100 million keys compaction had only just reached its steady state, and had retired 40 segments.
+Both columns were measured with 12 B fingerprints, so add 12 B to their figures for a key.
+The first column was measured with a slower loader. To time several restarts on the same data, list a directory of
+binaries for each in `RESTART_BINS`.

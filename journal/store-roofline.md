@@ -109,3 +109,14 @@ The steps have a price. Zeros are written ahead in a file's first life, so a loa
 88 CPU-µs against 79, in one run. And `write_bytes` in /proc counts a whole folio for each write, so it overstates the store's writes by about half, and far more for small commits.
 
 Another checksum would gain nothing. For 389 B in the cache, `crc32fast` took 21 ns, CRC-32C 22 and XXH3 19. The 55 ns that the profile showed were waits for the copy before it.
+
+## At full size
+
+A store of 500 million keys, with summaries alone, opened in 147 s on two cores that other work shared: 212 CPU-seconds, 50.1 B of index a key and a peak of 25.4 GB.
+Multiplying a run at 100 million keys had promised 90 s and 165 CPU-seconds. How much of the gap is size, and how much the busy machine, was not separated.
+
+Checking the other costs that could grow found two faults.
+
+- While one namespace's old generation was being swept, every namespace's fingerprints left the column path, for a lone lookup and a segment's lock each. At full size a sweep
+  takes minutes. Now only keys that some rule covers do. This was found by reading, and not measured.
+- `bench/cold-reads` counted 1.9 pages for a cold get. A value takes 1.1, but the request that was set aside then loaded the whole record, and the proofs now lie up to 4 KiB further on.
