@@ -83,3 +83,32 @@ Each row had a cluster of its own, so the noise is larger than in the other tabl
 - **Filling it costs.** The first run was slower than with no cache, and 0.3% of its reads took a second round. The likely cause is that
   a fresh huge page takes 5 ms on this machine.
 - A value is checked against the index again before it is cached, since a commit may replace the record between the two reads.
+
+## Gets that race with puts
+
+Five gets to one put cost about 5 µs more on Zipf keys than on uniform ones. Replies were 400 B an operation longer, because all ten members sent the
+whole record of each fresh or contended key. Those are meant to keep a racing read to two rounds. Four changes were built behind
+switches, and compared in alternating runs of 2 s:
+
+- *No contended keys:* no key is read alone from all members.
+- *f+1 volunteer:* only the member that gives a key's value, and the f before it, send its fresh record.
+- *One volunteers:* only the member that gives the value does.
+- *Retry:* a key on which the members differ first joins the next lookup, once. A hot key is in that anyway.
+
+| Variant | µs, no liars | µs, three liars | Replies in B, no liars | Reads of three rounds or more, no liars | A get's p99 in ms, all four runs |
+|---|---|---|---|---|---|
+| None | 29.9, 30.1 | 33.8, 27.8 | 890 | 0.2% | 87 to 107 |
+| No contended keys | 28.1, 27.8 | 30.4, 28.7 | 820 | 0.3% | 79 to 99 |
+| f+1 volunteer | 29.0, 30.0 | 32.7, 30.2 | 780 | 0.2% | 83 to 96 |
+| **Both** | 27.2, 24.8 | 28.7, 26.0 | 610 | 0.7% | 71 to 78 |
+| No contended keys, and one volunteers | 25.9, 25.3 | 28.6, 28.5 | 520 | 1.8% | 82 to 97 |
+| Retry | 26.2, 26.8 | 31.8, 25.9 | 830 | Not counted | 86 to 97 |
+| All of the last two rows | 25.5, 22.0 | 32.3, 25.5 | 480 | Not counted | 78 to 110 |
+
+Fewer volunteers gain nothing alone, since the third rounds that they cause make more keys contended. Together the two save about 12%, and have the best
+tail. The last row is cheaper still without liars, but not with them, and it gives every read of the hottest keys one more round. The switches were not committed.
+
+Both changes apply only to a batch of 128 reads or more. A lightly loaded client's racing reads still take two rounds.
+
+Not tried: saving only one of a client's concurrent puts of a key. An estimated fifth of a batch's puts are such repeats, but each put is promised
+a certificate of its own.

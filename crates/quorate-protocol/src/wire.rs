@@ -12,7 +12,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-pub use lookup::{Cell, Found, Lookup, MAX_LOOKUP, Prepares, Probe, follow_up, split_follow_up};
+pub use lookup::{
+    Cell, Found, Lookup, MANY_READS, MAX_LOOKUP, Prepares, Probe, follow_up, split_follow_up,
+};
 pub use versions::{Message, VERSIONS, Versions};
 
 use crate::audit::{Challenge, MAX_CHALLENGES, Testimony};

@@ -15,6 +15,9 @@ use crate::time::Micros;
 
 /// The most reads and probes in one lookup.
 pub const MAX_LOOKUP: usize = 1024;
+/// With this many reads, a lookup comes from a busy client. Such a client gains more by having fewer
+/// whole records sent than by sparing a rare read its third round.
+pub const MANY_READS: usize = 128;
 
 /// The part of a lookup that is the same for every member. Keys are numbered from 0, reads first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use quorate_protocol::batch::Item;
 use quorate_protocol::client::{Client, Event, Operation, Output, Token};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Standing;
@@ -208,6 +209,36 @@ fn a_large_lookup_asks_only_a_quorum_until_one_of_those_fails_it() {
         let found = Box::new(Found { fingerprints, ..Found::default() });
         scene.hear(member, Reply::Found { request, found })
     });
+}
+
+#[test]
+fn in_a_long_column_a_fresh_record_is_volunteered_for_two_shares_of_three() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let caller = writer.call(&mut group, 0);
+    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+    let item = |key| Item { id: id(key), version, bid: None, ciphertext: "value".into() };
+    group.send(caller, writer.write_all((0..150).map(item).collect()));
+    assert!(group.replies(caller).iter().any(|reply| matches!(reply, Reply::Written { .. })));
+
+    let cases = [
+        (100, (0, 0), Vec::from_iter(0..100)),
+        (150, (0, 0), Vec::new()),
+        (150, (0, 50), Vec::from_iter(0..100)),
+        (150, (100, 150), (0..50).chain(100..150).collect()),
+        (150, (0, 150), Vec::from_iter(0..150)),
+    ];
+    for &(reads, values, _) in &cases {
+        let lookup = Arc::new(Lookup { reads: (0..reads).map(id).collect(), ..Lookup::default() });
+        group.send(caller, Request::Lookup { request: 2, lookup, values });
+    }
+    let records = |reply| {
+        let Reply::Found { found, .. } = reply else { return None };
+        let whole = found.cells.iter().filter(|cell| matches!(cell.1, Cell::Record(_)));
+        Some(Vec::from_iter(whole.map(|cell| cell.0)))
+    };
+    let shown: Vec<_> = group.replies(caller).into_iter().filter_map(records).collect();
+    assert_eq!(shown, cases.map(|case| case.2));
 }
 
 const DELAY: Micros = 40 * MILLISECOND;

@@ -236,7 +236,7 @@ impl<C: Cipher> Client<C> {
     }
 
     fn depart(&mut self, group: GroupId, is_small: bool) {
-        let Boarded { reads, probes, updated, admitted_reads } = self.board(group);
+        let Boarded { mut reads, probes, updated, admitted_reads } = self.board(group);
         self.prepare_in_column(group, updated);
         self.run_updates();
         while let Some(mut items) = self.cx.outbox.take(group, &self.cx.tuning) {
@@ -246,9 +246,12 @@ impl<C: Cipher> Client<C> {
             }
         }
         let now = self.cx.now.steady;
-        let (contended, reads): (Vec<_>, Vec<_>) =
-            reads.into_iter().partition(|(id, _)| self.contended.contains(now, id));
-        contended.into_iter().for_each(|(id, readers)| self.start_contended_read(id, readers));
+        if reads.len() < wire::MANY_READS {
+            let contended = reads.extract_if(.., |(id, _)| self.contended.contains(now, id));
+            for (id, readers) in Vec::from_iter(contended) {
+                self.start_contended_read(id, readers);
+            }
+        }
         self.cx.send_queued(group);
 
         let request = if !reads.is_empty() || !probes.is_empty() {

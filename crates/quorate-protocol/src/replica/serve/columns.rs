@@ -13,7 +13,8 @@ use crate::replica::session::budget::Account;
 use crate::replica::{Outcome, Replica, SessionId, Setback};
 use crate::storage::{Damaged, Storage};
 use crate::wire::{
-    Cell, FRAME_BUDGET, Found, Lookup, Probe, Refusal, Reply, Request, RequestId, Want, follow_up,
+    Cell, FRAME_BUDGET, Found, Lookup, MANY_READS, Probe, Refusal, Reply, Request, RequestId, Want,
+    follow_up,
 };
 
 /// A lookup, who sent it, and the run of its reads whose values are wanted.
@@ -39,6 +40,17 @@ struct Draft {
 impl Asked {
     fn wants_value(&self, number: u16) -> bool {
         (self.values.0..self.values.1).contains(&number)
+    }
+
+    /// Whether it volunteers this read's record, if that is fresh. In a long column about f+1 members
+    /// do: each for its own share, and for the f shares that follow. Every quorum has one of them.
+    fn volunteers(&self, number: u16, faults: usize) -> bool {
+        let (reads, (start, end)) = (self.lookup.reads.len(), self.values);
+        if reads < MANY_READS || self.wants_value(number) {
+            return true;
+        }
+        let past_start = (usize::from(number) + reads - usize::from(start) % reads) % reads;
+        start < end && past_start * (2 * faults + 1) < reads * (faults + 1)
     }
 
     fn key(&self, number: u16) -> Key {
@@ -144,6 +156,9 @@ impl<S: Storage> Replica<S> {
 
     /// Adds the cell of a key that has a record, if it needs one.
     fn fill_read(&mut self, asked: &Asked, number: u16, key: &Key, draft: &mut Draft) -> Outcome {
+        if !asked.volunteers(number, self.state.map.faults()) {
+            return Ok(());
+        }
         let (cell, bytes) = match self.records.fresh(key) {
             Some(record) if draft.room > 0 => {
                 let record = Box::new(record.record());
