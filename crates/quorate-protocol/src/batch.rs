@@ -8,9 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::credential::Holder;
-use crate::crypto::{
-    Cluster, Digest, HashColumn, HashDomain, SecretKey, Signature, Statement, Verified,
-};
+use crate::crypto::{Cluster, Digest, SecretKey, Signature, Statement, Verified};
 use crate::merkle::Tree;
 use crate::proposal::{Bid, Proposal, Reserve};
 use crate::record::{
@@ -57,18 +55,6 @@ impl Item {
     }
 }
 
-/// The [`Item::stamp`] of each of `items`.
-fn stamps_of(items: &[Item]) -> Vec<Stamp> {
-    // A column copies the ciphertexts, and gains nothing on a few.
-    if items.len() < 8 {
-        return items.iter().map(Item::stamp).collect();
-    }
-    let mut digests = HashColumn::with_capacity(items.len(), items[0].ciphertext.len() + 16);
-    items.iter().for_each(|item| digests.push((HashDomain::Ciphertext, &item.ciphertext[..])));
-    let stamp = |(item, digest): (&Item, _)| Stamp { version: item.version, digest };
-    items.iter().zip(digests.finish()).map(stamp).collect()
-}
-
 /// Whether a record, or a proposal with `bid`, obeys the limits that every replica enforces.
 pub fn is_well_formed(version: &Version, bid: Option<&Bid>, ciphertext: &[u8]) -> bool {
     ciphertext.len() <= MAX_CIPHERTEXT
@@ -108,22 +94,16 @@ pub enum Hint {
 impl Batch {
     /// The stamps of `items`, of which there must be at least one, and the tree of their leaves.
     pub fn hash(namespace: Namespace, items: &[Item]) -> (Vec<Stamp>, Tree) {
-        let stamps = stamps_of(items);
+        let stamps: Vec<Stamp> = items.iter().map(Item::stamp).collect();
         let tree = Self::tree(namespace, items, &stamps);
         (stamps, tree)
     }
 
     /// The tree of the leaves of `items`, given their stamps.
     pub fn tree(namespace: Namespace, items: &[Item], stamps: &[Stamp]) -> Tree {
-        let mut leaves = HashColumn::with_capacity(items.len(), size_of::<(Key, Stamp, Bid)>());
-        for (item, stamp) in items.iter().zip(stamps) {
-            let key = Key { namespace, id: item.id };
-            match &item.bid {
-                None => leaves.push(stamp.preimage(&key)),
-                Some(bid) => leaves.push(bid.preimage(&key, stamp)),
-            }
-        }
-        Tree::new(leaves.finish())
+        Tree::new(
+            items.iter().zip(stamps).map(|(item, stamp)| item.leaf(namespace, stamp)).collect(),
+        )
     }
 
     /// The hint about the item at `index`.
@@ -142,11 +122,9 @@ impl Batch {
 
     /// Its items' stamps. That of an item which leaves its ciphertext out is only the writer's word.
     pub fn stamps(&self) -> Vec<Stamp> {
-        let mut stamps = stamps_of(&self.items);
-        for (index, stamp) in (0..).zip(&mut stamps) {
-            self.omitted(index).inspect(|(_, claimed)| *stamp = *claimed);
-        }
-        stamps
+        let stamp =
+            |(index, item): (u16, &Item)| self.omitted(index).map_or_else(|| item.stamp(), |o| o.1);
+        (0..).zip(&self.items).map(stamp).collect()
     }
 
     /// The index of each proposal that names its base, with that base's stamp.

@@ -1,7 +1,5 @@
 //! Hashes, keys and signatures. Nothing can be hashed or signed without a domain.
 
-mod column;
-
 use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
@@ -12,8 +10,6 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use rand::CryptoRng;
 use sha2::{Digest as _, Sha256};
 use zeroize::Zeroizing;
-
-pub use column::HashColumn;
 
 /// Defines a fixed-size byte string that prints and parses as hexadecimal.
 macro_rules! byte_string {
@@ -115,11 +111,7 @@ impl Digest {
     pub fn of(domain: HashDomain, value: &(impl BorshSerialize + ?Sized)) -> Self {
         let mut hasher = Hasher(Sha256::new_with_prefix([domain as u8]));
         value.serialize(&mut hasher).expect("hashing can't fail");
-        Self::cut(&hasher.0.finalize().into())
-    }
-
-    fn cut(hash: &[u8; 32]) -> Self {
-        Self(*hash.first_chunk().expect("a digest is shorter"))
+        Self(*hasher.0.finalize().first_chunk().expect("SHA-256 has 32 bytes"))
     }
 }
 

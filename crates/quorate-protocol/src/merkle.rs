@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::crypto::{Digest, HashColumn, HashDomain};
+use crate::crypto::{Digest, HashDomain};
 
 /// The most siblings that a path may have.
 pub const MAX_DEPTH: usize = 16;
@@ -43,13 +43,11 @@ impl Tree {
         let mut start = 0;
         while tree.nodes.len() - start > 1 {
             let end = tree.nodes.len();
-            let (pairs, lone) = tree.nodes[start..].as_chunks();
-            let mut parents = HashColumn::with_capacity(pairs.len(), 1 + 2 * size_of::<Digest>());
-            for [left, right] in pairs {
-                parents.push((HashDomain::MerkleNode, (left, right)));
+            for left in (start..end).step_by(2) {
+                let node = tree.nodes[left];
+                let lone = left + 1 == end;
+                tree.nodes.push(if lone { node } else { join(&node, &tree.nodes[left + 1]) });
             }
-            let lone = lone.first().copied();
-            tree.nodes.extend(parents.finish().into_iter().chain(lone));
             start = end;
         }
         tree

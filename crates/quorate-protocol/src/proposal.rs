@@ -40,13 +40,7 @@ impl Bid {
     /// The proposal's leaf in its writer's batch. It has its own domain, so that a proposal can't
     /// pass as a record, and covers the ballot, so that nobody can raise it.
     pub fn leaf(&self, key: &Key, stamp: &Stamp) -> Digest {
-        let (domain, value) = self.preimage(key, stamp);
-        Digest::of(domain, &value)
-    }
-
-    /// What is hashed to make that leaf.
-    pub(crate) fn preimage(&self, key: &Key, stamp: &Stamp) -> (HashDomain, impl BorshSerialize) {
-        (HashDomain::Proposal, (key, stamp, self))
+        Digest::of(HashDomain::Proposal, &(key, stamp, self))
     }
 }
 

@@ -123,13 +123,7 @@ impl Stamp {
 
     /// The record's leaf in its writer's batch.
     pub fn leaf(&self, key: &Key) -> Digest {
-        let (domain, value) = self.preimage(key);
-        Digest::of(domain, &value)
-    }
-
-    /// What is hashed to make that leaf.
-    pub(crate) fn preimage(&self, key: &Key) -> (HashDomain, impl BorshSerialize) {
-        (HashDomain::Record, (key, self))
+        Digest::of(HashDomain::Record, &(key, self))
     }
 }
 
