@@ -27,6 +27,9 @@ const RETRY: Micros = 20 * MILLISECOND;
 pub(crate) const PENALTY: Micros = SECOND;
 /// Between pages that brought nothing, which bounds the cost of an endless feed.
 const BARREN_GAP: Micros = 8 * MILLISECOND;
+/// Between the pages of a peer that has been caught lying, unless a merge or a change of the map may
+/// need it. Such a peer can have its whole feed listed again and again.
+const LIAR_GAP: Micros = 250 * MILLISECOND;
 /// The least and the most that it waits for an answer before it begins the pass again.
 const MIN_TIMEOUT: Micros = SECOND;
 const MAX_TIMEOUT: Micros = 120 * SECOND;
@@ -420,6 +423,8 @@ impl<S: Storage> Replica<S> {
                 (true, false) => BARREN_GAP,
                 (false, _) => GRACE,
             };
+            let is_needed = follower.lies == 0 || self.is_merging() || !self.sources.is_empty();
+            let gap = if is_needed { gap } else { LIAR_GAP };
             (follower.step, follower.wake) = (Step::Pulling, now + gap);
             return;
         }
