@@ -15,7 +15,7 @@ use crate::{Traffic, tls};
 const READ_BUDGET: usize = 256 << 10;
 const SPARE_BUFFERS: usize = 64;
 const SPARE_CAPACITY: usize = 256 << 10;
-const RECORD: usize = 16 << 10;
+pub(crate) const RECORD: usize = 16 << 10;
 /// A TLS 1.3 record's header, content type and tag.
 const RECORD_OVERHEAD: usize = 22;
 /// Room is made for the rest of a frame, but for at most this many times what has come of it.

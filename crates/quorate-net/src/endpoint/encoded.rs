@@ -7,6 +7,8 @@ use borsh::BorshSerialize;
 use quorate_protocol::batch::Batch;
 use quorate_protocol::wire::{Message, Request, RequestId};
 
+use crate::stream::RECORD;
+
 /// A write, and its encoding.
 pub(super) struct EncodedWrite {
     request: RequestId,
@@ -17,11 +19,13 @@ pub(super) struct EncodedWrite {
 }
 
 impl EncodedWrite {
-    /// The encoding of `message` if it is a write, which is `last` if that is the same one.
+    /// The encoding of `message` if it is a write of short values, which is `last` if that is the same
+    /// one. A long value is encrypted from where it lies, and encoding would only add a copy.
     pub(super) fn of(message: &Request, last: &mut Option<Self>) -> Option<Self> {
         let Request::Write { request, batch } = message else { return None };
         let same = last.take_if(|last| last.request == *request && Arc::ptr_eq(&last.batch, batch));
         same.or_else(|| {
+            batch.items.iter().all(|item| item.ciphertext.len() < RECORD).then_some(())?;
             let mut bytes = Vec::with_capacity(borsh::object_length(message).ok()?);
             message.serialize(&mut bytes).ok()?;
             Some(Self { request: *request, batch: batch.clone(), bytes, since: message.since() })
