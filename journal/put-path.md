@@ -46,4 +46,56 @@ A limit of 128 would split that departure into 128 and 7.
 ## One encoding for ten sessions
 
 The client measured and encoded a batch for each replica, into ten outboxes, which TLS then copied again. Now the endpoint keeps the last write's encoding until it flushes.
-The client's copies fell from 0.22 to 0.12 units.
+The client's copies fell from 0.22 to 0.12 units. The first version did this for long values too, which were already encrypted from where they lay. That added 0.5 ms of copying to a put of 1 MiB.
+
+## Hashing several messages at once: not kept
+
+SHA-256 is about 6.5 µs a put: a ciphertext of six blocks, a leaf of two and a node of one, in eleven processes. Nanoseconds a message, best of 200 loops over 64 messages, on an AMD EPYC with SHA-NI and AVX-512:
+
+| | Node, 49 B | Leaf, 77 B | 349 B | 16 KiB |
+|---|---|---|---|---|
+| **`sha2`, fed field by field** | 64 | 111 | 273 | 9,900 |
+| `sha2`, encoded first | 64 | 91 | 245 | 10,200 |
+| `sha2`, four hashers fed a block in turn | 69 | 102 | 214 | 7,550 |
+| Its compression function, on blocks padded by hand, four in turn | 38 | 68 | 179 | 7,500 |
+| `commonware-cryptography`'s `hash_many`, with the copy that it needs | 24 | 41 | 105 | 3,900 |
+| `tape-sha256` 0.2.2 | 30 | 44 | 88 | 2,900 |
+
+- `tape-sha256` takes messages of any lengths and has no dependencies, but it is new, and has no record of upkeep. It is the one to look at again.
+- `hash_many` was built into the product, in the commit "Try hashing a batch sixteen messages at a time". In one run each, hashing fell from 6.5 to 3.9 µs a put, and copies and
+  allocations rose, which left about 2 µs. It needs AVX-512, and seven messages of exactly one length. So values of mixed sizes would get two fifths of that, and large ones, which travel four to a batch, none. It brings
+  34 crates into the build, among them a C library for BLS signatures. That was too much for 4%.
+- Padding by hand is half of writing the primitive.
+
+## Larger commits for clients that are queueing anyway: not kept
+
+An fsync, a vote's signature and a move of compaction are paid for each commit. At saturation, raising `commit_interval_us` from 1,000 to 8,000 took a put from 65 to 47 µs and its p50 from 114 to 93 ms, in one pair of runs,
+of which noise may explain half. A fixed interval would cost an idle cluster its latency.
+
+| Option | |
+|---|---|
+| Wait in proportion to the last commit's records | It feeds itself: above one rate, a replica with cores to spare would always wait the longest |
+| Wait a multiple of the last commit's duration | A slow disk would become several times slower |
+| Wait as long as the writers' lookups may be held | Built, in the commit "Let a queueing client's batch wait for a larger commit". That is half of the queueing that a client already sees, so the wait can't sustain itself |
+
+The least patient writer decided, so no tenant could delay another. The gain was modest: with three liars, one replica's
+disk thread made 192 and 220 writes a second in two runs, against 292 before, at about the same rate of puts or more. At 2,048 in flight their number did not fall. The gain in CPU was within the noise.
+
+And it failed the trial `from_afar_flapping_liars_cost_no_round_trip`: a get's p95 at 65 ms was 73.7, against a bound of 70. A distant client lets its lookups wait an eighth of the distance, and they were
+now held behind commits that waited as long. A second try needs the client to say how much of its patience is queueing.
+
+## Liars' feeds
+
+With three `mixed` liars a put cost 73 µs, against 56 with none, and the servers sent 1,479 B a put, against about 20. The honest loops' profile was full of index lookups and decoded pages of feeds. A liar that changes its
+incarnation, or says that its feed has no end, keeps its followers off receipts, and they read it as fast as it answers. A page that brought nothing was followed by a pause of 8 ms, but under load a page has up to 16,384 entries.
+
+Now a peer that has been caught lying is read at four pages a second, unless a merge or a change of the map may need it. One run each:
+
+| | Before | After | The release |
+|---|---|---|---|
+| Puts a CPU-second, 8,192 in flight | 13,700 | 17,600 | 11,400 |
+| The same, 2,048 in flight | 11,200 | 15,800 | 6,900 |
+| Bytes that the servers send for a put, at 8,192 | 1,479 | 367 | |
+
+The liars gain too, since they list less, but their code is unchanged. A liar that is never caught can still cause the old cost. Slowing every feed once 2f others are on receipts would bound that too, but the cursor into a rebuilt
+honest peer's feed would then never catch up under load, and the next reboot would pay for it. The cursor into a caught liar's feed does fall behind, which a liar could always bring about.

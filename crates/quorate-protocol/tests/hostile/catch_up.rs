@@ -63,6 +63,27 @@ fn a_false_feed_does_not_hold_up_a_merge() {
 }
 
 #[test]
+fn a_caught_liars_endless_feed_is_seldom_read() {
+    let mut group = Group::new();
+    let (namespace, pages) = (group.writer(1).namespace, Rc::new(Cell::new(0)));
+    let counted = pages.clone();
+    group.script = Box::new(move |from, to, reply| {
+        if let (0, 3, Reply::Page { page, .. }) = (from, to, reply) {
+            counted.set(counted.get() + 1);
+            (page.keys, page.fingerprints) = match counted.get() {
+                1 => (vec![Key { namespace, id: id(0) }], vec![Fingerprint([7; 24])]),
+                _ => (Vec::new(), Vec::new()),
+            };
+            page.remaining = 1 << 40;
+        }
+        MILLISECOND
+    });
+    group.run(5 * SECOND);
+    assert!(group.replicas[3].status().feeds[0].lies > 0);
+    assert!((2..=21).contains(&pages.get()), "{} pages were read", pages.get());
+}
+
+#[test]
 fn a_missed_batch_is_all_that_is_listed() {
     let mut group = Group::new();
     put(&mut group, 0..4, 0..50, 10);
