@@ -101,9 +101,6 @@ pub(crate) struct Stage {
     sizes: BTreeMap<Namespace, u64>,
     /// When it should go to the disk.
     due: Micros,
-    /// How long after the last commit began it may wait for company, by the word of the least patient
-    /// of those that have hurried it.
-    patience: Option<Micros>,
 }
 
 impl Stage {
@@ -121,7 +118,6 @@ impl Stage {
             client_bytes: 0,
             sizes: BTreeMap::new(),
             due: Micros::MAX,
-            patience: None,
         }
     }
 }
@@ -217,13 +213,7 @@ impl Staging {
 
     /// Asks for a commit as soon as may be.
     pub(crate) fn hurry(&mut self) {
-        self.hurry_within(0);
-    }
-
-    /// Asks for a commit, which may begin as late as `patience` after the last one did.
-    pub(crate) fn hurry_within(&mut self, patience: Micros) {
         self.open.due = 0;
-        self.open.patience = Some(self.open.patience.map_or(patience, |least| least.min(patience)));
     }
 
     /// Call it when something is turned away for lack of room. What fills the room may be notes,
@@ -326,11 +316,7 @@ impl Staging {
     pub(crate) fn next_wake(&self) -> Micros {
         match self.flying {
             Some(_) => self.retry.unwrap_or(Micros::MAX),
-            None => {
-                let patient_until =
-                    self.open.patience.map_or(0, |patience| self.started + patience);
-                self.open.due.max(self.hold_until).max(patient_until)
-            }
+            None => self.open.due.max(self.hold_until),
         }
     }
 

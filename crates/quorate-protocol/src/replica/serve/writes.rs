@@ -15,13 +15,7 @@ use crate::replica::log::staging::Waiter;
 use crate::replica::session::budget::{Account, Level};
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::{Damaged, Held, Storage};
-use crate::time::Micros;
 use crate::wire::{COPY, Denial, Refusal, Reply, RequestId};
-
-/// A batch with fewer items than this may be all that its client is waiting for.
-const FEW_ITEMS: usize = 16;
-/// A commit of this many bytes gains nothing by growing.
-const AMPLE_BYTES: usize = 2 << 20;
 
 /// A batch whose signature is checked, with the others', just before the next commit.
 pub(crate) struct Unchecked {
@@ -115,22 +109,11 @@ impl<S: Storage> Replica<S> {
         let bytes = items.iter().map(|item| item.ciphertext.len() + 2 * size_of::<Hashed>()).sum();
         self.write_budget.charge(account, bytes);
         self.counters.writes += items.len() as u64;
-        let (tree, patience) =
-            (Batch::tree(writer.namespace, items, &stamps), self.patience(session, items));
+        let tree = Batch::tree(writer.namespace, items, &stamps);
         self.unchecked.push(Unchecked { session, request, writer, batch, stamps, tree, bytes });
         self.unchecked_bytes += bytes;
-        self.staging.hurry_within(patience);
+        self.staging.hurry();
         Ok(())
-    }
-
-    /// How long a batch may wait for others to share its commit. A client that is queueing anyway
-    /// loses little by that, and larger commits cost less for each record.
-    fn patience(&mut self, session: SessionId, items: &[Item]) -> Micros {
-        // The updates of a hot key follow each other, so each wait would add to all the later ones.
-        let may_be_hot = items.len() < FEW_ITEMS && items.iter().any(|item| item.version.step > 0);
-        let has_enough = self.unchecked_bytes >= AMPLE_BYTES;
-        let open = self.sessions.get(session).filter(|_| !may_be_hot && !has_enough);
-        open.map_or(0, |open| open.patience)
     }
 
     /// Checks the waiting batches' signatures together, and stages the valid ones.

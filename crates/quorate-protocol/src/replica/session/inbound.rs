@@ -79,7 +79,6 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn take_lookup(&mut self, asked: Asked) -> Outcome {
         let (owed, held) = (self.staging.urgent_commits(), &mut self.inbound.lookups);
         let patience = LONGEST_HOLD.min(asked.lookup.patience.into());
-        self.sessions.get(asked.session).into_iter().for_each(|open| open.patience = patience);
         if owed > 0 && patience > 0 && held.len() < MAX_HELD_LOOKUPS {
             let (commits, until) = (self.counters.commits + owed, self.now.steady + patience);
             let earlier = held.iter_mut().filter(|other| other.asked.session == asked.session);

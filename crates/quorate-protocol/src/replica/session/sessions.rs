@@ -50,8 +50,6 @@ pub(crate) struct Session {
     pub(crate) in_line: usize,
     /// The count of commits at which the revocations and orders that it has offered are on disk.
     pub(crate) saved_at: u64,
-    /// How long its last lookup could wait for a commit.
-    pub(crate) patience: Micros,
     pub(crate) allowance: Allowance,
     /// Present once it has been admitted.
     caller: Option<Caller>,
@@ -127,7 +125,6 @@ impl Sessions {
             epoch: None,
             in_line: 0,
             saved_at: 0,
-            patience: 0,
             allowance: Allowance::default(),
             caller: None,
             opened: now,
