@@ -87,6 +87,7 @@ fn jammed(gateways: u16) -> Fixture {
         cluster.nodes().iter().for_each(|node| cluster.relay(&node.name, |r| r.cut(cut)).unwrap());
     };
     cut(&cluster, Cut { outbound: 1.0, ..Cut::default() });
+    assert!(capacity().is_multiple_of(WAVE));
     for sent in (WAVE..=capacity()).step_by(WAVE) {
         write!(writers.stdin.as_ref().unwrap(), "{}", "\n".repeat(WAVE)).unwrap();
         cluster.eventually("more than f replicas have accepted them all", |cluster| {
