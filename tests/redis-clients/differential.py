@@ -17,11 +17,57 @@ OTHERS = (
     b"AUTH default a,AUTH b a,AUTH a b c,HELLO 4,HELLO x,CLIENT,CLIENT GETNAME,"
     b"CLIENT SETNAME a,CLIENT SETNAME \n,CLIENT SETNAME,CLIENT SETINFO lib-ver 1,"
     b"CLIENT SETINFO z 1,CONFIG GET,CONFIG GET sav?,COMMAND INFO z,GET,GET a b,MGET,"
-    b"DEL,EXISTS,SET a,INCR a b,INCRBY a,DECRBY a 1 2"
+    b"DEL,EXISTS,SET a,INCR a b,INCRBY a,DECRBY a 1 2,MSET a,MSET a b c,UNWATCH,WATCH,TTL,"
+    b"SETEX a 1,GETEX a EX,GETEX a PERSIST z,EXPIRE a"
 ).split(b",")
+IN_TRANSACTIONS = b"PING,ECHO a,GET,SET a,MSET a b c,UNWATCH".split(b",")
+# Times that have passed, are invalid, or are years away in every unit, so that no run sees one pass.
+TIMES = b"0 -1 x 4000000000000 4000000001500".split()
+UNITS = [b"EX", b"px", b"EXAT", b"PXAT"]
 
 
-def command(chance: random.Random) -> list[bytes]:
+def expiry(chance: random.Random, key: bytes) -> list[list[bytes]]:
+    """A command that may set a deadline, and those that show it, unless it depends on the clock."""
+    time, unit, value = chance.choice(TIMES), chance.choice(UNITS), chance.choice(VALUES)
+    guards = chance.choices([b"NX", b"xx", b"GT", b"LT", b"z"], k=chance.randrange(3))
+    extra = chance.choices([b"NX", b"XX", b"GET", b"KEEPTTL", b"EX"], k=chance.randrange(2))
+    absolute = [
+        [chance.choice([b"EXPIREAT", b"PEXPIREAT"]), key, time, *guards],
+        [b"SET", key, value, chance.choice(UNITS[2:]), chance.choice([time, b"1"]), *extra],
+        [b"GETEX", key, *chance.choice([[], [b"PERSIST"], [b"PXAT", time], [b"EXAT", b"1"]])],
+        [b"PERSIST", key],
+    ]
+    relative = [
+        [chance.choice([b"EXPIRE", b"PEXPIRE"]), key, chance.choice([time, b"%d" % (2**63 - 1)])],
+        [chance.choice([b"SETEX", b"PSETEX"]), key, time, value],
+        [b"SET", key, value, unit, time, *extra],
+        [b"GETEX", key, unit, time],
+    ]
+    if chance.random() < 0.3:
+        return [chance.choice(relative), [b"PERSIST", key], [b"TTL", key]]
+    return [chance.choice(absolute), [chance.choice([b"EXPIRETIME", b"PEXPIRETIME"]), key]]
+
+
+def commands(chance: random.Random, count: int) -> list[list[bytes]]:
+    """Single commands, commands on deadlines, and transactions of those."""
+    chosen: list[list[bytes]] = []
+    for _ in range(count):
+        key, kind = chance.choice(KEYS), chance.random()
+        if kind < 0.25:
+            chosen += expiry(chance, key)
+        elif kind < 0.3:
+            # Only a write that changes the value is sure to disturb a watch.
+            change = [[b"SET", key, b"%d" % chance.randrange(1 << 30)]] * chance.randrange(2)
+            watch = [[b"WATCH", key, chance.choice(KEYS)], *change] * chance.randrange(2)
+            inner = [command(chance, IN_TRANSACTIONS) for _ in range(chance.randrange(4))]
+            inner += expiry(chance, key) * chance.randrange(2)
+            chosen += [*watch, [b"MULTI"], *inner, chance.choice([[b"EXEC"]] * 5 + [[b"DISCARD"]])]
+        else:
+            chosen.append(command(chance, OTHERS))
+    return chosen
+
+
+def command(chance: random.Random, others: list[bytes]) -> list[bytes]:
     key, value = chance.choice(KEYS), chance.choice(VALUES)
     options = [[b"NX"], [b"xx"], [b"GET"], [b"KEEPTTL"], [b"IFEQ"], [b"ifeq", value], [b"z"]]
     chosen = [word for option in chance.choices(options, k=chance.randrange(4)) for word in option]
@@ -30,10 +76,12 @@ def command(chance: random.Random) -> list[bytes]:
         [
             [b"SET", key, chance.choice(VALUES), *chosen],
             [b"set", key, chance.choice(VALUES), *chosen],
-            [chance.choice([b"GET", b"INCR", b"DECR", b"GETDEL"]), key],
+            [chance.choice([b"GET", b"INCR", b"DECR", b"GETDEL", b"STRLEN", b"TYPE"]), key],
+            [chance.choice([b"APPEND", b"DELIFEQ"]), key, value],
+            [chance.choice([b"MSET", b"MSETNX"]), *(word for key in keys for word in (key, value))],
             [chance.choice([b"INCRBY", b"DECRBY", b"SETNX", b"GETSET"]), key, value],
             [chance.choice([b"MGET", b"EXISTS", b"DEL", b"UNLINK"]), *keys],
-            chance.choice(OTHERS).split(b" "),
+            chance.choice(others).split(b" "),
         ]
     )
 
@@ -58,7 +106,7 @@ class Server:
         if line[:1] == b"$" and line != b"$-1\r\n":
             return line + self.replies.read(int(line[1:]) + 2)
         per_entry = {b"*": 1, b"%": 2}.get(line[:1])
-        nested = int(line[1:]) * per_entry if per_entry else 0
+        nested = max(0, int(line[1:])) * per_entry if per_entry else 0
         return line + b"".join(self.reply() for _ in range(nested))
 
 
@@ -69,12 +117,12 @@ def main(gateway_path: str, valkey_path: str, seed: str = "0") -> None:
     for _ in range(PIPELINES):
         # HELLO's own reply names the server, so it is left out of the comparison.
         hello = [b"HELLO", chance.choice([b"2", b"3"])]
-        commands = [command(chance) for _ in range(chance.choice([1, 3, 10, 100]))]
-        ours, theirs = (server.ask([hello, *commands])[1:] for server in servers)
-        for words, our, their in zip(commands, ours, theirs, strict=True):
+        pipeline = commands(chance, chance.choice([1, 3, 10, 100]))
+        ours, theirs = (server.ask([hello, *pipeline])[1:] for server in servers)
+        for words, our, their in zip(pipeline, ours, theirs, strict=True):
             if our != their:
                 sys.exit(f"{words}: the gateway said {our!r}, and Valkey {their!r}")
-        compared += len(commands)
+        compared += len(pipeline)
     print(f"{compared} replies matched")
 
 

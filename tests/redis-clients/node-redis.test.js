@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { createClient, createClientPool } from "redis";
+import { createClient, createClientPool, WatchError } from "redis";
 
 const { GATEWAY_PORT, TLS_PORT, TLS_CERT, PASSWORD } = process.env;
 const url = `redis://127.0.0.1:${GATEWAY_PORT}`;
@@ -43,9 +43,12 @@ for (const [name, options] of Object.entries(settings)) {
     assert.deepEqual(await pipeline.execAsPipeline(), ["OK", 2, "2"]);
   });
 
-  check("a transaction writes nothing", createClient, async (client, key) => {
-    await assert.rejects(client.multi().set(key, "1").incr(key).exec(), /MULTI is not supported/);
-    assert.equal(await client.get(key), null);
+  check("transactions", createClient, async (client, key) => {
+    assert.deepEqual(await client.multi().set(key, "1").incr(key).exec(), ["OK", 2]);
+    await client.watch(key);
+    await client.incr(key);
+    await assert.rejects(client.multi().del(key).exec(), WatchError);
+    assert.equal(await client.get(key), "3");
   });
 
   check("pool", createClientPool, async (pool, key) => {

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
@@ -65,13 +66,29 @@ class Defaults(unittest.TestCase):
         self.assertEqual(pipeline.execute(), [step // 100 + 1 for step in range(10_000)])
 
     def test_what_is_refused_writes_nothing(self) -> None:
-        with self.assertRaisesRegex(redis.ResponseError, "MULTI is not supported"):
-            self.client.pipeline().set(self.key, "1").incr(self.key).execute()
-        with self.assertRaisesRegex(redis.ResponseError, "never expire"):
-            self.client.set(self.key, "1", ex=10)
-        with self.assertRaisesRegex(redis.ResponseError, "MSET is not supported"):
-            self.client.mset({self.key: "1"})
+        with self.assertRaisesRegex(redis.ResponseError, "unknown command 'HSET'"):
+            self.client.pipeline().set(self.key, "1").hset(self.key, "a", "b").execute()
         self.assertIsNone(self.client.get(self.key))
+
+    def test_transaction(self) -> None:
+        other = f"{self.key}:other"
+        replies = self.client.pipeline().set(self.key, "1").incr(self.key).incr(other).execute()
+        self.assertEqual(replies, [True, 2, 1])
+        with self.client.pipeline() as pipeline:
+            pipeline.watch(self.key)
+            self.client.incr(self.key)
+            pipeline.multi()
+            with self.assertRaises(redis.WatchError):
+                pipeline.delete(other).execute()
+        self.assertEqual(self.client.mget(self.key, other), [b"3", b"1"])
+
+    def test_expiry(self) -> None:
+        self.client.set(self.key, "1", ex=1000)
+        self.client.incr(self.key)
+        self.assertIn(self.client.ttl(self.key), range(900, 1001))
+        self.assertTrue(self.client.pexpire(self.key, 50))
+        time.sleep(0.1)
+        self.assertEqual([self.client.get(self.key), self.client.ttl(self.key)], [None, -2])
 
     def test_pool(self) -> None:
         with ThreadPoolExecutor(16) as threads:
@@ -101,6 +118,33 @@ class Tls(Defaults):
         for password in [None, "wrong"]:
             with self.assertRaises(redis.AuthenticationError):
                 connect_with_tls(password).get(self.key)
+
+
+class Transfers(unittest.TestCase):
+    def test_no_read_sees_half_of_one(self) -> None:
+        client = self.enterContext(redis.Redis(HOST, PORT))
+        accounts = [f"{self.id()}:{index}" for index in range(4)]
+        client.mset(dict.fromkeys(accounts, 100))
+
+        def transfer(step: int) -> None:
+            payer, payee = accounts[step % 4], accounts[(step + 1) % 4]
+
+            def watched(pipeline: redis.client.Pipeline) -> None:
+                balances = [int(str(pipeline.get(key))[2:-1]) for key in (payer, payee)]
+                pipeline.multi()
+                pipeline.mset({payer: balances[0] - 1, payee: balances[1] + 1})
+
+            if step % 5:
+                client.pipeline().decr(payer).incr(payee).execute()
+            else:
+                client.transaction(watched, payer, payee)
+
+        with ThreadPoolExecutor(4) as threads:
+            transfers = [threads.submit(transfer, step) for step in range(200)]
+            while not all(transfer.done() for transfer in transfers):
+                self.assertEqual(sum(int(value or 0) for value in client.mget(accounts)), 400)
+        self.assertEqual([transfer.result() for transfer in transfers], [None] * 200)
+        self.assertEqual(client.mget(accounts), [b"100"] * 4)
 
 
 class LongPipeline(unittest.TestCase):

@@ -77,11 +77,7 @@ impl Client {
 
     /// Like [`get`](Self::get), with the key's deadline.
     pub fn get_content(&self, name: impl AsRef<[u8]>) -> Pending<Option<Content>> {
-        let convert = |name: &[u8], success: Success| {
-            let envelope = Envelope::of(Space::User, name, success.found.as_deref())?;
-            Ok(envelope.content.map(|content| content.owned()))
-        };
-        self.start(name.as_ref(), [], || (Operation::Get, Finish::read(name.as_ref(), convert)))
+        self.start(name.as_ref(), [], || (Operation::Get, Finish::content(name.as_ref())))
     }
 
     /// Like [`put`](Self::put), with a deadline. Count a new one from [`Times::later`].

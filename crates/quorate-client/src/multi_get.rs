@@ -56,7 +56,7 @@ impl MultiGet {
             }
             self.queue.poll_with_provenance(waker, |index, result, provenance| {
                 self.provenances[index as usize] = provenance.filter(|_| result.is_ok());
-                self.results[index as usize] = result;
+                self.results[index as usize] = result.map(|content| Some(content?.bytes));
                 self.room += 1;
             });
             if self.room == 0 || self.results.len() == self.names.len() {

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use futures_channel::oneshot;
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::client::{Failure, Success};
-use quorate_protocol::envelope;
+use quorate_protocol::envelope::{self, Content};
 use smallvec::SmallVec;
 
 use crate::error::{Error, Reason};
@@ -79,11 +79,6 @@ impl Finish<Option<Vec<u8>>> {
         Self { name: Name::from_slice(name), veto: None, uncertain: Error::NotApplied, convert }
     }
 
-    /// For a write whose caller wants only the value that it found.
-    pub(crate) fn previous(name: &[u8], veto: Option<Veto>) -> Self {
-        Self { veto, uncertain: Error::OutcomeUnknown, ..Self::get(name) }
-    }
-
     /// Leaves the envelope on, for a reader that knows no name.
     pub(crate) fn plaintext() -> Self {
         Self { convert: |_, success| Ok(success.found), ..Self::get(b"") }
@@ -104,6 +99,17 @@ impl Finish<Versioned> {
             Ok(Versioned { value: envelope::into_value(name, found)?, version })
         };
         Self::read(name, convert)
+    }
+}
+
+impl Finish<Option<Content>> {
+    pub(crate) fn content(name: &[u8]) -> Self {
+        Self::read(name, |name, success| envelope::into_content(name, success.found))
+    }
+
+    /// For a write whose caller wants only the content that it found.
+    pub(crate) fn previous(name: &[u8], veto: Option<Veto>) -> Self {
+        Self { veto, uncertain: Error::OutcomeUnknown, ..Self::content(name) }
     }
 }
 

@@ -5,16 +5,17 @@ use std::task::Waker;
 use std::time::Instant;
 
 use quorate_protocol::client::{Operation, Success};
-use quorate_protocol::envelope::Envelope;
+use quorate_protocol::envelope::{Content, Envelope};
 use quorate_protocol::time::{Micros, Now};
 use slab::Slab;
 
-use crate::client::{check_limits, micros, update_operation};
+use crate::client::{check_limits, micros, vetoable};
+use crate::expiry::change_content;
 use crate::link::{Completion, Ended, Submission};
-use crate::pending::Finish;
-use crate::{Change, Client, Error, Provenance};
+use crate::pending::{Finish, Name};
+use crate::{Client, Error, Provenance};
 
-type Value = Option<Vec<u8>>;
+type Value = Option<Content>;
 
 /// A completion queue, for a caller that keeps many operations in flight.
 ///
@@ -44,33 +45,41 @@ impl Queue {
         self.unfinished.is_empty()
     }
 
-    /// Its result is the value.
+    /// Its result is the key's content.
     pub fn get(&mut self, tag: u64, deadline: Instant, name: &[u8]) {
-        self.note((tag, Finish::get(name)), deadline, name, None, || Operation::Get);
+        self.note((tag, Finish::content(name)), deadline, name, None, || Operation::Get);
     }
 
-    /// Its result is the value.
+    /// Its result is the key's content.
     pub fn settle(&mut self, tag: u64, deadline: Instant, name: &[u8]) {
         let settle = || Operation::Settle(Envelope::plain(name, None).encode());
-        self.note((tag, Finish::get(name)), deadline, name, None, settle);
+        self.note((tag, Finish::content(name)), deadline, name, None, settle);
     }
 
-    /// Deletes the key if `value` is `None`. Its result is `None`.
-    pub fn put(&mut self, tag: u64, deadline: Instant, name: &[u8], value: Option<&[u8]>) {
-        let operation = if value.is_some() { Operation::Put } else { Operation::Delete };
-        let put = || operation(Envelope::plain(name, value).encode());
-        self.note((tag, Finish::previous(b"", None)), deadline, name, value, put);
+    /// Deletes the key if `content` is `None`. Its result is `None`.
+    pub fn put(
+        &mut self,
+        tag: u64,
+        deadline: Instant,
+        name: &[u8],
+        content: Option<Content<&[u8]>>,
+    ) {
+        let operation = if content.is_some() { Operation::Put } else { Operation::Delete };
+        let envelope = Envelope { content, ..Envelope::plain(name, None) };
+        let put = || operation(envelope.encode());
+        self.note((tag, Finish::previous(b"", None)), deadline, name, envelope.value(), put);
     }
 
-    /// Its result is the value that it found.
+    /// Like [`Client::update_content`]. Its result is the content that it found.
     pub fn update(
         &mut self,
         tag: u64,
         deadline: Instant,
         name: &[u8],
-        function: impl FnMut(Option<&[u8]>) -> Change + Send + 'static,
+        mut function: impl FnMut(&mut Option<Content>) + Send + 'static,
     ) {
-        let (update, veto) = update_operation(name, function);
+        let own_name = Name::from_slice(name);
+        let (update, veto) = vetoable(move |found| change_content(&own_name, found, &mut function));
         self.note((tag, Finish::previous(name, Some(veto))), deadline, name, None, || update);
     }
 

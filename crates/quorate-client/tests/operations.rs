@@ -12,8 +12,8 @@ use futures_util::future::join_all;
 use quorate_client::keys::Role;
 use quorate_client::rotation::Rotator;
 use quorate_client::{
-    Cause, Change, Client, Entry, Error, ErrorKind, Loader, MAX_NAME, MAX_VALUE, Options, Queue,
-    Reason, Tuning,
+    Cause, Change, Client, Content, Entry, Error, ErrorKind, Loader, MAX_NAME, MAX_VALUE, Options,
+    Queue, Reason, Tuning,
 };
 use quorate_protocol::certificate::CertificateError;
 use support::{PATIENCE, TestCluster};
@@ -35,7 +35,7 @@ async fn results(queue: &mut Queue) -> Vec<Result<Option<Vec<u8>>, Error>> {
         if queue.is_empty() { Poll::Ready(()) } else { Poll::Pending }
     })
     .await;
-    results.into_values().collect()
+    results.into_values().map(|result| Ok(result?.map(|content| content.bytes))).collect()
 }
 
 #[tokio::test]
@@ -43,21 +43,23 @@ async fn a_queue_gives_each_result_once_and_none_of_a_queue_that_was_dropped() {
     let cluster = TestCluster::start(1);
     let (client, deadline) = (cluster.client(), Instant::now() + PATIENCE);
     let mut dropped = client.queue();
-    (0..100).for_each(|tag| dropped.put(tag, deadline, &tag.to_le_bytes(), Some(b"dropped")));
+    (0..100).for_each(|tag| {
+        dropped.put(tag, deadline, &tag.to_le_bytes(), Some(Content::string(b"dropped")))
+    });
     dropped.poll(Waker::noop(), |_, _| {});
     drop(dropped);
 
     let mut queue = client.queue();
     for (tag, name) in (0..).zip([b"a", b"b", b"c", b"d"]) {
-        queue.put(tag, deadline, name, Some(name));
+        queue.put(tag, deadline, name, Some(Content::string(name)));
     }
     assert_eq!(results(&mut queue).await, [Ok(None), Ok(None), Ok(None), Ok(None)]);
     queue.get(0, deadline, b"a");
-    queue.update(1, deadline, b"b", |_| Change::Set("new".into()));
+    queue.update(1, deadline, b"b", |it| *it = Some(Content::string("new".into())));
     queue.settle(2, deadline, b"c");
     queue.put(3, deadline, b"d", None);
     queue.get(4, deadline, &[0; MAX_NAME + 1]);
-    queue.update(5, deadline, b"e", |_| Change::Set(vec![0; MAX_VALUE + 1]));
+    queue.update(5, deadline, b"e", |it| *it = Some(Content::string(vec![0; MAX_VALUE + 1])));
     let refusals = [Reason::NameTooLong(MAX_NAME + 1), Reason::ValueTooLong(MAX_VALUE + 1)];
     let expected = [some("a"), some("b"), some("c"), None].map(Ok).into_iter();
     let expected: Vec<_> = expected.chain(refusals.map(Error::NotApplied).map(Err)).collect();

@@ -1,15 +1,30 @@
 //! What commands do to one key's value, as pure functions.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
+use quorate_client::{Content, MAX_VALUE};
+use quorate_protocol::client::Times;
+use quorate_protocol::time::{MILLISECOND, Micros};
 
+use crate::expiry::{Expiry, Guard};
 use crate::resp::{Reply, integer};
+
+/// What a key holds.
+pub(crate) type Value = Content<Bytes>;
 
 /// One command's work on one key.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Action {
     Get,
     Exists,
+    Length,
+    Type,
+    /// Replies with the key's deadline less `origin`, in units of this many milliseconds. An absent
+    /// `origin` stands for the time, until that is known.
+    Deadline {
+        origin: Option<Micros>,
+        unit: u16,
+    },
     /// Reads the value, after making sure that no earlier update can still change it.
     Settle,
     /// Stores a value, or deletes the key, if the condition holds.
@@ -17,8 +32,18 @@ pub(crate) enum Action {
         value: Option<Bytes>,
         condition: Condition,
         answer: Answer,
+        expiry: Expiry,
     },
     Add(i64),
+    Append(Bytes),
+    /// Changes the deadline of a key that is present.
+    Expire {
+        expiry: Expiry,
+        guard: Guard,
+        answer: Answer,
+    },
+    /// Holds the key's lane for a call.
+    Join,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,52 +72,87 @@ pub(crate) enum Method {
     Put,
     Update,
     Settle,
+    /// Reads the time.
+    Clock,
+    Call,
 }
 
 impl Method {
-    pub(crate) const ALL: [Self; 4] = [Self::Get, Self::Put, Self::Update, Self::Settle];
+    pub(crate) const ALL: [Self; 6] =
+        [Self::Get, Self::Put, Self::Update, Self::Settle, Self::Clock, Self::Call];
 
     /// Whether it changes no value, so that it can be run again if its replies don't fit.
     pub(crate) fn is_repeatable(self) -> bool {
-        matches!(self, Self::Get | Self::Settle)
+        matches!(self, Self::Get | Self::Settle | Self::Clock)
     }
 }
 
 /// A key's value as a run of actions goes by.
 pub(crate) struct Cell {
-    pub(crate) value: Option<Bytes>,
-    pub(crate) written: bool,
+    pub(crate) value: Option<Value>,
 }
 
 impl Action {
     pub(crate) fn is_read(&self) -> bool {
-        matches!(self, Self::Get | Self::Exists)
+        matches!(self, Self::Get | Self::Exists | Self::Length | Self::Type | Self::Deadline { .. })
     }
 
     /// Whether its reply is the key's value.
     pub(crate) fn returns_value(&self) -> bool {
-        matches!(self, Self::Get | Self::Settle | Self::Write { answer: Answer::Previous, .. })
+        match self {
+            Self::Write { answer, .. } | Self::Expire { answer, .. } => *answer == Answer::Previous,
+            _ => matches!(self, Self::Get | Self::Settle),
+        }
     }
 
     /// The length of the value that it stores.
     pub(crate) fn size(&self) -> usize {
-        if let Self::Write { value: Some(value), .. } = self { value.len() } else { 0 }
+        if let Self::Write { value: Some(value), .. } | Self::Append(value) = self {
+            value.len()
+        } else {
+            0
+        }
     }
 
-    /// The cheapest operation that serves it.
+    pub(crate) fn needs_time(&self) -> bool {
+        match self {
+            Self::Write { expiry, .. } | Self::Expire { expiry, .. } => expiry.needs_time(),
+            _ => matches!(self, Self::Deadline { origin: None, .. }),
+        }
+    }
+
+    pub(crate) fn set_time(&mut self, times: Times) {
+        match self {
+            Self::Write { expiry, .. } | Self::Expire { expiry, .. } => expiry.fix(times),
+            Self::Deadline { origin, .. } => {
+                _ = origin.get_or_insert(times.later.next_multiple_of(MILLISECOND))
+            }
+            _ => {}
+        }
+    }
+
+    /// The cheapest operation that it needs next.
     pub(crate) fn method(&self) -> Method {
         match self {
-            Self::Get | Self::Exists => Method::Get,
+            _ if self.needs_time() => Method::Clock,
+            _ if self.is_read() => Method::Get,
             Self::Settle => Method::Settle,
-            // Neither its effect nor its reply depends on the value before it.
-            Self::Write { condition: Condition::Always, answer: Answer::Status, .. } => Method::Put,
-            Self::Write { .. } | Self::Add(_) => Method::Update,
+            Self::Join => Method::Call,
+            _ if self.is_blind() => Method::Put,
+            _ => Method::Update,
         }
+    }
+
+    /// Whether it is a write whose effect and reply don't depend on the value before it.
+    pub(crate) fn is_blind(&self) -> bool {
+        matches!(self, Self::Write { condition: Condition::Always, answer: Answer::Status, expiry, .. } if *expiry != Expiry::Keep)
     }
 
     /// Whether an operation that serves the actions before this one can serve it too.
     pub(crate) fn can_ride_on(&self, method: Method) -> bool {
         match (self.method(), method) {
+            (_, Method::Clock) => true,
+            (Method::Clock | Method::Call, _) | (_, Method::Call) => false,
             (Method::Get, _) | (Method::Settle, Method::Settle) => true,
             // Reads go without the writes behind them, since those may then need no consensus.
             (Method::Settle, _) | (_, Method::Get | Method::Settle) => false,
@@ -104,50 +164,103 @@ impl Action {
 }
 
 impl Cell {
-    pub(crate) fn new(value: Option<Bytes>) -> Self {
-        Self { value, written: false }
+    pub(crate) fn new(value: Option<Value>) -> Self {
+        Self { value }
     }
 
     /// The length of the value that `action` would reply with.
     pub(crate) fn reply_size(&self, action: &Action) -> usize {
-        self.value.as_ref().filter(|_| action.returns_value()).map_or(0, Bytes::len)
+        self.bytes().filter(|_| action.returns_value()).map_or(0, Bytes::len)
     }
 
     pub(crate) fn apply(&mut self, action: &Action) -> Reply {
+        let deadline = self.value.as_ref().and_then(|value| value.deadline);
         match action {
-            Action::Get | Action::Settle => Reply::optional(self.value.clone()),
+            Action::Get | Action::Settle => Reply::optional(self.bytes().cloned()),
             Action::Exists => Reply::Integer(self.value.is_some().into()),
-            Action::Write { value, condition, answer } => {
+            Action::Length => Reply::Integer(self.bytes().map_or(0, Bytes::len) as i64),
+            Action::Type => Reply::Status(if self.value.is_some() { "string" } else { "none" }),
+            Action::Deadline { origin, unit } => Reply::Integer(match deadline {
+                None => {
+                    if self.value.is_some() {
+                        -1
+                    } else {
+                        -2
+                    }
+                }
+                Some(deadline) => {
+                    let millis = deadline.saturating_sub(origin.unwrap_or(0)) / MILLISECOND;
+                    (millis as i64 + i64::from(unit / 2)) / i64::from(*unit)
+                }
+            }),
+            Action::Write { value, condition, answer, expiry } => {
                 let holds = match condition {
                     Condition::Always => true,
                     Condition::Absent => self.value.is_none(),
                     Condition::Present => self.value.is_some(),
-                    Condition::Equals(expected) => self.value.as_ref() == Some(expected),
+                    Condition::Equals(expected) => self.bytes() == Some(expected),
                 };
-                let previous = if holds { self.write(value.clone()) } else { self.value.clone() };
-                match answer {
-                    Answer::Status if holds => Reply::OK,
-                    Answer::Status => Reply::Null,
-                    Answer::Count => Reply::Integer(holds.into()),
-                    Answer::Previous => Reply::optional(previous),
-                }
+                self.write_if(holds, value.clone(), *expiry, *answer)
+            }
+            Action::Expire { expiry, guard, answer } => {
+                let holds = self.value.is_some() && guard.allows(deadline, expiry.after(deadline));
+                self.write_if(holds, self.bytes().cloned(), *expiry, *answer)
             }
             Action::Add(amount) => {
-                let Some(number) = self.value.as_deref().map_or(Some(0), integer) else {
+                let Some(number) = self.bytes().map_or(Some(0), |text| integer(text)) else {
                     return Reply::not_an_integer();
                 };
                 let Some(sum) = number.checked_add(*amount) else {
                     return Reply::error("increment or decrement would overflow");
                 };
-                let text = Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes());
-                self.write(Some(text));
+                let bytes = Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes());
+                self.value = Some(Value { deadline, ..Value::string(bytes) });
                 Reply::Integer(sum)
             }
+            Action::Append(more) => {
+                let length = self.bytes().map_or(0, Bytes::len) + more.len();
+                if length > MAX_VALUE {
+                    return Reply::error(
+                        "string exceeds maximum allowed size (proto-max-bulk-len)",
+                    );
+                }
+                let mut bytes =
+                    self.value.take().map_or_else(BytesMut::new, |old| old.bytes.into());
+                bytes.extend_from_slice(more);
+                self.value = Some(Value { deadline, ..Value::string(bytes.freeze()) });
+                Reply::Integer(length as i64)
+            }
+            Action::Join => unreachable!("a call is not applied to one key"),
         }
     }
 
-    fn write(&mut self, value: Option<Bytes>) -> Option<Bytes> {
-        self.written = true;
-        std::mem::replace(&mut self.value, value)
+    fn bytes(&self) -> Option<&Bytes> {
+        self.value.as_ref().map(|value| &value.bytes)
     }
+
+    fn write_if(
+        &mut self,
+        holds: bool,
+        bytes: Option<Bytes>,
+        expiry: Expiry,
+        answer: Answer,
+    ) -> Reply {
+        let reply = match answer {
+            Answer::Status if holds => Reply::OK,
+            Answer::Status => Reply::Null,
+            Answer::Count => Reply::Integer(holds.into()),
+            Answer::Previous => Reply::optional(self.bytes().cloned()),
+        };
+        if holds {
+            let deadline = expiry.after(self.value.as_ref().and_then(|old| old.deadline));
+            let bytes = bytes.filter(|_| !matches!(expiry, Expiry::Passed(_)));
+            self.value = bytes.map(|bytes| Value { deadline, ..Value::string(bytes) });
+        }
+        reply
+    }
+}
+
+/// Moves a content's bytes into another kind of buffer.
+pub(crate) fn convert<A: Into<B>, B>(Content { kind, deadline, bytes }: Content<A>) -> Content<B> {
+    Content { kind, deadline, bytes: bytes.into() }
 }

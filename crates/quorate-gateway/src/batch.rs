@@ -2,10 +2,9 @@
 
 use std::sync::{Mutex, MutexGuard};
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::action::{Action, Cell};
+use crate::action::{Action, Cell, Value};
 use crate::budget::{Account, Reservation};
 
 /// The most that the replies of a forwarded batch may take. No room is reserved for them.
@@ -46,8 +45,8 @@ impl Batch {
     }
 
     /// What the actions that fit make of `found`. Only the last call counts.
-    pub(crate) fn apply(&self, found: Option<Bytes>) -> Cell {
-        let (mut cell, mut bytes) = (Cell::new(found), 0);
+    pub(crate) fn apply(&self, found: Option<Value>) -> Cell {
+        let (mut cell, mut bytes) = (Cell::new(found.clone()), 0);
         let Applied { actions, replies } = &mut *self.applied();
         replies.iter_mut().for_each(Reservation::clear);
         *actions = 0;
@@ -56,7 +55,7 @@ impl Batch {
             bytes += size;
             if replies.is_none() && bytes > FORWARDED_REPLIES {
                 *actions = 0;
-                return Cell::new(None);
+                return Cell::new(found);
             }
             if replies.as_mut().is_some_and(|replies| !replies.grow(size, *is_oldest)) {
                 break;

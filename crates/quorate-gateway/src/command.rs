@@ -4,6 +4,8 @@ use bytes::Bytes;
 use quorate_protocol::record::MAX_NAME;
 
 use crate::action::{Action, Answer, Condition};
+use crate::call::Call;
+use crate::expiry::{self, Expiry, Unit};
 use crate::resp::{Reply, integer, quote};
 use crate::session::{self, Session};
 
@@ -19,6 +21,10 @@ pub(crate) enum Handler {
     Key(fn(&[Bytes]) -> Result<Action, Reply>),
     /// Does the same to each of its arguments.
     Keys(Action, Gather),
+    /// Sets keys to values in one transaction, or with `true` only if all of them are absent.
+    Pairs(bool),
+    /// May begin a call.
+    Session(fn(&mut Session, &[Bytes]) -> Result<Call, Reply>),
     /// Concerns the connection alone.
     Local(fn(&mut Session, &[Bytes]) -> Reply),
 }
@@ -33,21 +39,41 @@ pub(crate) enum Gather {
     Deleted,
 }
 
-/// A command's action, and the keys that it applies to.
-pub(crate) struct Work<'a> {
-    pub(crate) keys: &'a [Bytes],
-    pub(crate) action: Action,
-    pub(crate) gather: Gather,
+impl Gather {
+    pub(crate) fn combine(self, mut replies: Vec<Reply>) -> Reply {
+        match self {
+            Self::Only => replies.swap_remove(0),
+            Self::List => Reply::Array(replies),
+            Self::Count | Self::Deleted => {
+                Reply::Integer(replies.iter().filter(|it| **it == Reply::Integer(1)).count() as i64)
+            }
+        }
+    }
+}
+
+/// What a command asks of the cluster.
+pub(crate) enum Work<'a> {
+    /// An action on each of some keys.
+    Each {
+        keys: &'a [Bytes],
+        action: Action,
+        gather: Gather,
+    },
+    Call(Call),
 }
 
 const DELETE: Action = delete(Answer::Count);
 /// A blind delete. It can't say whether the key was present, so it can't serve as DEL or UNLINK.
-const ERASE: Action =
-    Action::Write { value: None, condition: Condition::Always, answer: Answer::Status };
+pub(crate) const ERASE: Action = Action::Write {
+    value: None,
+    condition: Condition::Always,
+    answer: Answer::Status,
+    expiry: Expiry::Never,
+};
 
 /// The most used come first, because lookup is linear.
-pub(crate) static COMMANDS: [Command; 29] = {
-    use Handler::{Key, Keys, Local};
+pub(crate) static COMMANDS: [Command; 50] = {
+    use Handler::{Key, Keys, Local, Pairs};
     const fn command(name: &'static str, arity: i64, handler: Handler) -> Command {
         Command { name, arity, handler }
     }
@@ -65,6 +91,31 @@ pub(crate) static COMMANDS: [Command; 29] = {
         command("getdel", 2, Key(|_| Ok(delete(Answer::Previous)))),
         command("getset", 3, Key(|rest| Ok(store(&rest[0], Condition::Always, Answer::Previous)))),
         command("setnx", 3, Key(|rest| Ok(store(&rest[0], Condition::Absent, Answer::Count)))),
+        command("setex", 4, Key(|rest| setex(rest, Unit::Seconds, "setex"))),
+        command("psetex", 4, Key(|rest| setex(rest, Unit::Millis, "psetex"))),
+        command("getex", -2, Key(expiry::getex)),
+        command("expire", -3, Key(|rest| expiry::expire(rest, Unit::Seconds, "expire"))),
+        command("pexpire", -3, Key(|rest| expiry::expire(rest, Unit::Millis, "pexpire"))),
+        command("expireat", -3, Key(|rest| expiry::expire(rest, Unit::UnixSeconds, "expireat"))),
+        command("pexpireat", -3, Key(|rest| expiry::expire(rest, Unit::UnixMillis, "pexpireat"))),
+        command("persist", 2, Key(|_| Ok(expiry::PERSIST))),
+        command("ttl", 2, Key(|_| Ok(Action::Deadline { origin: None, unit: 1000 }))),
+        command("pttl", 2, Key(|_| Ok(Action::Deadline { origin: None, unit: 1 }))),
+        command("expiretime", 2, Key(|_| Ok(Action::Deadline { origin: Some(0), unit: 1000 }))),
+        command("pexpiretime", 2, Key(|_| Ok(Action::Deadline { origin: Some(0), unit: 1 }))),
+        command(
+            "delifeq",
+            3,
+            Key(|rest| Ok(delete_if(Condition::Equals(rest[0].clone()), Answer::Count))),
+        ),
+        command("strlen", 2, Key(|_| Ok(Action::Length))),
+        command("append", 3, Key(|rest| Ok(Action::Append(rest[0].clone())))),
+        command("type", 2, Key(|_| Ok(Action::Type))),
+        command("mset", -3, Pairs(false)),
+        command("msetnx", -3, Pairs(true)),
+        command("watch", -2, Handler::Session(Session::watch)),
+        command("unwatch", 1, Local(Session::unwatch)),
+        command("quorate.resolve", 2, Handler::Session(session::resolve)),
         command("settle", 2, Key(|_| Ok(Action::Settle))),
         command("erase", 2, Key(|_| Ok(ERASE))),
         command("ping", -1, Local(session::ping)),
@@ -76,23 +127,13 @@ pub(crate) static COMMANDS: [Command; 29] = {
         command("quit", -1, Local(Session::quit)),
         command("reset", 1, Local(Session::reset)),
         command("multi", 1, Local(Session::multi)),
-        command("exec", 1, Local(Session::exec)),
+        command("exec", 1, Handler::Session(Session::exec)),
         command("discard", 1, Local(Session::discard)),
         command("command", -1, Local(|_, arguments| crate::describe::command(arguments))),
         command("config", -2, Local(|_, arguments| crate::describe::config(arguments))),
         command("info", -1, Local(|_, arguments| crate::describe::info(arguments))),
     ]
 };
-
-/// Commands whose meaning the store can't keep, and why.
-const UNSUPPORTED: [(&[&str], &str); 3] = [
-    (&["mset", "msetnx"], "writes to several keys are not atomic here; pipeline SETs instead"),
-    (&["watch", "unwatch"], "there are no transactions; use SET with IFEQ"),
-    (
-        &["setex", "psetex", "getex", "expire", "pexpire", "expireat", "pexpireat"],
-        "keys never expire",
-    ),
-];
 
 /// Whether a word is this keyword, in any case.
 pub(crate) fn is(word: &[u8], keyword: &str) -> bool {
@@ -106,11 +147,6 @@ pub(crate) fn find(name: &[u8]) -> Option<usize> {
 
 /// The reply to a command that is not in the table.
 pub(crate) fn unknown(name: &[u8]) -> Reply {
-    for (names, why) in UNSUPPORTED {
-        if let Some(name) = names.iter().find(|unsupported| is(name, unsupported)) {
-            return Reply::error(format_args!("{} is not supported: {why}", name.to_uppercase()));
-        }
-    }
     // Redis also quotes the arguments. They may be values or a password, and errors get logged.
     Reply::error(format_args!("unknown command {}", quote(name)))
 }
@@ -122,22 +158,29 @@ impl Command {
     }
 }
 
-impl<'a> Work<'a> {
-    /// Checks every key first, so that a bad one stops the whole command.
-    pub(crate) fn new(keys: &'a [Bytes], action: Action, gather: Gather) -> Result<Self, Reply> {
-        match keys.iter().map(Bytes::len).find(|length| *length > MAX_NAME) {
-            None => Ok(Self { keys, action, gather }),
-            Some(length) => Err(Reply::error(quorate_client::Reason::NameTooLong(length))),
-        }
+/// Every key is checked first, so that a bad one stops the whole command.
+pub(crate) fn check_keys<'a>(keys: impl IntoIterator<Item = &'a Bytes>) -> Result<(), Reply> {
+    match keys.into_iter().map(Bytes::len).find(|length| *length > MAX_NAME) {
+        None => Ok(()),
+        Some(length) => Err(Reply::error(quorate_client::Reason::NameTooLong(length))),
     }
 }
 
 const fn delete(answer: Answer) -> Action {
-    Action::Write { value: None, condition: Condition::Present, answer }
+    delete_if(Condition::Present, answer)
+}
+
+const fn delete_if(condition: Condition, answer: Answer) -> Action {
+    Action::Write { value: None, condition, answer, expiry: Expiry::Never }
 }
 
 fn store(value: &Bytes, condition: Condition, answer: Answer) -> Action {
-    Action::Write { value: Some(value.clone()), condition, answer }
+    Action::Write { value: Some(value.clone()), condition, answer, expiry: Expiry::Never }
+}
+
+fn setex(rest: &[Bytes], unit: Unit, command: &str) -> Result<Action, Reply> {
+    let (value, expiry) = (Some(rest[1].clone()), unit.positive(&rest[0], command)?);
+    Ok(Action::Write { value, condition: Condition::Always, answer: Answer::Status, expiry })
 }
 
 fn amount(word: &[u8]) -> Result<i64, Reply> {
@@ -152,6 +195,7 @@ fn decrby(rest: &[Bytes]) -> Result<Action, Reply> {
 fn set(rest: &[Bytes]) -> Result<Action, Reply> {
     use Condition::{Absent, Always, Equals, Present};
     let (mut condition, mut answer) = (Always, Answer::Status);
+    let (mut keeps_deadline, mut time) = (false, None::<(&Bytes, Unit, &Bytes)>);
     let mut options = rest[1..].iter();
     while let Some(option) = options.next() {
         match condition {
@@ -161,13 +205,20 @@ fn set(rest: &[Bytes]) -> Result<Action, Reply> {
                 condition = Equals(options.next().ok_or_else(Reply::syntax_error)?.clone());
             }
             _ if is(option, "get") => answer = Answer::Previous,
-            // No key has a time to live, so keeping it takes nothing.
-            _ if is(option, "keepttl") => {}
-            _ if ["ex", "px", "exat", "pxat"].iter().any(|expiry| is(option, expiry)) => {
-                return Err(Reply::error("SET with an expiry is not supported: keys never expire"));
+            _ if is(option, "keepttl") && time.is_none() => keeps_deadline = true,
+            _ => {
+                let is_first = !keeps_deadline
+                    && time.is_none_or(|(old, ..)| old.eq_ignore_ascii_case(option));
+                let given = Unit::of(option).filter(|_| is_first).zip(options.next());
+                let (unit, word) = given.ok_or_else(Reply::syntax_error)?;
+                time = Some((option, unit, word));
             }
-            _ => return Err(Reply::syntax_error()),
         }
     }
-    Ok(store(&rest[0], condition, answer))
+    let expiry = match time {
+        Some((_, unit, word)) => unit.positive(word, "set")?,
+        None if keeps_deadline => Expiry::Keep,
+        None => Expiry::Never,
+    };
+    Ok(Action::Write { value: Some(rest[0].clone()), condition, answer, expiry })
 }

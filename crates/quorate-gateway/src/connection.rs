@@ -214,7 +214,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
     }
 
     fn record_memory(&mut self) {
-        let other = self.receiving() + self.pipeline.bytes() + self.output.len();
+        let other =
+            self.receiving() + self.session.bytes() + self.pipeline.bytes() + self.output.len();
         self.account.record(self.input.backlog_bytes(), other);
     }
 
@@ -280,7 +281,9 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
                 return true;
             }
             Ok(Some(Parsed::Request(size))) => (self.session.interpret(self.parser.words()), size),
-            Ok(Some(Parsed::Refused(excess))) => (refusal(Reply::error(excess)), 0),
+            Ok(Some(Parsed::Refused(excess))) => {
+                (refusal(self.session.refuse(Reply::error(excess))), 0)
+            }
             Err(violation) => {
                 self.session.ended = true;
                 (refusal(Reply::error(format_args!("Protocol error: {violation}"))), 0)

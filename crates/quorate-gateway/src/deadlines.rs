@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::action::{Action, Method};
 use crate::library::Library;
 use crate::steps::{Step, StepId};
 
@@ -112,15 +111,15 @@ impl Deadlines {
     }
 
     /// When the timeout of a command that has just been parsed begins.
-    pub(crate) fn arrived(&mut self, arrival: Arrival, action: &Action) -> Instant {
+    pub(crate) fn arrived(&mut self, arrival: Arrival, is_read: bool, is_blind: bool) -> Instant {
         if matches!(self.lateness, Lateness::Until(end) if end <= arrival.read) {
             self.caught_up(arrival);
         }
-        self.burst.has_writes |= !action.is_read();
-        self.burst.has_updates |= action.method() == Method::Update;
+        self.burst.has_writes |= !is_read;
+        self.burst.has_updates |= !is_read && !is_blind;
         let start = match self.lateness {
             // A late read harms nobody, so a pause does not count against it.
-            Lateness::OnTime if action.is_read() => arrival.read,
+            Lateness::OnTime if is_read => arrival.read,
             Lateness::OnTime => arrival.earliest,
             Lateness::Late | Lateness::Until(_) => self.drained,
         };

@@ -59,26 +59,33 @@ fn keys(words: &[Bytes]) -> Reply {
         return Reply::error("Invalid command specified");
     };
     let keys = match command.handler {
-        Handler::Local(_) => return Reply::error("The command has no key arguments"),
+        Handler::Local(_) | Handler::Session(_) if command.name != "watch" => {
+            return Reply::error("The command has no key arguments");
+        }
         _ if !command.accepts(words.len()) => {
             return Reply::error("Invalid number of arguments specified for command");
         }
         Handler::Key(_) => &arguments[..1],
-        Handler::Keys(..) => arguments,
+        _ => arguments,
     };
-    Reply::Array(keys.iter().cloned().map(Reply::Bulk).collect())
+    let step = if let Handler::Pairs(_) = command.handler { 2 } else { 1 };
+    Reply::Array(keys.iter().step_by(step).cloned().map(Reply::Bulk).collect())
 }
 
 /// Name, arity, flags, first key, last key and step, then four sets that are empty here.
 fn entry(command: &Command) -> Reply {
-    let (keys, action) = match &command.handler {
-        // Every such command takes a number, if it takes anything after its key.
-        Handler::Key(parse) => ([1, 1, 1], parse(&["0".into()]).ok()),
-        Handler::Keys(action, _) => ([1, -1, 1], Some(action.clone())),
-        Handler::Local(_) => ([0, 0, 0], None),
+    let (keys, is_read) = match &command.handler {
+        // Only a command that takes nothing after its key may be a read.
+        Handler::Key(parse) => {
+            ([1, 1, 1], Some(command.arity == 2 && parse(&[]).is_ok_and(|it| it.is_read())))
+        }
+        Handler::Keys(action, _) => ([1, -1, 1], Some(action.is_read())),
+        Handler::Pairs(_) => ([1, -1, 2], Some(false)),
+        Handler::Session(_) if command.name == "watch" => ([1, -1, 1], None),
+        Handler::Session(_) | Handler::Local(_) => ([0, 0, 0], None),
     };
     // Clients and proxies go by these flags to route a command, or to send it again.
-    let flag = action.map(|action| if action.is_read() { "readonly" } else { "write" });
+    let flag = is_read.map(|is_read| if is_read { "readonly" } else { "write" });
     let flags = Reply::Set(flag.into_iter().map(Reply::Status).collect());
     let mut fields = vec![Reply::text(command.name), Reply::Integer(command.arity), flags];
     fields.extend(keys.map(Reply::Integer));

@@ -3,23 +3,26 @@
 //! A key's steps form a lane, which has one operation in flight at most. The steps that wait behind it have all been sent and
 //! none has been answered, so they may take effect at one instant, and go as one operation.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
+use quorate_client::{Provenance, may_be_torn};
 use tokio::time::Instant;
 
-use crate::action::{Action, Cell, Method};
+use crate::action::{Action, Cell, Method, Value};
 use crate::alarm::Alarm;
 use crate::batch::Batch;
 use crate::budget::Account;
+use crate::call::Call;
 use crate::deadlines::Deadlines;
 use crate::overdue::{OverduePut, OverduePuts};
-use crate::steps::{Run, State, Step, StepId, Steps};
-use crate::store::{Failure, Found, Operation, Queue, Store};
+use crate::resp::Reply;
+use crate::steps::{Outcome, Run, State, Step, StepId, Steps};
+use crate::store::{Done, Failure, Found, Operation, Queue, Store};
 use crate::window::{Verdict, Window};
 
 const FENCED: &str = "an earlier write to this key in the pipeline may yet take effect";
@@ -48,7 +51,19 @@ pub(crate) struct Lanes<S: Store> {
     fences: HashMap<u64, StepId>,
     /// The steps before this one belong to a command whose reply did not fit.
     no_room_before: StepId,
+    /// The calls that have not ended, by their first steps.
+    joins: BTreeMap<StepId, Join>,
     alarm: Alarm,
+}
+
+/// A call, which has a step in each lane of its keys.
+struct Join {
+    /// Taken when it starts.
+    call: Option<Call>,
+    may_write: bool,
+    end: StepId,
+    /// How many of its steps have yet to be first in their lanes.
+    missing: usize,
 }
 
 impl<S: Store> Lanes<S> {
@@ -58,7 +73,7 @@ impl<S: Store> Lanes<S> {
         window: Window,
         overdue: Arc<OverduePuts>,
     ) -> Self {
-        let (queue, ended, steps, overdue_puts, idle, fences, no_room_before, alarm) =
+        let (queue, ended, steps, overdue_puts, idle, fences, no_room_before, joins, alarm) =
             Default::default();
         Self {
             store,
@@ -72,6 +87,7 @@ impl<S: Store> Lanes<S> {
             idle,
             fences,
             no_room_before,
+            joins,
             alarm,
         }
     }
@@ -79,14 +95,31 @@ impl<S: Store> Lanes<S> {
     /// Adds a step, which is refused if its key is fenced.
     pub(crate) fn push(&mut self, key: &Bytes, action: Action, arrived: Instant) {
         let (id, lane) = (self.steps.ids().end, self.steps.lane_of(key));
-        let state = if self.fences.contains_key(&lane) {
-            State::Ended(Err(Failure::not_applied(FENCED)))
-        } else {
-            State::Waiting
-        };
-        if self.steps.push(Step { key: key.clone(), lane, action, arrived, next: None, state }) {
+        let (key, state, is_fenced) =
+            (key.clone(), State::Waiting, self.fences.contains_key(&lane));
+        if self.steps.push(Step {
+            key,
+            lane,
+            action,
+            arrived,
+            next: None,
+            state,
+            is_fenced,
+            provenance: None,
+        }) {
             self.idle.push_back(id);
         }
+    }
+
+    /// Adds a call, and returns how many steps it has. The first will have its reply.
+    pub(crate) fn push_call(&mut self, call: Call, arrived: Instant) -> usize {
+        let (first, mut keys, mut lanes) = (self.steps.ids().end, call.keys(), HashSet::default());
+        keys.retain(|key| lanes.insert(self.steps.lane_of(key)));
+        keys.resize(keys.len().max(1), Bytes::new());
+        keys.iter().for_each(|key| self.push(key, Action::Join, arrived));
+        let (may_write, end, missing) = (call.may_write(), self.steps.ids().end, keys.len());
+        self.joins.insert(first, Join { call: Some(call), may_write, end, missing });
+        missing
     }
 
     /// Whether a step could start if there were room for it.
@@ -108,7 +141,18 @@ impl<S: Store> Lanes<S> {
             let run = self.steps.take_run(id, |_| true);
             self.window.ended(method, run.as_ref().map(|run| now - run.began));
             match (run, found) {
-                (Some(run), Ok(found)) => self.succeed(id, run, found, account),
+                (Some(run), Ok(Done::Value(value, provenance))) => {
+                    self.succeed(id, run, (value, provenance), account)
+                }
+                (Some(run), Ok(Done::Times(times))) => {
+                    let mut next = Some(id);
+                    while let Some(timed) = next.filter(|timed| *timed <= run.last) {
+                        self.steps[timed].action.set_time(times);
+                        next = self.steps[timed].next;
+                    }
+                    self.resume(Some(id));
+                }
+                (Some(_), Ok(Done::Reply(reply))) => self.end_call(id, Ok(reply)),
                 (Some(run), Err(failure)) => self.fail(id, run, failure, now),
                 (None, _) => drop(self.overdue_puts.remove(&tag)),
             }
@@ -127,8 +171,11 @@ impl<S: Store> Lanes<S> {
         let began = Instant::now();
         let hurried = began + self.deadlines.margin();
         let (room, mut wake) = (account.room(false), None::<Instant>);
-        while let Some(id) = self.idle.pop_front() {
-            if let Some(cause) = self.obstacle(id, hurried) {
+        while let Some(mut id) = self.idle.pop_front() {
+            if matches!(self.steps[id].action, Action::Join) {
+                let Some(first) = self.join(id, hurried) else { continue };
+                id = first;
+            } else if let Some(cause) = self.obstacle(id, hurried) {
                 if cause == EXPIRED {
                     self.deadlines.timed_out(self.steps.ids().end);
                 }
@@ -155,11 +202,67 @@ impl<S: Store> Lanes<S> {
         self.window.synchronize();
     }
 
+    /// Notes that a call's step is first in its lane. Returns the call's first step if it should start.
+    fn join(&mut self, id: StepId, hurried: Instant) -> Option<StepId> {
+        let (&first, join) = self.joins.range_mut(..=id).next_back().expect("it has a call");
+        join.missing = join.missing.saturating_sub(1);
+        if join.missing > 0 {
+            return None;
+        }
+        if let Some(Call::Mend(keys)) = &join.call {
+            let gets = first - keys.len() as StepId..first;
+            if !may_be_torn(gets.filter_map(|get| self.steps[get].provenance)) {
+                self.end_call(first, Ok(Reply::Null));
+                return None;
+            }
+        }
+        let Some(cause) = (first..join.end).find_map(|id| self.obstacle(id, hurried)) else {
+            return Some(first);
+        };
+        if cause == EXPIRED {
+            self.deadlines.timed_out(self.steps.ids().end);
+        }
+        self.end_call(first, Err(Failure::not_applied(cause)));
+        None
+    }
+
+    fn end_call(&mut self, first: StepId, mut outcome: Outcome) {
+        let Join { may_write, end, .. } = self.joins.remove(&first).expect("it has a call");
+        let is_unknown = outcome.as_mut().is_err_and(|failure| {
+            failure.outcome_unknown &= may_write;
+            failure.outcome_unknown
+        });
+        for id in first..end {
+            if is_unknown {
+                self.fence(id, id);
+            }
+            let next = self.steps.end(id, std::mem::replace(&mut outcome, Ok(Reply::Null)));
+            // Calls on one key take turns, so a pipeline of them may need more than one timeout.
+            if next.is_some() && self.deadlines.may_take_long() {
+                self.deadlines.hold_back(self.steps.ids().end);
+            }
+            self.resume(next);
+        }
+    }
+
+    /// Fences a lane after a write of unknown outcome, which served its steps from `first` to `last`.
+    fn fence(&mut self, first: StepId, last: StepId) {
+        self.fences.insert(self.steps[first].lane, last);
+        let mut next = self.steps[last].next;
+        while let Some(id) = next {
+            self.steps[id].is_fenced = true;
+            next = self.steps[id].next;
+        }
+    }
+
     /// Why a step may never start, if it may not. One whose deadline is `hurried` has too little time.
     fn obstacle(&self, id: StepId, hurried: Instant) -> Option<&'static str> {
         let step = &self.steps[id];
-        let builds_on_puts = matches!(step.action.method(), Method::Update | Method::Settle);
-        if id < self.no_room_before {
+        let builds_on_puts =
+            matches!(step.action.method(), Method::Update | Method::Settle | Method::Call);
+        if step.is_fenced {
+            Some(FENCED)
+        } else if id < self.no_room_before {
             Some(NO_ROOM)
         } else if self.deadlines.of(id, step) <= hurried {
             Some(EXPIRED)
@@ -198,8 +301,15 @@ impl<S: Store> Lanes<S> {
         let operation = match (method, &first.action) {
             (Method::Get, _) => Operation::Get,
             (Method::Settle, _) => Operation::Settle,
-            (Method::Put, Action::Write { value, .. }) if last == id => {
-                Operation::Put(value.clone())
+            (Method::Put, action) if last == id => {
+                let mut cell = Cell::new(None);
+                cell.apply(action);
+                Operation::Put(cell.value)
+            }
+            (Method::Clock, _) => Operation::Clock,
+            (Method::Call, _) => {
+                let call = self.joins.get_mut(&id).and_then(|join| join.call.take());
+                Operation::Call(call.expect("a call starts once"), account.reservation())
             }
             (Method::Put, _) => Operation::Put(make_batch().apply(None).value),
             (Method::Update, _) => Operation::Update(make_batch()),
@@ -207,13 +317,20 @@ impl<S: Store> Lanes<S> {
         let queue = self.queue.get_or_insert_with(|| self.store.queue());
         queue.push(id * METHODS + method as u64, &first.key, operation, deadline);
         self.window.started(method, size);
-        self.steps[id].state = State::Running(Run { last, oldest_end, batch, began, deadline });
+        self.steps[id].state =
+            State::Running(Run { last, method, oldest_end, batch, began, deadline });
         deadline
     }
 
     /// Ends the steps whose replies fit. The others wait for another operation.
-    fn succeed(&mut self, first: StepId, run: Run, found: Option<Bytes>, account: &mut Account) {
-        self.window.saw(found.as_ref().map_or(0, Bytes::len));
+    fn succeed(
+        &mut self,
+        first: StepId,
+        run: Run,
+        (found, provenance): (Option<Value>, Option<Provenance>),
+        account: &mut Account,
+    ) {
+        self.window.saw(found.as_ref().map_or(0, |value| value.bytes.len()));
         let mut applied = run.batch.map(|batch| 0..batch.conclude(account));
         let (mut cell, mut next) = (Cell::new(found), Some(first));
         while let Some(id) = next.filter(|id| *id <= run.last) {
@@ -231,6 +348,7 @@ impl<S: Store> Lanes<S> {
                 break;
             }
             let reply = cell.apply(action);
+            self.steps[id].provenance = provenance;
             next = self.steps.end(id, Ok(reply));
         }
         self.resume(next);
@@ -240,18 +358,18 @@ impl<S: Store> Lanes<S> {
         if run.deadline <= now + self.deadlines.margin() {
             self.deadlines.timed_out(self.steps.ids().end);
         }
-        if failure.outcome_unknown {
-            self.fences.insert(self.steps[first].lane, run.last);
+        if run.method == Method::Call {
+            return self.end_call(first, Err(failure));
         }
+        if failure.outcome_unknown {
+            self.fence(first, run.last);
+        }
+        // The steps that only shared a reading of the time may still run.
+        let last = if run.method == Method::Clock { first } else { run.last };
         let mut next = Some(first);
-        while let Some(id) = next.filter(|id| *id <= run.last || failure.outcome_unknown) {
+        while let Some(id) = next.filter(|id| *id <= last) {
             let outcome_unknown = failure.outcome_unknown && !self.steps[id].action.is_read();
-            let failure = if id <= run.last {
-                Failure { outcome_unknown, ..failure.clone() }
-            } else {
-                Failure::not_applied(FENCED)
-            };
-            next = self.steps.end(id, Err(failure));
+            next = self.steps.end(id, Err(Failure { outcome_unknown, ..failure.clone() }));
         }
         self.resume(next);
     }
@@ -272,7 +390,7 @@ impl<S: Store> Lanes<S> {
         let (now, margin) = (Instant::now(), self.deadlines.margin());
         for id in self.steps.ids() {
             if let Some(run) = self.steps.take_run(id, |run| run.deadline + margin <= now) {
-                let (key, method) = (&self.steps[id].key, self.steps[id].action.method());
+                let (key, method) = (&self.steps[id].key, run.method);
                 if method == Method::Put {
                     self.overdue_puts.insert(id * METHODS + method as u64, self.overdue.add(key));
                 }

@@ -5,6 +5,8 @@
 //! actions in order and run them on the `store`. That is a queue of each of the gateway's
 //! `clients`, unless `forward` hands them to other gateways.
 //!
+//! A `call`, such as a `transaction`, spans several lanes, and starts once it is first in all of them.
+//!
 //! | What is bounded | By |
 //! |---|---|
 //! | Connections | `admission`, and `stall` for a peer that keeps one waiting |
@@ -18,11 +20,13 @@ mod alarm;
 mod args;
 mod batch;
 mod budget;
+mod call;
 mod clients;
 mod command;
 mod connection;
 mod deadlines;
 mod describe;
+mod expiry;
 mod forward;
 mod heartbeat;
 mod input;
@@ -46,6 +50,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod threads;
+mod transaction;
 mod window;
 
 pub use args::{Args, Listen};

@@ -7,7 +7,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::budget::Account;
-use crate::command::Gather;
+use crate::call::Call;
+use crate::command::{Gather, Work};
 use crate::deadlines::Arrival;
 use crate::lanes::{Lanes, NO_ROOM};
 use crate::limits::{ALLOWANCE, MAX_DEPTH};
@@ -35,11 +36,19 @@ pub(crate) struct Pipeline<S: Store> {
 
 struct Slot {
     command: Option<usize>,
-    /// The reply, or how to make it and from how many steps.
-    reply: Result<(Gather, usize), Reply>,
+    /// The reply, or how to make it.
+    reply: Result<Shape, Reply>,
     protocol: Protocol,
     bytes: usize,
     began: Instant,
+}
+
+/// A command has `all` steps. The first `own` of them make its reply, and the others hold lanes for a call.
+#[derive(Clone, Copy)]
+struct Shape {
+    gather: Gather,
+    own: usize,
+    all: usize,
 }
 
 impl<S: Store> Pipeline<S> {
@@ -102,14 +111,30 @@ impl<S: Store> Pipeline<S> {
             return self.refuse();
         }
         let Plan { command, mut work } = plan;
-        let mut more = work.as_ref().map_or_else(Reply::size, |work| work.keys.len() * OVERHEAD);
+        let mut more = match &work {
+            Ok(Work::Each { keys, gather: Gather::List, .. }) if keys.len() > 1 => {
+                2 * keys.len() * OVERHEAD
+            }
+            Ok(Work::Each { keys, .. }) => keys.len() * OVERHEAD,
+            Ok(Work::Call(call)) => call.bytes(),
+            Err(reply) => reply.size(),
+        };
         if more > room {
             (work, more) = (Err(Failure::not_applied(NO_ROOM).into_reply()), 0);
         }
-        let reply = work.map(|work| {
-            let arrived = self.lanes.deadlines.arrived(arrival, &work.action);
-            work.keys.iter().for_each(|key| self.lanes.push(key, work.action.clone(), arrived));
-            (work.gather, work.keys.len())
+        let reply = work.map(|work| match work {
+            Work::Each { keys, action, gather } => {
+                let arrived =
+                    self.lanes.deadlines.arrived(arrival, action.is_read(), action.is_blind());
+                keys.iter().for_each(|key| self.lanes.push(key, action.clone(), arrived));
+                let may_tear = matches!(gather, Gather::List) && keys.len() > 1;
+                let mend = may_tear.then(|| self.lanes.push_call(Call::Mend(keys.into()), arrived));
+                Shape { gather, own: keys.len(), all: keys.len() + mend.unwrap_or(0) }
+            }
+            Work::Call(call) => {
+                let arrived = self.lanes.deadlines.arrived(arrival, !call.may_write(), false);
+                Shape { gather: Gather::Only, own: 1, all: self.lanes.push_call(call, arrived) }
+            }
         });
         let bytes = size + more + OVERHEAD;
         self.request_bytes += bytes;
@@ -120,7 +145,7 @@ impl<S: Store> Pipeline<S> {
     /// `is_reading`.
     pub(crate) fn start(&mut self, account: &Account, is_reading: bool) {
         let oldest = self.slots.front().and_then(|slot| slot.reply.as_ref().ok());
-        let steps = oldest.filter(|_| is_reading).map_or(0, |(_, steps)| *steps);
+        let steps = oldest.filter(|_| is_reading).map_or(0, |shape| shape.all);
         self.lanes.start(account, self.lanes.steps.ids().start + steps as StepId);
     }
 
@@ -141,11 +166,11 @@ impl<S: Store> Pipeline<S> {
     pub(crate) fn answer(&mut self, output: &mut Output, metrics: &Metrics, now: Arrival) {
         let before = output.len();
         while let Some(slot) = self.slots.pop_front_if(|slot| {
-            slot.reply.as_ref().map_or(true, |(_, steps)| self.lanes.steps.have_ended(*steps))
+            slot.reply.as_ref().map_or(true, |shape| self.lanes.steps.have_ended(shape.all))
         }) {
             self.request_bytes -= slot.bytes;
             let outcome = match slot.reply {
-                Ok((gather, steps)) => self.gather(gather, steps),
+                Ok(shape) => self.gather(shape),
                 Err(reply) => Ok(reply),
             };
             metrics.record(slot.command, &outcome, now.read - slot.began);
@@ -177,8 +202,8 @@ impl<S: Store> Pipeline<S> {
         }
     }
 
-    fn gather(&mut self, gather: Gather, steps: usize) -> Outcome {
-        if let Gather::Only = gather {
+    fn gather(&mut self, Shape { gather, own, all: steps }: Shape) -> Outcome {
+        if let (Gather::Only, 1) = (gather, steps) {
             return self.lanes.steps.pop();
         }
         let (mut replies, mut worst) = (Vec::with_capacity(steps), None::<Failure>);
@@ -191,8 +216,13 @@ impl<S: Store> Pipeline<S> {
         }
         let count = replies.iter().filter(|reply| **reply == Reply::Integer(1)).count();
         match (worst, gather) {
-            (None, Gather::List) => Ok(Reply::Array(replies)),
-            (None, _) => Ok(Reply::Integer(count as i64)),
+            (None, Gather::List) if matches!(replies.get(own), Some(Reply::Array(_))) => {
+                Ok(replies.swap_remove(own))
+            }
+            (None, _) => {
+                replies.truncate(own);
+                Ok(gather.combine(replies))
+            }
             (Some(Failure { cause, .. }), Gather::Deleted) if count > 0 => Err(Failure {
                 outcome_unknown: true,
                 cause: format!("{count} of {steps} keys were deleted, and for another {cause}")

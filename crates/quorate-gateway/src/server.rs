@@ -23,7 +23,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::admission::{Strangers, max_connections};
 use crate::budget::Budget;
-use crate::clients::Clients;
+use crate::clients::{Clients, Current};
 use crate::connection::{self, Accepted, Shared};
 use crate::forward::{Agent, Origin};
 use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES, STOCK_TIMEOUT};
@@ -35,6 +35,7 @@ use crate::threads::Threads;
 use crate::{Args, Listen, reload};
 
 const TLS_HANDSHAKE: Duration = Duration::from_secs(10);
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
 const REFUSAL_TIME: Duration = Duration::from_millis(100);
 
 /// Serves until SIGINT or SIGTERM, then finishes the commands in flight and returns. On SIGHUP it
@@ -105,6 +106,7 @@ async fn serve(
         http = Some(server);
     }
     tokio::spawn(probe.clone().watch(clients.clone()));
+    tokio::spawn(sweep(clients.clone()));
     let connections = TaskTracker::new();
     if let Some(address) = args.peer_listen {
         let listener = Listener::bind(&Listen::Tcp(address), None)
@@ -136,6 +138,17 @@ async fn serve(
     tracing::info!(unfinished_connections = connections.len(), "gateway stopped");
     drop(http);
     Ok(())
+}
+
+/// Finishes the transactions that crashed clients have left, so that readers need not wait for them.
+async fn sweep(clients: Current) {
+    loop {
+        tokio::time::sleep(SWEEP_EVERY).await;
+        let sweep = clients.borrow().all[0].sweep();
+        if let Err(error) = sweep.await {
+            tracing::debug!(%error, "can't look for abandoned transactions");
+        }
+    }
 }
 
 async fn accept(

@@ -4,11 +4,14 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 
-use crate::command::{self, COMMANDS, Command, Gather, Handler, Work, is};
+use crate::action::Action;
+use crate::call::Call;
+use crate::command::{self, COMMANDS, Command, Gather, Handler, Work, check_keys, is};
 use crate::describe::{REDIS_VERSION, unknown_subcommand};
 use crate::library::Library;
 use crate::resp::{Protocol, Reply, integer, quote};
 use crate::security::Password;
+use crate::transaction::Transaction;
 
 const MAX_CLIENT_NAME: usize = 1024;
 
@@ -16,8 +19,12 @@ pub(crate) struct Session {
     id: i64,
     password: Option<Password>,
     name: Option<Bytes>,
-    /// Between a refused MULTI and its EXEC or DISCARD.
+    /// The keys under WATCH, and the commands since MULTI.
+    transaction: Transaction,
+    /// Between MULTI and its EXEC or DISCARD.
     in_transaction: bool,
+    /// Whether a command of the transaction has been refused, so that EXEC must fail.
+    is_spoiled: bool,
     /// Whether the last SELECT asked for a database that does not exist. Some clients go on after
     /// the error, and their commands are not meant for this one.
     wants_other_database: bool,
@@ -45,7 +52,9 @@ impl Session {
             authenticated: password.is_none(),
             password,
             name: None,
+            transaction: Transaction::default(),
             in_transaction: false,
+            is_spoiled: false,
             wants_other_database: false,
             wants_tracking: false,
             protocol: Protocol::default(),
@@ -70,7 +79,7 @@ impl Session {
                 self.ended = true;
                 return None;
             }
-            None => Err(command::unknown(name)),
+            None => Err(self.refuse(command::unknown(name))),
         };
         Some(Plan { command, work })
     }
@@ -79,9 +88,25 @@ impl Session {
     pub(crate) fn skip(&mut self, words: &[Bytes]) {
         let Some((name, arguments)) = words.split_first() else { return };
         self.note_intent(name, arguments);
+        self.is_spoiled |= self.in_transaction;
+        if is(name, "watch") {
+            self.is_spoiled = true;
+        }
         if ["multi", "exec", "discard", "quit"].into_iter().any(|known| is(name, known)) {
             self.interpret(words);
+            self.is_spoiled |= self.in_transaction;
         }
+    }
+
+    /// Notes that a command is refused with `error`, so that no part of its transaction runs.
+    pub(crate) fn refuse(&mut self, error: Reply) -> Reply {
+        self.is_spoiled |= self.in_transaction;
+        error
+    }
+
+    /// The memory that its unfinished transaction takes.
+    pub(crate) fn bytes(&self) -> usize {
+        self.transaction.bytes()
     }
 
     /// Notes a request that would change what later ones mean, for whatever reason it is refused.
@@ -101,37 +126,95 @@ impl Session {
         let name = command.name;
         if !command.accepts(1 + arguments.len()) {
             if name == "exec" {
-                self.in_transaction = false;
+                self.end_transaction();
                 return Err(Reply::Error(
                     "EXECABORT Transaction discarded because of: wrong number of arguments for \
                      'exec' command"
                         .into(),
                 ));
             }
-            return Err(Reply::wrong_arity(name));
+            return Err(self.refuse(Reply::wrong_arity(name)));
         }
         if !self.authenticated && !matches!(name, "auth" | "hello" | "quit" | "reset") {
             return Err(Reply::Error("NOAUTH Authentication required.".into()));
         }
         if self.in_transaction && !matches!(name, "exec" | "discard" | "quit" | "reset") {
-            return Err(Reply::error(
-                "not executed: MULTI is not supported, and commands are refused until EXEC or DISCARD",
-            ));
+            return Err(match self.queue(command, arguments) {
+                Ok(()) => Reply::Status("QUEUED"),
+                Err(error) => self.refuse(error),
+            });
         }
+        self.work(command, arguments)
+    }
+
+    fn work<'a>(&mut self, command: &Command, arguments: &'a [Bytes]) -> Result<Work<'a>, Reply> {
+        let each =
+            |keys, action, gather| check_keys(keys).map(|()| Work::Each { keys, action, gather });
         match &command.handler {
             Handler::Local(answer) => Err(answer(self, arguments)),
-            _ if self.wants_other_database => Err(Reply::error(
-                "not executed: there is only database 0, and commands are refused until SELECT 0",
-            )),
-            _ if self.wants_tracking => Err(Reply::error(
-                "not executed: tracking is not supported, and commands are refused until CLIENT \
-                 TRACKING OFF",
-            )),
-            Handler::Key(parse) => {
-                Work::new(&arguments[..1], parse(&arguments[1..])?, Gather::Only)
+            Handler::Session(begin) if command.name == "exec" => {
+                begin(self, arguments).map(Work::Call)
             }
-            Handler::Keys(action, gather) => Work::new(arguments, action.clone(), *gather),
+            _ if let Err(error) = self.check_intent() => Err(error),
+            Handler::Session(begin) => begin(self, arguments).map(Work::Call),
+            Handler::Key(parse) => each(&arguments[..1], parse(&arguments[1..])?, Gather::Only),
+            Handler::Keys(action, gather) => each(arguments, action.clone(), *gather),
+            Handler::Pairs(if_absent) => {
+                let mut transaction = Box::new(Transaction::default());
+                transaction.is_bare = true;
+                transaction.add_pairs(pairs(command, arguments)?, *if_absent);
+                transaction.check_size().map(|()| Work::Call(Call::Transact(transaction)))
+            }
         }
+    }
+
+    fn check_intent(&self) -> Result<(), Reply> {
+        let cause = match self {
+            Self { wants_other_database: true, .. } => {
+                "there is only database 0, and commands are refused until SELECT 0"
+            }
+            Self { wants_tracking: true, .. } => {
+                "tracking is not supported, and commands are refused until CLIENT TRACKING OFF"
+            }
+            _ => return Ok(()),
+        };
+        Err(Reply::error(format_args!("not executed: {cause}")))
+    }
+
+    /// Adds a command to the transaction. As in Redis, a bad argument fails only its own command.
+    fn queue(&mut self, command: &Command, arguments: &[Bytes]) -> Result<(), Reply> {
+        let not_allowed = || {
+            Reply::error(format_args!(
+                "Command '{}' not allowed inside a transaction",
+                command.name
+            ))
+        };
+        self.check_intent()?;
+        self.transaction.check_size()?;
+        match &command.handler {
+            Handler::Local(_) if command.name == "unwatch" => self.transaction.add_reply(Reply::OK),
+            Handler::Local(_) | Handler::Session(_) if !matches!(command.name, "ping" | "echo") => {
+                return Err(not_allowed());
+            }
+            Handler::Pairs(if_absent) => match pairs(command, arguments) {
+                Ok(pairs) => self.transaction.add_pairs(pairs, *if_absent),
+                Err(error) => self.transaction.add_reply(error),
+            },
+            _ => match self.work(command, arguments) {
+                // Neither would have its effect on earlier writes of unknown outcome.
+                Ok(Work::Each { action, .. })
+                    if [Action::Settle, command::ERASE].contains(&action) =>
+                {
+                    return Err(not_allowed());
+                }
+                Ok(Work::Call(_)) => return Err(not_allowed()),
+                Ok(Work::Each { keys, action, gather }) => {
+                    self.transaction.add(keys, action, gather)
+                }
+                Err(reply) => self.transaction.add_reply(reply),
+            },
+        }
+        self.transaction.check_size()
     }
 
     pub(crate) fn hello(&mut self, arguments: &[Bytes]) -> Reply {
@@ -265,31 +348,61 @@ impl Session {
         Reply::Status("RESET")
     }
 
-    /// Clients send a whole transaction before they read any reply, so refusing MULTI alone would
-    /// run its commands one by one.
     pub(crate) fn multi(&mut self, _: &[Bytes]) -> Reply {
         self.in_transaction = true;
-        Reply::error(
-            "MULTI is not supported: there are no transactions, so commands are refused until \
-             EXEC or DISCARD; use a pipeline without a transaction, or SET with IFEQ",
-        )
+        Reply::OK
     }
 
-    pub(crate) fn exec(&mut self, _: &[Bytes]) -> Reply {
-        if std::mem::take(&mut self.in_transaction) {
-            Reply::Error("EXECABORT Transaction discarded because of previous errors.".into())
-        } else {
-            Reply::error("EXEC without MULTI")
+    pub(crate) fn exec(&mut self, _: &[Bytes]) -> Result<Call, Reply> {
+        if !self.in_transaction {
+            return Err(Reply::error("EXEC without MULTI"));
         }
+        let is_spoiled = self.is_spoiled || self.transaction.check_size().is_err();
+        let transaction = self.end_transaction();
+        if is_spoiled {
+            return Err(Reply::Error(
+                "EXECABORT Transaction discarded because of previous errors.".into(),
+            ));
+        }
+        Ok(Call::Transact(transaction.into()))
     }
 
     pub(crate) fn discard(&mut self, _: &[Bytes]) -> Reply {
-        if std::mem::take(&mut self.in_transaction) {
-            Reply::OK
-        } else {
-            Reply::error("DISCARD without MULTI")
+        if !self.in_transaction {
+            return Reply::error("DISCARD without MULTI");
         }
+        self.end_transaction();
+        Reply::OK
     }
+
+    /// If it fails, the next EXEC does too.
+    pub(crate) fn watch(&mut self, keys: &[Bytes]) -> Result<Call, Reply> {
+        self.transaction.check_size()?;
+        let watch = |key: &Bytes| Some((key.clone(), self.transaction.watch(key)?));
+        let call = Call::Watch(keys.iter().filter_map(watch).collect());
+        check_keys(keys).and(self.transaction.check_size()).map(|()| call)
+    }
+
+    pub(crate) fn unwatch(&mut self, _: &[Bytes]) -> Reply {
+        self.end_transaction();
+        Reply::OK
+    }
+
+    fn end_transaction(&mut self) -> Transaction {
+        (self.in_transaction, self.is_spoiled) = (false, false);
+        std::mem::take(&mut self.transaction)
+    }
+}
+
+fn pairs<'a>(command: &Command, arguments: &'a [Bytes]) -> Result<&'a [Bytes], Reply> {
+    if !arguments.len().is_multiple_of(2) {
+        return Err(Reply::wrong_arity(command.name));
+    }
+    check_keys(arguments.iter().step_by(2)).map(|()| arguments)
+}
+
+pub(crate) fn resolve(_: &mut Session, arguments: &[Bytes]) -> Result<Call, Reply> {
+    String::from_utf8_lossy(&arguments[0]).parse().map(Call::Resolve).map_err(Reply::error)
 }
 
 pub(crate) fn ping(_: &mut Session, arguments: &[Bytes]) -> Reply {

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use quorate_client::Provenance;
 use tokio::time::Instant;
 
-use crate::action::Action;
+use crate::action::{Action, Method};
 use crate::batch::Batch;
 use crate::resp::Reply;
 use crate::store::Failure;
@@ -28,6 +29,10 @@ pub(crate) struct Step {
     /// The step behind it in its lane.
     pub(crate) next: Option<StepId>,
     pub(crate) state: State,
+    /// Whether it was sent before its sender could know that a write of its key had an unknown outcome.
+    pub(crate) is_fenced: bool,
+    /// That of the value that it read.
+    pub(crate) provenance: Option<Provenance>,
 }
 
 pub(crate) enum State {
@@ -41,6 +46,7 @@ pub(crate) enum State {
 pub(crate) struct Run {
     /// The last step of the lane that it serves.
     pub(crate) last: StepId,
+    pub(crate) method: Method,
     /// The steps before this one belonged to the oldest command when it began.
     pub(crate) oldest_end: StepId,
     /// Present if the replies' room had to be reserved before a write.
@@ -83,11 +89,11 @@ impl Steps {
         self.tails.hasher().hash_one(key)
     }
 
-    /// Adds a step. Returns whether it waits, and is the first of its lane.
+    /// Adds a step. Returns whether it is the first of its lane.
     pub(crate) fn push(&mut self, step: Step) -> bool {
-        let (id, lane, waits) = (self.ids().end, step.lane, matches!(step.state, State::Waiting));
+        let (id, lane) = (self.ids().end, step.lane);
         self.all.push_back(step);
-        waits && self.tails.insert(lane, id).map(|ahead| self[ahead].next = Some(id)).is_none()
+        self.tails.insert(lane, id).map(|ahead| self[ahead].next = Some(id)).is_none()
     }
 
     /// The steps of a lane, from `id` on.

@@ -2,28 +2,45 @@
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::task::Waker;
+use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use quorate_client::{Change, Client, Error};
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt, TryFutureExt};
+use quorate_client::{Client, Content, Error, Provenance};
+use quorate_protocol::client::Times;
 use tokio::time::Instant;
 
-use crate::action::Cell;
+use crate::action::{Value, convert};
 use crate::batch::Batch;
+use crate::budget::Reservation;
+use crate::call::Call;
 use crate::clients::Current;
 use crate::resp::Reply;
 
-/// The value that an operation found. A put finds nothing.
-pub(crate) type Found = Result<Option<Bytes>, Failure>;
+const RESOLVE: &str = "; to learn the outcome, send QUORATE.RESOLVE";
+
+pub(crate) type Found = Result<Done, Failure>;
+
+pub(crate) enum Done {
+    /// The value that an operation found. A put finds nothing.
+    Value(Option<Value>, Option<Provenance>),
+    Times(Times),
+    /// The reply to a call.
+    Reply(Reply),
+}
 
 pub(crate) enum Operation {
     Get,
     Settle,
     /// Stores a value, or deletes the key.
-    Put(Option<Bytes>),
+    Put(Option<Value>),
     /// Applies the batch atomically.
     Update(Arc<Batch>),
+    Clock,
+    Call(Call, Reservation),
 }
 
 /// The cluster, or in tests a map whose operations end when and how the test chooses.
@@ -56,17 +73,20 @@ impl Failure {
     /// Redis has neither code, so no stock client retries on them, as some do on TRYAGAIN, LOADING
     /// and CLUSTERDOWN.
     pub(crate) fn into_reply(self) -> Reply {
-        Reply::Error(if self.outcome_unknown {
-            format!("UNKNOWN {}; to learn the outcome, send SETTLE with the key", self.cause)
-        } else {
-            format!("NOTAPPLIED {}", self.cause)
+        Reply::Error(match (self.outcome_unknown, self.cause) {
+            (true, cause) if cause.contains(RESOLVE) => format!("UNKNOWN {cause}"),
+            (true, cause) => {
+                format!("UNKNOWN {cause}; to learn the outcome, send SETTLE with the key")
+            }
+            (false, cause) => format!("NOTAPPLIED {cause}"),
         })
     }
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        let cause = error.reason().to_string().into();
+        let advice = error.transaction().map(|id| format!("{RESOLVE} {id}")).unwrap_or_default();
+        let cause = format!("{}{advice}", error.reason()).into();
         Self { outcome_unknown: error.is_outcome_unknown(), cause }
     }
 }
@@ -77,7 +97,7 @@ impl Store for Current {
     fn queue(&self) -> ClientQueues {
         let mut current = self.clone();
         let queues = current.borrow_and_update().all.iter().map(Client::queue).collect();
-        ClientQueues { current, queues, retired: Vec::new() }
+        ClientQueues { current, queues, retired: Vec::new(), calls: FuturesUnordered::new() }
     }
 }
 
@@ -87,6 +107,7 @@ pub(crate) struct ClientQueues {
     queues: Vec<quorate_client::Queue>,
     /// Those of an earlier credential that still have operations in flight.
     retired: Vec<quorate_client::Queue>,
+    calls: FuturesUnordered<BoxFuture<'static, (u64, Found)>>,
 }
 
 impl Queue for ClientQueues {
@@ -96,13 +117,29 @@ impl Queue for ClientQueues {
             [only] => only,
             all => &mut all[FixedState::default().hash_one(key) as usize % all.len()],
         };
-        let deadline = deadline.into_std();
-        match operation {
-            Operation::Get => queue.get(tag, deadline, key),
-            Operation::Settle => queue.settle(tag, deadline, key),
-            Operation::Put(value) => queue.put(tag, deadline, key, value.as_deref()),
-            Operation::Update(batch) => queue.update(tag, deadline, key, function(batch)),
-        }
+        // All calls go to one client, which merges the transactions that wait for a hot key.
+        let client = || self.current.borrow().all[0].clone();
+        let call = match operation {
+            Operation::Get => return queue.get(tag, deadline.into(), key),
+            Operation::Settle => return queue.settle(tag, deadline.into(), key),
+            Operation::Put(value) => {
+                return queue.put(tag, deadline.into(), key, value.as_ref().map(Value::borrowed));
+            }
+            Operation::Update(batch) => {
+                let apply = move |content: &mut Option<Content>| {
+                    *content = batch.apply(content.take().map(convert)).value.map(convert);
+                };
+                return queue.update(tag, deadline.into(), key, apply);
+            }
+            Operation::Clock => {
+                let times = client().with_timeout(deadline - Instant::now()).times(key);
+                times.map_ok(Done::Times).err_into().boxed()
+            }
+            Operation::Call(call, room) => {
+                call.run(client(), deadline, room).map_ok(Done::Reply).boxed()
+            }
+        };
+        self.calls.push(call.map(move |found| (tag, found)).boxed());
     }
 
     fn poll(&mut self, waker: &Waker, ended: &mut Vec<(u64, Found)>) {
@@ -111,19 +148,17 @@ impl Queue for ClientQueues {
             self.queues.extend(self.current.borrow_and_update().all.iter().map(Client::queue));
         }
         for queue in self.queues.iter_mut().chain(&mut self.retired) {
-            queue.poll(waker, |tag, found| {
-                ended.push((tag, found.map(|value| value.map(Bytes::from)).map_err(Failure::from)));
+            queue.poll_with_provenance(waker, |tag, found, provenance| {
+                let done = found.map(|value| Done::Value(value.map(convert), provenance));
+                ended.push((tag, done.map_err(Failure::from)));
             });
         }
+        while !self.calls.is_empty()
+            && let Poll::Ready(Some(call)) =
+                self.calls.poll_next_unpin(&mut Context::from_waker(waker))
+        {
+            ended.push(call);
+        }
         self.retired.retain(|queue| !queue.is_empty());
-    }
-}
-
-/// The update that applies `batch`.
-fn function(batch: Arc<Batch>) -> impl FnMut(Option<&[u8]>) -> Change + Send {
-    move |found| match batch.apply(found.map(Bytes::copy_from_slice)) {
-        Cell { written: false, .. } => Change::Keep,
-        Cell { value: Some(value), .. } => Change::Set(value.into()),
-        Cell { value: None, .. } => Change::Delete,
     }
 }

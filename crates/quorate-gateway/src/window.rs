@@ -32,9 +32,10 @@ const MOST_LOAD: usize = 8192 * load(Method::Update);
 /// Roughly what an operation costs the cluster.
 const fn load(method: Method) -> usize {
     match method {
-        Method::Get => 8,
+        Method::Get | Method::Clock => 8,
         Method::Put => 32,
         Method::Update | Method::Settle => 64,
+        Method::Call => 512,
     }
 }
 

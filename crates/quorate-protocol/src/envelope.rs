@@ -240,10 +240,16 @@ pub fn successor(name: &[u8], found: Option<&[u8]>, value: Option<&[u8]>) -> Vec
 
 /// Like [`value`], but reuses the buffer.
 pub fn into_value(name: &[u8], found: Option<Vec<u8>>) -> Result<Option<Vec<u8>>, Reason> {
-    let length = value(name, found.as_deref())?.map(<[u8]>::len);
-    Ok(found.zip(length).map(|(mut plaintext, length)| {
-        plaintext.truncate(length);
-        plaintext
+    Ok(into_content(name, found)?.map(|content| content.bytes))
+}
+
+/// Like [`into_value`], with the rest of the content.
+pub fn into_content(name: &[u8], found: Option<Vec<u8>>) -> Result<Option<Content>, Reason> {
+    let content = Envelope::of(Space::User, name, found.as_deref())?.content;
+    let rest = content.map(|content| (content.kind, content.deadline, content.bytes.len()));
+    Ok(found.zip(rest).map(|(mut bytes, (kind, deadline, length))| {
+        bytes.truncate(length);
+        Content { kind, deadline, bytes }
     }))
 }
 

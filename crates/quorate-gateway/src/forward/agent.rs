@@ -21,7 +21,7 @@ use crate::batch::Batch;
 use crate::clients::Current;
 use crate::listener::Listener;
 use crate::probe::Probe;
-use crate::store::{Failure, Found, Operation, Queue, Store};
+use crate::store::{Done, Failure, Found, Operation, Queue, Store};
 
 /// Strangers can hold this many descriptors, each for a timeout.
 const HANDSHAKES: usize = 32;
@@ -105,7 +105,8 @@ impl Agent {
 fn ending(found: Found, update: Option<Arc<Batch>>) -> Ending {
     match found {
         Ok(_) if update.is_some_and(|batch| !batch.has_applied_any()) => Ending::Declined,
-        Ok(value) => Ending::Found(value),
+        Ok(Done::Value(value, provenance)) => Ending::Found(value, provenance),
+        Ok(_) => unreachable!("no call is forwarded"),
         Err(Failure { outcome_unknown, cause }) => {
             Ending::Failed { outcome_unknown, cause: (*cause).into() }
         }

@@ -15,11 +15,12 @@ mod pipe;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use quorate_client::Provenance;
 use quorate_protocol::time::Micros;
 
 pub(crate) use self::agent::Agent;
 pub(crate) use self::origin::Origin;
-use crate::action::Action;
+use crate::action::{Action, Value};
 
 /// Gateways of different releases don't link, and each then talks to the replicas itself.
 const PROTOCOL: &str = concat!("quorate-forward/", env!("CARGO_PKG_VERSION"));
@@ -37,7 +38,7 @@ struct Request {
 enum Call {
     Get,
     Settle,
-    Put(Option<Bytes>),
+    Put(Option<Value>),
     Update(Vec<Action>),
 }
 
@@ -54,7 +55,7 @@ enum Response {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Ending {
-    Found(Option<Bytes>),
+    Found(Option<Value>, Option<Provenance>),
     Failed {
         outcome_unknown: bool,
         cause: String,

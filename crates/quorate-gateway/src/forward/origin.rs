@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::link::{Link, Mailbox, Settings};
 use super::{Call, Ending};
 use crate::clients::Current;
-use crate::store::{ClientQueues, Failure, Found, Operation, Queue, Store};
+use crate::store::{ClientQueues, Done, Failure, Found, Operation, Queue, Store};
 
 /// A larger write fills packets by itself, and is not forwarded.
 const LARGEST_WRITE: usize = 16 << 10;
@@ -149,11 +149,11 @@ impl Queue for OriginQueue {
                 Ending::Failed { outcome_unknown, cause } => {
                     ended.push((tag, Err(Failure { outcome_unknown, cause: cause.into() })));
                 }
-                Ending::Found(value) => {
+                Ending::Found(value, provenance) => {
                     if let Operation::Update(batch) = &operation {
                         batch.applied_elsewhere();
                     }
-                    ended.push((tag, Ok(value)));
+                    ended.push((tag, Ok(Done::Value(value, provenance))));
                 }
             }
         }
@@ -163,9 +163,11 @@ impl Queue for OriginQueue {
 
 fn call(operation: &Operation) -> Option<Call> {
     match operation {
+        Operation::Clock | Operation::Call(..) => None,
         Operation::Get => Some(Call::Get),
         Operation::Settle => Some(Call::Settle),
-        Operation::Put(value) => (value.as_ref().map_or(0, Bytes::len) <= LARGEST_WRITE)
+        Operation::Put(value) => (value.as_ref().map_or(0, |value| value.bytes.len())
+            <= LARGEST_WRITE)
             .then(|| Call::Put(value.clone())),
         Operation::Update(batch) => {
             let bytes: usize = batch.actions().flat_map(borsh::object_length).sum();

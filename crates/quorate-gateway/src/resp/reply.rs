@@ -21,6 +21,7 @@ pub(crate) enum Reply {
     Integer(i64),
     Bulk(Bytes),
     Null,
+    NullArray,
     Array(Vec<Reply>),
     Set(Vec<Reply>),
     Map(Vec<(Cow<'static, str>, Reply)>),
@@ -60,7 +61,7 @@ impl Reply {
     pub(crate) fn size(&self) -> usize {
         let nested = |reply: &Self| size_of::<Self>() + reply.size();
         match self {
-            Self::Status(_) | Self::Integer(_) | Self::Null => 0,
+            Self::Status(_) | Self::Integer(_) | Self::Null | Self::NullArray => 0,
             Self::Error(text) | Self::Verbatim(text) => text.len(),
             Self::Bulk(bytes) => bytes.len(),
             Self::Array(items) | Self::Set(items) => items.iter().map(nested).sum(),
@@ -86,8 +87,9 @@ impl Reply {
             Self::Error(text) => line(b'-', text.replace(char::is_control, " ").as_bytes(), out),
             Self::Integer(number) => header(b':', *number, out),
             Self::Bulk(bytes) => blob(b'$', bytes, out),
-            Self::Null if resp3 => out.extend_from_slice(b"_\r\n"),
+            Self::Null | Self::NullArray if resp3 => out.extend_from_slice(b"_\r\n"),
             Self::Null => out.extend_from_slice(b"$-1\r\n"),
+            Self::NullArray => out.extend_from_slice(b"*-1\r\n"),
             Self::Array(items) | Self::Set(items) => {
                 let kind = if resp3 && matches!(self, Self::Set(_)) { b'~' } else { b'*' };
                 header(kind, items.len(), out);

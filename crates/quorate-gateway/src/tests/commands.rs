@@ -17,7 +17,7 @@ async fn set_honours_its_options() {
         ("SET k b IFEQ x|SET k b IFEQ x GET|SET k b IFEQ a|GET k", "$-1|$1|a|+OK|$1|b|"),
         ("SET k '' XX GET KEEPTTL|GET k|EXISTS k", "$1|b|$0||:1|"),
         ("SET k c NX XX|SET k c XX IFEQ b|SET k c IFEQ|SET k c Z", &"-ERR syntax error|".repeat(4)),
-        ("SET k c PX 5", "-ERR SET with an expiry is not supported: keys never expire|"),
+        ("SET k c PX 0", "-ERR invalid expire time in 'set' command|"),
         ("GETSET k d|SETNX k e|GETDEL k|SETNX k e", "$0||:0|$1|d|:1|"),
         ("SET k", "-ERR wrong number of arguments for 'set' command|"),
     ];
@@ -107,9 +107,16 @@ async fn questions_about_commands_and_settings_get_the_replies_of_redis() {
 async fn nothing_inside_a_refused_transaction_runs() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
-    let replies = peer.ask("MULTI|SET k 1|MULTI|INCR k|EXEC|MULTI|DEL k|DISCARD|MSET k 1").await;
-    let codes: Vec<_> = replies.split_terminator('|').filter_map(|r| r.split(' ').next()).collect();
-    assert_eq!(codes.join(" "), "-ERR -ERR -ERR -ERR -EXECABORT -ERR -ERR +OK -ERR");
+    let too_many = format!("DEL{}", super::each("", 1025).replace('\n', ""));
+    let too_long = format!("*2|$3|GET|$1048577|{}", "k".repeat(1_048_577));
+    for refused in
+        ["MULTI", "WATCH k", "SETTLE k", "ERASE k", "HSET k a b", "GET", &too_many, &too_long]
+    {
+        let replies = peer.ask(&format!("MULTI|SET k 1|{refused}|EXEC|MULTI|DEL k|DISCARD")).await;
+        let codes: Vec<_> =
+            replies.split_terminator('|').filter_map(|r| r.split(' ').next()).collect();
+        assert_eq!(codes.join(" "), "+OK +QUEUED -ERR -EXECABORT +OK +QUEUED +OK");
+    }
     assert!(gateway.started().is_empty());
     assert_eq!(peer.ask("EXEC|INCR k").await, "-ERR EXEC without MULTI|:1|");
 }
@@ -124,7 +131,7 @@ async fn nothing_runs_on_a_connection_that_was_refused_its_database_or_tracking(
         ("CLIENT TRACKING ON", "CLIENT TRACKING OFF"),
     ] {
         let mut peer = gateway.connect();
-        assert!(peer.ask(refused).await.starts_with("-ERR "));
+        assert!(peer.ask(refused).await.trim_start_matches("+OK|").starts_with("-ERR "));
         let replies = peer.ask("GET k|SET k 1|DEL k").await;
         assert_eq!(replies.matches("-ERR not executed").count(), 3, "{refused}: {replies}");
         assert!(gateway.started().is_empty());
@@ -184,4 +191,14 @@ async fn a_protocol_error_follows_the_earlier_replies_and_closes() {
     let replies = peer.ask("INCR k|*1|$x|INCR k").await;
     assert_eq!(replies, ":1|-ERR Protocol error: invalid bulk length|");
     peer.closed().await.unwrap();
+}
+
+/// The store's two times are 1,000 and 1,001 seconds.
+#[tokio::test(start_paused = true)]
+async fn a_deadline_counts_from_the_later_time_and_has_passed_only_by_the_earlier() {
+    let gateway = Gateway::new();
+    check(&gateway, &[("SET k 1 EX 10|INCR k|EXPIRETIME k|PTTL k", "+OK|:2|:1011|:10000|")]).await;
+    assert_eq!(gateway.started(), ["clock", "put"]);
+    let exchanges = [("PEXPIREAT k 1000001|TTL k", ":1|:0|"), ("EXPIREAT k 1000|TTL k", ":1|:-2|")];
+    check(&gateway, &exchanges).await;
 }

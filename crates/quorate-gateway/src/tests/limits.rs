@@ -123,7 +123,9 @@ async fn a_reply_that_cannot_fit_is_refused_before_its_write() {
     let refusal = "-NOTAPPLIED the gateway has no memory left for the reply|";
     let replies = peer.ask("GETDEL 0|GETSET 0 new|MGET 0 0|EXISTS 0").await;
     assert_eq!(replies, refusal.repeat(3) + ":1|");
-    assert!(gateway.state().values[&b"0"[..]].as_ref().is_some_and(|old| old.len() == MAX_VALUE));
+    assert!(
+        gateway.state().values[&b"0"[..]].as_ref().is_some_and(|old| old.bytes.len() == MAX_VALUE)
+    );
     gateway.started();
     assert_eq!(peer.ask(&format!("MGET{}", each("", 1000).replace('\n', ""))).await, refusal);
     assert!(gateway.started().len() < 64);
@@ -153,8 +155,8 @@ async fn each_command_past_the_backlog_is_refused_and_the_connection_lives() {
     replies.dedup();
     let refusal = "-NOTAPPLIED the pipeline is too long to be sent before its replies are read";
     assert_eq!(replies, ["$10000", refusal]);
-    assert!(peer.ask("INCR n").await.starts_with("-ERR not executed: MULTI"));
-    assert_eq!(peer.ask("DISCARD|INCR n").await, "+OK|:1|");
+    assert!(peer.ask("INCR n|EXEC").await.starts_with("+QUEUED|-EXECABORT"));
+    assert_eq!(peer.ask("INCR n").await, ":1|");
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,17 +15,20 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use quorate_protocol::client::Times;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::action::{Value, convert};
 use crate::budget::Budget;
+use crate::call::Call;
 use crate::connection::{self, Accepted, Shared};
 use crate::heartbeat::Heartbeat;
 use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
 use crate::metrics::Metrics;
 use crate::resp::{Protocol, Reply};
-use crate::store::{Failure, Found, Operation, Queue, Store};
+use crate::store::{Done, Failure, Found, Operation, Queue, Store};
 
 pub(crate) fn request(words: &[impl AsRef<[u8]>]) -> Vec<u8> {
     let words = words.iter().map(|word| Reply::Bulk(Bytes::copy_from_slice(word.as_ref())));
@@ -55,9 +58,14 @@ enum Fate {
     Hung,
 }
 
+type Values = HashMap<Bytes, Option<Value>>;
+
+/// The time that the store always gives.
+const TIMES: Times = Times { earlier: 1_000_000_000, later: 1_001_000_000 };
+
 #[derive(Default)]
 struct State {
-    values: HashMap<Bytes, Option<Bytes>>,
+    values: Values,
     /// For the next operations to start.
     fates: VecDeque<Fate>,
     /// For those after them, which otherwise take a millisecond.
@@ -76,7 +84,7 @@ impl Memory {
         kind: &'static str,
         key: &[u8],
         deadline: Instant,
-        effect: impl FnOnce(&mut Option<Bytes>) -> Option<Bytes> + Send + 'static,
+        effect: impl FnOnce(&mut Values, Bytes) -> Done + Send + 'static,
     ) -> BoxFuture<'static, Found> {
         let (memory, key) = (self.clone(), Bytes::copy_from_slice(key));
         let mut state = self.0.lock().unwrap();
@@ -95,7 +103,7 @@ impl Memory {
             }
             let mut state = memory.0.lock().unwrap();
             state.in_flight -= 1;
-            let apply = || effect(state.values.entry(key).or_default());
+            let apply = || effect(&mut state.values, key);
             let unknown = Failure { outcome_unknown: true, cause: "deadline".into() };
             match fate {
                 Fate::After(_) | Fate::Queued(_) => Ok(apply()),
@@ -123,17 +131,43 @@ struct Calls(Memory, FuturesUnordered<BoxFuture<'static, (u64, Found)>>);
 
 impl Queue for Calls {
     fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
-        let call = match operation {
-            Operation::Get => self.0.run("get", key, deadline, |stored| stored.clone()),
-            Operation::Settle => self.0.run("settle", key, deadline, |stored| stored.clone()),
-            Operation::Put(value) => self.0.run("put", key, deadline, |stored| {
-                *stored = value;
-                None
-            }),
-            Operation::Update(batch) => self.0.run("update", key, deadline, move |stored| {
-                std::mem::replace(stored, batch.apply(stored.clone()).value)
-            }),
+        let kind = match operation {
+            Operation::Get => "get",
+            Operation::Settle => "settle",
+            Operation::Put(_) => "put",
+            Operation::Update(_) => "update",
+            Operation::Clock => "clock",
+            Operation::Call(..) => "call",
         };
+        let call = self.0.run(kind, key, deadline, |values, key| {
+            let found = values.get(&key).cloned().flatten();
+            match operation {
+                Operation::Get | Operation::Settle => {}
+                Operation::Put(value) => {
+                    values.insert(key, value);
+                    return Done::Value(None, None);
+                }
+                Operation::Update(batch) => {
+                    _ = values.insert(key, batch.apply(found.clone()).value)
+                }
+                Operation::Clock => return Done::Times(TIMES),
+                Operation::Call(Call::Transact(mut transaction), _) => {
+                    transaction.set_time(TIMES);
+                    let read = |key| values.get(key).cloned().flatten().map(convert);
+                    let mut contents: Vec<_> = transaction.keys().map(read).collect();
+                    let reply = transaction.run(&mut contents, |_| true).unwrap();
+                    values.extend(
+                        transaction
+                            .keys()
+                            .cloned()
+                            .zip(contents.into_iter().map(|it| it.map(convert))),
+                    );
+                    return Done::Reply(reply);
+                }
+                Operation::Call(..) => unimplemented!("only a cluster has versions and marks"),
+            }
+            Done::Value(found, None)
+        });
         self.1.push(call.map(move |found| (tag, found)).boxed());
     }
 
@@ -178,7 +212,7 @@ impl Gateway {
 
     /// Gives each of the keys `0`, `1` and so on a value of `length` bytes.
     fn fill(&self, keys: usize, length: usize) {
-        let value = Some(Bytes::from(vec![b'v'; length]));
+        let value = Some(Value::string(Bytes::from(vec![b'v'; length])));
         self.state().values.extend((0..keys).map(|key| (key.to_string().into(), value.clone())));
     }
 

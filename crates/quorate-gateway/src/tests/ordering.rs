@@ -69,6 +69,21 @@ async fn an_unknown_outcome_fences_its_key_until_the_peer_has_been_told() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_transaction_of_unknown_outcome_fences_all_of_its_keys() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::Unknown]);
+    let replies = gateway.connect().ask("MSET a 1 b 1|GET b|MSET c 1 a 2|INCR c").await;
+    assert_eq!(replies, format!("{UNKNOWN}{FENCED}{FENCED}:1|"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_pipeline_of_transactions_on_one_key_sees_no_error() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(100));
+    assert_eq!(gateway.connect().ask(&"MSET a 1 b 1|".repeat(100)).await, "+OK|".repeat(100));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_fence_outlasts_a_request_that_was_already_arriving() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -118,6 +133,8 @@ proptest! {
     fn a_pipeline_answers_as_one_command_at_a_time_does(
         commands in vec(
             ("(GET|INCR|DECR|GETDEL|SETTLE|ERASE) [abc]|(MGET|EXISTS|DEL)( [abc]){1,3}|PING|\
+              MSET(NX)?( [abc] [12]){1,3}|(TTL|PERSIST|STRLEN) [abc]|(EXPIRE|APPEND) [abc] [012]|\
+              MULTI\n((INCR|GET|DEL) [abc]\n){0,3}EXEC|\
               SET [abc] [12x]( NX| XX| IFEQ [12])?( GET)?", 0..3u64),
             0..60,
         ),

@@ -20,7 +20,7 @@ const WINDOW: usize = 1024;
 const MAX_LOCKED: usize = 8192;
 
 /// What a get's result shows of the transactions before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Provenance {
     mark: Option<Nonce>,
     generation: u32,

@@ -1,0 +1,87 @@
+//! The operations that span several keys, and how the library runs them.
+
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use quorate_client::{Client, TransactionId};
+use tokio::time::Instant;
+
+use crate::budget::Reservation;
+use crate::lanes::NO_ROOM;
+use crate::resp::Reply;
+use crate::steps::Outcome;
+use crate::store::Failure;
+use crate::transaction::{Transaction, Watched};
+
+pub(crate) enum Call {
+    Transact(Box<Transaction>),
+    Watch(Vec<(Bytes, Watched)>),
+    /// Follows the gets of an `MGET`, and reads the keys again if those may show half of a transaction.
+    Mend(Vec<Bytes>),
+    Resolve(TransactionId),
+}
+
+impl Call {
+    /// It runs after the connection's earlier commands on these keys, and before its later ones.
+    pub(crate) fn keys(&self) -> Vec<Bytes> {
+        match self {
+            Self::Transact(transaction) => transaction.keys().cloned().collect(),
+            Self::Watch(keys) => keys.iter().map(|(key, _)| key.clone()).collect(),
+            Self::Mend(keys) => keys.clone(),
+            Self::Resolve(_) => Vec::new(),
+        }
+    }
+
+    pub(crate) fn may_write(&self) -> bool {
+        matches!(self, Self::Transact(transaction) if transaction.may_write())
+    }
+
+    /// The memory that it holds beyond its own request.
+    pub(crate) fn bytes(&self) -> usize {
+        if let Self::Transact(transaction) = self { transaction.bytes() } else { 0 }
+    }
+
+    /// Its reply must fit in `room`. A transaction makes sure of that before it writes.
+    pub(crate) async fn run(
+        self,
+        client: Client,
+        deadline: Instant,
+        mut room: Reservation,
+    ) -> Outcome {
+        let client = || client.with_timeout(deadline - Instant::now());
+        let mut fits = move |bytes| {
+            room.clear();
+            room.grow(bytes, true)
+        };
+        let reply = match self {
+            Self::Transact(mut transaction) => {
+                let Some(keys) = transaction.declare() else { return Ok(Reply::NullArray) };
+                if let Some(key) = transaction.timed_key() {
+                    transaction.set_time(client().times(key).await?);
+                }
+                if keys.is_empty() {
+                    transaction.run(&mut [], fits)
+                } else {
+                    let run = move |contents: &mut [_]| transaction.run(contents, &mut fits);
+                    let committed = client().transact_declared(keys, run).await?;
+                    committed.map_or(Some(Reply::NullArray), |committed| committed.value)
+                }
+            }
+            Self::Watch(keys) => {
+                let versions =
+                    try_join_all(keys.iter().map(|(key, _)| client().watch(key))).await?;
+                keys.iter()
+                    .zip(versions)
+                    .for_each(|((_, watched), version)| _ = watched.set(version));
+                Some(Reply::OK)
+            }
+            Self::Mend(keys) => {
+                let values = client().multi_get(&keys).await.into_iter();
+                let replies = values.map(|value| Ok(Reply::optional(value?.map(Bytes::from))));
+                Some(Reply::Array(replies.collect::<Result<_, Failure>>()?))
+                    .filter(|it| fits(it.size()))
+            }
+            Self::Resolve(id) => Some(Reply::Integer(client().resolve(id).await?.into())),
+        };
+        reply.ok_or_else(|| Failure::not_applied(NO_ROOM))
+    }
+}

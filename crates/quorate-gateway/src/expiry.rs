@@ -1,0 +1,159 @@
+//! The deadlines that commands give keys, and the syntax of those commands.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use quorate_protocol::client::Times;
+use quorate_protocol::time::{MILLISECOND, Micros, Now};
+
+use crate::action::{Action, Answer};
+use crate::command::is;
+use crate::resp::{Reply, integer};
+
+/// What a write does to its key's deadline. The first two are in milliseconds, and become one of the
+/// next two once the time is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Expiry {
+    After(i64),
+    At(i64),
+    Deadline(Micros),
+    /// The deadline has passed already, so the write deletes the key.
+    Passed(Micros),
+    Never,
+    Keep,
+}
+
+/// How a command gives a time.
+#[derive(Clone, Copy)]
+pub(crate) enum Unit {
+    Seconds,
+    Millis,
+    UnixSeconds,
+    UnixMillis,
+}
+
+/// The options of `EXPIRE`. Each that is set must hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Guard {
+    has_none: bool,
+    has_one: bool,
+    is_later: bool,
+    is_sooner: bool,
+}
+
+impl Expiry {
+    pub(crate) fn needs_time(self) -> bool {
+        matches!(self, Self::After(_) | Self::At(_))
+    }
+
+    pub(crate) fn fix(&mut self, times: Times) {
+        let micros = |millis: i64| (millis.max(0) as Micros).saturating_mul(MILLISECOND);
+        let (deadline, is_past) = match *self {
+            Self::After(millis) => {
+                let now = times.later.div_ceil(MILLISECOND) as i64;
+                (micros(now.saturating_add(millis)), millis <= 0)
+            }
+            Self::At(millis) => (micros(millis), times.has_passed(micros(millis))),
+            _ => return,
+        };
+        *self = if is_past { Self::Passed(deadline) } else { Self::Deadline(deadline) };
+    }
+
+    /// The deadline that follows `old`.
+    pub(crate) fn after(self, old: Option<Micros>) -> Option<Micros> {
+        match self {
+            Self::Deadline(deadline) | Self::Passed(deadline) => Some(deadline),
+            Self::Never => None,
+            Self::Keep => old,
+            Self::After(_) | Self::At(_) => {
+                unreachable!("an action is given the time before it runs")
+            }
+        }
+    }
+}
+
+impl Guard {
+    pub(crate) fn allows(self, old: Option<Micros>, new: Option<Micros>) -> bool {
+        let [was, will_be] = [old, new].map(|deadline| deadline.map_or(u128::MAX, u128::from));
+        (!self.has_none || old.is_none())
+            && (!self.has_one || old.is_some())
+            && (!self.is_later || will_be > was)
+            && (!self.is_sooner || will_be < was)
+    }
+}
+
+impl Unit {
+    /// The unit that an option of `SET` or `GETEX` names.
+    pub(crate) fn of(option: &[u8]) -> Option<Self> {
+        let all = [
+            ("ex", Self::Seconds),
+            ("px", Self::Millis),
+            ("exat", Self::UnixSeconds),
+            ("pxat", Self::UnixMillis),
+        ];
+        all.into_iter().find(|(name, _)| is(option, name)).map(|(_, unit)| unit)
+    }
+
+    /// Parses a time that is at least `least`.
+    fn parse(self, word: &[u8], least: i64, command: &str) -> Result<Expiry, Reply> {
+        let number = integer(word).ok_or_else(Reply::not_an_integer)?;
+        let scale = if matches!(self, Self::Seconds | Self::UnixSeconds) { 1000 } else { 1 };
+        let fits =
+            |millis: &i64| millis.checked_add((Now::read().wall / MILLISECOND) as i64).is_some();
+        let millis = number.checked_mul(scale).filter(|_| number >= least);
+        let expiry = match self {
+            Self::Seconds | Self::Millis => millis.filter(fits).map(Expiry::After),
+            Self::UnixSeconds | Self::UnixMillis => millis.map(Expiry::At),
+        };
+        expiry
+            .ok_or_else(|| Reply::error(format_args!("invalid expire time in '{command}' command")))
+    }
+
+    pub(crate) fn positive(self, word: &[u8], command: &str) -> Result<Expiry, Reply> {
+        self.parse(word, 1, command)
+    }
+}
+
+pub(crate) const PERSIST: Action = Action::Expire {
+    expiry: Expiry::Never,
+    guard: Guard { has_none: false, has_one: true, is_later: false, is_sooner: false },
+    answer: Answer::Count,
+};
+
+/// `EXPIRE` and its three variants.
+pub(crate) fn expire(rest: &[Bytes], unit: Unit, command: &str) -> Result<Action, Reply> {
+    let mut guard = Guard::default();
+    for option in &rest[1..] {
+        *match () {
+            () if is(option, "nx") => &mut guard.has_none,
+            () if is(option, "xx") => &mut guard.has_one,
+            () if is(option, "gt") => &mut guard.is_later,
+            () if is(option, "lt") => &mut guard.is_sooner,
+            () => {
+                let option = option[..option.len().min(128)].escape_ascii();
+                return Err(Reply::error(format_args!("Unsupported option {option}")));
+            }
+        } = true;
+    }
+    if guard.has_none && (guard.has_one || guard.is_later || guard.is_sooner) {
+        return Err(Reply::error(
+            "NX and XX, GT or LT options at the same time are not compatible",
+        ));
+    }
+    if guard.is_later && guard.is_sooner {
+        return Err(Reply::error("GT and LT options at the same time are not compatible"));
+    }
+    let expiry = unit.parse(&rest[0], i64::MIN, command)?;
+    Ok(Action::Expire { expiry, guard, answer: Answer::Count })
+}
+
+pub(crate) fn getex(rest: &[Bytes]) -> Result<Action, Reply> {
+    let expiry = match rest {
+        [] => return Ok(Action::Get),
+        [option] if is(option, "persist") => Expiry::Never,
+        [option, time] => {
+            Unit::of(option).ok_or_else(Reply::syntax_error)?.positive(time, "getex")?
+        }
+        _ => return Err(Reply::syntax_error()),
+    };
+    Ok(Action::Expire { expiry, guard: Guard::default(), answer: Answer::Previous })
+}

@@ -1,0 +1,177 @@
+//! The commands of a transaction, as a pure function of its keys' contents.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use quorate_client::{Content, Declared, MAX_TRANSACTION_KEYS, Version};
+use quorate_protocol::client::Times;
+
+use crate::action::{Action, Cell, Value, convert};
+use crate::command::Gather;
+use crate::resp::Reply;
+
+/// The most that a transaction's requests may take, with [`OVERHEAD`] for each command and key.
+const MAX_BYTES: usize = 4 << 20;
+const OVERHEAD: usize = 128;
+
+/// A key's version at `WATCH`, once that has been read.
+pub(crate) type Watched = Arc<OnceLock<Version>>;
+
+#[derive(Default)]
+pub(crate) struct Transaction {
+    keys: Vec<Key>,
+    places: HashMap<Bytes, usize>,
+    commands: Vec<Command>,
+    bytes: usize,
+    /// Whether it is one command, whose reply is not put in an array.
+    pub(crate) is_bare: bool,
+}
+
+struct Key {
+    name: Bytes,
+    may_write: bool,
+    watched: Option<Watched>,
+}
+
+/// Keys are given by their places.
+enum Command {
+    Each(Vec<usize>, Action, Gather),
+    SetAll { pairs: Vec<(usize, Bytes)>, if_absent: bool },
+    Answered(Reply),
+}
+
+impl Transaction {
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(crate) fn check_size(&self) -> Result<(), Reply> {
+        if self.keys.len() <= MAX_TRANSACTION_KEYS && self.bytes <= MAX_BYTES {
+            return Ok(());
+        }
+        Err(Reply::error(format_args!(
+            "a transaction may have {MAX_TRANSACTION_KEYS} keys and {MAX_BYTES} bytes of commands; \
+             use a pipeline without a transaction"
+        )))
+    }
+
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        self.keys.iter().map(|key| &key.name)
+    }
+
+    pub(crate) fn may_write(&self) -> bool {
+        self.keys.iter().any(|key| key.may_write)
+    }
+
+    /// Returns where the key's version is to go, unless it is watched already.
+    pub(crate) fn watch(&mut self, name: &Bytes) -> Option<Watched> {
+        // A copy, since a watch may last long, and should keep no input in memory.
+        let place = self.place(&Bytes::copy_from_slice(name), false);
+        let watched = &mut self.keys[place].watched;
+        watched.is_none().then(|| watched.insert(Watched::default()).clone())
+    }
+
+    pub(crate) fn add(&mut self, keys: &[Bytes], action: Action, gather: Gather) {
+        let places = keys.iter().map(|key| self.place(key, !action.is_read())).collect();
+        let bytes = borsh::object_length(&action).unwrap_or_default();
+        self.push(Command::Each(places, action, gather), bytes);
+    }
+
+    /// `pairs` has each key followed by its value.
+    pub(crate) fn add_pairs(&mut self, pairs: &[Bytes], if_absent: bool) {
+        let pairs: Vec<_> =
+            pairs.chunks(2).map(|pair| (self.place(&pair[0], true), pair[1].clone())).collect();
+        let bytes = pairs.iter().map(|(_, value)| value.len()).sum();
+        self.push(Command::SetAll { pairs, if_absent }, bytes);
+    }
+
+    pub(crate) fn add_reply(&mut self, reply: Reply) {
+        let bytes = reply.size();
+        self.push(Command::Answered(reply), bytes);
+    }
+
+    /// A key whose group can give the time, if a command needs it.
+    pub(crate) fn timed_key(&self) -> Option<&Bytes> {
+        self.commands.iter().find_map(|command| match command {
+            Command::Each(places, action, _) if action.needs_time() => {
+                Some(&self.keys[places[0]].name)
+            }
+            _ => None,
+        })
+    }
+
+    pub(crate) fn set_time(&mut self, times: Times) {
+        for command in &mut self.commands {
+            if let Command::Each(_, action, _) = command {
+                action.set_time(times);
+            }
+        }
+    }
+
+    /// Its keys, or `None` if a `WATCH` of one has failed.
+    pub(crate) fn declare(&self) -> Option<Vec<Declared>> {
+        let declare = |Key { name, may_write, watched }: &Key| {
+            let required = match watched {
+                Some(version) => Some(*version.get()?),
+                None => None,
+            };
+            Some(Declared { name: name.to_vec(), may_write: *may_write, required })
+        };
+        self.keys.iter().map(declare).collect()
+    }
+
+    /// Applies the commands to `contents`, which are in the order of its keys. It changes nothing and
+    /// returns `None` unless the size of the reply `fits`.
+    pub(crate) fn run(
+        &self,
+        contents: &mut [Option<Content>],
+        fits: impl FnOnce(usize) -> bool,
+    ) -> Option<Reply> {
+        let mut cells: Vec<_> =
+            contents.iter().map(|it| Cell::new(it.clone().map(convert))).collect();
+        let replies = self.commands.iter().map(|command| command.run(&mut cells)).collect();
+        let reply = if self.is_bare { Gather::Only } else { Gather::List }.combine(replies);
+        fits(reply.size()).then(|| {
+            for (content, cell) in contents.iter_mut().zip(cells) {
+                *content = cell.value.map(convert);
+            }
+            reply
+        })
+    }
+
+    fn place(&mut self, name: &Bytes, may_write: bool) -> usize {
+        self.bytes += OVERHEAD + name.len();
+        let place = *self.places.entry(name.clone()).or_insert_with(|| {
+            self.keys.push(Key { name: name.clone(), may_write, watched: None });
+            self.keys.len() - 1
+        });
+        self.keys[place].may_write |= may_write;
+        place
+    }
+
+    fn push(&mut self, command: Command, bytes: usize) {
+        self.bytes += OVERHEAD + bytes;
+        self.commands.push(command);
+    }
+}
+
+impl Command {
+    fn run(&self, cells: &mut [Cell]) -> Reply {
+        match self {
+            Self::Each(places, action, gather) => {
+                gather.combine(places.iter().map(|&place| cells[place].apply(action)).collect())
+            }
+            Self::SetAll { pairs, if_absent } => {
+                if *if_absent && pairs.iter().any(|(place, _)| cells[*place].value.is_some()) {
+                    return Reply::Integer(0);
+                }
+                for (place, value) in pairs {
+                    cells[*place].value = Some(Value::string(value.clone()));
+                }
+                if *if_absent { Reply::Integer(1) } else { Reply::OK }
+            }
+            Self::Answered(reply) => reply.clone(),
+        }
+    }
+}

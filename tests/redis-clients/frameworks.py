@@ -1,0 +1,75 @@
+"""Django's cache and sessions, and Flask-Session, with their default settings."""
+
+import os
+import time
+import unittest
+
+import django  # type: ignore[import-untyped]
+import flask
+import flask_session  # type: ignore[import-untyped]
+import redis
+from django.conf import settings  # type: ignore[import-untyped]
+from django.contrib.sessions.backends.cache import SessionStore  # type: ignore[import-untyped]
+from django.core.cache import cache  # type: ignore[import-untyped]
+
+URL = f"redis://127.0.0.1:{os.environ['GATEWAY_PORT']}"
+settings.configure(
+    SECRET_KEY="test",
+    CACHES={"default": {"BACKEND": "django.core.cache.backends.redis.RedisCache", "LOCATION": URL}},
+)
+django.setup()
+
+
+class Django(unittest.TestCase):
+    def test_cache(self) -> None:
+        self.assertEqual([cache.add("visits", 1), cache.add("visits", 5)], [True, False])
+        self.assertEqual(cache.incr("visits"), 2)
+        cache.set_many({"a": [1], "b": {"c": 2}})
+        self.assertEqual(cache.get_many(["a", "b", "absent"]), {"a": [1], "b": {"c": 2}})
+        self.assertEqual([cache.touch("a", 1), cache.touch("b", None)], [True, True])
+        time.sleep(1.1)
+        self.assertEqual([cache.has_key("a"), cache.has_key("b")], [False, True])
+        cache.delete_many(["b", "visits"])
+        self.assertEqual(cache.get_or_set("visits", 7), 7)
+
+    def test_sessions(self) -> None:
+        session = SessionStore()
+        session["user"] = "ada"
+        session.save()
+        old_key = session.session_key
+        session.cycle_key()
+        self.assertEqual(SessionStore(session.session_key)["user"], "ada")
+        self.assertNotIn("user", SessionStore(old_key))
+        session.set_expiry(1)
+        session.save()
+        time.sleep(1.1)
+        self.assertNotIn("user", SessionStore(session.session_key))
+
+
+class Flask(unittest.TestCase):
+    def test_sessions(self) -> None:
+        app, client = flask.Flask(__name__), self.enterContext(redis.Redis.from_url(URL))
+        app.config.update(SESSION_TYPE="redis", SESSION_REDIS=client)
+        flask_session.Session(app)
+
+        def visit() -> str:
+            flask.session["visits"] = flask.session.get("visits", 0) + 1
+            return f"{flask.session['visits']} {flask.session.sid}"  # type: ignore[attr-defined]
+
+        def log_out() -> str:
+            flask.session.clear()
+            return ""
+
+        app.add_url_rule("/", view_func=visit)
+        app.add_url_rule("/out", view_func=log_out)
+        browser = app.test_client()
+        browser.get("/")
+        visits, session_id = browser.get("/").text.split()
+        self.assertEqual(visits, "2")
+        self.assertGreater(client.ttl(f"session:{session_id}"), 0)
+        browser.get("/out")
+        self.assertEqual(client.exists(f"session:{session_id}"), 0)
+
+
+if __name__ == "__main__":
+    unittest.main(warnings="ignore")
