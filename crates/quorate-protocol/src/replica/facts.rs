@@ -233,7 +233,7 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn announce(&mut self) {
         let mut standing = Standing::of(&self.state.map, self.state.identity.condition);
         standing.adopting = self.state.is_adopting();
-        standing.behind = self.followers.behind;
+        standing.behind = self.followers.schedule.behind;
         let known = |peer| match self.facts.get(&Topic::Incarnation(peer)) {
             Some(Fact::Incarnation(signed)) => Some(signed.clone()),
             _ => None,

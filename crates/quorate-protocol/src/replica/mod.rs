@@ -233,7 +233,7 @@ impl<S: Storage> Replica<S> {
         self.review_space();
         self.review_damage();
         self.give_up_unreadable();
-        self.followers.claims.retain(|_, (_, since)| now < *since + 10 * SECOND);
+        self.followers.schedule.expire_claims(now);
     }
 }
 
@@ -324,7 +324,8 @@ impl<S: Storage> Machine for Replica<S> {
     }
 
     fn status(&self) -> Status {
-        let is_catching_up = self.followers.behind || self.is_merging() || !self.has_copied();
+        let is_catching_up =
+            self.followers.schedule.behind || self.is_merging() || !self.has_copied();
         Status {
             standing: self.sessions.standing().clone(),
             wait: self.wait(),

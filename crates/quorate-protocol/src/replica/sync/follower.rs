@@ -77,7 +77,7 @@ impl<S: Storage> Replica<S> {
     ) {
         self.followers.clock += 1;
         follower.asked = Some((self.followers.clock, self.now.steady));
-        let timeout = (2 * follower.round_trip).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
+        let timeout = (2 * follower.pace.round_trip).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
         (follower.step, follower.wake) = (step, self.now.steady + timeout);
         self.tell(follower, make(self.followers.clock));
     }
@@ -129,7 +129,7 @@ impl<S: Storage> Replica<S> {
             reply => {
                 let is_awaited = |(asked, _): &mut (RequestId, _)| Some(*asked) == reply.request();
                 let Some((_, sent)) = follower.asked.take_if(is_awaited) else { return Ok(()) };
-                follower.answered(now - sent);
+                follower.pace.answered(now - sent);
                 self.step_answered(follower, reply)?
             }
         };
@@ -288,7 +288,7 @@ impl<S: Storage> Replica<S> {
         if let Some((_, sent)) = follower.asked {
             // A merge may need this peer, which may answer the next request. The next wait is twice
             // as long, in case it is only slow.
-            follower.round_trip = self.now.steady - sent;
+            follower.pace.round_trip = self.now.steady - sent;
             follower.abandon(0);
         }
         // Repair has room of its own, which no client can take.
@@ -390,7 +390,7 @@ impl<S: Storage> Replica<S> {
 
     /// Passes a page of receipts, or asks for the records of the batches that it has not seen.
     fn review_receipts(&mut self, follower: &mut Follower, mut page: Box<Page>, is_patient: bool) {
-        self.followers.spend(effort::of_listing(page.fingerprints.len()));
+        self.followers.schedule.spend(effort::of_listing(page.fingerprints.len()));
         page.fingerprints.retain(|receipt| !self.followers.seen_batches.contains(receipt));
         if page.fingerprints.is_empty() {
             self.begin_intake(follower, *page, false);
@@ -418,7 +418,7 @@ impl<S: Storage> Replica<S> {
         }
         follower.facts_offered = Some(page.facts);
         if page.remaining > 0 {
-            let gap = match (has_moved, !follower.is_trailing || self.is_merging()) {
+            let gap = match (has_moved, !follower.pace.is_trailing || self.is_merging()) {
                 (true, true) => 0,
                 (true, false) => BARREN_GAP,
                 (false, _) => GRACE,

@@ -89,7 +89,7 @@ impl<S: Storage> Replica<S> {
         let soon = self.now.steady + HASTENED;
         for follower in self.followers.each.values_mut().flatten() {
             if matches!(follower.step, Step::Idle) && follower.standing.is_some() {
-                follower.wake = follower.wake.min(soon.max(follower.not_before));
+                follower.wake = follower.wake.min(soon.max(follower.pace.not_before));
             }
         }
     }
@@ -97,11 +97,11 @@ impl<S: Storage> Replica<S> {
     /// Begins on a page that lists records, or whose receipts have all been seen.
     pub(crate) fn begin_intake(&mut self, follower: &mut Follower, mut page: Page, is_new: bool) {
         let now = self.now.steady;
-        follower.lag = page.remaining.saturating_add(page.keys.len() as u64);
+        follower.pace.lag = page.remaining.saturating_add(page.keys.len() as u64);
         let listed = std::mem::take(&mut page.keys).into_iter();
         let unread = listed.zip(std::mem::take(&mut page.fingerprints)).collect();
-        let shyness = if self.followers.is_distrusted(follower.peer, now) {
-            GRACE + follower.patience()
+        let shyness = if self.followers.schedule.is_distrusted(follower.peer, now) {
+            GRACE + follower.pace.patience()
         } else if is_new && page.remaining == 0 && !self.is_pressed() {
             // The newest writes may still be on their way here from their clients.
             GRACE
@@ -169,8 +169,8 @@ impl<S: Storage> Replica<S> {
             } else if is_stuck {
                 follower.wake = (now + LOOK_GAP).max(intake.shy_until.min(now + GRACE / 2));
             } else if is_sifted && let Some(page) = &intake.page {
-                follower.note_progress(now, page.remaining, intake.is_behind);
-                follower.is_trailing = !intake.has_missed;
+                follower.pace.note_progress(now, page.remaining, intake.is_behind);
+                follower.pace.is_trailing = !intake.has_missed;
                 self.turn_page(follower, page);
                 return Ok(());
             } else if is_sifted {
@@ -192,7 +192,7 @@ impl<S: Storage> Replica<S> {
         room: usize,
     ) -> Result<bool, Damaged> {
         let (mut keys, mut stored) = (Vec::new(), Vec::new());
-        while intake.claimed.len() < room && self.followers.effort_left > 0 {
+        while intake.claimed.len() < room && self.followers.schedule.effort_left > 0 {
             let is_last_look = intake.unread.is_empty();
             if is_last_look {
                 intake.idle_since.get_or_insert(self.now.steady);
@@ -213,7 +213,7 @@ impl<S: Storage> Replica<S> {
                 self.kept.contains(slot(&key.id)) && !self.evictions.contains(&key.namespace)
             };
             let chunk: Vec<_> = list.drain(..CHUNK.min(list.len())).filter(is_kept).collect();
-            self.followers.spend(effort::of_lookups(chunk.len().max(CHUNK / 4)));
+            self.followers.schedule.spend(effort::of_lookups(chunk.len().max(CHUNK / 4)));
             keys.clear();
             keys.extend(chunk.iter().map(|(key, _)| *key));
             stored.clear();
@@ -230,7 +230,7 @@ impl<S: Storage> Replica<S> {
                 intake.has_missed = true;
                 intake.is_behind |= self.owned.contains(slot(&key.id));
                 if self.now.steady >= intake.shy_until && !self.is_claimed(follower, intake, &key) {
-                    self.followers.claims.insert(key, (follower.peer, self.now.steady));
+                    self.followers.schedule.claims.insert(key, (follower.peer, self.now.steady));
                     intake.claimed.push((key, listed, held));
                 } else if is_last_look {
                     chunk[place..].iter().rev().for_each(|entry| intake.left.push_front(*entry));
@@ -246,19 +246,19 @@ impl<S: Storage> Replica<S> {
     /// Whether another follower is fetching `key`, and has not taken too long.
     fn is_claimed(&mut self, follower: &Follower, intake: &Intake, key: &Key) -> bool {
         let now = self.now.steady;
-        let Some(&(peer, since)) = self.followers.claims.get(key) else { return false };
+        let Some(&(peer, since)) = self.followers.schedule.claims.get(key) else { return false };
         let Some(rival @ Follower { step: Step::Taking(theirs), .. }) = self.followers.get(peer)
         else {
             return false;
         };
-        if since < theirs.began || self.followers.is_distrusted(peer, now) {
+        if since < theirs.began || self.followers.schedule.is_distrusted(peer, now) {
             return false;
         }
         if rival.checking.is_some() {
             return true;
         }
         // A liar can have a key asked of it anew for ever, so this follower's own wait counts too.
-        let patience = follower.patience() + PER_FETCHED * theirs.claimed.len() as Micros;
+        let patience = follower.pace.patience() + PER_FETCHED * theirs.claimed.len() as Micros;
         let is_late = rival.asked.is_some_and(|(_, sent)| now > sent + patience)
             || intake.idle_since.is_some_and(|idle| now > idle + 4 * patience);
         if is_late {
@@ -295,7 +295,7 @@ impl<S: Storage> Replica<S> {
                     is_false |=
                         stands_by_listing && held.is_none() && self.must_keep(follower.peer, &key);
                     intake.rest += MISLISTED;
-                    self.followers.claims.remove(&key);
+                    self.followers.schedule.claims.remove(&key);
                 }
             }
         }
@@ -324,7 +324,7 @@ impl<S: Storage> Replica<S> {
                 return Ok(());
             }
             let now = replica.now.steady;
-            follower.wake = now.max(follower.not_before);
+            follower.wake = now.max(follower.pace.not_before);
             match (records, &mut follower.step) {
                 (None, _) => {
                     replica.followers.distrust(peer, now);
@@ -373,11 +373,11 @@ impl<S: Storage> Replica<S> {
         follower: &mut Follower,
         intake: &mut Intake,
     ) -> Result<(), Damaged> {
-        let slice = self.followers.effort_left.div_ceil(effort::of_record(0)) as usize;
+        let slice = self.followers.schedule.effort_left.div_ceil(effort::of_record(0)) as usize;
         let heights = intake.arrived.iter().take(slice).map(|(fetched, _)| fetched.height());
         let mut news = 0;
         for is_surely_higher in self.records.are_surely_below(heights) {
-            if self.followers.effort_left == 0
+            if self.followers.schedule.effort_left == 0
                 || (!is_surely_higher && self.must_wait_for_disk(follower, intake)?)
             {
                 break;
@@ -385,8 +385,8 @@ impl<S: Storage> Replica<S> {
             let Some((fetched, listed)) = intake.arrived.pop_front() else { break };
             let (record, is_as_listed) =
                 (&fetched.hashed.record, fetched.hashed.fingerprint == listed);
-            self.followers.spend(effort::of_record(record.ciphertext.len()));
-            self.followers.claims.remove(&record.key);
+            self.followers.schedule.spend(effort::of_record(record.ciphertext.len()));
+            self.followers.schedule.claims.remove(&record.key);
             if self.evictions.contains(&record.key.namespace) {
                 continue;
             }

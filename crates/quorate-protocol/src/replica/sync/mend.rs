@@ -105,7 +105,7 @@ impl<S: Storage> Replica<S> {
 
     /// Asks the follower's peer for unreadable records, if there are any that it may have.
     pub(super) fn ask_for_unreadable(&mut self, follower: &mut Follower) -> bool {
-        if follower.standing.is_none() || self.now.steady < follower.mend_after {
+        if follower.standing.is_none() || self.now.steady < follower.pace.mend_after {
             return false;
         }
         let unstaged = self.mending.keys_for(follower).filter(|k| self.staging.stamp(k).is_none());
@@ -115,7 +115,7 @@ impl<S: Storage> Replica<S> {
         }
         let keys = asked.iter().map(|&key| (key, None)).collect();
         self.ask(follower, Step::Mending(asked), |request| Request::Fetch { request, keys });
-        follower.mend_after = follower.wake + RETRY;
+        follower.pace.mend_after = follower.wake + RETRY;
         true
     }
 
@@ -129,7 +129,9 @@ impl<S: Storage> Replica<S> {
         if records.len() > covered.len() {
             return false;
         }
-        self.followers.spend(records.len() as Micros * (effort::of_record(0) + effort::SIGNATURE));
+        self.followers
+            .schedule
+            .spend(records.len() as Micros * (effort::of_record(0) + effort::SIGNATURE));
         records.retain(|record| {
             let wanted = self.mending.wanted.get(&record.key);
             wanted.is_some_and(|wanted| wanted.fingerprint == record.fingerprint())
@@ -140,7 +142,7 @@ impl<S: Storage> Replica<S> {
         for key in covered.iter().filter(|key| copies.iter().all(|copy| copy.record.key != **key)) {
             self.mending.note_lacking(follower, key);
         }
-        follower.mend_after = self.now.steady;
+        follower.pace.mend_after = self.now.steady;
         for copy in copies {
             let (key, length) = (copy.record.key, copy.record.ciphertext.len());
             let is_replaced = self.staging.stamp(&key).is_some();
@@ -151,7 +153,7 @@ impl<S: Storage> Replica<S> {
                 self.staging.records(self.now.steady, key.namespace, [copy.into()]);
                 self.staging.hurry();
             } else {
-                follower.mend_after = self.now.steady + RETRY;
+                follower.pace.mend_after = self.now.steady + RETRY;
             }
         }
         follower.resume(self.now.steady);

@@ -7,6 +7,7 @@ pub(super) mod follower;
 pub(super) mod intake;
 pub(super) mod mend;
 pub(super) mod merge;
+pub(super) mod pacing;
 pub(super) mod peers;
 pub(super) mod receipts;
 pub(super) mod skipped;

@@ -1,11 +1,12 @@
-//! Which peers a replica follows, and how far it has got with each.
+//! Which peers a replica follows, and how far it has got with each. Merges rest on this state.
+//! What only sets their speed is in [`super::pacing`].
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::effort::SLICE;
 use super::follower::PENALTY;
 use super::intake::Intake;
+use super::pacing::{Pace, Schedule};
 use super::skipped::Skipped;
 use crate::allowance::Allowance;
 use crate::fact::{Fact, Topic};
@@ -18,16 +19,12 @@ use crate::replica::state::{Bookmark, Name};
 use crate::replica::{Output, Replica};
 use crate::status::FeedStatus;
 use crate::storage::Storage;
-use crate::table::{RecentSet, Table, table};
-use crate::time::{MILLISECOND, Micros, SECOND};
-use crate::wire::{Cursor, MAX_SPAN, Page, RequestId};
+use crate::table::RecentSet;
+use crate::time::Micros;
+use crate::wire::{Cursor, Page, RequestId};
 
 /// How many of the newest batches a replica recognises by their receipts.
 const SEEN: usize = 1 << 14;
-/// A follower that finds a missed write this far from the feed's end has a backlog.
-const BACKLOG: u64 = 4096;
-/// How long a peer that was slow, or forged a record, is the last to be asked.
-const DISTRUST: Micros = 10 * SECOND;
 
 /// Where a pass stands.
 pub(crate) enum Step {
@@ -52,9 +49,9 @@ pub(crate) enum Step {
 /// How a pass began.
 #[derive(Clone, Copy)]
 pub(crate) struct Pass {
-    /// On [`Followers::clock`].
+    /// When it began, on [`Followers::clock`].
     pub(crate) began: u64,
-    /// The peer's.
+    /// The peer's condition then.
     pub(crate) condition: Condition,
     /// Whether it takes in ceilings and proposals too.
     pub(crate) is_merge: bool,
@@ -85,13 +82,7 @@ pub(crate) struct Follower {
     /// The [`Check`](super::check::Check) of its records that is under way. It has one at a time.
     pub(crate) checking: Option<u64>,
     pub(crate) wake: Micros,
-    pub(crate) not_before: Micros,
-    /// When it may next ask for unreadable records.
-    pub(crate) mend_after: Micros,
-    /// The last round trip, the shortest, and the longest of late.
-    pub(crate) round_trip: Micros,
-    least_trip: Micros,
-    long_trip: Micros,
+    pub(super) pace: Pace,
     pub(crate) bookmark: Bookmark,
     /// Where it has got to, while the bookmark stays before an old record that it passed over. A
     /// merge would need that record, until the rotation is complete.
@@ -106,14 +97,6 @@ pub(crate) struct Follower {
     pub(crate) has_skipped: bool,
     /// [`Skipped::retries`], when it last began a pass.
     pub(crate) retries: u64,
-    /// Whether the last page listed nothing that this replica lacked.
-    pub(crate) is_trailing: bool,
-    /// Whether it has much to fetch, if that is known.
-    backlog: Option<bool>,
-    /// How much of its feed is left, with the page in hand.
-    pub(crate) lag: u64,
-    /// When the lag was at its peak, and what it was.
-    peak: (Micros, u64),
     pub(crate) lies: u64,
     pub(crate) last_offence: Option<Offence>,
 }
@@ -136,11 +119,7 @@ impl Follower {
             asked: None,
             checking: None,
             wake: Micros::MAX,
-            not_before: 0,
-            mend_after: 0,
-            round_trip: 0,
-            least_trip: Micros::MAX,
-            long_trip: 0,
+            pace: Pace::default(),
             bookmark,
             ahead: None,
             brief: false,
@@ -148,10 +127,6 @@ impl Follower {
             facts_listed: None,
             has_skipped: false,
             retries: 0,
-            is_trailing: false,
-            backlog: None,
-            lag: 0,
-            peak: (0, 0),
             lies: 0,
             last_offence: None,
         }
@@ -160,7 +135,7 @@ impl Follower {
     /// Drops the pass in hand, and begins another at `wake`. The cursor keeps its progress.
     pub(crate) fn abandon(&mut self, wake: Micros) {
         (self.step, self.pass, self.asked) = (Step::Idle, None, None);
-        self.wake = wake.max(self.not_before);
+        self.wake = wake.max(self.pace.not_before);
     }
 
     /// Goes on with the pass in hand, or begins one, after a fetch that was no part of a page.
@@ -181,7 +156,7 @@ impl Follower {
     }
 
     pub(crate) fn disconnected(&mut self) {
-        (self.connected, self.standing, self.backlog) = (false, None, None);
+        (self.connected, self.standing, self.pace.backlog) = (false, None, None);
         self.postponed = None;
         self.abandon(Micros::MAX);
     }
@@ -193,38 +168,8 @@ impl Follower {
     /// Drops the pass in hand, and rests, for something that no honest peer would send.
     pub(crate) fn lied(&mut self, now: Micros, offence: Offence) {
         self.accuse(offence);
-        self.not_before = now + PENALTY;
+        self.pace.not_before = now + PENALTY;
         self.abandon(0);
-    }
-
-    pub(crate) fn answered(&mut self, round_trip: Micros) {
-        self.round_trip = round_trip;
-        self.least_trip = self.least_trip.min(round_trip);
-        self.long_trip = round_trip.max(self.long_trip - self.long_trip / 8);
-    }
-
-    /// How long it lets another follower's fetch take.
-    pub(crate) fn patience(&self) -> Micros {
-        20 * MILLISECOND + 3 * self.long_trip
-    }
-
-    /// Notes that a page is done, and whether it listed a missed write.
-    pub(crate) fn note_progress(&mut self, now: Micros, remaining: u64, has_missed: bool) {
-        self.backlog = match self.backlog {
-            _ if remaining == 0 => Some(false),
-            _ if has_missed && remaining >= BACKLOG => Some(true),
-            known => known,
-        };
-        self.lag = remaining;
-        if remaining == 0 || remaining > self.peak.1 {
-            self.peak = (now, remaining);
-        }
-    }
-
-    fn seconds_left(&self, now: Micros) -> Option<u64> {
-        let done = u128::from(self.peak.1.saturating_sub(self.lag));
-        let micros = (u128::from(self.lag) * u128::from(now - self.peak.0)).checked_div(done)?;
-        u64::try_from(micros / u128::from(SECOND)).ok()
     }
 }
 
@@ -237,15 +182,9 @@ pub(crate) struct Followers {
     bookmarks: BTreeMap<NodeId, Bookmark>,
     /// The receipts of the batches whose records it has lately staged, or found superseded, in whole.
     pub(crate) seen_batches: RecentSet<Fingerprint>,
-    /// Which follower last claimed a key, and when.
-    pub(crate) claims: Table<Key, (NodeId, Micros)>,
-    /// Until when nobody waits for a peer's fetches, latest first.
-    distrusted: VecDeque<(NodeId, Micros)>,
-    /// What is left of this turn's slice.
-    pub(crate) effort_left: Micros,
     /// How many records from peers each coming commit will make durable.
     pub(crate) unlanded: BTreeMap<u64, u64>,
-    unsure_until: Micros,
+    pub(crate) schedule: Schedule,
     /// Numbers requests, and orders fences and passes.
     pub(crate) clock: u64,
     /// Names the current wait, for an override.
@@ -258,7 +197,6 @@ pub(crate) struct Followers {
     pub(crate) vouched: bool,
     /// Whether the operator has let it merge from what is left, in this wait.
     pub(crate) salvaging: bool,
-    pub(crate) behind: bool,
 }
 
 impl Followers {
@@ -273,11 +211,8 @@ impl Followers {
             mates: BTreeSet::new(),
             bookmarks,
             seen_batches: RecentSet::new(SEEN, seed),
-            claims: table(seed),
-            distrusted: VecDeque::new(),
-            effort_left: 0,
             unlanded: BTreeMap::new(),
-            unsure_until: now + SECOND,
+            schedule: Schedule::new(now, seed),
             clock: 0,
             ticket,
             declared: BTreeSet::new(),
@@ -285,7 +220,6 @@ impl Followers {
             skipped: Skipped::default(),
             vouched: false,
             salvaging: false,
-            behind: true,
         }
     }
 
@@ -323,42 +257,12 @@ impl Followers {
         }
     }
 
-    /// Whether more than `faults` of its group, and so an honest one, show a backlog. Just after a
-    /// start, so does each that has yet to show otherwise.
-    fn has_backlog(&self, now: Micros, faults: usize) -> bool {
-        let shows = |f: &&Follower| f.backlog.unwrap_or(now < self.unsure_until);
-        self.iter().filter(shows).filter(|follower| self.is_mate(follower.peer)).count() > faults
-    }
-
-    pub(crate) fn spend(&mut self, effort: Micros) {
-        self.effort_left = self.effort_left.saturating_sub(effort);
-    }
-
-    /// Makes a peer the last to be asked for records. That goes for a third of them at most, as a
-    /// stall of this replica makes all look slow.
-    pub(crate) fn distrust(&mut self, peer: NodeId, now: Micros) {
-        self.distrusted.retain(|(other, _)| *other != peer);
-        self.distrusted.push_front((peer, now + DISTRUST));
-        self.distrusted.truncate(self.each.len() / 3);
-    }
-
-    pub(crate) fn is_distrusted(&self, peer: NodeId, now: Micros) -> bool {
-        self.distrusted.iter().any(|&(other, until)| other == peer && now < until)
-    }
-
-    /// The median guess, which liars can't move far.
-    pub(crate) fn seconds_left(&self, now: Micros) -> Option<u64> {
-        let mut guesses: Vec<u64> = self.iter().filter_map(|f| f.seconds_left(now)).collect();
-        guesses.sort_unstable();
-        guesses.get(guesses.len() / 2).copied()
-    }
-
     pub(crate) fn report(&self) -> Vec<FeedStatus> {
         let unlanded = self.unlanded.values().sum();
-        let report = |&Follower { peer, connected, lag, lies, last_offence, .. }| FeedStatus {
+        let report = |&Follower { peer, connected, ref pace, lies, last_offence, .. }| FeedStatus {
             peer,
             connected,
-            lag: lag.max(unlanded),
+            lag: pace.lag.max(unlanded),
             lies,
             last_offence,
         };
@@ -373,23 +277,6 @@ impl<S: Storage> Replica<S> {
             self.facts.get(&Topic::Incarnation(follower.peer)),
             Some(Fact::Incarnation(known)) if known.body.number == follower.incarnation
         )
-    }
-
-    /// Whether it has much to fetch, and clients are reading elsewhere.
-    fn is_rebuilding(&self) -> bool {
-        self.followers.behind && self.followers.iter().any(|follower| follower.lag >= BACKLOG)
-    }
-
-    /// How many times the least to ask for at once. A long reply holds up live requests, which matters
-    /// less where they take long anyway. A group that is being copied is slow on purpose, so there
-    /// only its distance counts.
-    pub(crate) fn span(&self, follower: &Follower) -> u8 {
-        if self.is_rebuilding() {
-            return MAX_SPAN;
-        }
-        let is_copying = !self.sources.is_empty() && !self.is_merging();
-        let trip = if is_copying { follower.least_trip } else { follower.round_trip };
-        (trip / (4 * MILLISECOND)).clamp(1, MAX_SPAN.into()) as u8
     }
 
     /// Follows its own group, and the groups that it takes slots from.
@@ -424,32 +311,6 @@ impl<S: Storage> Replica<S> {
         }
         for peer in std::mem::take(bookmarks).into_keys() {
             self.staging.note(now, Name::Cursor(peer).delete());
-        }
-    }
-
-    /// Moves the followers whose time has come, longest waiting first, for one slice.
-    pub(crate) fn poll_followers(&mut self) {
-        let now = self.now.steady;
-        if self.mending.count() == 0 {
-            self.review_damage();
-        }
-        let landed = self.followers.unlanded.extract_if(..=self.counters.commits, |_, _| true);
-        self.counters.repaired += landed.map(|(_, records)| records).sum::<u64>();
-        // Clients read elsewhere while it is behind, and ask nothing of one that merges.
-        self.followers.effort_left = match (self.is_merging(), self.followers.behind) {
-            (true, _) => 12 * SLICE,
-            (false, true) => 6 * SLICE,
-            (false, false) => SLICE,
-        };
-        let due = self.followers.iter().filter(|f| f.wake <= now).map(|f| (f.wake, f.peer));
-        for (_, peer) in due.collect::<BTreeSet<_>>() {
-            if self.followers.effort_left > 0 {
-                self.with_follower(peer, Self::follow);
-            }
-        }
-        let behind = self.followers.has_backlog(now, self.state.map.faults());
-        if std::mem::replace(&mut self.followers.behind, behind) != behind {
-            self.announce();
         }
     }
 }
