@@ -269,11 +269,23 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Reads the records of a fetch's next few keys, or none if the first must wait for the disk.
+    /// The index shows which of them the peer has already, and those are left out unread.
     fn read_next(&self, fetch: &mut Fetch) -> Result<Vec<Option<Record>>, Damaged> {
         // The feed may list a record a moment before `fresh` has it, so this goes to the store.
         let (storage, rest) = (&self.records.storage, &fetch.keys[fetch.covered..]);
-        let mut found = Vec::with_capacity(CHUNK);
-        storage.try_records(&rest[..CHUNK.min(rest.len())], &mut found)?;
+        let (mut chunk, mut found) = (&rest[..CHUNK.min(rest.len())], Vec::with_capacity(CHUNK));
+        let theirs = &fetch.held[fetch.covered..][..chunk.len()];
+        if theirs.iter().any(Option::is_some) {
+            let mut ours = Vec::with_capacity(CHUNK);
+            storage.fingerprints(chunk, &mut ours)?;
+            let is_same = |n: usize| theirs[n].is_some() && theirs[n] == ours[n];
+            let run = (0..chunk.len()).take_while(|&n| is_same(n) == is_same(0)).count();
+            if is_same(0) {
+                return Ok(vec![None; run]);
+            }
+            chunk = &chunk[..run];
+        }
+        storage.try_records(chunk, &mut found)?;
         if found.is_empty() && !fetch.stall.go_on(self.now.steady) {
             found.push(storage.record(&rest[0])?);
         } else if found.is_empty() && fetch.covered >= fetch.read_ahead_to {
@@ -291,14 +303,10 @@ impl<S: Storage> Replica<S> {
             if fetch.bytes >= FRAME_BUDGET {
                 break;
             }
-            let held = fetch.held[fetch.covered];
             fetch.covered += 1;
             fetch.stall.advance();
             let Some(record) = record else { continue };
             spent += effort::of_record(record.ciphertext.len());
-            if held.is_some_and(|held| held == record.fingerprint()) {
-                continue;
-            }
             // Damage may have taken the writer's credential. A merge brings it back, unless the writer
             // signed before 2f+1 had it. Nobody needs that of a void record.
             let is_owed = !self.state.is_voting() && !self.is_void(&record.key, &record.version);
