@@ -38,7 +38,8 @@ impl World {
     ) {
         let (host, session) = (Host::Server(index), FIRST_VISIT + visitor);
         let (now, epoch) = (self.clock(host), self.operator.map().epoch());
-        let is_awake = self.process(host).paused_until <= self.env.now;
+        // In the calm a server is only ever busy, and a real session would wait for its turn.
+        let is_awake = !self.nemesis.storming || self.process(host).paused_until <= self.env.now;
         let Some(machine) = self.server(index).machine.as_mut().filter(|_| is_awake) else {
             return;
         };
