@@ -96,3 +96,23 @@ The benchmark also stopped watching live traffic after 10 s, as the figures abov
 
 Plain puts were first measured on 20,000 keys, and gave 36,000 a second, so import seemed 4.7 times as fast as the cluster. Whether the
 cause was overwrites or a slow spell of the disk was not established. They now go to fresh keys, as an import's do.
+
+## After the swap's path was rebuilt
+
+The aim was a rotation at half of the cluster's rate of swaps, and an export at half of its rate of gets. Neither is met. These figures come from a busy machine: ten replicas with three `mixed` liars on
+six cores, and 60,000 keys of 300 B. Plain swaps ran at 30,000 to 40,000 a second. The times include the command's fixed waits, which were not timed apart.
+
+| Queueing allowed | Seconds, prepares alone | Seconds, prepares in a column | Replicas' CPU µs a key |
+|---|---|---|---|
+| **3 ms, as now** | 7.8, 8.4, 9.8, 11.4 | 8.8, 9.4, 9.9, 10.4 | 440 to 580 |
+| 10 ms | | 7.1, 10.5 | |
+| 20 ms | 5.4, 8.1 | 5.1, 5.6, 6.7 | 300 to 330 |
+| 50 ms | 3.3 | 3.4 | 220 to 230 |
+
+A key with an old record leaves its column of prepares, and goes on alone. It was a wrong guess that settling it in the column would help: no gain showed, so that change was dropped. The window is the limit.
+A carry waits for two commits, and the window takes their spread for a queue. So few keys share each fsync and signature, and a slow rotation also costs the replicas twice as much for each key.
+
+With 50 ms it reaches 45% of the swaps' rate. But beside 20,000 wallet operations a second, the p99 of gets was 10 ms with no rotation, 30 with 3 ms, 51 with 10 ms and 69 with 30 ms. The last two also had more spare
+carries. So the window stays. To have both, replicas would have to serve bulk work last, and tell the job how long *others* wait.
+
+In one run on 400,000 keys, an export reached 0.39 of the rate of gets and a backup 0.30, on one group. Reading four groups at once has been tested, and not timed.

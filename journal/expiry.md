@@ -39,3 +39,8 @@ An attempt that finds an expired key gives up, deletes the key, and runs again. 
 ## What is left
 
 An update of a live key prepares twice, because its function is built before any times are known. A put with a lifetime asks for the time before it probes, though the probe's answers have the clocks too.
+
+The cluster simulator writes no deadlines yet. `tests/expiry.rs` in the core runs the real rules over one atomic key, with random interleavings and lagging clocks, and the library's tests give real replicas wrong clocks.
+
+Deleted and expired keys still keep their memory and names. The store can drop a namespace's older generations, but that rule covers every slot for good. A group that had applied it would drop the old records of a
+restored group whose slots then moved to it, and those are what [a repair](rotation-and-restores.md) needs. Reclaiming needs a rule for each slot, and an audit that excuses a dropped tombstone.
