@@ -88,7 +88,8 @@ pub fn vote_outlives_its_record(world: &mut World) {
 /// A's cursors are past a saved record, which a record that only A holds has replaced there.
 pub fn saved_record_under_a_lost_one(world: &mut World, is_killed: bool) {
     world.perform(0, Put, 0, ALL);
-    settle_cursors(world, ALL);
+    // A cursor passes a record only after its peer has made one more commit.
+    (0..2).for_each(|_| settle_cursors(world, &[A]));
     world.write_only_on_a(0);
     world.stop_user(0);
     world.damage_in_sight(A, 0);
