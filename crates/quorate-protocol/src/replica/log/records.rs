@@ -28,6 +28,8 @@ const KNOWN_VERSIONS: usize = 1 << 12;
 #[derive(Clone, Copy)]
 pub(crate) enum Need {
     Record,
+    /// Its version and ciphertext. The proof may lie in another page of the disk.
+    Value,
     /// The record, unless it is lower than this.
     Header(Height),
     Version,
@@ -40,7 +42,7 @@ impl Need {
     fn height(self) -> Option<Height> {
         match self {
             Self::Header(height) | Self::Outrank(height) => Some(height),
-            Self::Record | Self::Version => None,
+            Self::Record | Self::Value | Self::Version => None,
         }
     }
 }
@@ -51,6 +53,10 @@ fn answer_with(record: Option<Record>, want: Want) -> Answer {
         Some(record) if want == Want::Record => Answer::Record(Box::new(record)),
         Some(Record { version, ciphertext, .. }) => Answer::Value { version, ciphertext },
     }
+}
+
+fn value_answer(value: Option<(Version, Bytes)>) -> Answer {
+    value.map_or(Answer::Absent, |(version, ciphertext)| Answer::Value { version, ciphertext })
 }
 
 fn place(fingerprint: &Fingerprint) -> usize {
@@ -190,6 +196,7 @@ impl<S: Storage> Records<S> {
         let is_met = match need {
             _ if need.height().is_some_and(|at| self.storage.is_surely_below(key, at)) => true,
             Need::Record => self.fresh(key).is_some(),
+            Need::Value => return Ok(self.try_answer(key, Want::Value, may_load)?.is_ready()),
             _ if self.recent(key).is_some() => true,
             Need::Version | Need::Outrank(_) => self.known_version(key)?.is_some(),
             Need::Header(_) => false,
@@ -251,6 +258,9 @@ impl<S: Storage> Records<S> {
             Want::Fingerprint => {
                 self.storage.fingerprint(key)?.map_or(Answer::Absent, Answer::Fingerprint)
             }
+            Want::Value if let Poll::Ready(value) = self.try_value(key, true)? => {
+                value_answer(value)
+            }
             _ => answer_with(self.read(key)?, want),
         })
     }
@@ -264,6 +274,9 @@ impl<S: Storage> Records<S> {
     ) -> Result<Poll<Answer>, Damaged> {
         if want == Want::Fingerprint || self.fresh(key).is_some() {
             return self.answer(key, want).map(Poll::Ready);
+        }
+        if want == Want::Value && may_load {
+            return Ok(self.try_value(key, may_load)?.map(value_answer));
         }
         Ok(self.try_record(key, may_load)?.map(|record| answer_with(record, want)))
     }

@@ -252,6 +252,7 @@ impl<S: Storage> Replica<S> {
         };
         let (namespace, writes) = (grant.namespace, grant.role == Role::Writer);
         let (id, need) = match request {
+            Request::Read { id, want: Want::Value, .. } => (*id, Need::Value),
             Request::Read { id, .. } => (*id, Need::Record),
             Request::WriteBack { record, .. } => {
                 (record.key.id, Need::Outrank(record.version.height()))
