@@ -120,3 +120,4 @@ Checking the other costs that could grow found two faults.
 - While one namespace's old generation was being swept, every namespace's fingerprints left the column path, for a lone lookup and a segment's lock each. At full size a sweep
   takes minutes. Now only keys that some rule covers do. This was found by reading, and not measured.
 - `bench/cold-reads` counted 1.9 pages for a cold get. A value takes 1.1, but the request that was set aside then loaded the whole record, and the proofs now lie up to 4 KiB further on.
+  A get that is set aside now reads the value alone, and the same script counts 1.09 pages over 25,000 gets.
