@@ -70,11 +70,15 @@ impl Deadlines {
         }
     }
 
+    /// Whether the peer has sent more than the connection takes at once.
+    pub(crate) fn is_long(&self) -> bool {
+        self.burst.long_since.is_some()
+    }
+
     /// A library that may be an old go-redis gets errors for a short pipeline of writes under overload,
     /// and is never slowed past its timeout.
     pub(crate) fn may_take_long(&self) -> bool {
-        let is_short = self.burst.long_since.is_none();
-        !(self.library == Library::MaybeGoRedis && self.burst.has_writes && is_short)
+        self.library != Library::MaybeGoRedis || !self.burst.has_writes || self.is_long()
     }
 
     /// Whether all of the pipeline must be answered within one timeout.

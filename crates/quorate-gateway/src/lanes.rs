@@ -186,7 +186,7 @@ impl<S: Store> Lanes<S> {
             let step = &self.steps[id];
             let room =
                 if step.action.returns_value() && id >= oldest_end { room } else { usize::MAX };
-            let verdict = self.window.judge(step.action.method(), room);
+            let verdict = self.window.judge(step.action.method(), room, self.deadlines.is_long());
             if verdict != Verdict::Open {
                 if verdict == Verdict::Full || self.deadlines.may_take_long() {
                     self.deadlines.hold_back(self.steps.ids().end);

@@ -5,6 +5,7 @@
 //! - **Bytes.** The budget counts a value only once it has been read. A window bounds what is on its
 //!   way, by expecting values as large as the connection's recent ones.
 //! - **Load.** All connections together start no more than the cluster ends well within the timeout.
+//!   That limit may have been learned in better times, so a long pipeline also has a width of its own.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -25,6 +26,8 @@ const SHARED_BYTES: usize = 64 << 20;
 /// What a connection may have in flight however busy the others are.
 const ASSURED_BYTES: usize = 64 << 10;
 
+/// How many operations a long pipeline has in flight at first, and at most.
+const WIDTHS: (usize, usize) = (16, CONNECTION_BYTES / LEAST_BYTES);
 const LEAST_LOAD: usize = 32 * load(Method::Update);
 const FIRST_LOAD: usize = 512 * load(Method::Update);
 const MOST_LOAD: usize = 8192 * load(Method::Update);
@@ -89,6 +92,8 @@ pub(crate) struct Window {
     recent: usize,
     /// What a new connection assumes in place of `recent`. It fades alike.
     assumed: usize,
+    /// For a long pipeline. Each quick operation adds one, and each slow one takes one away.
+    width: usize,
 }
 
 /// Whether one more operation may start.
@@ -104,8 +109,20 @@ pub(crate) enum Verdict {
 impl Window {
     pub(crate) fn new(shared: Arc<InFlight>, timeout: Duration) -> Self {
         let (running, load, parts, limits, wants_load, growth, recent) = Default::default();
-        let assumed = MAX_VALUE;
-        Self { shared, timeout, running, load, parts, limits, wants_load, growth, recent, assumed }
+        let (assumed, width) = (MAX_VALUE, WIDTHS.0);
+        Self {
+            shared,
+            timeout,
+            running,
+            load,
+            parts,
+            limits,
+            wants_load,
+            growth,
+            recent,
+            assumed,
+            width,
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -114,13 +131,13 @@ impl Window {
 
     /// Judges one more operation, if its reply and those of the running ones have `room` bytes. A
     /// connection's first operation is never crowded out.
-    pub(crate) fn judge(&mut self, method: Method, room: usize) -> Verdict {
+    pub(crate) fn judge(&mut self, method: Method, room: usize, is_long: bool) -> Verdict {
         let (count, size) = (self.running + 1, self.recent.max(self.assumed));
         let overruns = |size: usize| count > 1 && count * size.max(LEAST_BYTES) > self.limits.0;
         self.wants_load = count > 1 && self.load + load(method) > self.limits.1;
         if count * size > room || (self.recent > LEAST_BYTES && overruns(self.recent)) {
             Verdict::Full
-        } else if overruns(size) || self.wants_load {
+        } else if overruns(size) || self.wants_load || (is_long && count > self.width) {
             Verdict::Crowded
         } else {
             Verdict::Open
@@ -142,7 +159,10 @@ impl Window {
     pub(crate) fn ended(&mut self, method: Method, duration: Option<Duration>) {
         (self.running, self.load) = (self.running - 1, self.load - load(method));
         let (load, eighth) = (load(method) as isize, self.timeout.as_micros() / 8);
-        self.growth += match duration.map_or(u128::MAX, |duration| duration.as_micros()) {
+        let took = duration.map_or(u128::MAX, |duration| duration.as_micros());
+        let change = isize::from(took <= 2 * eighth) - isize::from(took > 3 * eighth);
+        self.width = self.width.saturating_add_signed(change).clamp(WIDTHS.0, WIDTHS.1);
+        self.growth += match took {
             took if took > 3 * eighth => -load / 2,
             _ if !self.wants_load => 0,
             took if took > 2 * eighth => load / 8,

@@ -106,6 +106,17 @@ async fn short_pipelines_see_no_error_under_overload() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_long_pipeline_starts_gently_on_a_cluster_that_used_to_be_quick() {
+    let gateway = Gateway::new();
+    for fate in [Fate::After(1), Fate::Queued(2000)] {
+        gateway.state().usual_fate = Some(fate);
+        let mut peer = gateway.connect();
+        peer.send(each("INCR", 20_000)).await;
+        assert_eq!(count(&peer.first_lines(20_000).await, ":"), 20_000, "{fate:?}");
+    }
+}
+
 /// Connects as `library`, to a cluster that ends each operation in 200 ms.
 async fn slow_cluster_and(library: &str) -> (Gateway, Peer) {
     let gateway = Gateway::new();
