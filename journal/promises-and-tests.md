@@ -95,7 +95,7 @@ the upgrade. The rest of these have only their tests.
 
 | Promise | Limits | Tests |
 |---|---|---|
-| A liar can't hide a key from [a listing or backup](../docs/backup.md), and both resume | Not a snapshot. Backups are not signed | `Listed`, with the mutant `listing-drops-a-lone-id`; `client/scan.rs`: `a_liar_hides_nothing_and_blocks_nothing`; `cli/bulk.rs`: `an_interrupted_backup_resumes_and_restores_into_a_new_cluster` |
+| A liar can't hide a key from [a listing or backup](../docs/backup.md), and both resume | Not a snapshot | `Listed`, with the mutant `listing-drops-a-lone-id`; `client/scan.rs`: `a_liar_hides_nothing_and_blocks_nothing`; `cli/bulk.rs`: `an_interrupted_backup_resumes_and_restores_into_a_new_cluster` |
 | A listing takes one pass and bounded memory, whatever liars list, and holds up no other namespace | A new map starts the pass again. It fails if the quorum needs an endless list | `quorate-protocol/src/listing/tests.rs`: `an_endless_list_is_held_near_the_honest_ones_even_if_it_starts_again`; `quorate-client/src/roll.rs`: `it_acts_as_a_sorted_map_with_few_ids_in_memory_and_few_files`; `protocol/hostile/namespaces.rs`: `a_crowd_of_listings_holds_up_no_other_namespace` |
 | An export resumes, and overwrites no file | | `cli/bulk.rs`: `an_interrupted_export_resumes_and_imports_elsewhere` |
 | A checkpoint holds no name or value, and confirms no guess of one | | `cli/bulk.rs`: `an_interrupted_export_resumes_and_imports_elsewhere`; `cli/bulk/resuming.rs`: `an_imports_checkpoint_is_private_and_confirms_no_guess` |

@@ -83,8 +83,9 @@ def exported(cluster: Cluster, name: str) -> dict[str, str]:
     return {line["key"]: line["value"] for line in lines if "key" in line}
 
 
-def restore(cluster: Cluster, name: str) -> None:
-    cluster.run(*cluster.add_namespace(name), "restore", "backup", "--identity", "backup.key")
+def restore(cluster: Cluster, name: str, *trust: str) -> None:
+    command = ["restore", "backup", "--identity", "backup.key", *trust]
+    cluster.run(*cluster.add_namespace(name), *command)
 
 
 def segments(cluster: Cluster) -> set[Path]:
@@ -152,7 +153,7 @@ def main() -> None:
             took = wait_until("updates work", lambda: updates_work(cluster), RECOVERY_LIMIT)
             print(f"updates worked {took:.1f} s after the upgrade")
             tenant.check(cluster, "after the upgrade")
-            restore(cluster, "again")
+            restore(cluster, "again", "--allow-unsigned")
             require(exported(cluster, "again") == tenant.backed_up, "the backup restores wrongly")
 
             cluster.run("namespace", "rotate", *cluster.owner, *(() if args.mid_rotation else KEEP))

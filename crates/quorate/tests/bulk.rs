@@ -7,11 +7,13 @@ mod cluster;
 mod pipes;
 #[path = "bulk/resuming.rs"]
 mod resuming;
+#[path = "bulk/signing.rs"]
+mod signing;
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
 use cluster::TestCluster;
@@ -32,6 +34,15 @@ fn command(cluster: &TestCluster, directory: &Path, arguments: &str) -> Command 
 
 fn quorate(cluster: &TestCluster, directory: &Path, arguments: &str) -> Output {
     command(cluster, directory, arguments).output().unwrap()
+}
+
+fn credential_file(cluster: &TestCluster) -> PathBuf {
+    quorate_client::ClientConfig::load(&cluster.config()).unwrap().credential_file
+}
+
+/// The option that trusts the backups of `cluster`, after a space.
+fn signer(cluster: &TestCluster) -> String {
+    format!(" --signer {}", credential_file(cluster).display())
 }
 
 #[track_caller]
@@ -227,7 +238,9 @@ fn the_last_line_of_a_key_wins_in_an_import_that_takes_several_clients() {
 fn an_interrupted_backup_resumes_and_restores_into_a_new_cluster() {
     let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
     let (expected, here) = (fill(&old), new.dir.path());
-    let (backup, restore) = ("backup b --recipient key.pub", "restore b --identity key");
+    let key = quorate_client::keys::Access::load(&credential_file(&old)).unwrap().key.public();
+    let backup = "backup b --recipient key.pub";
+    let restore = &format!("restore b --identity key --signer {key}");
     succeeds(quorate(&old, here, "backup-key key"));
     succeeds(quorate(&old, here, "backup-key other"));
     fails(quorate(&old, here, "backup-key key"), "never overwritten");

@@ -1,7 +1,7 @@
 //! `quorate backup-key` and `quorate backup`.
 //!
-//! A backup is a directory of age files: numbered parts of JSON Lines, and a manifest of their
-//! hashes, written last. An age stream can't be appended to, so parts are what make it resumable.
+//! A backup is a directory of age files: numbered parts of JSON Lines, and a signed manifest of
+//! their hashes, written last. An age stream can't be appended to, so parts make it resumable.
 
 use std::fs::File;
 use std::io::{Read, Write};
@@ -12,34 +12,24 @@ use std::time::{Duration, Instant};
 use age::secrecy::ExposeSecret;
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_client::keys::Access;
 use quorate_client::{Client, Entry};
-use serde::{Deserialize, Serialize};
+use quorate_protocol::crypto::{Signed, Statement};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
 use super::checkpoint::{Checkpoint, now};
 use super::lines::MAX_LINE;
+use super::manifest::{MANIFEST, Manifest};
 use super::source::{Reading, Tally, date};
 use super::{Progress, lines};
 use crate::output::note;
 
-pub(super) const FORMAT: u32 = 1;
-pub(super) const MANIFEST: &str = "manifest.age";
 /// A part ends once it is this long, or this old.
 const PART_BYTES: usize = 32 << 20;
 const PART_TIME: Duration = Duration::from_secs(30);
 /// Longer than any part or manifest.
 const MAX_FILE: usize = 2 * PART_BYTES;
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Manifest {
-    pub(super) format: u32,
-    pub(super) keys: u64,
-    /// The SHA-256 of each part's file.
-    pub(super) parts: Vec<String>,
-    /// Each key was read between these two times. The first release did not record them.
-    pub(super) period: Option<(String, String)>,
-}
 
 pub(super) fn part_path(directory: &Path, index: usize) -> PathBuf {
     directory.join(format!("part-{:06}.age", index + 1))
@@ -88,7 +78,7 @@ impl BackupKey {
     }
 }
 
-/// Write every key and value to an encrypted backup. Run it again to resume
+/// Write every key and value to an encrypted, signed backup. Run it again to resume
 #[derive(Debug, clap::Args)]
 pub(crate) struct Backup {
     /// The directory to create
@@ -100,15 +90,27 @@ pub(crate) struct Backup {
     reading: Reading,
 }
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+/// What a checkpoint holds. It is signed, or whoever can write in the directory could leave parts
+/// there for the next run to sign.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 struct State {
     recipient: String,
     tally: Tally,
     parts: Vec<String>,
 }
 
+impl Statement for State {
+    const DOMAIN: &'static str = "quorate/1/backup-checkpoint";
+}
+
+impl State {
+    fn save(&self, checkpoint: &mut Checkpoint, access: &Access) -> Result<()> {
+        checkpoint.save(&Signed::new(&access.cluster, &access.key, self.clone()))
+    }
+}
+
 impl Backup {
-    pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
+    pub(super) fn run(self, client: &Client, access: &Access, json: bool) -> Result<()> {
         let directory = &self.directory;
         let key = read_key_line(&self.recipient)?;
         let recipient: age::pq::Recipient = key.parse().map_err(|_| {
@@ -120,7 +122,7 @@ impl Backup {
         lock.try_lock().with_context(|| format!("another backup is writing {directory:?}"))?;
         let mut checkpoint =
             Checkpoint::new(directory.join("checkpoint"), "backup-checkpoint", client);
-        let mut state = resume(directory, &mut checkpoint, key)?;
+        let mut state = resume(directory, &mut checkpoint, access, key)?;
 
         let mut source = self.reading.start(client, state.tally.clone(), directory)?;
         let (mut ended, progress) = (None, Progress::new());
@@ -130,7 +132,7 @@ impl Backup {
                 state.parts.push(write_encrypted(&path, &recipient, &part)?);
             }
             state.tally = tally;
-            checkpoint.save(&state)
+            state.save(&mut checkpoint, access)
         };
         // Each part is encrypted and written while the next is read.
         std::thread::scope(|scope| {
@@ -159,15 +161,27 @@ impl Backup {
 
         let State { tally, parts, .. } = state;
         let period = Some((date(tally.began), date(now())));
-        let manifest = Manifest { format: FORMAT, keys: tally.keys, parts, period };
-        write_encrypted(&directory.join(MANIFEST), &recipient, &serde_json::to_vec(&manifest)?)?;
+        let manifest = Manifest { keys: tally.keys, parts, period }.sign(access)?;
+        write_encrypted(&directory.join(MANIFEST), &recipient, &manifest)?;
         checkpoint.remove()?;
-        source.report(json, "Backed up", directory)
+        source.report(json, "Backed up", directory)?;
+        if !json {
+            note(format_args!(
+                "Its signer is {}. Keep that with the backup key.",
+                access.key.public()
+            ));
+        }
+        Ok(())
     }
 }
 
 /// What earlier runs have written, if all of it is still there. Otherwise it starts anew.
-fn resume(directory: &Path, checkpoint: &mut Checkpoint, recipient: String) -> Result<State> {
+fn resume(
+    directory: &Path,
+    checkpoint: &mut Checkpoint,
+    access: &Access,
+    recipient: String,
+) -> Result<State> {
     let entries = directory.read_dir()?.map(|entry| Ok(entry?.file_name()));
     let names = entries.collect::<Result<Vec<_>>>()?;
     // The directory may be the root of a new file system.
@@ -175,7 +189,13 @@ fn resume(directory: &Path, checkpoint: &mut Checkpoint, recipient: String) -> R
     let is_unfinished = checkpoint.exists() && !names.iter().any(|name| name == MANIFEST);
     ensure!(is_empty || is_unfinished, "{directory:?} is not empty, and a backup never overwrites");
 
-    if let Some(state) = checkpoint.load::<State>()? {
+    let mut earlier = checkpoint.load::<Signed<State>>()?;
+    if earlier.take_if(|state| !state.is_by(&access.cluster, &access.key.public())).is_some() {
+        note(format_args!(
+            "This credential did not begin {directory:?}, so the backup starts anew."
+        ));
+    }
+    if let Some(Signed { body: state, .. }) = earlier {
         ensure!(
             state.recipient == recipient,
             "the backup in {directory:?} was begun with another key"
@@ -188,7 +208,7 @@ fn resume(directory: &Path, checkpoint: &mut Checkpoint, recipient: String) -> R
         note(format_args!("{path:?} is missing or has changed, so the backup starts anew."));
     }
     let state = State { recipient, ..State::default() };
-    checkpoint.save(&state)?;
+    state.save(checkpoint, access)?;
     let is_part = |name: &&str| name.starts_with("part-") && name.ends_with(".age");
     for name in names.iter().filter_map(|name| name.to_str()).filter(is_part) {
         let path = directory.join(name);

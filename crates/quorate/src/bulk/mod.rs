@@ -1,12 +1,15 @@
-//! The commands that move a whole namespace: list, export, import, backup and restore.
+//! The commands that move a whole namespace: list, export, import, backup, check-backup and restore.
 
+mod archive;
 mod backup;
+mod check;
 mod checkpoint;
 mod compare;
 mod export;
 mod import;
 mod lines;
 mod list;
+mod manifest;
 mod partial;
 mod restore;
 mod source;
@@ -16,7 +19,8 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
-use quorate_client::Client;
+use quorate_client::keys::Access;
+use quorate_client::{Client, ClientConfig};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::cli::Global;
@@ -30,6 +34,7 @@ pub(crate) enum Command {
     Import(import::Import),
     BackupKey(backup::BackupKey),
     Backup(backup::Backup),
+    CheckBackup(check::CheckBackup),
     Restore(restore::Restore),
 }
 
@@ -42,10 +47,16 @@ impl Command {
             Self::Export(export) => export.run(client, global.json),
             Self::Import(import) => import.run(&client()?, global.json),
             Self::BackupKey(key) => key.run(),
-            Self::Backup(backup) => backup.run(&client()?, global.json),
-            Self::Restore(restore) => restore.run(&client()?, global.json),
+            Self::Backup(backup) => backup.run(&client()?, &own_access(global)?, global.json),
+            Self::CheckBackup(check) => check.run(global),
+            Self::Restore(restore) => restore.run(&client()?, global),
         }
     }
+}
+
+/// The credential in `--config`.
+fn own_access(global: &Global) -> anyhow::Result<Access> {
+    Ok(Access::load(&ClientConfig::load(global.config()?)?.credential_file)?)
 }
 
 /// A container's first process gets no signal that it has no handler for.

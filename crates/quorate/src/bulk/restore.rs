@@ -2,18 +2,14 @@
 //!
 //! It keeps no checkpoint. What the namespace holds shows how far an earlier run got.
 
-use std::io::Read;
-use std::path::PathBuf;
+use anyhow::{Context, Result, bail, ensure};
+use quorate_client::{Client, Loader};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use quorate_client::{Client, Entry, Loader};
-use serde_json::json;
-
-use super::backup::{FORMAT, MANIFEST, Manifest, hash, part_path, read_file, read_key_line};
+use super::archive::{Archive, Opening};
 use super::compare::{Found, compare};
-use super::lines::Decoder;
+use super::manifest::Manifest;
 use super::{Progress, WRITE_FAILED};
-use crate::output::{count, note, say};
+use crate::cli::Global;
 
 /// How often a namespace whose count of keys changes is compared with the backup. A killed run's
 /// late puts cost one or two repeats.
@@ -25,37 +21,14 @@ const FOREIGN: &str = "the namespace holds keys or values that are not this back
 /// Put each key and value of a backup, into any cluster. Run it again to resume
 #[derive(Debug, clap::Args)]
 pub(crate) struct Restore {
-    /// The backup
-    directory: PathBuf,
-    /// A file with the age secret key that opens it
-    #[arg(long)]
-    identity: PathBuf,
+    #[command(flatten)]
+    opening: Opening,
     /// Restore into a namespace that holds keys, replacing those that the backup has too
     #[arg(long)]
     overwrite: bool,
 }
 
-/// A finished backup, and the key that opens it.
-struct Opened {
-    directory: PathBuf,
-    identity: age::pq::Identity,
-    manifest: Manifest,
-}
-
-impl Opened {
-    fn part(&self, index: usize) -> Result<Vec<Entry>> {
-        let path = part_path(&self.directory, index);
-        let encrypted = read_file(&path)?;
-        let is_intact = hash(&encrypted) == self.manifest.parts[index];
-        ensure!(is_intact, "{path:?} is damaged, or from another backup");
-        let part = decrypt(&self.identity, &encrypted).with_context(|| format!("{path:?}"))?;
-        let mut decoder = Decoder::default();
-        let decode = |(number, line)| {
-            decoder.decode(line).with_context(|| format!("{}:{number}", path.display())).transpose()
-        };
-        (1u64..).zip(part.split(|&byte| byte == b'\n')).filter_map(decode).collect()
-    }
-
+impl Archive {
     /// How many keys a part has, and how many of those have the same value in the namespace.
     fn compare(&self, client: &Client, index: usize) -> Result<(u64, u64)> {
         let (mut keys, mut same) = (0, 0);
@@ -124,22 +97,9 @@ fn account_for_keys(
 }
 
 impl Restore {
-    fn open(&self) -> Result<Opened> {
-        let directory = self.directory.clone();
-        let identity: age::pq::Identity = read_key_line(&self.identity)?.parse().map_err(|_| {
-            anyhow!("{:?} is not an age key that starts with `AGE-SECRET-KEY-PQ-`", self.identity)
-        })?;
-        let path = directory.join(MANIFEST);
-        ensure!(path.exists(), "{directory:?} has no {MANIFEST}, so it is not a finished backup");
-        let manifest =
-            decrypt(&identity, &read_file(&path)?).and_then(|json| parse_manifest(&json));
-        let manifest = manifest.with_context(|| format!("can't open {path:?}"))?;
-        Ok(Opened { directory, identity, manifest })
-    }
-
-    pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
-        let backup = self.open()?;
-        let Manifest { keys: total, parts, period, .. } = &backup.manifest;
+    pub(super) fn run(self, client: &Client, global: &Global) -> Result<()> {
+        let backup = self.opening.open(global)?;
+        let Manifest { keys: total, parts, .. } = &backup.manifest;
         let compared = match self.overwrite {
             true => backup.compare_leading(client)?,
             false => backup.ensure_nothing_else(client)?,
@@ -159,34 +119,8 @@ impl Restore {
             loader.drain().context(WRITE_FAILED)?;
         }
         drop(progress);
-        ensure!(keys == *total, "the backup's manifest counts {total} keys, and its parts {keys}");
-        if json {
-            return Ok(say(json!({ "keys": keys }))?);
-        }
-        let period = period.as_ref().map(|(began, ended)| {
-            format!(", as they were between {} and {}", began.escape_debug(), ended.escape_debug())
-        });
-        note(format_args!(
-            "Restored {}{}.",
-            count(keys as usize, "key"),
-            period.unwrap_or_default()
-        ));
-        Ok(())
+        backup.finish(keys, "Restored", global.json)
     }
-}
-
-fn parse_manifest(json: &[u8]) -> Result<Manifest> {
-    let manifest: serde_json::Value = serde_json::from_slice(json)?;
-    let format = &manifest["format"];
-    ensure!(format == FORMAT, "the backup has format {format}; upgrade quorate");
-    Ok(serde_json::from_value(manifest)?)
-}
-
-fn decrypt(identity: &dyn age::Identity, encrypted: &[u8]) -> Result<Vec<u8>> {
-    let mut plaintext = Vec::new();
-    let decryptor = age::Decryptor::new_buffered(encrypted)?;
-    decryptor.decrypt(std::iter::once(identity))?.read_to_end(&mut plaintext)?;
-    Ok(plaintext)
 }
 
 #[cfg(test)]

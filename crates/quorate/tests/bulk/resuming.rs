@@ -12,7 +12,10 @@ use sha2::{Digest, Sha256};
 use super::*;
 
 const BACKUP: &str = "backup b --recipient key.pub";
-const RESTORE: &str = "restore b --identity key";
+
+fn restore(from: &TestCluster) -> String {
+    format!("restore b --identity key{}", signer(from))
+}
 
 fn delete_all(cluster: &TestCluster) {
     let client = cluster.client();
@@ -117,19 +120,19 @@ fn an_earlier_restore_neither_stands_for_lost_keys_nor_permits_overwriting() {
     let interrupt = || {
         delete_all(&new);
         fs::rename(here.join("b/part-000002.age"), here.join("aside")).unwrap();
-        fails(quorate(&new, here, RESTORE), "part-000002.age");
+        fails(quorate(&new, here, &restore(&old)), "part-000002.age");
         fs::rename(here.join("aside"), here.join("b/part-000002.age")).unwrap();
         contents(&new)
     };
 
     assert!(!interrupt().is_empty());
     delete_all(&new);
-    succeeds(quorate(&new, here, RESTORE));
+    succeeds(quorate(&new, here, &restore(&old)));
     assert!(contents(&new) == expected);
 
     let written = interrupt();
     new.client().delete(written.keys().next().unwrap()).wait().unwrap();
-    succeeds(quorate(&new, here, RESTORE));
+    succeeds(quorate(&new, here, &restore(&old)));
     assert!(contents(&new) == expected);
 
     let written = interrupt();
@@ -137,13 +140,13 @@ fn an_earlier_restore_neither_stands_for_lost_keys_nor_permits_overwriting() {
     for live in [&unwritten[..], b"not in the backup"] {
         new.client().put(live, "live").wait().unwrap();
         let before = contents(&new);
-        fails(quorate(&new, here, RESTORE), "--overwrite");
+        fails(quorate(&new, here, &restore(&old)), "--overwrite");
         assert!(contents(&new) == before);
         new.client().delete(live).wait().unwrap();
     }
 
     change_all(&new);
-    succeeds(quorate(&new, here, &format!("{RESTORE} --overwrite")));
+    succeeds(quorate(&new, here, &(restore(&old) + " --overwrite")));
     assert!(contents(&new) == expected);
 }
 
@@ -175,7 +178,7 @@ fn a_resumed_backup_checks_its_parts_and_says_if_it_is_not_current() {
         harm();
         let said = succeeds(quorate(&old, here, BACKUP));
         delete_all(&new);
-        assert!(succeeds(quorate(&new, here, RESTORE)).contains("as they were between 20"));
+        assert!(succeeds(quorate(&new, here, &restore(&old))).contains("as they were between 20"));
         assert!(contents(&new) == current);
         assert!(said.contains("starts anew") && !said.contains("not a current copy"), "{said}");
     }
@@ -250,6 +253,6 @@ fn copies_of_a_job_that_race_leave_one_whole_result() {
     assert_eq!(successes(&new, "import e"), 4);
     assert!(contents(&new) == expected);
     delete_all(&new);
-    assert!(successes(&new, RESTORE) >= 1);
+    assert!(successes(&new, &restore(&old)) >= 1);
     assert!(contents(&new) == expected);
 }

@@ -269,6 +269,8 @@ fn a_key_expires_and_its_deadline_survives_a_rotation_an_export_and_a_backup() {
     other.run("expire login --never").ok();
     assert_eq!(ttl(&other), None);
     let (copy, key) = (dev.path("copy"), dev.path("key"));
-    other.run(&format!("restore {} --identity {} --overwrite", copy.display(), key.display())).ok();
+    let restore = format!("restore {} --identity {} --overwrite", copy.display(), key.display());
+    let signer = dev.path("cluster/client/dev.credential");
+    other.run(&format!("{restore} --signer {}", signer.display())).ok();
     assert_eq!(other.run("export -").ok(), export);
 }

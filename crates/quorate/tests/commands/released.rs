@@ -168,7 +168,10 @@ impl Site {
         self.check_data();
         self.check_certificates();
         self.update_open_proposals();
-        self.check_loads("restored", "restore backup --identity backup.key");
+        self.run("check-backup backup --identity backup.key").fails(2, "--allow-unsigned");
+        self.run("restore backup --identity backup.key").fails(2, "is not signed");
+        self.run("check-backup backup --identity backup.key --allow-unsigned").ok();
+        self.check_loads("restored", "restore backup --identity backup.key --allow-unsigned");
         self.check_loads("imported", "import export.jsonl");
         self.put("before-restart");
 

@@ -52,6 +52,8 @@ impl Operator<'_> {
 
         let restore =
             format!("--config {target}.toml restore {source}.backup --identity {source}.age");
+        self.shell.run(&restore)?.expect_refusal("--signer")?;
+        let restore = format!("{restore} --signer {source}.credential");
         self.kill_once(&restore, || is_begun(&to, &contents))?;
         self.delete_some(&to, &contents)?;
         self.shell.run(&restore)?.expect_success()?;

@@ -1,0 +1,135 @@
+//! Opens a finished backup, and decides whether to trust its signer.
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use quorate_client::Entry;
+use quorate_client::keys::{Access, is_possible_key};
+use quorate_protocol::credential::Holder;
+use quorate_protocol::crypto::PublicKey;
+use serde_json::json;
+
+use super::backup::{hash, part_path, read_file, read_key_line};
+use super::lines::Decoder;
+use super::manifest::{MANIFEST, Manifest};
+use super::own_access;
+use crate::cli::Global;
+use crate::output::{count, note, say};
+
+#[derive(Debug, clap::Args)]
+pub(super) struct Opening {
+    /// The backup
+    directory: PathBuf,
+    /// A file with the age secret key that opens it
+    #[arg(long)]
+    identity: PathBuf,
+    /// The credential that made it, as a public key or a file. It may be repeated. The default is
+    /// the one in --config
+    #[arg(long, value_name = "KEY_OR_PATH")]
+    signer: Vec<String>,
+    /// Trust a backup with no signature, as earlier releases made. Anyone who has the age public key
+    /// can make one
+    #[arg(long)]
+    allow_unsigned: bool,
+}
+
+/// A backup that is trusted, and the key that opens it.
+pub(super) struct Archive {
+    directory: PathBuf,
+    identity: age::pq::Identity,
+    signer: Option<Holder>,
+    pub(super) manifest: Manifest,
+}
+
+impl Opening {
+    pub(super) fn open(&self, global: &Global) -> Result<Archive> {
+        let directory = self.directory.clone();
+        let identity: age::pq::Identity = read_key_line(&self.identity)?.parse().map_err(|_| {
+            anyhow!("{:?} is not an age key that starts with `AGE-SECRET-KEY-PQ-`", self.identity)
+        })?;
+        let path = directory.join(MANIFEST);
+        ensure!(path.exists(), "{directory:?} has no {MANIFEST}, so it is not a finished backup");
+        let parsed = decrypt(&identity, &read_file(&path)?).and_then(|json| Manifest::parse(&json));
+        let (manifest, signer) = parsed.with_context(|| format!("can't open {path:?}"))?;
+        match signer {
+            Some(Holder { key, .. }) => ensure!(
+                self.trusted(global)?.contains(&key),
+                "{directory:?} was signed by {key}, which is not a trusted signer. Name the \
+                 credential that makes your backups with --signer. Take its key from your own \
+                 records, since a forger's key would be shown here too"
+            ),
+            None => ensure!(
+                self.allow_unsigned,
+                "{directory:?} is not signed, so anyone who has the age public key could have made \
+                 it. If an earlier release made it, and nobody else could write there, pass \
+                 --allow-unsigned"
+            ),
+        }
+        Ok(Archive { directory, identity, signer, manifest })
+    }
+
+    fn trusted(&self, global: &Global) -> Result<Vec<PublicKey>> {
+        if self.signer.is_empty() {
+            let own = own_access(global).context("name the backup's signer with --signer")?;
+            return Ok(vec![own.key.public()]);
+        }
+        self.signer.iter().map(|name| public_key(name)).collect()
+    }
+}
+
+fn public_key(name: &str) -> Result<PublicKey> {
+    let Ok(key) = name.parse() else {
+        let access = Access::load(Path::new(name));
+        return Ok(access
+            .context("--signer takes a public key or a credential file")?
+            .key
+            .public());
+    };
+    ensure!(is_possible_key(&key), "--signer is mistyped: no credential can have that key");
+    Ok(key)
+}
+
+impl Archive {
+    pub(super) fn part(&self, index: usize) -> Result<Vec<Entry>> {
+        let path = part_path(&self.directory, index);
+        let encrypted = read_file(&path)?;
+        let is_intact = hash(&encrypted) == self.manifest.parts[index];
+        ensure!(is_intact, "{path:?} is damaged, or from another backup");
+        let part = decrypt(&self.identity, &encrypted).with_context(|| format!("{path:?}"))?;
+        let mut decoder = Decoder::default();
+        let decode = |(number, line)| {
+            decoder.decode(line).with_context(|| format!("{}:{number}", path.display())).transpose()
+        };
+        (1u64..).zip(part.split(|&byte| byte == b'\n')).filter_map(decode).collect()
+    }
+
+    /// Ends a command that has found `keys` in the parts. It says whose they are and from when, since
+    /// a signature does not show that this is the backup that was wanted.
+    pub(super) fn finish(&self, keys: u64, verb: &str, json: bool) -> Result<()> {
+        let Manifest { keys: total, period, .. } = &self.manifest;
+        ensure!(keys == *total, "the backup's manifest counts {total} keys, and its parts {keys}");
+        if json {
+            let signer = self.signer.map(|signer| signer.key.to_string());
+            let namespace = self.signer.map(|signer| signer.namespace.to_string());
+            let summary =
+                json!({ "keys": keys, "namespace": namespace, "period": period, "signer": signer });
+            return Ok(say(summary)?);
+        }
+        let period = period.as_ref().map_or(String::new(), |(began, ended)| {
+            format!(", as they were between {} and {}", began.escape_debug(), ended.escape_debug())
+        });
+        let origin = self.signer.map_or("is not signed".into(), |Holder { namespace, key }| {
+            format!("is of namespace {namespace}, and signed by {key}")
+        });
+        note(format_args!("{verb} {}{period}. The backup {origin}.", count(keys as usize, "key")));
+        Ok(())
+    }
+}
+
+fn decrypt(identity: &dyn age::Identity, encrypted: &[u8]) -> Result<Vec<u8>> {
+    let mut plaintext = Vec::new();
+    let decryptor = age::Decryptor::new_buffered(encrypted)?;
+    decryptor.decrypt(std::iter::once(identity))?.read_to_end(&mut plaintext)?;
+    Ok(plaintext)
+}

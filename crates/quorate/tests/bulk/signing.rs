@@ -1,0 +1,84 @@
+//! Whose backups are trusted, and checking one without a cluster.
+
+use serde_json::Value;
+
+use super::*;
+
+const BACKUP: &str = "backup b --recipient key.pub";
+
+/// Runs the command with no configuration.
+fn offline(directory: &Path, arguments: &str) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_quorate"));
+    command.current_dir(directory).env_remove("QUORATE_CONFIG").args(arguments.split(' '));
+    command.output().unwrap()
+}
+
+#[test]
+fn only_a_backup_by_a_trusted_credential_restores() {
+    let (ours, theirs) = (TestCluster::start(1), TestCluster::start(1));
+    let here = ours.dir.path();
+    theirs.client().put("balance", "forged").wait().unwrap();
+    succeeds(quorate(&ours, here, "backup-key key"));
+    succeeds(quorate(&theirs, here, BACKUP));
+
+    let restore = "restore b --identity key";
+    for options in ["", " --overwrite", " --allow-unsigned", &signer(&ours)] {
+        fails(quorate(&ours, here, &format!("{restore}{options}")), "not a trusted signer");
+    }
+    fails(quorate(&theirs, here, &format!("{restore}{}", signer(&ours))), "not a trusted signer");
+    let weak = format!("{restore} --signer {}", "00".repeat(32));
+    fails(quorate(&ours, here, &weak), "mistyped");
+    assert!(contents(&ours).is_empty());
+
+    succeeds(quorate(&ours, here, &format!("{restore}{}{}", signer(&ours), signer(&theirs))));
+    assert!(contents(&ours) == contents(&theirs));
+}
+
+#[test]
+fn a_readers_backup_is_checked_with_no_cluster() {
+    let (cluster, scratch) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    let (count, here) = (fill(&cluster).len(), scratch.path());
+    let reader = use_new_credential(&cluster, Role::Reader);
+    succeeds(quorate(&cluster, here, "backup-key key"));
+    assert!(succeeds(quorate(&cluster, here, BACKUP)).contains(&reader));
+    let namespace = cluster.owner.namespace().to_string();
+    drop(cluster);
+
+    fails(offline(here, "check-backup b --identity key"), "--signer");
+    let check = format!("check-backup b --identity key --signer {reader} --json");
+    let summary: Value = serde_json::from_str(&succeeds(offline(here, &check))).unwrap();
+    assert_eq!(summary["keys"], count);
+    assert!(summary["signer"] == reader && summary["namespace"] == namespace, "{summary}");
+
+    let part = here.join("b/part-000001.age");
+    let mut bytes = fs::read(&part).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&part, bytes).unwrap();
+    fails(offline(here, &check), "is damaged");
+    fs::remove_file(&part).unwrap();
+    fails(offline(here, &check), "part-000001.age");
+}
+
+#[test]
+fn a_backup_does_not_sign_the_parts_that_another_credential_left() {
+    let (mut cluster, scratch) = (TestCluster::start(2), tempfile::tempdir().unwrap());
+    let (count, here) = (fill(&cluster).len(), scratch.path());
+    succeeds(quorate(&cluster, here, "backup-key key"));
+    during_an_outage(&mut cluster, |down| fails(quorate(down, here, BACKUP), "no quorum"));
+    let left = fs::read(here.join("b/part-000001.age")).unwrap();
+
+    use_new_credential(&cluster, Role::Reader);
+    let said = succeeds(quorate(&cluster, here, BACKUP));
+    assert!(said.contains("starts anew") && !said.contains("not a current copy"), "{said}");
+    assert!(fs::read(here.join("b/part-000001.age")).unwrap() != left);
+    let said = succeeds(quorate(&cluster, here, "check-backup b --identity key"));
+    assert!(said.contains(&format!("Checked {count} keys")), "{said}");
+}
+
+/// Replaces the credential in the cluster's configuration, and returns the new one's public key.
+fn use_new_credential(cluster: &TestCluster, role: Role) -> String {
+    let (path, access) = (credential_file(cluster), cluster.owner.issue(role, None));
+    fs::remove_file(&path).unwrap();
+    access.save(&path).unwrap();
+    access.key.public().to_string()
+}
