@@ -29,7 +29,6 @@ pub struct Status {
     /// What is free on its disk, apart from the store's reserve.
     pub free_bytes: u64,
     /// How many damaged records it has yet to mend. It gives no answer for their keys.
-    #[borsh(skip)]
     pub unreadable: u64,
     /// How long its commit in flight has taken so far, or zero if it has none.
     pub commit_age: Micros,
@@ -124,7 +123,6 @@ pub struct Counters {
     /// Records fetched from peers.
     pub repaired: u64,
     /// Records found damaged on its disk.
-    #[borsh(skip)]
     pub damaged: u64,
     /// Requests that waited for a record to be read from the disk.
     pub cold_reads: u64,

@@ -314,7 +314,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         seconds_left: Some(6),
         disk_full: false,
         free_bytes: 13,
-        unreadable: 0,
+        unreadable: 9,
         commit_age: 8,
         reached_by: 9,
         release: [10, 11, 12],

@@ -102,6 +102,7 @@ pub(super) fn why_unsound(node: &Replica) -> Option<String> {
 fn notes(node: &Replica, faults: u8) -> String {
     let commit_age = node.commit_age_ms.filter(|&age| age >= STALLED_COMMIT / MILLISECOND);
     let reached_by = node.reached_by.filter(|&peers| peers <= faults.into());
+    let unreadable = node.unreadable.filter(|&records| records > 0);
     let accusation = match (node.misbehaving, &node.accused_by[..]) {
         (true, []) => Some("MISBEHAVING".to_owned()),
         (true, peers) => {
@@ -115,6 +116,7 @@ fn notes(node: &Replica, faults: u8) -> String {
         node.problem.clone(),
         commit_age.map(|age| format!("a commit has been in flight for {} s", age / 1000)),
         (node.disk_full && node.state != State::DiskFull).then(|| "its disk is full".into()),
+        unreadable.map(|records| format!("{} to mend", count(records as usize, "damaged record"))),
         reached_by.map(|peers| format!("reached by only {}", count(peers as usize, "peer"))),
         node.waits_for.clone(),
         node.ticket.as_ref().map(|ticket| format!("ticket {ticket}")),

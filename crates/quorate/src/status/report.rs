@@ -91,6 +91,8 @@ pub(super) struct Replica {
     pub commit_age_ms: Option<u64>,
     pub disk_full: bool,
     pub free_bytes: Option<u64>,
+    /// How many damaged records it has yet to mend.
+    pub unreadable: Option<u64>,
     /// How many other members of its group have a session to it.
     pub reached_by: Option<u32>,
     pub problem: Option<String>,
@@ -221,6 +223,7 @@ impl Replica {
             commit_age_ms: status.map(|status| status.commit_age / MILLISECOND),
             disk_full: status.is_some_and(|status| status.disk_full),
             free_bytes: status.map(|status| status.free_bytes),
+            unreadable: status.map(|status| status.unreadable),
             reached_by: status.map(|status| status.reached_by),
             problem: answer.as_ref().err().map(Problem::to_string).or(fault.map(Fault::to_string)),
             waits_for: wait.map(|wait| describe_wait(map, wait)),
