@@ -91,6 +91,7 @@ class Link:
         self.connection: Any = redis.Connection(  # type: ignore[no-untyped-call]
             host=gateway.host, port=gateway.port, socket_timeout=None, protocol=2
         )
+        self.last_error = ""
 
     def send(self, commands: Sequence[Command]) -> list[Reply]:
         try:
@@ -104,9 +105,13 @@ class Link:
             for _ in commands:
                 try:
                     replies.append(self.connection.read_response())
+                except redis.exceptions.ExecAbortError:
+                    replies.append(Failure.NOT_APPLIED)
                 except redis.ResponseError as error:
+                    self.last_error = str(error)
                     replies.append(Failure(str(error).split()[0]))
-        except redis.ConnectionError:
+        except redis.ConnectionError as error:
+            self.last_error = str(error)
             replies += [Failure.UNKNOWN] * (len(commands) - len(replies))
         return replies
 
@@ -132,10 +137,14 @@ class Link:
 @dataclass
 class Replica:
     name: str
+    group: int
     process: Process
     is_liar: bool
     data_dir: Path
     runtime_dir: Path
+
+    def segments(self) -> list[Path]:
+        return sorted(self.data_dir.rglob("*.v2.log"))
 
 
 class Cluster:
@@ -151,6 +160,7 @@ class Cluster:
         self.replicas = [
             Replica(
                 node["name"],
+                node["group"],
                 Process(node["command"], node["address"], Path(node["log"]), node["pid"]),
                 node["liar"],
                 Path(node["data_dir"]),
