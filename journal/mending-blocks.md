@@ -58,6 +58,23 @@ This spares the log a kind of entry, and the simulator's disk does bring such re
 refused, which already keeps a merge that lacks the record from ending. The stricter rule costs two lines, and is easier to state.
 It holds up only the listings of the damaged namespace.
 
+Two mutants of the discard first escaped their schedules. A cursor passes a record only once its peer has made one more commit, so the
+schedules' merges had met the record in the feed anyway.
+
+## On real processes
+
+`bench/worn-group` ran ten replicas with three `mixed` liars, 400,000 aged and cold keys in two namespaces, and 60,000 operations a second.
+It flipped a bit in each of 20 segments of one replica, and then replaced another. No operation failed, and every answer checked.
+The replica found 13 damaged records, and never stopped voting.
+
+| Phase | Seconds | Operations a second | Median of each second's p99, ms |
+|---|---|---|---|
+| Steady | 6 | 60,127 | 103 |
+| Bits flipped | 6 | 60,140 | 81 |
+| Replacement | 17 | 59,961 | 136 |
+
+That is one run, with everything on six cores of a busy machine, so the latencies mean little. A record that nobody has was tried only in the simulator.
+
 ## What is left
 
 A batch of writes is refused whole if one of its records must be compared with an unreadable one. A put whose clock is past

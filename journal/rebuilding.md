@@ -66,3 +66,6 @@ memory for each peer, and nine followers already keep the loop 80% busy.
 
 That is about 60,000 keys a second, start-up included, where 36 million in five minutes needs 120,000. Ten replicas and their clients
 shared six cores, and the machine's load average was above 50. So these runs show neither that target nor the 20% bound on p99 to be met.
+
+With nobody behind, at 30,000 operations a second, the replicas used 108.5 µs an operation with repair and 110.4 without. So its CPU
+is below what one pair of runs can show. It was 6.8% of a replica's bytes.
