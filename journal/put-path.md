@@ -99,3 +99,13 @@ Now a peer that has been caught lying is read at four pages a second, unless a m
 
 The liars gain too, since they list less, but their code is unchanged. A liar that is never caught can still cause the old cost. Slowing every feed once 2f others are on receipts would bound that too, but the cursor into a rebuilt
 honest peer's feed would then never catch up under load, and the next reboot would pay for it. The cursor into a caught liar's feed does fall behind, which a liar could always bring about.
+
+## What is left
+
+With three liars, a put took 57 µs in the best run, against 87 for the release in its best. The replicas' loops took 27 of them, the store's threads 21 and the client 8. A later pair of runs gave 86 against 99, with 18 µs of the 86 in the kernel's zeroing of fresh pages for the store, so the ratio needs a quiet machine. So does a lone put, whose p50 was 2.2 ms against 1.7 in one pair, and 1.8 against 5.7 in another. SHA-256 is the only large item in the loops. The rest is dozens of
+functions of under 0.3 µs each, mostly the first touch of a batch after other processes have run.
+
+**Large values gained nothing.** One run each gave 935 puts of 16 KiB a CPU-second against the release's 1,138, and 19 of 1 MiB against 13, and both gaps are within the noise of the kernel's cost of fresh pages. Over half of such a put is the kernel's: about 30% fills
+and writes the page cache, and 20% moves bytes through sockets. SHA-256 is 15%. Reaching 1.5 times the release would need `O_DIRECT` for large frames, which leaves new values cold, and several messages hashed at once. Neither was built for them.
+
+rustls's unbuffered interface was read and not tried. In 0.23 it would save one of a replica's four copies of a batch, and all four together cost about 1 µs.

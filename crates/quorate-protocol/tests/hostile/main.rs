@@ -4,6 +4,7 @@
 mod backlog;
 mod catch_up;
 mod cold;
+mod commits;
 mod credentials;
 mod damage;
 mod floods;
