@@ -19,6 +19,9 @@ a key's lane is a chain through that ring. A lone get or put reserves no memory 
 Each row is one run. The library's load generator still uses a future for each operation, which is why the gateway can match it. Puts gained nothing
 that could be measured, since that thread takes 2% of their cost. What is left of it is mostly cache misses: a result comes 25 ms after its request, from another core.
 
+Prefetching the values, and sweeping the table of lanes in place of removing each entry, took away the two largest of those misses, which were 1.1% and
+0.8% of the profile. The thread's share went from 14% to 11% in one run each, of which half was the kernel's and may be noise. The totals did not tell them apart.
+
 ## Overload
 
 Only long pipelines used to be slowed, each by a width of its own. Short ones got errors, for the sake of go-redis, which

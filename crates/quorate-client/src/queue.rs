@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::task::Waker;
 use std::time::Instant;
 
+use prefetch_index::prefetch_index;
 use quorate_protocol::client::{Operation, Success};
 use quorate_protocol::envelope::{Content, Envelope};
 use quorate_protocol::time::{Micros, Now};
@@ -16,6 +17,9 @@ use crate::pending::{Finish, Name};
 use crate::{Client, Error, Provenance};
 
 type Value = Option<Content>;
+
+/// How many results ahead a value is prefetched.
+const AHEAD: usize = 8;
 
 /// A completion queue, for a caller that keeps many operations in flight.
 ///
@@ -101,7 +105,10 @@ impl Queue {
         }
         let link = self.client.link();
         let is_running = link.exchange(self.mailbox, &mut self.noted, &mut self.ended, waker);
-        for (slot, result) in self.ended.drain(..) {
+        let mut ended = self.ended.drain(..);
+        ended.as_slice().iter().take(AHEAD).for_each(prefetch);
+        while let Some((slot, result)) = ended.next() {
+            ended.as_slice().get(AHEAD - 1).into_iter().for_each(prefetch);
             let (tag, finish) = self.unfinished.remove(slot);
             let success =
                 result.map(|(found, version)| Success { found, version, ..Success::default() });
@@ -141,6 +148,13 @@ impl Queue {
         let convert = || (deadline, Now::read().steady + micros(deadline - Instant::now()));
         let (_, steady) = *self.deadline.insert(known.unwrap_or_else(convert));
         steady..=steady
+    }
+}
+
+/// Another core wrote the plaintext. Its end is read first, since that has the name.
+fn prefetch((_, result): &Ended) {
+    if let Ok((Some(plaintext), _)) = result {
+        (0..plaintext.len()).rev().step_by(64).take(8).for_each(|at| prefetch_index(plaintext, at));
     }
 }
 

@@ -62,7 +62,8 @@ pub(crate) struct Steps {
     first: StepId,
     /// How many at the front are known to have ended.
     ended: usize,
-    /// The last step of each lane, unless that has ended.
+    /// The last step of each lane. Those that have been answered are swept out together, which
+    /// misses the cache less than removing each.
     tails: HashMap<u64, StepId>,
     reply_bytes: usize,
 }
@@ -93,7 +94,17 @@ impl Steps {
     pub(crate) fn push(&mut self, step: Step) -> bool {
         let (id, lane) = (self.ids().end, step.lane);
         self.all.push_back(step);
-        self.tails.insert(lane, id).map(|ahead| self[ahead].next = Some(id)).is_none()
+        if self.tails.len() > 2 * self.all.len() + 16 {
+            self.sweep();
+        }
+        let ahead = self.tails.insert(lane, id).filter(|ahead| *ahead >= self.first);
+        let ahead = ahead.map(|ahead| &mut self[ahead]);
+        let ahead = ahead.filter(|ahead| !matches!(ahead.state, State::Ended(_)));
+        ahead.map(|ahead| ahead.next = Some(id)).is_none()
+    }
+
+    fn sweep(&mut self) {
+        self.tails.retain(|_, tail| *tail >= self.first);
     }
 
     /// The steps of a lane, from `id` on.
@@ -116,11 +127,7 @@ impl Steps {
         self.reply_bytes += size(&outcome);
         let step = &mut self[id];
         step.state = State::Ended(outcome);
-        let (lane, next) = (step.lane, step.next);
-        if next.is_none() {
-            self.tails.remove(&lane);
-        }
-        next
+        step.next
     }
 
     /// Whether the first `count` steps have all ended.
@@ -143,6 +150,7 @@ impl Steps {
 
     pub(crate) fn shrink_to(&mut self, steps: usize) {
         self.all.shrink_to(steps);
+        self.sweep();
         self.tails.shrink_to(steps);
     }
 }
