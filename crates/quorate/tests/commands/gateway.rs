@@ -397,6 +397,20 @@ fn an_agent_runs_small_operations_and_leaves_large_ones_to_their_origin() {
 }
 
 #[test]
+fn deadlines_and_transactions_work_beside_forwarded_commands() {
+    let dev = Dev::start("--gateways 0");
+    let (_agent, origin) = agent_and_origin(&dev);
+    let mut peer = Peer::connect(origin.address);
+    let commands = ["MSET a 1 b 2", "EXPIREAT a 4000000000", "INCR a", "EXPIRETIME a", "SET c 3"];
+    assert_eq!(commands.map(|it| peer.ask(it)), ["+OK", ":1", ":2", ":4000000000", "+OK"]);
+    // Only `c` has no mark, so the keys are read again, and that must come before the next command.
+    assert_eq!(peer.ask("MGET b c\nSET c 4"), "*2");
+    assert_eq!([(); 3].map(|()| peer.reply()), ["2", "3", "+OK"]);
+    assert!(peer.ask("QUORATE.RESOLVE 12").starts_with("-ERR a transaction's id"));
+    assert_eq!(peer.ask(&format!("QUORATE.RESOLVE {}", "0".repeat(46))), ":0");
+}
+
+#[test]
 fn a_frozen_agent_costs_only_the_writes_in_flight_and_does_not_run_them_later() {
     let dev = Dev::start("--gateways 0");
     let (agent, origin) = agent_and_origin(&dev);
