@@ -19,7 +19,7 @@ These were compared on paper. None has a cost worth measuring: there is one sign
 The default gives nothing away, since whoever holds the restoring credential can write those values directly.
 
 The signature is inside the encrypted manifest. It covers the cluster, the namespace, the signer, the count of keys, the times and the hash of each
-encrypted part. The format's number stays 1, because a reader that ignores the signature still restores the right data. Removing the signature leaves an
+encrypted part. A full backup's format stays 1, because a reader that ignores the signature still restores the right data. Removing the signature leaves an
 unsigned backup, which needs `--allow-unsigned`. That flag does not excuse a wrong signature or an unknown signer.
 
 ## Signing the manifest is not enough

@@ -3,6 +3,8 @@
 #[allow(dead_code)]
 #[path = "../../quorate-client/tests/support/cluster.rs"]
 mod cluster;
+#[path = "bulk/incremental.rs"]
+mod incremental;
 #[path = "bulk/pipes.rs"]
 mod pipes;
 #[path = "bulk/resuming.rs"]
@@ -77,6 +79,12 @@ fn contents(cluster: &TestCluster) -> Contents {
     let mut scan = cluster.client().scan();
     let entries = std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap);
     entries.map(|entry| (entry.name, entry.value)).collect()
+}
+
+fn delete_all(cluster: &TestCluster) {
+    let client = cluster.client();
+    let deletes: Vec<_> = contents(cluster).keys().map(|name| client.delete(name)).collect();
+    deletes.into_iter().for_each(|delete| _ = delete.wait().unwrap());
 }
 
 /// A writer with other secrets, which the library takes only if the admission names them.

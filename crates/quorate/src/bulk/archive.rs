@@ -10,7 +10,9 @@ use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::PublicKey;
 use serde_json::json;
 
-use super::backup::{hash, part_path, read_file, read_key_line};
+use super::backup::read_key_line;
+use super::directory::{INDEX, PARTS, read_file};
+use super::index::Current;
 use super::lines::Decoder;
 use super::manifest::{MANIFEST, Manifest};
 use super::own_access;
@@ -39,6 +41,8 @@ pub(super) struct Archive {
     directory: PathBuf,
     identity: age::pq::Identity,
     signer: Option<Holder>,
+    /// Present if the backup is incremental.
+    current: Option<Current>,
     pub(super) manifest: Manifest,
 }
 
@@ -66,7 +70,9 @@ impl Opening {
                  --allow-unsigned"
             ),
         }
-        Ok(Archive { directory, identity, signer, manifest })
+        let index = manifest.index.as_ref().map(|hashes| INDEX.read_all(&directory, hashes));
+        let current = index.map(|index| Current::new(manifest.parts.len(), index)).transpose()?;
+        Ok(Archive { directory, identity, signer, current, manifest })
     }
 
     fn trusted(&self, global: &Global) -> Result<Vec<PublicKey>> {
@@ -92,16 +98,17 @@ fn public_key(name: &str) -> Result<PublicKey> {
 
 impl Archive {
     pub(super) fn part(&self, index: usize) -> Result<Vec<Entry>> {
-        let path = part_path(&self.directory, index);
-        let encrypted = read_file(&path)?;
-        let is_intact = hash(&encrypted) == self.manifest.parts[index];
-        ensure!(is_intact, "{path:?} is damaged, or from another backup");
+        let path = PARTS.path(&self.directory, index);
+        let encrypted = PARTS.read(&self.directory, &self.manifest.parts, index)?;
         let part = decrypt(&self.identity, &encrypted).with_context(|| format!("{path:?}"))?;
         let mut decoder = Decoder::default();
         let decode = |(number, line)| {
             decoder.decode(line).with_context(|| format!("{}:{number}", path.display())).transpose()
         };
-        (1u64..).zip(part.split(|&byte| byte == b'\n')).filter_map(decode).collect()
+        let counts = |&(number, _): &(usize, _)| {
+            self.current.as_ref().is_none_or(|current| current.contains(index, number - 1))
+        };
+        (1..).zip(part.split(|&byte| byte == b'\n')).filter(counts).filter_map(decode).collect()
     }
 
     /// Ends a command that has found `keys` in the parts. It says whose they are and from when, since

@@ -1,51 +1,33 @@
 //! `quorate backup-key` and `quorate backup`.
 //!
-//! A backup is a directory of age files: numbered parts of JSON Lines, and a signed manifest of
-//! their hashes, written last. An age stream can't be appended to, so parts make it resumable.
+//! A backup is a directory. It has numbered parts of JSON Lines and a signed manifest of their hashes,
+//! which are age files, and an [index](super::index). The manifest is written last. An age stream can't
+//! be appended to, so parts are what make a backup resumable.
 
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::sync_channel;
 use std::time::{Duration, Instant};
 
 use age::secrecy::ExposeSecret;
 use anyhow::{Context, Result, anyhow, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::keys::Access;
 use quorate_client::{Client, Entry};
-use quorate_protocol::crypto::{Signed, Statement};
-use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
 use super::checkpoint::{Checkpoint, now};
+use super::directory::{BAD_BASE, Base, INDEX, Inventory, PARTS};
+use super::index::{Indexer, Place};
 use super::lines::MAX_LINE;
 use super::manifest::{MANIFEST, Manifest};
 use super::source::{Reading, Tally, date};
 use super::{Progress, lines};
-use crate::output::note;
+use crate::output::{count, note};
 
-/// A part ends once it is this long, or this old.
+/// A part ends once it or its file of the index is this long, or once it is this old.
 const PART_BYTES: usize = 32 << 20;
 const PART_TIME: Duration = Duration::from_secs(30);
-/// Longer than any part or manifest.
-const MAX_FILE: usize = 2 * PART_BYTES;
-
-pub(super) fn part_path(directory: &Path, index: usize) -> PathBuf {
-    directory.join(format!("part-{:06}.age", index + 1))
-}
-
-pub(super) fn hash(bytes: &[u8]) -> String {
-    hex::encode(Sha256::digest(bytes))
-}
-
-pub(super) fn read_file(path: &Path) -> Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    let read = File::open(path).and_then(|f| f.take(MAX_FILE as u64 + 1).read_to_end(&mut bytes));
-    read.with_context(|| format!("can't read {path:?}"))?;
-    ensure!(bytes.len() <= MAX_FILE, "{path:?} is larger than {} MiB", MAX_FILE >> 20);
-    Ok(bytes)
-}
 
 /// The one key in a file of age's, which may have comments too.
 pub(super) fn read_key_line(path: &Path) -> Result<String> {
@@ -86,27 +68,20 @@ pub(crate) struct Backup {
     /// A file with the age public key to encrypt to, such as `quorate backup-key` makes
     #[arg(long)]
     recipient: PathBuf,
+    /// Store only what has changed since this earlier backup, whose parts are then hard links
+    #[arg(long, value_name = "DIRECTORY")]
+    base: Option<PathBuf>,
     #[command(flatten)]
     reading: Reading,
 }
 
-/// What a checkpoint holds. It is signed, or whoever can write in the directory could leave parts
-/// there for the next run to sign.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-struct State {
-    recipient: String,
+/// What was read between two checkpoints.
+struct Chunk {
+    part: Vec<u8>,
+    /// How many lines the part has.
+    lines: u32,
+    index: Vec<u8>,
     tally: Tally,
-    parts: Vec<String>,
-}
-
-impl Statement for State {
-    const DOMAIN: &'static str = "quorate/1/backup-checkpoint";
-}
-
-impl State {
-    fn save(&self, checkpoint: &mut Checkpoint, access: &Access) -> Result<()> {
-        checkpoint.save(&Signed::new(&access.cluster, &access.key, self.clone()))
-    }
 }
 
 impl Backup {
@@ -116,40 +91,58 @@ impl Backup {
         let recipient: age::pq::Recipient = key.parse().map_err(|_| {
             anyhow!("{:?} is not an age public key that starts with `age1pq1`", self.recipient)
         })?;
+        let base = self.base.as_deref().map(|base| Base::open(base, access, &key));
+        let base = base.transpose().context(BAD_BASE)?;
+        let indexer = Indexer::new(access, base.iter().flat_map(Base::index)).context(BAD_BASE)?;
         quorate_files::create_dir(directory, 0o777)
             .with_context(|| format!("can't create {directory:?}"))?;
         let lock = File::open(directory)?;
         lock.try_lock().with_context(|| format!("another backup is writing {directory:?}"))?;
         let mut checkpoint =
             Checkpoint::new(directory.join("checkpoint"), "backup-checkpoint", client);
-        let mut state = resume(directory, &mut checkpoint, access, key)?;
+        let mut inventory =
+            Inventory::resume(directory, &mut checkpoint, access, key, base.as_ref())?;
 
-        let mut source = self.reading.start(client, state.tally.clone(), directory)?;
+        let mut source = self.reading.start(client, inventory.tally.clone(), directory)?;
         let (mut ended, progress) = (None, Progress::new());
-        let mut save = |(part, tally): (Vec<u8>, Tally)| {
-            if !part.is_empty() {
-                let path = part_path(directory, state.parts.len());
-                state.parts.push(write_encrypted(&path, &recipient, &part)?);
+        let mut next_part = u32::try_from(inventory.parts.len())?;
+        let mut save = |chunk: Chunk| {
+            if chunk.lines > 0 {
+                PARTS.push(directory, &mut inventory.parts, &encrypt(&recipient, &chunk.part)?)?;
             }
-            state.tally = tally;
-            state.save(&mut checkpoint, access)
+            if !chunk.index.is_empty() {
+                INDEX.push(directory, &mut inventory.index, &chunk.index)?;
+            }
+            inventory.stored += u64::from(chunk.lines);
+            inventory.tally = chunk.tally;
+            inventory.save(&mut checkpoint, access)
         };
         // Each part is encrypted and written while the next is read.
         std::thread::scope(|scope| {
-            let (writer, parts) = sync_channel(0);
-            let written = scope.spawn(|| parts.into_iter().try_for_each(&mut save));
+            let (writer, chunks) = sync_channel(0);
+            let written = scope.spawn(|| chunks.into_iter().try_for_each(&mut save));
             while ended.is_none() {
-                let (mut part, begun) = (Vec::with_capacity(PART_BYTES + MAX_LINE), Instant::now());
-                while ended.is_none() && part.len() < PART_BYTES && begun.elapsed() < PART_TIME {
+                let (mut part, mut index) = (Vec::with_capacity(PART_BYTES + MAX_LINE), Vec::new());
+                let (mut free, begun) = (Place { part: next_part, line: 0 }, Instant::now());
+                while ended.is_none()
+                    && part.len().max(index.len()) < PART_BYTES
+                    && begun.elapsed() < PART_TIME
+                {
                     match source.next() {
                         Ok(Some(Entry { name, value, deadline })) => {
-                            part.extend(lines::encode(name, Some(value), deadline));
+                            let line = lines::encode(name, Some(value), deadline);
+                            if indexer.add(&line, free, &mut index) {
+                                part.extend(line);
+                                free.line += 1;
+                            }
                             progress.update(source.keys(), || source.tally().position.progress());
                         }
                         other => ended = Some(other),
                     }
                 }
-                if writer.send((part, source.tally())).is_err() {
+                next_part += u32::from(free.line > 0);
+                let chunk = Chunk { part, lines: free.line, index, tally: source.tally() };
+                if writer.send(chunk).is_err() {
                     break;
                 }
             }
@@ -159,12 +152,18 @@ impl Backup {
         drop(progress);
         ended.transpose().context("the backup is incomplete; run the command again to go on")?;
 
-        let State { tally, parts, .. } = state;
+        inventory.publish(directory, access)?;
+        let Inventory { tally, stored, parts, index, .. } = inventory;
+        let index = base.is_some().then_some(index);
         let period = Some((date(tally.began), date(now())));
-        let manifest = Manifest { keys: tally.keys, parts, period }.sign(access)?;
-        write_encrypted(&directory.join(MANIFEST), &recipient, &manifest)?;
+        let manifest = Manifest { keys: tally.keys, parts, index, period }.sign(access)?;
+        quorate_files::replace(&directory.join(MANIFEST), &encrypt(&recipient, &manifest)?)?;
         checkpoint.remove()?;
         source.report(json, "Backed up", directory)?;
+        if let (Some(base), false) = (&self.base, json) {
+            let stored = count(stored as usize, "key");
+            note(format_args!("It stores {stored}, and shares the rest with {base:?}."));
+        }
         if !json {
             note(format_args!(
                 "Its signer is {}. Keep that with the backup key.",
@@ -175,58 +174,9 @@ impl Backup {
     }
 }
 
-/// What earlier runs have written, if all of it is still there. Otherwise it starts anew.
-fn resume(
-    directory: &Path,
-    checkpoint: &mut Checkpoint,
-    access: &Access,
-    recipient: String,
-) -> Result<State> {
-    let entries = directory.read_dir()?.map(|entry| Ok(entry?.file_name()));
-    let names = entries.collect::<Result<Vec<_>>>()?;
-    // The directory may be the root of a new file system.
-    let is_empty = names.iter().all(|name| name == "lost+found");
-    let is_unfinished = checkpoint.exists() && !names.iter().any(|name| name == MANIFEST);
-    ensure!(is_empty || is_unfinished, "{directory:?} is not empty, and a backup never overwrites");
-
-    let mut earlier = checkpoint.load::<Signed<State>>()?;
-    if earlier.take_if(|state| !state.is_by(&access.cluster, &access.key.public())).is_some() {
-        note(format_args!(
-            "This credential did not begin {directory:?}, so the backup starts anew."
-        ));
-    }
-    if let Some(Signed { body: state, .. }) = earlier {
-        ensure!(
-            state.recipient == recipient,
-            "the backup in {directory:?} was begun with another key"
-        );
-        let damaged = state.parts.iter().enumerate().find_map(|(index, expected)| {
-            let path = part_path(directory, index);
-            (!read_file(&path).is_ok_and(|part| hash(&part) == *expected)).then_some(path)
-        });
-        let Some(path) = damaged else { return Ok(state) };
-        note(format_args!("{path:?} is missing or has changed, so the backup starts anew."));
-    }
-    let state = State { recipient, ..State::default() };
-    state.save(checkpoint, access)?;
-    let is_part = |name: &&str| name.starts_with("part-") && name.ends_with(".age");
-    for name in names.iter().filter_map(|name| name.to_str()).filter(is_part) {
-        let path = directory.join(name);
-        quorate_files::remove(&path).with_context(|| format!("can't remove {path:?}"))?;
-    }
-    Ok(state)
-}
-
-/// Returns the file's hash.
-fn write_encrypted(
-    path: &Path,
-    recipient: &dyn age::Recipient,
-    plaintext: &[u8],
-) -> Result<String> {
+fn encrypt(recipient: &dyn age::Recipient, plaintext: &[u8]) -> Result<Vec<u8>> {
     let encryptor = age::Encryptor::with_recipients(std::iter::once(recipient))?;
     let mut writer = encryptor.wrap_output(Vec::with_capacity(plaintext.len() + (64 << 10)))?;
     writer.write_all(plaintext)?;
-    let encrypted = writer.finish()?;
-    quorate_files::replace(path, &encrypted)?;
-    Ok(hash(&encrypted))
+    Ok(writer.finish()?)
 }

@@ -8,13 +8,18 @@ use quorate_protocol::crypto::{Claim, Cluster, Signature, Statement, encode};
 use serde::{Deserialize, Serialize};
 
 pub(super) const MANIFEST: &str = "manifest.age";
-const FORMAT: u32 = 1;
+const FULL: u32 = 1;
+/// Earlier releases refuse this format. They would restore the lines that no longer count.
+const INCREMENTAL: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize)]
 pub(super) struct Manifest {
     pub(super) keys: u64,
     /// The SHA-256 of each part's file.
     pub(super) parts: Vec<String>,
+    /// An incremental backup has the SHA-256 of each file of its index here. Only the lines that
+    /// the index names count.
+    pub(super) index: Option<Vec<String>>,
     /// Each key was read between these two times. The first release did not record them.
     pub(super) period: Option<(String, String)>,
 }
@@ -49,14 +54,18 @@ impl Manifest {
         let (cluster, signer) = (access.cluster, access.credential.holder());
         let signature = access.key.sign(&cluster, &Made(signer, &self));
         let signed = Some(hex::encode(encode(&Attestation { cluster, signer, signature })));
-        Ok(serde_json::to_vec(&Stored { format: FORMAT, manifest: self, signed })?)
+        let format = if self.index.is_some() { INCREMENTAL } else { FULL };
+        Ok(serde_json::to_vec(&Stored { format, manifest: self, signed })?)
     }
 
     /// Also gives the signer, if there is one. It fails if the signature does not hold.
     pub(super) fn parse(json: &[u8]) -> Result<(Self, Option<Holder>)> {
         let stored: serde_json::Value = serde_json::from_slice(json)?;
         let format = &stored["format"];
-        ensure!(format == FORMAT, "the backup has format {format}; upgrade quorate");
+        ensure!(
+            format == FULL || format == INCREMENTAL,
+            "the backup has format {format}; upgrade quorate"
+        );
         let Stored { manifest, signed, .. } = serde_json::from_value(stored)?;
         let check = |signed: &str| {
             let Attestation { cluster, signer, signature } =
@@ -84,7 +93,7 @@ mod tests {
         let cluster = Cluster { operator: operator.public(), nonce: 1 };
         let access = Owner::create(&cluster, &operator).unwrap().issue(Role::Reader, None);
         let (parts, period) = (vec!["a".into(), "b".into()], Some(("1".into(), "2".into())));
-        let manifest = Manifest { keys: 2, parts, period };
+        let manifest = Manifest { keys: 2, parts, index: Some(vec!["c".into()]), period };
         let json = manifest.clone().sign(&access).unwrap();
         assert_eq!(Manifest::parse(&json).unwrap(), (manifest, Some(access.credential.holder())));
 
@@ -101,6 +110,8 @@ mod tests {
             ("parts", json!(["b", "a"])),
             ("period", json!(["1", "3"])),
             ("period", Value::Null),
+            ("index", json!([])),
+            ("index", Value::Null),
             ("signed", json!("")),
         ];
         for (field, value) in changes.into_iter().chain(flips) {

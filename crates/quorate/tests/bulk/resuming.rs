@@ -17,12 +17,6 @@ fn restore(from: &TestCluster) -> String {
     format!("restore b --identity key{}", signer(from))
 }
 
-fn delete_all(cluster: &TestCluster) {
-    let client = cluster.client();
-    let deletes: Vec<_> = contents(cluster).keys().map(|name| client.delete(name)).collect();
-    deletes.into_iter().for_each(|delete| _ = delete.wait().unwrap());
-}
-
 fn change_all(cluster: &TestCluster) -> Contents {
     let client = cluster.client();
     let puts: Vec<_> = contents(cluster).keys().map(|name| client.put(name, "changed")).collect();

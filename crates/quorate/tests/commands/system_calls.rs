@@ -42,6 +42,7 @@ fn a_command_that_has_succeeded_has_synced_every_directory_that_it_changed() {
         "import all.jsonl",
         "backup-key age",
         "backup new/backup --recipient age.pub",
+        "backup new/next --base new/backup --recipient age.pub",
     ];
     let mut faults = commands.map(|line| (line, left_unsynced(&dev, line))).to_vec();
     faults.retain(|(_, unsynced)| !unsynced.is_empty());

@@ -1,0 +1,118 @@
+//! Backups that store only what has changed since another.
+
+use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
+
+use super::*;
+
+fn backup(cluster: &TestCluster, here: &Path, arguments: &str) -> Output {
+    quorate(cluster, here, &format!("backup {arguments} --recipient key.pub"))
+}
+
+/// The bytes of the parts that no other backup shares.
+fn own_bytes(directory: &Path) -> u64 {
+    let files = directory.read_dir().unwrap().map(Result::unwrap);
+    let parts = files.filter(|file| file.file_name().to_string_lossy().starts_with("part-"));
+    let sizes = parts.map(|part| part.metadata().unwrap());
+    sizes.filter(|part| part.nlink() == 1).map(|part| part.len()).sum()
+}
+
+/// Restores a backup of `from` into the emptied namespace of `to`, twice, since that must resume.
+fn restored(from: &TestCluster, to: &TestCluster, here: &Path, name: &str) -> Contents {
+    delete_all(to);
+    let restore = format!("restore {name} --identity key{}", signer(from));
+    (0..2).for_each(|_| _ = succeeds(quorate(to, here, &restore)));
+    contents(to)
+}
+
+#[test]
+fn each_backup_of_a_chain_restores_alone_to_its_own_state() {
+    let (old, new) = (TestCluster::start(2), TestCluster::start(1));
+    let (first, here, client) = (fill(&old), new.dir.path(), old.client());
+    succeeds(quorate(&old, here, "backup-key key"));
+    succeeds(backup(&old, here, "0"));
+    let full = own_bytes(&here.join("0"));
+
+    client.put("user/1", "changed").wait().unwrap();
+    client.put("created", "new").wait().unwrap();
+    client.delete("user/2").wait().unwrap();
+    futures_executor::block_on(client.expire("user/3", Some(Duration::from_secs(3600)))).unwrap();
+    let second = contents(&old);
+    assert!(succeeds(backup(&old, here, "1 --base 0")).contains("stores 3 keys"));
+    assert!(own_bytes(&here.join("1")) < full / 100);
+
+    // Both go back to lines that the first backup's parts still have.
+    client.put("user/1", "balance 1").wait().unwrap();
+    client.put("user/2", "balance 2").wait().unwrap();
+    client.delete("created").wait().unwrap();
+    assert!(succeeds(backup(&old, here, "2 --base 1")).contains("stores 2 keys"));
+    assert!(succeeds(backup(&old, here, "3 --base 2")).contains("stores 0 keys"));
+    delete_all(&old);
+    succeeds(backup(&old, here, "4 --base 3"));
+
+    let states = [&first, &second, &first, &first, &Contents::new()];
+    for (number, expected) in states.into_iter().enumerate() {
+        let name = number.to_string();
+        assert!(restored(&old, &new, here, &name) == *expected, "{name}");
+        let export = succeeds(quorate(&new, here, "export -"));
+        assert_eq!(export.contains("expires_at_us"), (1..4).contains(&number), "{name}");
+        fs::remove_dir_all(here.join(name)).unwrap();
+    }
+}
+
+#[test]
+fn an_interrupted_one_resumes_only_on_the_same_base() {
+    let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
+    let here = new.dir.path();
+    fill(&old);
+    succeeds(quorate(&old, here, "backup-key key"));
+    succeeds(backup(&old, here, "base"));
+    let client = old.client();
+    (0..60).for_each(|n| _ = client.put(format!("user/{n}"), "changed").wait().unwrap());
+    let expected = contents(&old);
+    during_an_outage(&mut old, |down| {
+        for line in ["resumed --base base", "anew --base base"] {
+            fails(backup(down, here, line), "no quorum");
+        }
+    });
+
+    let said = succeeds(backup(&old, here, "resumed --base base"));
+    assert!(said.contains("not a current copy") && said.contains("stores 60 keys"), "{said}");
+    assert!(succeeds(backup(&old, here, "anew")).contains("starts anew"));
+    for name in ["base", "resumed", "anew"] {
+        assert_eq!(restored(&old, &new, here, name) == expected, name != "base", "{name}");
+    }
+}
+
+#[test]
+fn a_base_that_is_damaged_or_anothers_is_refused() {
+    let (ours, theirs) = (TestCluster::start(1), TestCluster::start(1));
+    let here = ours.dir.path();
+    ours.client().put("name", "value").wait().unwrap();
+    for key in ["key", "other"] {
+        succeeds(quorate(&ours, here, &format!("backup-key {key}")));
+    }
+    succeeds(backup(&ours, here, "base"));
+    fails(backup(&ours, here, "next --base missing"), "not a finished backup");
+    fails(backup(&theirs, here, "next --base base"), "not made with this credential");
+    fails(
+        quorate(&ours, here, "backup next --base base --recipient other.pub"),
+        "another backup key",
+    );
+
+    let while_damaged = |file: &str, action: &dyn Fn() -> Output| {
+        let intact = fs::read(here.join(file)).unwrap();
+        fs::write(here.join(file), &intact[1..]).unwrap();
+        fails(action(), file);
+        fs::write(here.join(file), intact).unwrap();
+    };
+    for file in ["base/inventory", "base/index-000001.bin", "base/part-000001.age"] {
+        while_damaged(file, &|| backup(&ours, here, "next --base base"));
+    }
+    succeeds(backup(&ours, here, "next --base base"));
+    let check = || quorate(&ours, here, "check-backup next --identity key");
+    for file in ["next/index-000001.bin", "next/part-000001.age"] {
+        while_damaged(file, &check);
+    }
+    assert!(succeeds(check()).contains("Checked 1 key"));
+}
