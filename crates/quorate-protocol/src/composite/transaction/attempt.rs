@@ -32,7 +32,7 @@ enum Halt {
     Conflict,
     /// It gave way to the transaction that holds this key.
     GaveWay(Id, TransactionId),
-    /// Another client has aborted it.
+    /// Its entry or an intent is gone, most often because another client has aborted it.
     Aborted,
     /// A key lacks its required version.
     Changed,
@@ -297,7 +297,8 @@ impl Attempt {
                 true => intent_of(&now) == Some(id),
                 false => claim.seen.as_ref().is_some_and(|seen| seen.version == now.version),
             };
-            if is_valid { Ok(()) } else { Err(Halt::Conflict) }
+            let halt = if claim.locks { Halt::Aborted } else { Halt::Conflict };
+            if is_valid { Ok(()) } else { Err(halt) }
         };
         all(self.keys.values().map(check)).await.map(drop)
     }
