@@ -9,10 +9,10 @@ mod ledger;
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use cluster::{PATIENCE, TestCluster};
+use cluster::TestCluster;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{Effect, Ledger, Transfer};
 use quorate_client::Client;
@@ -81,13 +81,21 @@ fn run_and_kill(cluster: &TestCluster, round: usize) -> Result<Vec<(usize, Effec
     Ok(told)
 }
 
-async fn total(ledger: &Ledger) -> Result<u64> {
-    let mut total = 0;
-    for index in 0..USERS {
-        total += ledger.balance(&user(index)).await?;
+/// Checks the total of a snapshot.
+async fn audit(ledger: &Ledger) -> Result<()> {
+    let users = Vec::from_iter((0..USERS).map(user));
+    let balances = ledger.balances(&Vec::from_iter(users.iter().map(String::as_str))).await?;
+    assert_eq!(balances.iter().sum::<u64>(), TOTAL);
+    Ok(())
+}
+
+/// Whether any account was locked. A watch ends the lock, which changes the version.
+async fn unlock_accounts(client: &Client) -> Result<bool> {
+    let mut was_locked = false;
+    for name in (0..USERS).map(|index| format!("account/{:?}", user(index))) {
+        was_locked |= client.get_versioned(&name).await?.version != client.watch(&name).await?;
     }
-    assert!(total <= TOTAL, "money was created");
-    Ok(total)
+    Ok(was_locked)
 }
 
 #[tokio::test]
@@ -110,20 +118,12 @@ async fn money_is_conserved() -> Result<()> {
 
     let (mut told, mut rounds, mut caught_midway) = (Vec::new(), 0, 0);
     while rounds < 8 || caught_midway < 2 {
-        assert!(rounds < 100, "no kill fell between a debit and its credit");
-        let before = total(&ledger).await?;
+        assert!(rounds < 100, "no kill fell in the middle of a transfer");
         told.extend(run_and_kill(&cluster, rounds)?);
-        caught_midway += usize::from(total(&ledger).await? < before);
+        audit(&ledger).await?;
+        caught_midway += usize::from(unlock_accounts(&ledger.0).await?);
+        audit(&ledger).await?;
         rounds += 1;
-    }
-
-    // With no retries, settling restores the total. A killed client's last write may surface late.
-    let started = Instant::now();
-    while total(&ledger).await? != TOTAL {
-        assert!(started.elapsed() < 2 * PATIENCE, "money was lost");
-        for index in 0..USERS {
-            ledger.settle(&user(index)).await?;
-        }
     }
 
     // Retrying everything gives the answers given before, and enters each transfer once.
@@ -147,9 +147,9 @@ async fn money_is_conserved() -> Result<()> {
         let mut history = Vec::from_iter(history.map(|entry| (entry.transfer.key, entry.effect)));
         history.sort_by_key(|(key, _)| key.parse::<usize>().ok());
         assert_eq!(history, expected);
-        assert_eq!(i64::try_from(ledger.balance(&name).await?)?, cents);
+        assert_eq!(i64::try_from(ledger.balances(&[&name]).await?[0])?, cents);
     }
-    assert_eq!(total(&ledger).await?, TOTAL);
+    audit(&ledger).await?;
 
     tokio::time::sleep(Duration::from_millis(200)).await;
     let lies: u64 = ledger.0.reputations().iter().map(|(_, reputation)| reputation.lies).sum();
@@ -175,12 +175,12 @@ async fn mistakes_move_nothing_and_credentials_are_kept() -> Result<()> {
         (order("1", "b", 5), "another transfer"),
         (order("3", "nobody", 5), "no account"),
         (order("3", "a", 5), "the same"),
-        (order(&"3".repeat(1024), "b", 5), "too long"),
+        (order(&"3".repeat(1024), "b", 5), "the limit is 1024"),
     ] {
         let error = ledger.transfer(&mistake).await.err().context(complaint)?;
         assert!(error.to_string().contains(complaint), "{error}");
     }
-    assert_eq!((ledger.balance("a").await?, ledger.balance("b").await?), (40, 60));
+    assert_eq!(ledger.balances(&["a", "b"]).await?, [40, 60]);
 
     ledger.save_credential("a", "card", b"token").await?;
     assert_eq!(ledger.credential("a", "card").await?, Some(b"token".into()));

@@ -1,25 +1,18 @@
-//! A wallet's ledger, built from operations that are atomic on one key only.
+//! A wallet's ledger, in which each transfer is one transaction.
 //!
 //! | Key | Holds |
 //! |---|---|
-//! | `account/USER` | The balance, and the latest entry |
-//! | `history/USER/N` | The user's Nth entry |
-//! | `receipt/USER/SENDER/KEY` | The entry that a transfer made in the user's account |
+//! | `account/USER` | The balance, and the name of the latest entry |
+//! | `entry/USER/SENDER/KEY` | What a transfer did to the account, and the name of the entry before |
 //! | `credential/USER/LABEL` | A saved credential |
 //!
-//! A transfer posts an entry to the sender, then one to the recipient. Each posting is one
-//! compare-and-swap, and whoever replaces an account's latest entry files its receipt first. So
-//! "has this been posted?" always has an answer, any process can repeat any step at any time, and an
-//! account's size does not grow with its history.
+//! The sender's entry is also the transfer's idempotency key. A transfer's keys don't depend on what
+//! it reads, so a client can merge many payments to one busy account.
 
-use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::try_join;
-use quorate_client::{Client, MAX_NAME};
+use anyhow::{Context, Result, ensure};
+use quorate_client::{Client, Transaction};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-
-/// A posting gives up after losing this many races. Each race has a winner.
-const ATTEMPTS: usize = 1000;
 
 /// An order to move money.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,31 +38,22 @@ pub enum Effect {
 pub struct Entry {
     pub transfer: Transfer,
     pub effect: Effect,
+    previous: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Account {
     cents: u64,
-    /// Rises with each entry, so that no two states of an account are equal.
-    entries: u64,
-    latest: Option<Entry>,
+    latest: Option<String>,
 }
 
 // Names are quoted as JSON, so no user's name can reach into another's keys.
-fn account_key(user: &str) -> String {
-    format!("account/{}", json!(user))
+fn key(kind: &str, names: &[&str]) -> String {
+    names.iter().fold(kind.into(), |key, name| format!("{key}/{}", json!(name)))
 }
 
-fn history_key(user: &str, number: u64) -> String {
-    format!("history/{}/{number}", json!(user))
-}
-
-fn receipt_key(user: &str, transfer: &Transfer) -> String {
-    format!("receipt/{}/{}/{}", json!(user), json!(transfer.from), json!(transfer.key))
-}
-
-fn credential_key(user: &str, label: &str) -> String {
-    format!("credential/{}/{}", json!(user), json!(label))
+fn account(user: &str, stored: Option<Vec<u8>>) -> Result<Account> {
+    Ok(serde_json::from_slice(&stored.with_context(|| format!("{user:?} has no account"))?)?)
 }
 
 /// The ledger. After any error, including "outcome unknown", a call is safe to repeat.
@@ -79,108 +63,68 @@ pub struct Ledger(pub Client);
 impl Ledger {
     /// Opens an account. Returns false, and changes nothing, if it exists.
     pub async fn open_account(&self, user: &str, cents: u32) -> Result<bool> {
-        let account = Account { cents: cents.into(), entries: 0, latest: None };
-        Ok(self.0.create(account_key(user), serde_json::to_vec(&account)?).await?.wrote())
+        let account = serde_json::to_vec(&Account { cents: cents.into(), latest: None })?;
+        Ok(self.0.create(key("account", &[user]), account).await?.wrote())
     }
 
-    pub async fn balance(&self, user: &str) -> Result<u64> {
-        Ok(self.account(user).await?.1.cents)
+    /// The users' balances at one instant.
+    pub async fn balances(&self, users: &[&str]) -> Result<Vec<u64>> {
+        let stored = self.0.snapshot(users.iter().map(|user| key("account", &[user]))).await?;
+        users.iter().zip(stored).map(|(user, stored)| Ok(account(user, stored)?.cents)).collect()
     }
 
     /// Carries out `transfer` once, however often it is called. Returns `Sent` or `Declined`.
     pub async fn transfer(&self, transfer: &Transfer) -> Result<Effect> {
-        ensure!(transfer.from != transfer.to, "the sender and the recipient are the same");
-        // Otherwise the entry could be posted, and its receipt never filed.
-        let fits = |user| receipt_key(user, transfer).len() <= MAX_NAME / 2;
-        ensure!(
-            fits(&transfer.from) && fits(&transfer.to),
-            "the names and the idempotency key are too long"
-        );
-        // Accounts are never closed, so money that leaves the sender has somewhere to go.
-        self.account(&transfer.to).await?;
-        let effect = self.post(&transfer.from, transfer).await?;
-        if effect == Effect::Sent {
-            self.post(&transfer.to, transfer).await?;
-        }
-        Ok(effect)
-    }
-
-    /// Delivers whatever `user` sent in transfers that were interrupted and never retried.
-    pub async fn settle(&self, user: &str) -> Result<()> {
-        for Entry { transfer, effect } in self.history(user).await? {
-            if effect == Effect::Sent {
-                self.post(&transfer.to, &transfer).await?;
+        let Transfer { key: order, from, to, cents } = transfer;
+        ensure!(from != to, "the sender and the recipient are the same");
+        let (account_key, entry_key) =
+            (|user| key("account", &[user]), |user| key("entry", &[user, from, order]));
+        let committed = self.0.transact(async |tx: &mut Transaction| {
+            let [payer, payee, done] =
+                tx.get_many([account_key(from), account_key(to), entry_key(from)]).await?;
+            if let Some(done) = done {
+                let done: Entry = serde_json::from_slice(&done)?;
+                ensure!(done.transfer == *transfer, "the key was used for another transfer");
+                return Ok(done.effect);
             }
-        }
-        Ok(())
+            let (payer, payee) = (account(from, payer)?, account(to, payee)?);
+            let mut post = |user, cents, previous, effect| {
+                let entry = Entry { transfer: transfer.clone(), effect, previous };
+                tx.set(entry_key(user), json!(entry).to_string());
+                tx.set(
+                    account_key(user),
+                    json!(Account { cents, latest: Some(entry_key(user)) }).to_string(),
+                );
+                effect
+            };
+            let Some(rest) = payer.cents.checked_sub(u64::from(*cents)) else {
+                return Ok(post(from, payer.cents, payer.latest, Effect::Declined));
+            };
+            post(to, payee.cents + u64::from(*cents), payee.latest, Effect::Received);
+            Ok(post(from, rest, payer.latest, Effect::Sent))
+        });
+        Ok(committed.await?.value)
     }
 
-    /// The user's entries, oldest first.
+    /// The user's entries, newest first.
     pub async fn history(&self, user: &str) -> Result<Vec<Entry>> {
-        let (_, account) = self.account(user).await?;
-        let filed = self.0.multi_get((1..account.entries).map(|n| history_key(user, n))).await;
+        let mut next = account(user, self.0.get(key("account", &[user])).await?)?.latest;
         let mut entries = Vec::new();
-        for entry in filed {
-            entries.push(serde_json::from_slice(&entry?.context("an entry is missing")?)?);
+        while let Some(name) = next {
+            let entry: Entry =
+                serde_json::from_slice(&self.0.get(name).await?.context("an entry is missing")?)?;
+            next = entry.previous.clone();
+            entries.push(entry);
         }
-        entries.extend(account.latest);
         Ok(entries)
     }
 
     /// Saves a card token or the like. Servers see neither it nor whose it is.
     pub async fn save_credential(&self, user: &str, label: &str, secret: &[u8]) -> Result<()> {
-        self.0.put(credential_key(user, label), secret).await?;
-        Ok(())
+        Ok(self.0.put(key("credential", &[user, label]), secret).await.map(drop)?)
     }
 
     pub async fn credential(&self, user: &str, label: &str) -> Result<Option<Vec<u8>>> {
-        Ok(self.0.get(credential_key(user, label)).await?)
-    }
-
-    /// The account as stored, and parsed.
-    async fn account(&self, user: &str) -> Result<(Vec<u8>, Account)> {
-        let stored = self.0.get(account_key(user)).await?;
-        let stored = stored.with_context(|| format!("{user:?} has no account"))?;
-        let account = serde_json::from_slice(&stored)?;
-        Ok((stored, account))
-    }
-
-    /// Enters `transfer` in the account of `user`, unless it is there already.
-    async fn post(&self, user: &str, transfer: &Transfer) -> Result<Effect> {
-        for _ in 0..ATTEMPTS {
-            let (stored, account) = self.account(user).await?;
-            self.file_latest(user, &account).await?;
-            // Every entry up to the state just read now has a receipt. If a later one is this
-            // transfer's, the swap below fails.
-            if let Some(receipt) = self.0.get(receipt_key(user, transfer)).await? {
-                let entry: Entry = serde_json::from_slice(&receipt)?;
-                ensure!(entry.transfer == *transfer, "the key was used for another transfer");
-                return Ok(entry.effect);
-            }
-            let amount = u64::from(transfer.cents);
-            let (cents, effect) = match account.cents.checked_sub(amount) {
-                _ if user == transfer.to => (account.cents + amount, Effect::Received),
-                Some(rest) => (rest, Effect::Sent),
-                None => (account.cents, Effect::Declined),
-            };
-            let latest = Some(Entry { transfer: transfer.clone(), effect });
-            let next =
-                serde_json::to_vec(&Account { cents, entries: account.entries + 1, latest })?;
-            let swap = self.0.compare_and_swap(account_key(user), Some(&stored), Some(&next));
-            if swap.await?.wrote() {
-                return Ok(effect);
-            }
-        }
-        bail!("the account of {user:?} is too busy; try again")
-    }
-
-    /// Everyone who files an entry writes the same bytes, so plain puts are enough.
-    async fn file_latest(&self, user: &str, account: &Account) -> Result<()> {
-        if let Some(entry) = &account.latest {
-            let bytes = serde_json::to_vec(entry)?;
-            let history = self.0.put(history_key(user, account.entries), &bytes);
-            try_join(history, self.0.put(receipt_key(user, &entry.transfer), &bytes)).await?;
-        }
-        Ok(())
+        Ok(self.0.get(key("credential", &[user, label])).await?)
     }
 }

@@ -34,8 +34,6 @@ enum Command {
     Transfer { key: String, from: String, to: String, cents: u32 },
     /// Print a user's history and balance.
     Show { user: String },
-    /// Finish a user's interrupted transfers.
-    Settle { user: String },
     /// Save a credential from standard input.
     SaveCredential { user: String, label: String },
     /// Print a saved credential.
@@ -55,13 +53,13 @@ async fn main() -> Result<()> {
             println!("{:?}", ledger.transfer(&Transfer { key, from, to, cents }).await?);
         }
         Command::Show { user } => {
-            for Entry { transfer, effect } in ledger.history(&user).await? {
+            for Entry { transfer, effect, .. } in ledger.history(&user).await?.into_iter().rev() {
                 let Transfer { key, from, to, cents } = transfer;
                 println!("{effect:?}: {cents} cents from {from:?} to {to:?}, key {key:?}");
             }
-            println!("Balance: {} cents", ledger.balance(&user).await?);
+            println!("Balance: {} cents", ledger.balances(&[&user]).await?[0]);
         }
-        Command::Settle { user } => ledger.settle(&user).await?,
+
         Command::SaveCredential { user, label } => {
             let mut secret = Vec::new();
             std::io::stdin().take(MAX_VALUE as u64 + 1).read_to_end(&mut secret)?;
