@@ -121,6 +121,7 @@ fn analyse_part(
             Kind::Delete => ("delete", 2),
             Kind::Swap => ("swap", 3),
             Kind::Increment => ("increment", 3),
+            Kind::Transfer => ("transfer", 7),
             Kind::Untimed => continue,
         };
         let budget = round_trips * (plan.rtt.as_micros() as u64 + 5000);

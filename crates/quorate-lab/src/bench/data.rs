@@ -44,6 +44,11 @@ impl Data {
         self.key(2 * MAX_KEYS + self.counter)
     }
 
+    /// A balance in decimal, which only transfers touch. All of them add up to zero.
+    pub fn account_key(self, index: u32) -> u64 {
+        self.key(3 * MAX_KEYS + index)
+    }
+
     /// Whether this is one of [`Data::key`]'s.
     pub fn is_plain(self, key: u64) -> bool {
         (key as u32) < MAX_KEYS
@@ -101,6 +106,17 @@ fn words(key: u64, id: Value) -> impl Iterator<Item = [u8; 8]> {
 /// A counter's value, which is in decimal.
 pub fn count(bytes: &[u8]) -> Option<u64> {
     std::str::from_utf8(bytes).ok()?.parse().ok()
+}
+
+/// An account's balance after this change.
+pub fn moved(balance: Option<&[u8]>, change: i64) -> Vec<u8> {
+    let balance = balance.and_then(|bytes| std::str::from_utf8(bytes).ok()?.parse().ok());
+    (balance.unwrap_or(0i64) + change).to_string().into()
+}
+
+/// The names of the keys that a transfer creates: its idempotency key, and a row for each party.
+pub fn transfer_names(id: Value) -> [Vec<u8>; 3] {
+    ["done", "sent", "received"].map(|kind| format!("{kind}/{id:016x}").into())
 }
 
 /// A key's name: its number in hexadecimal.

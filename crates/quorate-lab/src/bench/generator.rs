@@ -236,6 +236,13 @@ impl Generator {
                 Order { kind: Kind::MultiGet, keys, ..get(key) }
             }
             Step::Put => Order::new(Kind::Put, due, key, Request::Put(self.new_value())),
+            Step::Transfer => {
+                let (keys, other) = (self.plan.workload.keys, self.index());
+                let to = if self.plan.workload.merchant { 0 } else { other };
+                let from = if index == to { (index + 1) % keys } else { index };
+                let request = Request::Transfer { to: data.account_key(to), id: self.new_value() };
+                Order::new(Kind::Transfer, due, data.account_key(from), request)
+            }
             Step::Delete => Order::new(Kind::Delete, due, key, Request::Delete),
             Step::Increment => {
                 Order::new(Kind::Increment, due, data.counter_key(), Request::Increment)

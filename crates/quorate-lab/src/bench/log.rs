@@ -21,6 +21,7 @@ pub enum Kind {
     Swap,
     Delete,
     Increment,
+    Transfer,
     /// Checked, but in no row: a preload, a final read, or a multi-get's later keys.
     Untimed,
 }

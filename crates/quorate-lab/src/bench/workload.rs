@@ -25,6 +25,9 @@ pub struct Workload {
     pub value_bytes: usize,
     #[serde(default = "default_width")]
     pub multi_get_width: u32,
+    /// Whether every transfer pays one account.
+    #[serde(default)]
+    pub merchant: bool,
     pub mix: Mix,
 }
 
@@ -44,6 +47,7 @@ pub struct Mix {
     pub swap: u16,
     pub delete: u16,
     pub increment: u16,
+    pub transfer: u16,
 }
 
 /// What a client does next.
@@ -58,6 +62,7 @@ pub enum Step {
     GetThenSwap,
     Delete,
     Increment,
+    Transfer,
 }
 
 impl Workload {
@@ -71,7 +76,7 @@ impl Workload {
 
     /// The steps, drawn at random. Fails if the workload makes no sense.
     pub fn steps(&self, seed: u64) -> anyhow::Result<Steps> {
-        let Self { keys, zipf, value_bytes, multi_get_width, mix } = *self;
+        let Self { keys, zipf, value_bytes, multi_get_width, mix, .. } = *self;
         ensure!((1..=MAX_KEYS).contains(&keys), "keys must be from 1 to {MAX_KEYS}");
         ensure!(
             (1..=MAX_VALUE).contains(&value_bytes),
@@ -82,6 +87,7 @@ impl Workload {
             "multi_get_width must be from 1 to {MAX_WIDTH}"
         );
         ensure!((0.0..=10.0).contains(&zipf), "zipf must be from 0 to 10");
+        ensure!(mix.transfer == 0 || keys > 1, "a transfer needs two keys");
         let lone_gets = mix.get.checked_sub(mix.swap);
         let shares = [
             (
@@ -95,6 +101,7 @@ impl Workload {
             (Step::GetThenSwap, mix.swap),
             (Step::Delete, mix.delete),
             (Step::Increment, mix.increment),
+            (Step::Transfer, mix.transfer),
         ];
         let weights = WeightedIndex::new(shares.map(|(_, share)| u32::from(share)));
         Ok(Steps {
@@ -110,7 +117,7 @@ impl Workload {
 /// Draws steps and keys.
 pub struct Steps {
     rng: SmallRng,
-    kinds: [Step; 8],
+    kinds: [Step; 9],
     weights: WeightedIndex<u32>,
     zipf: Option<Zipf<f64>>,
     keys: u32,

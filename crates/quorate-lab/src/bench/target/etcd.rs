@@ -20,6 +20,8 @@ const WINDOW: u32 = 1 << 30;
 const MAX_REPLY: usize = 4 << 20;
 /// A gRPC message starts with a compression flag and a length.
 const PREFIX: usize = 5;
+/// The `target` of a comparison of `mod_revision`.
+const MOD: i32 = 2;
 
 /// Has the field numbers of `RangeRequest`, `PutRequest` and `DeleteRangeRequest`.
 #[derive(Message)]
@@ -39,8 +41,53 @@ struct RangeResponse {
 
 #[derive(Message)]
 struct KeyValue {
+    #[prost(int64, tag = "3")]
+    mod_revision: i64,
     #[prost(bytes = "bytes", tag = "5")]
     value: Bytes,
+}
+
+#[derive(Message)]
+struct TxnRequest {
+    #[prost(message, repeated, tag = "1")]
+    compare: Vec<Compare>,
+    #[prost(message, repeated, tag = "2")]
+    success: Vec<RequestOp>,
+    #[prost(message, repeated, tag = "3")]
+    failure: Vec<RequestOp>,
+}
+
+/// Tests for equality, which is the default.
+#[derive(Message)]
+struct Compare {
+    #[prost(int32, tag = "2")]
+    target: i32,
+    #[prost(bytes = "vec", tag = "3")]
+    key: Vec<u8>,
+    #[prost(int64, optional, tag = "6")]
+    mod_revision: Option<i64>,
+}
+
+#[derive(Message)]
+struct RequestOp {
+    #[prost(message, optional, tag = "1")]
+    range: Option<KeyRequest>,
+    #[prost(message, optional, tag = "2")]
+    put: Option<KeyRequest>,
+}
+
+#[derive(Message)]
+struct TxnResponse {
+    #[prost(bool, tag = "2")]
+    succeeded: bool,
+    #[prost(message, repeated, tag = "3")]
+    responses: Vec<ResponseOp>,
+}
+
+#[derive(Message)]
+struct ResponseOp {
+    #[prost(message, required, tag = "1")]
+    range: RangeResponse,
 }
 
 pub struct Etcd {
@@ -53,6 +100,7 @@ struct Connection {
     range: Uri,
     put: Uri,
     delete: Uri,
+    txn: Uri,
 }
 
 impl Etcd {
@@ -70,7 +118,7 @@ impl Etcd {
             tokio::spawn(connection);
             let uri = |method| format!("http://{address}/etcdserverpb.KV/{method}").parse();
             let (range, put, delete) = (uri("Range")?, uri("Put")?, uri("DeleteRange")?);
-            connections.push(Connection { sender, range, put, delete });
+            connections.push(Connection { sender, range, put, delete, txn: uri("Txn")? });
         }
         Ok(Self { connections, data })
     }
@@ -101,6 +149,44 @@ impl Etcd {
     }
 }
 
+/// Reads the accounts and the idempotency key in one `Txn`, and writes in another if they have not
+/// changed. One that fails reads them again, as in etcd's own STM.
+async fn transfer(
+    (sender, uri): (SendRequest<Bytes>, Uri),
+    [from, to]: [u64; 2],
+    (id, row): (Value, Vec<u8>),
+) -> anyhow::Result<()> {
+    let [done, sent, received] = data::transfer_names(id);
+    let read = [data::name(from).to_vec(), data::name(to).to_vec(), done];
+    let key = |key: &Vec<u8>, value| Some(KeyRequest { key: key.clone(), value });
+    let ranges =
+        || read.iter().map(|name| RequestOp { range: key(name, Vec::new()), put: None }).collect();
+    let mut request = TxnRequest { success: ranges(), ..TxnRequest::default() };
+    loop {
+        let is_write = !request.compare.is_empty();
+        let response = TxnResponse::decode(unary(sender.clone(), uri.clone(), request).await?)?;
+        if is_write && response.succeeded {
+            return Ok(());
+        }
+        let found = Vec::from_iter(response.responses.iter().map(|it| it.range.pairs.first()));
+        let [payer, payee, None] = found[..] else { bail!("the idempotency key exists") };
+        let compare = read.iter().zip(&found).map(|(name, pair)| {
+            let mod_revision = Some(pair.map_or(0, |pair| pair.mod_revision));
+            Compare { target: MOD, key: name.clone(), mod_revision }
+        });
+        let moved =
+            |pair: Option<&KeyValue>, change| data::moved(pair.map(|it| &it.value[..]), change);
+        let values = [moved(payer, -1), moved(payee, 1), "1".into(), row.clone(), row.clone()];
+        let puts = read.iter().chain([&sent, &received]).zip(values);
+        let success = puts.map(|(name, value)| RequestOp { range: None, put: key(name, value) });
+        request = TxnRequest {
+            compare: compare.collect(),
+            success: success.collect(),
+            failure: ranges(),
+        };
+    }
+}
+
 impl Target for Etcd {
     fn call(&self, slot: usize, key: u64, request: Request) -> Call<Action> {
         let call = match request {
@@ -109,6 +195,18 @@ impl Target for Etcd {
             }
             Request::Put(id) => self.send(slot, |to| &to.put, key, self.data.value(key, id)),
             Request::Delete => self.send(slot, |to| &to.delete, key, Vec::new()),
+            Request::Transfer { to, id } => {
+                let Connection { sender, txn, .. } =
+                    &self.connections[slot % self.connections.len()];
+                let call = transfer(
+                    (sender.clone(), txn.clone()),
+                    [key, to],
+                    (id, self.data.value(key, id)),
+                );
+                return Box::pin(
+                    call.map_ok(move |()| request.unanswered()).map_err(Failure::unknown),
+                );
+            }
             Request::Swap { .. } | Request::Increment => unreachable!("the plan refuses these"),
         };
         Box::pin(call.map_ok(move |_| request.unanswered()))
@@ -120,7 +218,11 @@ impl Target for Etcd {
 }
 
 /// Makes one call, and returns the reply's message.
-async fn unary(sender: SendRequest<Bytes>, uri: Uri, message: KeyRequest) -> anyhow::Result<Bytes> {
+async fn unary(
+    sender: SendRequest<Bytes>,
+    uri: Uri,
+    message: impl Message,
+) -> anyhow::Result<Bytes> {
     let mut body = BytesMut::with_capacity(PREFIX + message.encoded_len());
     body.put_u8(0);
     body.put_u32(message.encoded_len() as u32);

@@ -40,6 +40,8 @@ enum Lane {
 }
 
 enum Job {
+    /// The reply to `MULTI`, or to a command that it has queued.
+    Queued,
     One(u64, Request, oneshot::Sender<Result<Action, Failure>>),
     Many(Vec<u64>, oneshot::Sender<Result<Vec<Option<Value>>, Failure>>),
 }
@@ -84,7 +86,7 @@ impl Target for Gateways {
         let lane = match request {
             Request::Get => Lane::Reads,
             Request::Put(_) | Request::Delete => Lane::Puts,
-            Request::Swap { .. } | Request::Increment => Lane::Updates,
+            Request::Swap { .. } | Request::Increment | Request::Transfer { .. } => Lane::Updates,
         };
         self.send(slot, lane, |reply| Job::One(key, request, reply))
     }
@@ -142,7 +144,12 @@ async fn exchange(
                     return Ok(());
                 }
                 batch.iter().for_each(|job| job.encode(data, &mut output));
-                sent.extend(batch.drain(..));
+                for job in batch.drain(..) {
+                    if matches!(job, Job::One(_, Request::Transfer { .. }, _)) {
+                        sent.extend((0..6).map(|_| Job::Queued));
+                    }
+                    sent.push_back(job);
+                }
             }
             ready = writer.writable(), if !output.is_empty() => ready?,
             count = reader.read_buf(&mut input) => {
@@ -170,6 +177,7 @@ async fn exchange(
 impl Job {
     fn encode(&self, data: Data, out: &mut Vec<u8>) {
         match *self {
+            Self::Queued => {}
             Self::One(key, request, _) => {
                 let (name, value) = (&data::name(key)[..], |id| data.value(key, id));
                 match request {
@@ -177,6 +185,16 @@ impl Job {
                     Request::Put(id) => command(out, &[b"SET", name, &value(id)]),
                     Request::Delete => command(out, &[b"DEL", name]),
                     Request::Increment => command(out, &[b"INCR", name]),
+                    Request::Transfer { to, id } => {
+                        let [done, sent, received] = data::transfer_names(id);
+                        command(out, &[b"MULTI"]);
+                        command(out, &[b"DECRBY", name, b"1"]);
+                        command(out, &[b"INCRBY", &data::name(to), b"1"]);
+                        command(out, &[b"SET", &done, b"1"]);
+                        command(out, &[b"SET", &sent, &value(id)]);
+                        command(out, &[b"SET", &received, &value(id)]);
+                        command(out, &[b"EXEC"]);
+                    }
                     Request::Swap { expected: None, new } => {
                         command(out, &[b"SET", name, &value(new), b"NX", b"GET"]);
                     }
@@ -196,6 +214,7 @@ impl Job {
 
     fn finish(self, data: Data, reply: Reply) {
         match self {
+            Self::Queued => {}
             Self::One(key, request, to) => drop(to.send(reply.action(data, key, request))),
             Self::Many(keys, to) => drop(to.send(reply.values(data, &keys))),
         }
@@ -203,6 +222,7 @@ impl Job {
 
     fn fail(self, failure: Failure) {
         match self {
+            Self::Queued => {}
             Self::One(_, _, to) => drop(to.send(Err(failure))),
             Self::Many(_, to) => drop(to.send(Err(failure))),
         }
@@ -227,6 +247,7 @@ impl Reply<'_> {
         match (request, self.frame) {
             (Request::Get, _) => Ok(Action::Get { found: self.value(data, key)? }),
             (Request::Put(_), RangeFrame::SimpleString(_))
+            | (Request::Transfer { .. }, RangeFrame::Array(_))
             | (Request::Delete, RangeFrame::Integer(_)) => Ok(request.unanswered()),
             (Request::Increment, &RangeFrame::Integer(count)) => {
                 Ok(Action::Increment { result: Some(count as u64) })

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Context;
-use quorate_client::{Certificate, Change, Client, ClientConfig, Error, Pending};
+use quorate_client::{Certificate, Change, Client, ClientConfig, Error, Pending, Transaction};
 use quorate_protocol::map::Map;
 use quorate_protocol::record::Id;
 
@@ -61,6 +61,23 @@ impl Target for Library {
                 let call = client.update(name, move |_| Change::Set(data.value(key, new)));
                 Box::pin(async move {
                     Ok(Action::Update { read: identify(call.await?.previous), wrote: Some(new) })
+                })
+            }
+            Request::Transfer { to, id } => {
+                let (client, to, [done, sent, received]) =
+                    (client.clone(), data::name(to), data::transfer_names(id));
+                let transfer = async move |tx: &mut Transaction| {
+                    if let [payer, payee, None] = tx.get_many([&name[..], &to, &done]).await? {
+                        tx.set(name, data::moved(payer.as_deref(), -1));
+                        tx.set(to, data::moved(payee.as_deref(), 1));
+                        tx.set(&done, "1");
+                        tx.set(&sent, data.value(key, id));
+                        tx.set(&received, data.value(key, id));
+                    }
+                    Ok::<_, Error>(())
+                };
+                Box::pin(async move {
+                    Ok(client.transact(transfer).await.map(|_| request.unanswered())?)
                 })
             }
             Request::Increment => {

@@ -41,15 +41,23 @@ pub enum Request {
     Get,
     Put(Value),
     Delete,
-    Swap { expected: Option<Value>, new: Value },
+    Swap {
+        expected: Option<Value>,
+        new: Value,
+    },
     Increment,
+    /// A transaction on five keys, which moves one unit to the account `to`. Histories leave it out.
+    Transfer {
+        to: u64,
+        id: Value,
+    },
 }
 
 impl Request {
     /// The most that a history can say of it while it has no answer.
     pub fn unanswered(self) -> Action {
         match self {
-            Self::Get => Action::Get { found: None },
+            Self::Get | Self::Transfer { .. } => Action::Get { found: None },
             Self::Put(value) | Self::Swap { new: value, .. } => Action::Put { value },
             Self::Delete => Action::Delete,
             Self::Increment => Action::Increment { result: None },
