@@ -14,3 +14,4 @@ mod recovery;
 mod resources;
 mod status;
 mod store_files;
+mod transfers;

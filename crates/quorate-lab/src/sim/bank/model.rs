@@ -63,12 +63,14 @@ struct Model {
     stragglers: f64,
     unknowns: f64,
     worst: Micros,
+    /// What is added to each step of the first client's operations.
+    distance: Micros,
 }
 
 /// Runs one seed.
 pub fn run(seed: u64, trace: bool) -> Run {
     catching_panics(|| {
-        let mut model = Model::new(Env::new(seed, trace));
+        let mut model = Model::new(Env::new(seed, trace), 10 * STEP);
         model.storm();
         let finding = model.calm().err().map(|(check, detail)| Finding { check, detail });
         Run { finding, digest: model.events, coverage: model.env.coverage }
@@ -76,8 +78,8 @@ pub fn run(seed: u64, trace: bool) -> Run {
 }
 
 impl Model {
-    fn new(mut env: Env) -> Self {
-        let mut bank = Bank::new(10 * STEP);
+    fn new(mut env: Env, patience: Micros) -> Self {
+        let mut bank = Bank::new(patience);
         bank.accounts = (0..env.one_of([2, 2, 2, 3])).map(|_| Id(env.rng.random())).collect();
         bank.mix = Kind::mix(&mut env);
         bank.mix.extend(env.chance(0.02).then_some(Kind::Sweep));
@@ -99,6 +101,7 @@ impl Model {
             stragglers,
             unknowns,
             worst,
+            distance: 0,
         }
     }
 
@@ -109,7 +112,14 @@ impl Model {
 
     fn next(&mut self, event: Event) {
         let longest = if self.env.chance(self.stragglers) { self.worst } else { STEP };
-        let delay = self.env.up_to(longest);
+        let user = match &event {
+            Event::Read(it) | Event::Evaluate(it, _) | Event::Write(it, ..) => {
+                it.waiter.map(|it| it.0)
+            }
+            Event::End((user, ..), _) => Some(*user),
+            _ => None,
+        };
+        let delay = self.env.up_to(longest) + if user == Some(0) { self.distance } else { 0 };
         self.after(delay, event);
     }
 
@@ -147,7 +157,13 @@ impl Model {
     }
 
     fn drain(&mut self) {
-        while let Some(((time, _), event)) = self.agenda.pop_first() {
+        self.run_until(|_| false);
+    }
+
+    fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        while !is_done(self)
+            && let Some(((time, _), event)) = self.agenda.pop_first()
+        {
             self.env.now = time;
             match event {
                 Event::Call(user) => {
@@ -304,5 +320,54 @@ impl Model {
             *current = record;
         }
         self.succeed(running, base, Some(version));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_protocol::composite::PATIENCE;
+    use quorate_protocol::time::MILLISECOND;
+
+    use super::*;
+
+    impl Model {
+        fn envelopes(&self) -> impl Iterator<Item = Envelope<'_>> {
+            self.records.values().filter_map(|(_, it)| Envelope::decode(it.as_deref()?))
+        }
+    }
+
+    /// The first client, which has this round trip, has just locked every account.
+    fn locked(seed: u64, round_trip: Micros) -> Model {
+        let model = Model::new(Env::new(seed, false), PATIENCE);
+        let mut model = Model { stragglers: 0.0, unknowns: 0.0, distance: round_trip / 2, ..model };
+        model.begin(0, Kind::Audit, 60 * SECOND);
+        model.run_until(|it| {
+            it.envelopes().filter(|it| it.intent.is_some()).count() == it.bank.accounts.len()
+        });
+        model
+    }
+
+    #[test]
+    fn a_far_client_is_not_aborted_by_a_near_one() {
+        for seed in 0..20 {
+            let mut model = locked(seed, 600 * MILLISECOND);
+            model.begin(1, Kind::Update, 60 * SECOND);
+            model.drain();
+            let statuses = Vec::from_iter(model.envelopes().filter(|it| it.space == Space::Status));
+            // One status record, with no abort and no entry.
+            assert_eq!(Vec::from_iter(statuses.iter().flat_map(Envelope::value)), [[0; 8]]);
+            assert_eq!((model.bank.failures, model.bank.judge()), (0, Ok(())));
+        }
+    }
+
+    #[test]
+    fn a_crashed_client_holds_no_writer_up_for_a_second() {
+        for (seed, kind) in (0..40).zip([Kind::Update, Kind::Audit].into_iter().cycle()) {
+            let mut model = locked(seed, 65 * MILLISECOND);
+            model.after(0, Event::Crash(0));
+            model.begin(1, kind, SECOND);
+            model.drain();
+            assert_eq!((model.bank.failures, model.bank.judge()), (0, Ok(())));
+        }
     }
 }
