@@ -1,7 +1,8 @@
 """Records the lives of expiring keys through four gateways under faults, and checks their ends.
 
 Each key is made once. Calls of many kinds then look at it around its deadline, and some of them
-extend it. A few other keys are locks, which are taken with SET NX and never released.
+extend it. A few other keys are locks, which are taken with SET NX and never released. One gateway's
+clock is wrong, and keeps jumping.
 """
 
 import itertools
@@ -23,6 +24,8 @@ EXTENSION = 1.5
 GRACE = 4
 # Commands give times in whole milliseconds.
 ROUNDING = 0.001
+# In seconds. The first two are within what clients tolerate.
+CLOCK_ERRORS = [1.5, -1.5, 3600, 1.5, -1.5, -3600]
 numbers = itertools.count()
 # The keys to look at, with about when each expires. All clients share them.
 recent: deque[tuple[str, float]] = deque(maxlen=64)
@@ -44,12 +47,15 @@ class Client:
         self.links = [Link(gateway) for gateway in cluster.gateways]
         self.random = random.Random(seed)
         self.history: list[Call] = []
+        self.clock_refusals = 0
 
     def call(self, key: str, step: str, command: Command, lifetime: float = 0) -> bool | Failure:
         atomic = self.random.random() < 0.2
         commands = [("MULTI",), command, ("EXEC",)] if atomic else [command]
         began = time.time()
-        reply: Any = self.random.choice(self.links).send(commands)[-1]
+        link = self.random.choice(self.links)
+        reply: Any = link.send(commands)[-1]
+        self.clock_refusals += reply is Failure.NOT_APPLIED and "clock" in link.last_error
         while isinstance(reply, list):
             reply = reply[0]
         if isinstance(reply, Exception):
@@ -190,11 +196,35 @@ PLANTS = {
 }
 
 
+def spoil_clock(cluster: Cluster) -> Callable[[], None]:
+    """Returns a step that makes the clock of the gateway that does not forward jump."""
+    file, draft = cluster.root / "clock", cluster.root / "clock.draft"
+    errors = itertools.cycle(CLOCK_ERRORS)
+
+    def jump() -> None:
+        draft.write_text(f"{next(errors):+}\n")
+        draft.replace(file)
+        time.sleep(2)
+
+    file.write_text("+0\n")
+    gateway = cluster.gateways[-1]
+    gateway.command[:0] = [
+        "env",
+        "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
+        f"FAKETIME_TIMESTAMP_FILE={file}",
+        "FAKETIME_CACHE_DURATION=1",
+        "FAKETIME_DONT_FAKE_MONOTONIC=1",
+    ]
+    gateway.restart()
+    return jump
+
+
 def main() -> None:
     with stage(__doc__, duration=25) as (cluster, args):
         draw = random.Random(args.seed)
         clients = [Client(cluster, draw.getrandbits(64)) for _ in range(CLIENTS)]
-        tally = run_clients(cluster, args, [client.step for client in clients])
+        tally = run_clients(cluster, args, [spoil_clock(cluster), *(it.step for it in clients)])
+        tally["refused for the clock"] = sum(client.clock_refusals for client in clients)
         history = [call for client in clients for call in client.history]
         time.sleep(EXTENSION + GRACE)
         keys, began = [it.key for it in history if it.step == "make"], time.time()
@@ -206,7 +236,7 @@ def main() -> None:
         (cluster.root / "history").write_text("".join(f"{call}\n" for call in history))
     tally += Counter(f"{it.step} {getattr(it.result, 'value', it.result)}" for it in history)
     cases = ["extend True", "extend False", "look UNKNOWN", "lock True", "last look True"]
-    judge(history, check, PLANTS, tally, cases)
+    judge(history, check, PLANTS, tally, [*cases, "refused for the clock"])
 
 
 if __name__ == "__main__":
