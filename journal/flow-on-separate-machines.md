@@ -137,11 +137,65 @@ the clients. Each row is one run on one cluster, from before writes were copied 
 
 The target is now 100 ms.
 
-### What is left
+## The latency goals, on `8d32157`
 
-- **Puts end in waves**, so a single second can fall to 57% of capacity in the Third build, and to 8% in a trial with a margin of two. The closed loop swings too, once from 81 to 17. A target of 100 ms of queueing, not 250,
-  gave 50 to 88 in one run and 8 to 89 in another.
-- Not measured: recovery after the load falls, overload of more than 8 s, gateways, and 64 separate client machines.
+[The docs](../docs/separate-machines.md) have these runs' set-ups and figures, and [many groups](many-groups.md) has the goals for scaling. Histograms were rounded to two digits. The model ran minutes before on the
+same machines, and the product's liars were late in the same pattern as its own.
+
+### The peak: missed
+
+The goal is 1.3 times the model's p50 and p99, twice its put for a swap, and 1,100 B between providers. Cells are the medians of three runs, with p50 and p99 in ms.
+
+| Sites apart, clients | Model's get | Get | Model's put | Put | Swap | Bytes: model, product |
+|---|---|---|---|---|---|---|
+| 3 ms, 8 processes | 10, 26 | 18, 44 | 16, 43 | 29, 59 | 47, 98 | 1,090, 1,840 |
+| 3 ms, 64 processes | 34, 69 | 59, 210 | 56, 101 | 95, 200 | 150, 700 | 1,160, 2,280 |
+| 3 ms, 64 machines | 19, 61 | 47, 180 | 32, 89 | 74, 200 | 110, 460 | 1,240, 2,450 |
+| 20 ms, 8 processes | 27, 63 | 36, 110 | 53, 103 | 68, 120 | 100, 200 | 880, 2,040 |
+| 65 ms, 8 processes | 74, 101 | 92, 300 | 147, 179 | 180, 310 | 270, 480 | 870, 2,450 |
+
+Puts and swaps at 20 ms meet it, and so do the medians at 65 ms. The single machine, and 64 machines at 20 and 65 ms, were not measured.
+
+- **The product sends no more packets than the model:** 0.33 an operation between sites with 8 processes, against 0.40. With 64 processes its client machines are 79% busy, against 39%, and 64 one-core ones are 91% busy.
+  Their profile is flat: the client's thread takes 43% of a machine, the tunnel 13% and the generator 11%, and no function of the client has over 2.5%.
+- **Hot keys cost the bytes.** On `8f87537`, uniform keys took 1,365 B and Zipf keys 1,772, and the replies doubled. Members volunteer whole records just after a write, and
+  all send them for a contended key. With both turned off, 1,860 B fell to 1,470, but a hot key's reads then lose their bound of two rounds, so both stay. Asking only 2f+1 in every lookup saved 50 to 80 B.
+- **No setting of the controller helped** by more than the drift between like runs, where a get's median went from 22 to 19 ms. Tried with 8 processes: values from one, two or three members; no wait for votes, and twice the wait; a window of two; a slack of two queues; and
+  [pacing](many-groups.md#pacing). With 64, a slack of two and three sources gave 63, 170 against 74, 310 in one pair. It was not taken, since a short slack had cost too many second rounds where replicas wait for their cores.
+- **Hot swaps** with 64 processes take 2.8 s, down from 4. That fits 64 proposers with a turn each of one round and the wait for its batch. Letting a turn's accept skip the window was not tried, because those clients have no CPU to spare.
+
+### Overload: missed
+
+The goal is 85% of capacity in every second, under 0.1% of writes unknown, and no error in a gateway's pipeline. Swaps meet it, and memory is bounded throughout.
+
+| Workload | Capacity | Offered | Served in each second |
+|---|---|---|---|
+| Puts | 52 | 2 times | 40 21 52 61 65 67 44 29 |
+| | | 10 times | 49 61 75 24 66 71 60 64 |
+| Swaps | 55 | 2 times | 71 77 88 78 79 97 77 108 |
+| | | 10 times | 146 254 320 226 261 353 218 235 |
+| Wallet | 121 | 2 times | 154 133 128 133 120 147 63 45 |
+| | | 10 times | 168 86 204 222 210 190 225 152 |
+| Puts through gateways, 65,536 in flight | | Closed loop | 38 66 74 77 67 5 |
+
+- **Puts still stall for a second or so**, and so does the closed loop, whose p99 was 1.2 s. The likely cause is an honest member that has fallen behind and is needed when the liars stop helping. That was not traced. The one smooth run
+  [above](#a-shorter-target) also waited a second before repairing, which is the next thing to try. Through gateways, such a stall outlasted the timeout, and left 24,833 of 473,861 puts unknown.
+- **The wallet mix at twice capacity decays.** 36% of reads took a second round, 107,318 operations ran out of time unapplied, and 2,493 of 269,980 writes ended as unknown. An earlier build had 1,548. A get gives up its place in the limit when its batch is
+  answered, so the keys that go on alone are not bounded by it. That they cause this is a guess.
+
+### Hot keys: met in part
+
+5,000 increments through 64 gateways end in 0.42 to 0.48 s, against a goal of 0.5, and other keys hardly notice. Earlier builds took 0.43 to 0.54. Separate clients' increments all succeed, in 50 s. Their puts take 2 s, and miss 0.5.
+In both, other keys' p99 more than doubles. Those 5,000 clients ran on the same four machines as the other keys' load, at 14 packets for each of its operations, so the run can't tell the clients' share of that from the servers'.
+
+Four machines incremented one counter, which the bench's checker does not allow. Each therefore reported that the counter was higher than its own increments. All four read 5,000 at the end of every run.
+
+### Attacks and changes: met in part
+
+The worst of seven attacks, `slow`, costs 13% of a closed loop's rate, against a goal of 15%. The others were `stalled-values` 10%, `flapping` 6%, `lagging` 5%, `mixed` 2%, `bad-signatures` 1% and `false-outbid` none.
+A killed server and a frozen provider raise p99 by at most 35% at 20 ms, inside the goal of a half. At 3 ms an earlier build's frozen provider raised it by 78 to 86%.
+
+**Replacing, adding and draining miss it**, at 1.5 to 7 times. With 100,000 keys a change takes seconds, so these p99s are mostly the switch's. No change was tried against that, and a reboot during a change was not measured.
 
 ## A sweep of new seeds
 

@@ -49,3 +49,23 @@ The row in bold was chosen. It is limited to clients of eight or more groups. Wi
 It is also limited to small batches and small replies, since a client that causes its own queue would only leave the servers idle. That limit is reasoned, and was not measured.
 
 Pacing could not close a gap of 2.4 times, so [forwarding](routing.md) came back, outside the protocol.
+
+## Against the release
+
+These ran on `6fb892c`, side by side on separate parts of one cluster of 996 machines. [The docs](../docs/separate-machines.md#more-groups) have the other columns. Each figure is one run, in
+millions a second. A run in brackets was the first after its gateways started.
+
+| Groups | The release's forwarding | Forwarding now | Direct gateways | The library, as a share of clients that keep to one group |
+|---|---|---|---|---|
+| 16 | (0.93), 0.95, 0.93 | (1.05), 1.19, 1.07 | (0.93), 0.94 | 78% |
+| 40 | (1.31), 2.09, 2.22 | (2.55), 2.53, 2.63 | (1.53), 1.49 | 52% |
+| 100 | (1.21), 3.48, 3.48 | (3.88), 4.00, 3.01 | (1.93), 1.91 | 31% |
+
+- **The goal that direct gateways match the release's forwarding ones is missed at 100 groups**, and is level at 16. On another cluster, `a68b05c` gave 0.88 against 1.00 at 16.
+  Forwarding, the fallback, is ahead at 16 and 40. At 100 its median is ahead by a tenth, but one run of three was behind. That run sent half as many packets again to replicas, and its cause was not found.
+- **The goal of 60% of partitioned clients' rate is met at 16 groups, and missed at 40 and 100.** The release had 38% at 16, and 25% at 40. At 100 groups the library sent 0.22 requests an operation, against 0.03, and the servers spent 110 µs on each
+  operation, against 35. The comparison uses one process a machine for all keys, and two for partitioned clients. With two, 16 groups had 61% before pacing.
+  Open loops at 60% of the library's rate had no error.
+- Pacing, with the other changes of those hours, took direct gateways at 100 groups from 1.49 to 1.91, and their requests from 0.68 to 0.36 an operation.
+- **166 groups on all 996 machines** served 17.1 million a second to partitioned clients, and 4.8 million through forwarding gateways. One client machine had lost its network path to about 200
+  others. All 3,064 errors of the forwarding run were that machine's. The partitioned run had none while it measured, and some outside that time. A first run was void, since most clients were ready only after its start time.
