@@ -158,7 +158,7 @@ Puts and swaps at 20 ms meet it, and so do the medians at 65 ms. The single mach
 
 - **The product sends no more packets than the model:** 0.33 an operation between sites with 8 processes, against 0.40. With 64 processes its client machines are 79% busy, against 39%, and 64 one-core ones are 91% busy.
   Their profile is flat: the client's thread takes 43% of a machine, the tunnel 13% and the generator 11%, and no function of the client has over 2.5%.
-- **Hot keys cost the bytes.** On `8f87537`, uniform keys took 1,365 B and Zipf keys 1,772, and the replies doubled. Members volunteer whole records just after a write, and
+- **Hot keys cost the bytes.** Before swaps were made cheaper, uniform keys took 1,365 B and Zipf keys 1,772, and the replies doubled. Members volunteer whole records just after a write, and
   all send them for a contended key. With both turned off, 1,860 B fell to 1,470, but a hot key's reads then lose their bound of two rounds, so both stay. Asking only 2f+1 in every lookup saved 50 to 80 B.
 - **No setting of the controller helped** by more than the drift between like runs, where a get's median went from 22 to 19 ms. Tried with 8 processes: values from one, two or three members; no wait for votes, and twice the wait; a window of two; a slack of two queues; and
   [pacing](many-groups.md#pacing). With 64, a slack of two and three sources gave 63, 170 against 74, 310 in one pair. It was not taken, since a short slack had cost too many second rounds where replicas wait for their cores.
