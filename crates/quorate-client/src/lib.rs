@@ -92,3 +92,8 @@ pub use quorate_protocol::wire::{Denial, Refusal};
 pub use scan::{Entry, Scan, ScanPosition};
 pub use transaction::{Declared, Running};
 pub use version::{Version, Versioned};
+
+/// Compiles the README's transfer.
+#[cfg(doctest)]
+#[doc = include_str!("../../../README.md")]
+struct Readme;
