@@ -55,6 +55,8 @@ pub struct Plan {
     pub careless: bool,
     /// Whether stores drop what they may at once.
     pub eager_compaction: bool,
+    /// Whether a disk's thread is often preempted before it reports a commit that clients can see.
+    pub late_reports: bool,
     /// Wall clocks tick this coarsely, so that counters and ballots tie.
     pub clock_grain: Micros,
     /// Whether proposers' turns are cut short in the storm, so that they duel.
@@ -79,7 +81,7 @@ impl Plan {
             _ => plan,
         };
         let capacity = env.chance(0.15).then(|| Capacity::draw(env, plan.weather.latency));
-        let plan = Self { capacity, ..plan };
+        let plan = Self { capacity, late_reports: env.chance(0.3), ..plan };
         if env.chance(0.3) { plan.within_small_bounds(env) } else { plan }
     }
 
@@ -185,6 +187,7 @@ impl Plan {
             impatient: env.chance(0.2),
             careless: env.chance(0.5),
             eager_compaction: env.chance(0.6),
+            late_reports: false,
             clock_grain: env.one_of([1, 1, 1, storm / 4]),
             short_turns: env.chance(0.5),
             rewirings: env.one_of([0, 0, 0, 6]),
@@ -192,7 +195,7 @@ impl Plan {
             directed: false,
             client: client::Tuning {
                 min_hedge: env.one_of([latency, 2 * MILLISECOND, 8 * latency]),
-                batch_items: env.one_of([1, 2, 64, 64]),
+                batch_items: env.one_of([1, 2, 64, 256]),
                 large_lookup: env.one_of([1, 256]),
                 ..Default::default()
             },

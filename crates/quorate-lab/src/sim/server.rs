@@ -443,8 +443,14 @@ impl World {
             }
             Stage::Visible => return self.tell_server(index, Event::Committed(Ok(()))),
         };
+        let is_late =
+            flight.stage == Stage::Visible && self.plan.late_reports && self.env.chance(0.3);
         server.in_flight = Some(flight);
-        let delay = self.env.up_to(self.plan.fsync / 4);
+        let delay = self.env.up_to(if is_late {
+            8 * self.plan.weather.latency
+        } else {
+            self.plan.fsync / 4
+        });
         self.env.after(delay, Task::Commit(index, number));
         self.maybe_crash_in_commit(index);
     }

@@ -126,11 +126,21 @@ impl<S: Storage> Records<S> {
         while self.fresh.pop_front_if(|oldest| oldest.last_landed + FRESH_FOR <= now).is_some() {}
     }
 
-    /// The record of `key`, if it has just landed.
-    pub(crate) fn recent(&self, key: &Key) -> Option<&Held> {
+    fn last_landed(&self, key: &Key) -> Option<&Held> {
         self.fresh.front()?;
         let key = HashedKey::new(&self.hasher, *key);
         self.fresh.iter().rev().find_map(|fresh| fresh.records.get(&key))
+    }
+
+    pub(crate) fn has_just_landed(&self, key: &Key) -> bool {
+        self.last_landed(key).is_some()
+    }
+
+    /// The record of `key`, if it has just landed and is still the store's. The store shows a commit
+    /// before it is reported, and once any answer has shown the new record, none may show the old.
+    fn recent(&self, key: &Key) -> Option<&Held> {
+        let held = self.last_landed(key)?;
+        (self.storage.fingerprint(key).ok()? == Some(held.fingerprint())).then_some(held)
     }
 
     /// For each item of `batch`, whether it is a proposal that names the record on disk as its base.

@@ -179,7 +179,7 @@ impl<S: Storage> Replica<S> {
             wanted.deadline.is_some_and(|deadline| deadline <= self.now.steady)
                 && owners.count() >= enough
                 && self.staging.stamp(key).is_none()
-                && self.records.recent(key).is_none()
+                && !self.records.has_just_landed(key)
         };
         self.mending.wanted.iter().filter(is_hopeless).map(|(key, _)| *key).collect()
     }
