@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rand::rngs::ChaCha12Rng;
 
-use super::jobs::{JobId, Jobs, News};
+use super::jobs::{Completion, JobId, Jobs};
 use super::links::{Group, Link, Links};
 use super::ops::ballots::Ballots;
 use super::ops::in_doubt::InDoubt;
@@ -184,8 +184,10 @@ impl<C: Cipher> Context<C> {
         &self,
         opened: Result<Option<Vec<u8>>, Cause>,
         stamp: &Stamp,
-    ) -> News {
-        opened.map_or_else(News::Failed, |plaintext| News::Read(plaintext, self.version_of(stamp)))
+    ) -> Completion {
+        opened.map_or_else(Completion::Failed, |plaintext| {
+            Completion::Read(plaintext, self.version_of(stamp))
+        })
     }
 
     /// Gives up a ballot's turn, or its place in line, at every member.

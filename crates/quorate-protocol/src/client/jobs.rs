@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::ops::in_doubt::Put;
-use super::ops::prepare::{Prepared, Rebuff};
+use super::ops::prepare::{Preemption, Prepared};
 use super::{Cause, Failure, Output, Success, Token};
 use crate::batch::{Batch, Hint};
 use crate::certificate::Certificate;
@@ -57,7 +57,7 @@ pub(crate) enum Job {
 }
 
 /// How a round ended.
-pub(crate) enum News {
+pub(crate) enum Completion {
     Read(Option<Vec<u8>>, Version),
     /// A step's read found a record that must be carried over first.
     Uncarried,
@@ -65,7 +65,7 @@ pub(crate) enum News {
     Prepared(Prepared),
     /// With the digest of the proposal's ciphertext.
     Chosen(Digest),
-    Outbid(Rebuff),
+    Outbid(Preemption),
     Failed(Cause),
 }
 
@@ -77,9 +77,9 @@ pub(crate) struct Jobs {
     /// No operation's deadline is earlier.
     pub(crate) next_deadline: Micros,
     /// Ended steps, for the updates to act on.
-    pub(crate) news: Vec<(Id, News)>,
+    pub(crate) news: Vec<(Id, Completion)>,
     /// Ended steps of adoptions, each with the member that made the offer.
-    pub(crate) adoption_news: Vec<(NodeId, Id, News)>,
+    pub(crate) adoption_news: Vec<(NodeId, Id, Completion)>,
     /// Keys whose updates are advancing in a line.
     pub(crate) advancing: Vec<Id>,
     /// Signed puts that have ended with an unknown outcome.
@@ -228,16 +228,16 @@ impl Jobs {
         }
     }
 
-    pub(crate) fn report(&mut self, job: JobId, news: News) {
+    pub(crate) fn report(&mut self, job: JobId, news: Completion) {
         let (token, outcome_unknown) = match self.close(job) {
             Some(Job::Operation { token, may_apply, is_delete, signed, .. }) => {
-                if let (News::Failed(_), Some((batch, index))) = (&news, signed) {
+                if let (Completion::Failed(_), Some((batch, index))) = (&news, signed) {
                     self.failed_puts.push(Put { item: batch.items[index].clone(), is_delete });
                 }
                 (token, may_apply)
             }
             Some(Job::Resend(group)) => {
-                return self.resent.push((group, matches!(news, News::Saved(_))));
+                return self.resent.push((group, matches!(news, Completion::Saved(_))));
             }
             Some(Job::Step { id, reserve: Some(Reserve { member, .. }), .. }) => {
                 return self.adoption_news.push((member, id, news));
@@ -246,13 +246,13 @@ impl Jobs {
             None => return,
         };
         let result = match news {
-            News::Read(found, version) => {
+            Completion::Read(found, version) => {
                 Ok(Success { found, version: Some(version), ..Success::default() })
             }
-            News::Saved(certificate) => {
+            Completion::Saved(certificate) => {
                 Ok(Success { certificate: Some(certificate), ..Success::default() })
             }
-            News::Failed(cause) => Err(Failure { outcome_unknown, cause }),
+            Completion::Failed(cause) => Err(Failure { outcome_unknown, cause }),
             _ => unreachable!("only steps run Paxos"),
         };
         self.done.push(Output::Done(token, result));

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use super::policy::fanout::Fanout;
 use super::policy::flow::Delay;
 use super::policy::ranking::Ranking;
-use super::policy::repute::Repute;
+use super::policy::score::PeerScore;
 use super::{Obstacle, Output, Reputation, Tuning};
 use crate::allowance::Allowance;
 use crate::credential::Holder;
@@ -26,7 +26,7 @@ const RANK_EVERY: Micros = 2 * MILLISECOND;
 
 pub(crate) struct Link {
     pub(crate) node: NodeId,
-    pub(crate) repute: Repute,
+    pub(crate) score: PeerScore,
     /// How long its answers to lookups, its votes and its deferred values take, in this session.
     pub(crate) answers: Delay,
     pub(crate) votes: Delay,
@@ -35,7 +35,7 @@ pub(crate) struct Link {
     /// Why the last session ended or was denied, until another works.
     pub(crate) trouble: Option<Obstacle>,
     /// The incarnation number in which its answers count, if they do.
-    voice: Option<u32>,
+    incarnation: Option<u32>,
     pub(crate) era: u64,
     /// At least the bytes of its replies that rounds keep. See [`super::policy::retention`].
     pub(crate) retained: usize,
@@ -68,20 +68,20 @@ impl Link {
     fn new(node: NodeId) -> Self {
         Self {
             node,
-            repute: Repute::default(),
+            score: PeerScore::default(),
             answers: Delay::default(),
             votes: Delay::default(),
             deferrals: Delay::default(),
             session: None,
             trouble: None,
-            voice: None,
+            incarnation: None,
             era: 0,
             retained: 0,
         }
     }
 
     pub(crate) fn counts(&self) -> bool {
-        self.voice.is_some()
+        self.incarnation.is_some()
     }
 
     pub(crate) fn standing(&self) -> Option<&Standing> {
@@ -94,7 +94,7 @@ impl Link {
     }
 
     /// Works out whether its answers count, and sends it the map or incarnation that it lacks.
-    fn find_voice(
+    fn counted_incarnation(
         &mut self,
         map: &Map,
         known: &Incarnations,
@@ -183,7 +183,7 @@ impl Links {
         }
         let group = self.groups.get_mut(&id).expect("just added");
         if group.ranked.is_none_or(|ranked| ranked + RANK_EVERY <= now) {
-            group.links.iter_mut().for_each(|link| link.repute.age(now));
+            group.links.iter_mut().for_each(|link| link.score.age(now));
             group.ranking = Ranking::new(now, &group.links, &self.map, tuning);
             group.ranked = Some(now);
         }
@@ -282,7 +282,7 @@ impl Links {
                     || self.incarnations.learn(&self.map, claimed)
             });
         if !is_valid {
-            link.repute.lied(Offence::ForgedIncarnation);
+            link.score.lied(Offence::ForgedIncarnation);
             session.standing = None;
         }
     }
@@ -292,8 +292,9 @@ impl Links {
         self.serial += 1;
         (group.serial, group.ranked, self.changed) = (self.serial, None, true);
         for link in &mut group.links {
-            let voice = link.find_voice(&self.map, &self.incarnations, &mut self.outputs);
-            if std::mem::replace(&mut link.voice, voice) != voice {
+            let incarnation =
+                link.counted_incarnation(&self.map, &self.incarnations, &mut self.outputs);
+            if std::mem::replace(&mut link.incarnation, incarnation) != incarnation {
                 link.era = self.serial;
             }
         }
@@ -328,8 +329,7 @@ impl Links {
 
     pub(crate) fn reputations(&self) -> Vec<(NodeId, Reputation)> {
         let links = self.groups.values().flat_map(|group| &group.links);
-        let of =
-            |link: &Link| Reputation { latency: link.answers.smoothed(), ..link.repute.totals };
+        let of = |link: &Link| Reputation { latency: link.answers.smoothed(), ..link.score.totals };
         links.map(|link| (link.node, of(link))).collect()
     }
 }

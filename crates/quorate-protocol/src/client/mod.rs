@@ -32,7 +32,7 @@ use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
 use crate::wire::{Prepares, Reply, Request, RequestId, split_follow_up};
 use context::Context;
-use jobs::{Job, JobId, Jobs, News, Patience};
+use jobs::{Completion, Job, JobId, Jobs, Patience};
 use links::{Links, Session};
 use ops::adoption::Adoptions;
 use ops::ballots::Ballots;
@@ -42,7 +42,7 @@ use ops::prepare::Prepare;
 use ops::proposer::{Attempt, turn};
 use ops::read::Read;
 use ops::round::Round;
-use ops::task::{Question, Task};
+use ops::task::{Phase, Task};
 use ops::update::{Admission, Function, Next, Updates};
 use ops::write::Write;
 use policy::contended::Contended;
@@ -176,7 +176,7 @@ impl<C: Cipher> Client<C> {
         };
         let function = match operation {
             _ if !is_admitted && self.is_crowded(&id) => {
-                return self.cx.jobs.report(job, News::Failed(Cause::Overloaded));
+                return self.cx.jobs.report(job, Completion::Failed(Cause::Overloaded));
             }
             Operation::Sleep => return,
             Operation::Clock(since) => return self.read_clocks(job, id, since),
@@ -186,7 +186,9 @@ impl<C: Cipher> Client<C> {
             }
             Operation::Admitted(_) => unreachable!("an operation is admitted once"),
             Operation::Get => return begin(self, Work::Get),
-            _ if !may_write => return self.cx.jobs.report(job, News::Failed(Cause::ReadOnly)),
+            _ if !may_write => {
+                return self.cx.jobs.report(job, Completion::Failed(Cause::ReadOnly));
+            }
             Operation::Put(plaintext) | Operation::Delete(plaintext) => {
                 return begin(self, Work::Put(plaintext));
             }
@@ -321,14 +323,14 @@ impl<C: Cipher> Client<C> {
             session.allowance.forged(self.cx.now.steady);
         }
         if let Some((_, _, link)) = self.cx.links.find(node) {
-            link.repute.lied(offence);
+            link.score.lied(offence);
         }
     }
 
     fn start(
         &mut self,
         group: GroupId,
-        question: impl FnOnce(&mut Context<C>, &mut Round) -> Question,
+        question: impl FnOnce(&mut Context<C>, &mut Round) -> Phase,
     ) -> RequestId {
         self.last_request += 1;
         let mut round = Round::new(&mut self.cx, self.last_request, group);
@@ -362,7 +364,7 @@ impl<C: Cipher> Client<C> {
 
     fn start_contended_read(&mut self, id: Id, readers: Readers) {
         self.start(self.cx.group_of(&id), |cx, round| {
-            Question::Read(Box::new(Read::new(cx, readers.into_vec(), id, true, round)))
+            Phase::Read(Box::new(Read::new(cx, readers.into_vec(), id, true, round)))
         });
     }
 
@@ -380,25 +382,25 @@ impl<C: Cipher> Client<C> {
             LeavingKey::Read(_, readers, source) => {
                 let mut read = Read::new(&self.cx, readers.into_vec(), id, false, &round);
                 source.into_iter().for_each(|place| read.was_source(place));
-                Question::Read(Box::new(read))
+                Phase::Read(Box::new(read))
             }
-            LeavingKey::Probe(probe) => Question::Probe(Box::new(probe)),
-            LeavingKey::Prepare(Attempt { job, request, retreat }) => {
-                Question::Prepare(Box::new(Prepare::new(&self.cx, job, request, retreat)))
+            LeavingKey::Probe(probe) => Phase::Probe(Box::new(probe)),
+            LeavingKey::Prepare(Attempt { job, request, back_off }) => {
+                Phase::Prepare(Box::new(Prepare::new(&self.cx, job, request, back_off)))
             }
         };
         let mut task = Task { round, question };
         for (place, reply) in replies {
-            task.round.seats[place].asked = true;
+            task.round.members[place].asked = true;
             task.hear(&mut self.cx, place, reply);
         }
         self.tasks.insert(self.last_request, task);
         self.advance(self.last_request, false);
     }
 
-    fn start_prepare(&mut self, Attempt { job, request, retreat }: Attempt) {
+    fn start_prepare(&mut self, Attempt { job, request, back_off }: Attempt) {
         self.start(self.cx.group_of(&request.id), |cx, _| {
-            Question::Prepare(Box::new(Prepare::new(cx, job, request, retreat)))
+            Phase::Prepare(Box::new(Prepare::new(cx, job, request, back_off)))
         });
     }
 
@@ -425,14 +427,14 @@ impl<C: Cipher> Client<C> {
         if !reads.is_empty() {
             let prepares = Some(Prepares { ballot, turn: turn(&mut self.cx, group, 0) });
             self.start(group, |cx, round| {
-                Question::Lookup(Box::new(Lookup::new(cx, round, reads, Vec::new(), prepares)))
+                Phase::Lookup(Box::new(Lookup::new(cx, round, reads, Vec::new(), prepares)))
             });
         }
     }
 
     fn start_write(&mut self, group: GroupId, items: Vec<(JobId, Item)>) {
         self.cx.outbox.started(group, &items);
-        self.start(group, |cx, round| Question::Write(Box::new(Write::new(cx, round, items))));
+        self.start(group, |cx, round| Phase::Write(Box::new(Write::new(cx, round, items))));
     }
 
     fn hear(&mut self, node: NodeId, reply: Reply) {
@@ -479,10 +481,10 @@ impl<C: Cipher> Client<C> {
         let progress = task.advance(&mut self.cx, late);
         let leavers = std::mem::take(&mut self.cx.leavers);
         if progress == Progress::Finished {
-            if let Question::Write(write) = &task.question {
+            if let Phase::Write(write) = &task.question {
                 self.cx.outbox.finished(task.round.group, write.items());
             }
-            if let Question::Read(read) = &task.question
+            if let Phase::Read(read) = &task.question
                 && let Some(id) = read.raced()
             {
                 self.contended.insert(self.cx.now.steady, id);
@@ -527,7 +529,7 @@ impl<C: Cipher> Client<C> {
             for request in requests {
                 let Some(task) = self.tasks.get_mut(&request) else { continue };
                 task.sync(&mut self.cx);
-                let Question::Write(write) = &mut task.question else { continue };
+                let Phase::Write(write) = &mut task.question else { continue };
                 for (place, statement) in write.votes_to_check(&mut self.cx, &task.round) {
                     owners.push((request, place));
                     statements.push(statement);
@@ -535,13 +537,13 @@ impl<C: Cipher> Client<C> {
             }
             let verdicts = self.cx.verifier.check(&statements, &mut self.cx.rng);
             for (&(request, place), valid) in owners.iter().zip(verdicts) {
-                if let Some(Task { round, question: Question::Write(write) }) =
+                if let Some(Task { round, question: Phase::Write(write) }) =
                     self.tasks.get_mut(&request)
                 {
                     write.checked(place, valid);
                     if !valid {
                         let now = self.cx.now.steady;
-                        self.cx.link(round.group, place).repute.voted_falsely(now);
+                        self.cx.link(round.group, place).score.voted_falsely(now);
                     }
                 }
             }
@@ -601,7 +603,7 @@ impl<C: Cipher> Client<C> {
             let rounds = self.tasks.values().map(|task| &task.round);
             let cause =
                 causes.entry(group).or_insert_with(|| Round::why_late(&mut self.cx, group, rounds));
-            self.cx.jobs.report(job, News::Failed(cause.clone()));
+            self.cx.jobs.report(job, Completion::Failed(cause.clone()));
             self.stirred.push(id);
         }
         self.stirred.sort_unstable();
@@ -635,7 +637,7 @@ impl<C: Cipher> Client<C> {
         }
         for (_, task) in self.tasks.drain().collect::<Vec<_>>() {
             match task.question {
-                Question::Lookup(lookup) => {
+                Phase::Lookup(lookup) => {
                     for key in lookup.into_keys() {
                         match key {
                             LeavingKey::Read(id, readers, _) => {
@@ -649,20 +651,20 @@ impl<C: Cipher> Client<C> {
                         }
                     }
                 }
-                Question::Read(read) => {
+                Phase::Read(read) => {
                     let id = read.responses.key.id;
                     read.jobs.into_iter().for_each(|job| self.repeat(job, id, Work::Get));
                 }
-                Question::Probe(probe) => {
+                Phase::Probe(probe) => {
                     self.repeat(probe.job, probe.key.id, Work::Put(probe.plaintext));
                 }
-                Question::Prepare(prepare) if !self.cx.jobs.is_open(prepare.job) => {}
-                Question::Prepare(prepare) => {
-                    let Prepare { job, request, retreat, .. } = *prepare;
-                    self.start_prepare(Attempt { job, request, retreat })
+                Phase::Prepare(prepare) if !self.cx.jobs.is_open(prepare.job) => {}
+                Phase::Prepare(prepare) => {
+                    let Prepare { job, request, back_off, .. } = *prepare;
+                    self.start_prepare(Attempt { job, request, back_off })
                 }
-                Question::Write(write) => items.extend(write.into_items()),
-                Question::Clock(clock) => self.clock_jobs.extend(clock.jobs),
+                Phase::Write(write) => items.extend(write.into_items()),
+                Phase::Clock(clock) => self.clock_jobs.extend(clock.jobs),
             }
         }
         items.retain(|(job, _)| self.cx.jobs.is_open(*job));

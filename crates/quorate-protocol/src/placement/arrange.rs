@@ -100,11 +100,11 @@ fn fill(
 ) {
     let provider = |id: NodeId| nodes[&id].provider.as_str();
     newcomers.sort_by_key(|&id| provider(id));
-    let mut seats: Vec<(usize, GroupId)> = (groups.iter())
+    let mut members: Vec<(usize, GroupId)> = (groups.iter())
         .flat_map(|(&group, kept)| (kept.len()..size).map(move |place| (place, group)))
         .collect();
-    seats.sort_unstable();
-    for (&(_, group), id) in seats.iter().zip(newcomers) {
+    members.sort_unstable();
+    for (&(_, group), id) in members.iter().zip(newcomers) {
         groups.entry(group).or_default().push(id);
     }
 
@@ -112,8 +112,8 @@ fn fill(
     let share = |members: &[NodeId], of| members.iter().filter(|&&id| provider(id) == of).count();
     let mut improved = true;
     while std::mem::take(&mut improved) {
-        for (index, &(place_a, a)) in seats.iter().enumerate() {
-            for &(place_b, b) in seats[..index].iter().filter(|(_, b)| *b != a) {
+        for (index, &(place_a, a)) in members.iter().enumerate() {
+            for &(place_b, b) in members[..index].iter().filter(|(_, b)| *b != a) {
                 let (x, y) = (groups[&a][place_a], groups[&b][place_b]);
                 let (p, q) = (provider(x), provider(y));
                 let crowding = |p, q| share(&groups[&a], p) + share(&groups[&b], q);

@@ -59,7 +59,7 @@ use sync::supply::Supply;
 
 /// Why a request got no answer.
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum Setback {
+pub(crate) enum RequestError {
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
@@ -68,7 +68,7 @@ pub(crate) enum Setback {
     Damaged(#[from] Damaged),
 }
 
-type Outcome<T = ()> = Result<T, Setback>;
+type Outcome<T = ()> = Result<T, RequestError>;
 
 /// Keeps records and votes on writes.
 pub struct Replica<S> {
@@ -112,7 +112,7 @@ pub struct Replica<S> {
     staging: Staging,
     /// Where the feed ended when the last durable commit, and the one in flight, began.
     marked_feed_end: Position,
-    flying_feed_end: Position,
+    in_flight_feed_end: Position,
     acceptor: Acceptor,
     sessions: Sessions,
     supply: Supply,
@@ -136,21 +136,21 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Tells a session of a setback to its request.
+    /// Tells a session that its request failed.
     fn conclude(&mut self, session: SessionId, request: RequestId, outcome: Outcome) {
         match outcome {
             Ok(()) => {}
-            Err(Setback::Refused(why)) => {
+            Err(RequestError::Refused(why)) => {
                 if why == Refusal::Overloaded {
                     self.staging.make_room();
                 }
                 self.sessions.refuse(session, request, why);
             }
-            Err(Setback::Denied(why)) => self.sessions.deny(session, why),
-            Err(Setback::Damaged(Damaged::Record(_))) => {
+            Err(RequestError::Denied(why)) => self.sessions.deny(session, why),
+            Err(RequestError::Damaged(Damaged::Record(_))) => {
                 self.sessions.refuse(session, request, Refusal::CatchingUp);
             }
-            Err(Setback::Damaged(damage)) => self.stop(Output::Damaged(damage)),
+            Err(RequestError::Damaged(damage)) => self.stop(Output::Damaged(damage)),
         }
     }
 
@@ -167,7 +167,7 @@ impl<S: Storage> Replica<S> {
         self.stage_late_facts();
         self.review_damage();
         self.acceptor.expire(self.now.steady, self.tuning.proposal_memory);
-        self.marked_feed_end = self.flying_feed_end;
+        self.marked_feed_end = self.in_flight_feed_end;
         self.receipts.add(self.records.storage.feed_end(), stage.receipts, stage.records.records());
         for chunk in stage.records.records().chunks(serve::lookups::CHUNK) {
             chunk.iter().for_each(|held| self.acceptor.open.prefetch(&held.key()));
@@ -196,9 +196,9 @@ impl<S: Storage> Replica<S> {
                     });
                     self.conclude(session, request, outcome);
                 }
-                Waiter::Promise(suitor) => {
-                    let outcome = self.promise(suitor);
-                    self.conclude(suitor.session, suitor.request, outcome);
+                Waiter::Promise(queued) => {
+                    let outcome = self.promise(queued);
+                    self.conclude(queued.session, queued.request, outcome);
                 }
             }
         }
@@ -289,7 +289,7 @@ impl<S: Storage> Machine for Replica<S> {
             if self.staging.next_wake() <= now.steady {
                 self.stage_unchecked();
                 if !self.staging.is_disk_full() {
-                    self.flying_feed_end = self.records.storage.feed_end();
+                    self.in_flight_feed_end = self.records.storage.feed_end();
                 }
                 let commit =
                     self.staging.launch(now.steady, self.rng.next_u64(), &self.next.identity);

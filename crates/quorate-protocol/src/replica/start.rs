@@ -111,7 +111,7 @@ impl<S: Storage> Replica<S> {
             unchecked_bytes: 0,
             staging,
             marked_feed_end: 0,
-            flying_feed_end: 0,
+            in_flight_feed_end: 0,
             acceptor: Acceptor::new(tuning.limits, seed),
             sessions: Sessions::new(state.map.clone(), standing, seed),
             supply: Supply::default(),

@@ -13,7 +13,7 @@ use super::prepare::Prepared;
 use super::proposer::{Attempt, Proposer};
 use crate::batch::Item;
 use crate::client::context::Context;
-use crate::client::jobs::News;
+use crate::client::jobs::Completion;
 use crate::client::{Cipher, Client};
 use crate::credential::Role;
 use crate::map::NodeId;
@@ -59,25 +59,25 @@ impl Adoption {
         Next::Wait
     }
 
-    fn hear(&mut self, cx: &mut Context<impl Cipher>, news: News) -> Next {
+    fn hear(&mut self, cx: &mut Context<impl Cipher>, news: Completion) -> Next {
         let Proposal { bid: Bid { base, .. }, version, ref ciphertext, .. } = self.offered;
         let (offered, accepting) = ((version, ciphertext.clone()), self.accepting.take());
         match (news, self.proposer.ballot(), accepting) {
-            (News::Prepared(Prepared::Pursued(Pursued::Open(later))), Some(ballot), _) => {
+            (Completion::Prepared(Prepared::Pursued(Pursued::Open(later))), Some(ballot), _) => {
                 self.proposer.promised();
                 self.send(cx, Some(Bid { base, ballot }), later.unwrap_or(offered))
             }
             // Only a liar may hold the record that it was shown, and then repair would not spread it.
-            (News::Prepared(Prepared::Pursued(Pursued::Found(stamp, ciphertext))), ..) => {
+            (Completion::Prepared(Prepared::Pursued(Pursued::Found(stamp, ciphertext))), ..) => {
                 self.proposer.release(cx);
                 self.send(cx, None, (stamp.version, ciphertext))
             }
-            (News::Outbid(rebuff), _, accepting) => {
-                let above = self.proposer.outbid(rebuff, accepting.is_some());
+            (Completion::Outbid(preemption), _, accepting) => {
+                let above = self.proposer.outbid(preemption, accepting.is_some());
                 if accepting.is_some() { Next::Yield(above) } else { self.prepare(cx, above) }
             }
-            (News::Chosen(_), _, Some(chosen)) => self.send(cx, None, chosen),
-            (News::Saved(_), ..) => {
+            (Completion::Chosen(_), _, Some(chosen)) => self.send(cx, None, chosen),
+            (Completion::Saved(_), ..) => {
                 self.proposer.stored();
                 Next::Done
             }
@@ -218,7 +218,7 @@ impl Adoptions {
         while let Some((member, id, news)) = cx.jobs.adoption_news.pop() {
             let Some(offerer) = self.offerers.get_mut(&member) else { continue };
             let Some(adoption) = offerer.running.get_mut(&id) else { continue };
-            if matches!(news, News::Chosen(_)) {
+            if matches!(news, Completion::Chosen(_)) {
                 offerer.next_offer = offerer.next_offer.saturating_sub(cost(cx, &adoption.offered));
             }
             match adoption.hear(cx, news) {

@@ -9,7 +9,7 @@ use std::cmp::Ordering;
 use super::update::{Admission, Updates};
 use crate::batch::Item;
 use crate::client::context::Context;
-use crate::client::jobs::{JobId, News};
+use crate::client::jobs::{Completion, JobId};
 use crate::client::policy::dispatch::Work;
 use crate::client::{Cause, Cipher, Client, Output};
 use crate::fact::Fact;
@@ -193,7 +193,7 @@ impl<C: Cipher> Client<C> {
                     self.repeat(job, item.id, Work::Put(plaintext));
                 }
                 Ok(stranded) => self.updates_of(item.id).push_put(job, stranded),
-                Err(cause) => self.cx.jobs.report(job, News::Failed(cause)),
+                Err(cause) => self.cx.jobs.report(job, Completion::Failed(cause)),
             }
         }
     }

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use super::round::Round;
-use super::task::Question;
+use super::task::Phase;
 use crate::client::context::Context;
-use crate::client::jobs::{JobId, News};
+use crate::client::jobs::{Completion, JobId};
 use crate::client::{Cause, Cipher, Client, Progress, Success};
 use crate::map::GroupId;
 use crate::record::Id;
@@ -59,7 +59,7 @@ impl<C: Cipher> Client<C> {
         }
         for (group, jobs) in by_group {
             self.start(group, |cx, _| {
-                Question::Clock(Box::new(Clock { jobs, began: cx.now, quorate_at: None }))
+                Phase::Clock(Box::new(Clock { jobs, began: cx.now, quorate_at: None }))
             });
         }
     }
@@ -84,7 +84,7 @@ impl Clock {
                 let cause = Cause::ClockSkew { group: round.group, millis: gap / MILLISECOND };
                 self.jobs
                     .iter()
-                    .for_each(|&(job, _)| cx.jobs.report(job, News::Failed(cause.clone())));
+                    .for_each(|&(job, _)| cx.jobs.report(job, Completion::Failed(cause.clone())));
             }
         }
         Progress::Finished

@@ -45,7 +45,7 @@ impl<C: Cipher> OfGroup<'_, C> {
         (key, proof, version): (&Key, &Proof, &Version),
     ) {
         if self.cx.verifier.admits(key, proof.signer, version) {
-            self.cx.link(self.group, member).repute.lied(offence);
+            self.cx.link(self.group, member).score.lied(offence);
         }
     }
 }

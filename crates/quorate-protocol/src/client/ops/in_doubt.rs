@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::batch::{Item, MAX_ITEMS};
 use crate::client::context::Context;
-use crate::client::jobs::{Job, JobId, News};
+use crate::client::jobs::{Completion, Job, JobId};
 use crate::client::{Cause, Cipher, Client, Output};
 use crate::map::GroupId;
 use crate::record::{Height, Id, Version};
@@ -157,7 +157,7 @@ impl<C: Cipher> Context<C> {
                 .unsigned_put(job)
                 .is_some_and(|is_delete| is_full[usize::from(is_delete)]);
             if is_refused {
-                self.jobs.report(job, News::Failed(Cause::TooManyInDoubt { group }));
+                self.jobs.report(job, Completion::Failed(Cause::TooManyInDoubt { group }));
             }
             !is_refused
         });

@@ -16,7 +16,7 @@ use super::probe::Probe;
 use super::proposer::Attempt;
 use super::round::Round;
 use crate::client::context::Context;
-use crate::client::jobs::{JobId, News};
+use crate::client::jobs::{Completion, JobId};
 use crate::client::policy::fanout::is_too_split;
 use crate::client::policy::ranking::source_of;
 use crate::client::policy::retention::weight_of_cell;
@@ -106,7 +106,7 @@ impl Lookup {
     ) -> Self {
         let (now, quorum, large_lookup) = (cx.now.steady, cx.quorum(), cx.tuning.large_lookup);
         let ranking = &cx.group(round.group).ranking;
-        let (patience, size) = (ranking.signal.patience() as u32, round.seats.len());
+        let (patience, size) = (ranking.signal.patience() as u32, round.members.len());
         let sources = &ranking.places[..quorum.min(ranking.places.len())];
         // A counting sort makes each member's share one run of the column.
         let owners: Vec<_> = reads.iter().map(|(id, _)| source_of(id, sources)).collect();
@@ -213,11 +213,11 @@ impl Lookup {
             _ => None,
         };
         // One lookup may have a thousand large values. Those that find no room are asked for again.
-        let kept = round.seats[place].bytes as usize;
+        let kept = round.members[place].bytes as usize;
         let room = cx.tuning.limits.retained_reply_bytes / 2;
         match cell.filter(|cell| kept == 0 || kept + weight_of_cell(cell) <= room) {
             Some(cell) => {
-                round.seats[place].bytes += weight_of_cell(&cell) as u32;
+                round.members[place].bytes += weight_of_cell(&cell) as u32;
                 found.cells[at].1 = cell;
             }
             None => drop(found.cells.remove(at)),
@@ -263,7 +263,7 @@ impl Lookup {
         }
         let (now, mut others) = (cx.now.steady, round.recruits(cx));
         let has_failed = |place: &usize| {
-            let is_expected = round.seats[*place].outstanding > 0 || others.contains(place);
+            let is_expected = round.members[*place].outstanding > 0 || others.contains(place);
             self.is_narrow && self.columns[*place].is_none() && (late || !is_expected)
         };
         let failed: SmallVec<[usize; 10]> = self.best.iter().copied().filter(has_failed).collect();
@@ -278,7 +278,7 @@ impl Lookup {
         group.fanout.fell_short(now, group.ranking.hedge());
         for (&place, other) in failed.iter().zip(others) {
             self.shares.swap(place, other);
-            group.links[place].repute.failed_values(1, 1, group.ranking.slack);
+            group.links[place].score.failed_values(1, 1, group.ranking.slack);
         }
         if std::mem::take(&mut self.is_narrow) {
             self.give_up_at = failed.is_empty().then_some(now + group.ranking.hedge());
@@ -327,8 +327,8 @@ impl Lookup {
         let (result, readers) = (cx.open_stamped(&key, &stamp, ciphertext), &self.readers[number]);
         if self.asked.prepares.is_some() {
             let base = Box::new(Base::agreed(stamp, ciphertext.clone(), cx.generations));
-            let prepared = |plaintext| News::Prepared(Prepared::Base(base, plaintext));
-            cx.jobs.report(readers[0], result.map_or_else(News::Failed, prepared));
+            let prepared = |plaintext| Completion::Prepared(Prepared::Base(base, plaintext));
+            cx.jobs.report(readers[0], result.map_or_else(Completion::Failed, prepared));
             return Verdict::Settled;
         }
         for (result, &job) in std::iter::repeat_n(result, readers.len()).zip(readers) {
@@ -404,7 +404,7 @@ impl Lookup {
             && let Some(at) = found.position(number)
         {
             let value = std::mem::replace(&mut found.cells[at].1, Cell::Deferred);
-            round.seats[place].bytes -= weight_of_cell(&value) as u32;
+            round.members[place].bytes -= weight_of_cell(&value) as u32;
         }
         self.take_key(number)
     }
@@ -425,7 +425,7 @@ impl Lookup {
         let (slack, due) = (ranking.slack, now.max(self.sent + ranking.latency));
         let give_up_at = *self.give_up_at.get_or_insert(due + slack);
         let deferred_until = give_up_at + 2 * ranking.deferral;
-        let is_awaited = |place: &usize| now < give_up_at && round.seats[*place].outstanding > 0;
+        let is_awaited = |place: &usize| now < give_up_at && round.members[*place].outstanding > 0;
         let awaited = ranking.trusted().iter().copied().filter(is_awaited).collect();
         round.wake = if now < give_up_at { give_up_at } else { deferred_until };
 
@@ -454,7 +454,7 @@ impl Lookup {
         }
         for (place, &count) in failed.iter().enumerate().filter(|(_, count)| **count > 0) {
             let (link, (start, end)) = (cx.link(round.group, place), self.shares[place]);
-            link.repute.failed_values(count, (end - start).into(), slack);
+            link.score.failed_values(count, (end - start).into(), slack);
             if now >= deferred_until && has_deferred[place] {
                 link.deferrals.sample(now, now - self.sent);
             }

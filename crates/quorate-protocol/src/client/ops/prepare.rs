@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::round::Round;
 use crate::client::context::Context;
-use crate::client::jobs::{JobId, News};
+use crate::client::jobs::{Completion, JobId};
 use crate::client::links::Link;
 use crate::client::{Cause, Cipher, Progress};
 use crate::fact::Fact;
@@ -24,7 +24,7 @@ pub(crate) enum Prepared {
 
 /// Why a ballot failed.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Rebuff {
+pub(crate) struct Preemption {
     /// An honest replica has promised this much.
     pub(crate) proven: Micros,
     /// A quorum would take a ballot above this, if all of them told the truth.
@@ -33,7 +33,7 @@ pub(crate) struct Rebuff {
     pub(crate) credible: Micros,
 }
 
-impl Rebuff {
+impl Preemption {
     /// How long to hope for the remaining members once 2f+1 have replied without agreeing.
     pub(crate) fn grace(cx: &mut Context<impl Cipher>, group: GroupId) -> Micros {
         20 * MILLISECOND + 2 * cx.hedge(group)
@@ -61,7 +61,7 @@ impl Rebuff {
 
 /// How a prepare gives way to others.
 #[derive(Clone, Copy)]
-pub(crate) struct Retreat {
+pub(crate) struct BackOff {
     /// Whether it may give up its place in line on the word of f members or fewer.
     pub(crate) may_yield: bool,
     /// How long to stay out of the line if its ballot fails.
@@ -82,9 +82,9 @@ pub(crate) struct Prepare {
     source: Option<usize>,
     /// When 2f+1 had first replied.
     quorate_at: Option<Micros>,
-    pub(crate) retreat: Retreat,
+    pub(crate) back_off: BackOff,
     /// Why its ballot failed, and when to report that.
-    failure: Option<(Rebuff, Micros)>,
+    failure: Option<(Preemption, Micros)>,
     /// When a member was first found to have passed its ballot.
     passed_at: Option<Micros>,
     /// How far its ballot was ahead of the clock.
@@ -98,7 +98,7 @@ impl Prepare {
         cx: &Context<impl Cipher>,
         job: JobId,
         request: wire::Prepare,
-        retreat: Retreat,
+        back_off: BackOff,
     ) -> Self {
         Self {
             job,
@@ -109,7 +109,7 @@ impl Prepare {
             asked_for_value: false,
             source: None,
             quorate_at: None,
-            retreat,
+            back_off,
             failure: None,
             passed_at: None,
             lead: request.ballot.time.saturating_sub(cx.now.wall),
@@ -185,16 +185,18 @@ impl Prepare {
                 .is_ok()
     }
 
-    fn find_base(&mut self, cx: &mut Context<impl Cipher>, group: GroupId) -> Option<News> {
+    fn find_base(&mut self, cx: &mut Context<impl Cipher>, group: GroupId) -> Option<Completion> {
         let candidate = self.promises.find_base(&mut cx.evidence(group))?;
         let is_void = self.promises.records.is_void(&candidate.stamp);
         if let (true, Err(cause)) = (is_void, cx.check_may_repair()) {
-            return Some(News::Failed(cause));
+            return Some(Completion::Failed(cause));
         }
         // The last turn's proposal is probably chosen. Learning so is cheaper than finishing it.
         let is_behind = self.promises.is_behind(&cx.evidence(group), &candidate);
         if (is_behind || self.may_have_room_again(cx, group))
-            && self.quorate_at.is_none_or(|since| cx.now.steady < since + Rebuff::grace(cx, group))
+            && self
+                .quorate_at
+                .is_none_or(|since| cx.now.steady < since + Preemption::grace(cx, group))
         {
             return None;
         }
@@ -204,9 +206,9 @@ impl Prepare {
             Ok(plaintext) => plaintext,
             // A thief's rubbish must not stop a rotation. It stays unreadable.
             Err(_) if records.is_old(&base.stamp) => Some(Vec::new()),
-            Err(cause) => return Some(News::Failed(cause)),
+            Err(cause) => return Some(Completion::Failed(cause)),
         };
-        Some(News::Prepared(Prepared::Base(Box::new(base), plaintext)))
+        Some(Completion::Prepared(Prepared::Base(Box::new(base), plaintext)))
     }
 
     fn recruit(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) {
@@ -224,7 +226,7 @@ impl Prepare {
 
     fn ask_for_records(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) {
         if let Some(place) = self.source.take() {
-            cx.link(round.group, place).repute.was_no_help();
+            cx.link(round.group, place).score.was_no_help();
         }
         for place in self.promises.promisers() {
             if self.asked_for_record.insert(place) {
@@ -241,22 +243,22 @@ impl Prepare {
         cx: &mut Context<impl Cipher>,
         round: &mut Round,
         outbid: &[Ballot],
-    ) -> Option<Rebuff> {
-        if !self.retreat.may_yield
+    ) -> Option<Preemption> {
+        if !self.back_off.may_yield
             || outbid.iter().all(|ballot| ballot.time >= cx.now.wall.saturating_add(self.lead))
         {
             return None;
         }
-        let due = *self.passed_at.get_or_insert(cx.now.steady) + Rebuff::grace(cx, round.group);
+        let due = *self.passed_at.get_or_insert(cx.now.steady) + Preemption::grace(cx, round.group);
         round.wake = round.wake.min(due);
-        (due <= cx.now.steady).then_some(Rebuff { proven: 0, claimed: 0, credible: 0 })
+        (due <= cx.now.steady).then_some(Preemption { proven: 0, claimed: 0, credible: 0 })
     }
 
-    fn decide(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Option<News> {
+    fn decide(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Option<Completion> {
         let found = match self.request.pursuit {
             Some(pursuit) => match self.promises.pursue(&mut cx.evidence(round.group), pursuit) {
-                Some(Pursued::Forgotten) => Some(News::Failed(Cause::Forgotten)),
-                pursued => pursued.map(|pursued| News::Prepared(Prepared::Pursued(pursued))),
+                Some(Pursued::Forgotten) => Some(Completion::Failed(Cause::Forgotten)),
+                pursued => pursued.map(|pursued| Completion::Prepared(Prepared::Pursued(pursued))),
             },
             None => self.find_base(cx, round.group),
         };
@@ -269,11 +271,13 @@ impl Prepare {
             // It is waiting in line, or for the network.
             self.quorate_at = None;
             let yielded = self.yield_place(cx, round, &outbid);
-            return Rebuff::weigh(cx, promises, outbid, false).or(yielded).map(News::Outbid);
+            return Preemption::weigh(cx, promises, outbid, false)
+                .or(yielded)
+                .map(Completion::Outbid);
         }
         let now = cx.now.steady;
         let since = *self.quorate_at.get_or_insert(now);
-        let grace = Rebuff::grace(cx, round.group);
+        let grace = Preemption::grace(cx, round.group);
         let grace = cx.jobs.stretch(self.job, grace);
         // Those that are still to come have had a round trip already.
         let hedge = cx.group(round.group).ranking.slack;
@@ -287,31 +291,33 @@ impl Prepare {
             true => since + grace <= now || !round.is_waiting(),
             false => since + 2 * grace <= now,
         };
-        Rebuff::weigh(cx, promises.min(cx.quorum() - 1), outbid, stuck).map(News::Outbid)
+        Preemption::weigh(cx, promises.min(cx.quorum() - 1), outbid, stuck).map(Completion::Outbid)
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> Progress {
-        if let Some((rebuff, due)) = self.failure {
+        if let Some((preemption, due)) = self.failure {
             if cx.now.steady < due {
                 round.wake = round.wake.min(due);
                 return Progress::Waiting;
             }
-            cx.jobs.report(self.job, News::Outbid(rebuff));
+            cx.jobs.report(self.job, Completion::Outbid(preemption));
             return Progress::Finished;
         }
-        if cx.now.steady < self.retreat.not_before {
-            round.wake = self.retreat.not_before;
+        if cx.now.steady < self.back_off.not_before {
+            round.wake = self.back_off.not_before;
             return Progress::Waiting;
         }
         self.recruit(cx, round);
         let Some(mut news) = self.decide(cx, round) else { return Progress::Waiting };
-        if let News::Outbid(rebuff @ Rebuff { proven: 0, claimed: 1.., .. }) = &mut news {
+        if let Completion::Outbid(preemption @ Preemption { proven: 0, claimed: 1.., .. }) =
+            &mut news
+        {
             let ceilings = self.outbid.values().filter_map(|(_, ceiling)| ceiling.as_deref());
-            rebuff.credible = cx.credible(rebuff.claimed, ceilings.collect());
+            preemption.credible = cx.credible(preemption.claimed, ceilings.collect());
         }
-        if let (News::Outbid(rebuff), pause @ 1..) = (&news, self.retreat.pause) {
+        if let (Completion::Outbid(preemption), pause @ 1..) = (&news, self.back_off.pause) {
             cx.release(self.request.id, self.request.ballot);
-            self.failure = Some((*rebuff, cx.now.steady + pause));
+            self.failure = Some((*preemption, cx.now.steady + pause));
             return self.advance(cx, round);
         }
         cx.jobs.report(self.job, news);

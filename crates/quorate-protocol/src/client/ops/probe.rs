@@ -5,7 +5,7 @@ use rand::Rng;
 use super::round::Round;
 use crate::batch::Item;
 use crate::client::context::Context;
-use crate::client::jobs::{JobId, News};
+use crate::client::jobs::{Completion, JobId};
 use crate::client::{Cause, Cipher, Progress};
 use crate::record::{Height, Key, Version};
 use crate::rules::write::{Bound, Timestamps};
@@ -33,7 +33,7 @@ impl Probe {
     /// Goes on, now that 2f+1 members have said that their records are strictly lower.
     pub(crate) fn store_as_proposed(&self, cx: &mut Context<impl Cipher>) {
         match self.answers.proposed.counter {
-            u64::MAX => cx.jobs.report(self.job, News::Failed(Cause::VersionExhausted)),
+            u64::MAX => cx.jobs.report(self.job, Completion::Failed(Cause::VersionExhausted)),
             _ => self.store(cx, self.answers.proposed),
         }
     }
@@ -48,13 +48,13 @@ impl Probe {
         if self.answers.proposed.counter == u64::MAX {
             return Some(Err(Cause::VersionExhausted));
         }
-        if (0..round.seats.len()).any(|place| round.has_refused(place))
+        if (0..round.members.len()).any(|place| round.has_refused(place))
             && let Err(cause) = cx.check_room(round.group, |place, _| round.refusal(place))
         {
             return Some(Err(cause));
         }
         if let Some(place) = self.answers.raiser(cx.threshold())
-            && cx.link(round.group, place).repute.is_suspect()
+            && cx.link(round.group, place).score.is_suspect()
             && !late
             && round.is_hopeful(cx)
         {
@@ -81,7 +81,7 @@ impl Probe {
     ) -> Progress {
         match self.decide(cx, round, late) {
             Some(Ok(height)) => self.store(cx, height),
-            Some(Err(cause)) => cx.jobs.report(self.job, News::Failed(cause)),
+            Some(Err(cause)) => cx.jobs.report(self.job, Completion::Failed(cause)),
             None => {
                 for place in round.recruits(cx) {
                     let (request, wire::Probe { id, height, length }) =

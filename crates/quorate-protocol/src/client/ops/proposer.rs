@@ -2,7 +2,7 @@
 
 use rand::Rng;
 
-use super::prepare::{Rebuff, Retreat};
+use super::prepare::{BackOff, Preemption};
 use crate::batch::Hint;
 use crate::client::context::Context;
 use crate::client::jobs::{Job, JobId};
@@ -16,20 +16,20 @@ use crate::wire::{self, Pursuit, Want};
 /// How often in a row liars can send a proposer to the back of its line.
 const MAX_YIELDS: u32 = 2;
 /// Enough for the ballots to pass the floor of a replica that has just restarted.
-const QUICK_REBUFFS: u32 = 6;
+const QUICK_PREEMPTIONS: u32 = 6;
 const LONGEST_PAUSE: Micros = SECOND;
 
 /// A prepare round for the client to start.
 pub(crate) struct Attempt {
     pub(crate) job: JobId,
     pub(crate) request: wire::Prepare,
-    pub(crate) retreat: Retreat,
+    pub(crate) back_off: BackOff,
 }
 
 impl Attempt {
     /// That of a proposer that has yet to be opposed.
     pub(crate) fn first(job: JobId, request: wire::Prepare) -> Self {
-        Self { job, request, retreat: Retreat { may_yield: true, pause: 0, not_before: 0 } }
+        Self { job, request, back_off: BackOff { may_yield: true, pause: 0, not_before: 0 } }
     }
 }
 
@@ -47,7 +47,7 @@ pub(crate) struct Proposer {
     /// The last ballot, while it may have a turn or a place in line.
     ballot: Option<Ballot>,
     /// Ballots in a row that failed on the word of f members or fewer.
-    rebuffs: u32,
+    preemptions: u32,
     /// Turns in a row that were lost while accepting.
     overruns: u32,
     /// Ballots that failed, for any reason, since the last success.
@@ -66,7 +66,7 @@ impl Proposer {
             reserve: None,
             step: None,
             ballot: None,
-            rebuffs: 0,
+            preemptions: 0,
             overruns: 0,
             losses: 0,
             doublings: 0,
@@ -94,8 +94,9 @@ impl Proposer {
         cx: &mut Context<impl Cipher>,
         hint: Option<Hint>,
     ) -> JobId {
-        // With a fixed wait, a liar's rebuffs would beat a slow honest member every time.
-        let doublings = self.overruns.max(self.rebuffs.saturating_sub(QUICK_REBUFFS)).min(8);
+        // With a fixed wait, a liar's nacks would beat a slow honest member every time.
+        let doublings =
+            self.overruns.max(self.preemptions.saturating_sub(QUICK_PREEMPTIONS)).min(8);
         let doublings = doublings.max(self.doublings);
         self.doublings = doublings;
         let step =
@@ -153,15 +154,15 @@ impl Proposer {
         let want = if pursuit.is_some() { Want::Record } else { Want::Fingerprint };
         let request = wire::Prepare { id: self.id, ballot, want, turn, pursuit };
         let (pause, not_before) = (self.draw_pause(cx), cx.now.steady + self.wait_for_room(cx));
-        let retreat = Retreat { may_yield: self.rebuffs < MAX_YIELDS, pause, not_before };
-        Attempt { job: self.begin_step(cx), request, retreat }
+        let back_off = BackOff { may_yield: self.preemptions < MAX_YIELDS, pause, not_before };
+        Attempt { job: self.begin_step(cx), request, back_off }
     }
 
     /// Rivals whose prepares each reach a different member late can outbid each other for ever,
     /// since a line orders only those that are in it. A random pause lets one of them through.
     fn draw_pause(&self, cx: &mut Context<impl Cipher>) -> Micros {
-        let Some(doublings) = self.losses.checked_sub(QUICK_REBUFFS) else { return 0 };
-        let longest = Rebuff::grace(cx, cx.group_of(&self.id)) << doublings.min(8);
+        let Some(doublings) = self.losses.checked_sub(QUICK_PREEMPTIONS) else { return 0 };
+        let longest = Preemption::grace(cx, cx.group_of(&self.id)) << doublings.min(8);
         cx.rng.next_u64() % longest.min(LONGEST_PAUSE)
     }
 
@@ -171,13 +172,13 @@ impl Proposer {
         if !std::mem::take(&mut self.lacked_room) {
             return 0;
         }
-        let grace = Rebuff::grace(cx, cx.group_of(&self.id));
+        let grace = Preemption::grace(cx, cx.group_of(&self.id));
         (grace << self.overruns.saturating_sub(1).min(8)).min(LONGEST_PAUSE / 2)
     }
 
     /// Notes that a quorum promised the ballot.
     pub(crate) fn promised(&mut self) {
-        self.rebuffs = 0;
+        self.preemptions = 0;
     }
 
     /// Notes that a record was stored, which ends its proposer's turn.
@@ -192,15 +193,16 @@ impl Proposer {
 
     /// Ends the back-off.
     pub(crate) fn succeeded(&mut self) {
-        (self.rebuffs, self.overruns, self.losses, self.doublings) = (0, 0, 0, 0);
+        (self.preemptions, self.overruns, self.losses, self.doublings) = (0, 0, 0, 0);
     }
 
     /// Notes that the ballot failed, and returns the time that the next must pass.
-    pub(crate) fn outbid(&mut self, rebuff: Rebuff, was_accepting: bool) -> Micros {
-        self.lacked_room = was_accepting && self.ballot.is_some_and(|b| b.time == rebuff.proven);
+    pub(crate) fn outbid(&mut self, preemption: Preemption, was_accepting: bool) -> Micros {
+        self.lacked_room =
+            was_accepting && self.ballot.is_some_and(|b| b.time == preemption.proven);
         self.losses += 1;
         self.overruns += u32::from(was_accepting);
-        self.rebuffs = if rebuff.proven == 0 { self.rebuffs + 1 } else { 0 };
-        rebuff.proven.max(rebuff.credible)
+        self.preemptions = if preemption.proven == 0 { self.preemptions + 1 } else { 0 };
+        preemption.proven.max(preemption.credible)
     }
 }

@@ -5,7 +5,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::round::Round;
 use crate::client::context::Context;
-use crate::client::jobs::{JobId, News};
+use crate::client::jobs::{Completion, JobId};
 use crate::client::policy::contended;
 use crate::client::{Cipher, Progress};
 use crate::credential::Role;
@@ -51,7 +51,7 @@ impl Read {
         Self {
             jobs,
             responses: Responses::new(cx.key_of(id), cx.generations),
-            asked: smallvec![Want::Fingerprint; round.seats.len()],
+            asked: smallvec![Want::Fingerprint; round.members.len()],
             written: Vec::new(),
             volunteered: 0,
             rounds: 1,
@@ -148,7 +148,7 @@ impl Read {
         let mut holders = self.responses.holders_of_unshown();
         // One that was asked for the value, and only named it, is not asked again.
         for place in holders.extract_if(.., |place| self.asked[*place] >= Want::Value) {
-            cx.link(round.group, place).repute.was_no_help();
+            cx.link(round.group, place).score.was_no_help();
         }
         let ranking = &cx.group(round.group).ranking.places;
         let best = ranking.iter().copied().find(|place| holders.contains(place));
@@ -193,7 +193,7 @@ impl Read {
         if written.is_some_and(|stamp| cx.threshold().is_quorum(self.responses.at_most(&stamp))) {
             // The honest members' answers to that write-back will end the read, however slow. They
             // fetch a revoked writer's record from their peers instead, and so are asked again.
-            self.written.retain(|&(place, _)| !late || round.seats[place].outstanding > 0);
+            self.written.retain(|&(place, _)| !late || round.members[place].outstanding > 0);
             self.write_back(cx, round);
             return Progress::Waiting;
         }
@@ -216,7 +216,9 @@ impl Read {
         let old = read::to_carry(&mut self.responses, &mut cx.evidence(round.group));
         if let Some(stamp) = old {
             if let (true, Err(cause)) = (self.responses.is_void(&stamp), cx.check_may_repair()) {
-                self.jobs.iter().for_each(|&job| cx.jobs.report(job, News::Failed(cause.clone())));
+                self.jobs
+                    .iter()
+                    .for_each(|&job| cx.jobs.report(job, Completion::Failed(cause.clone())));
                 return Progress::Finished;
             }
             if cx.credential.grant.body.role == Role::Writer && cx.check_has_key().is_ok() {
@@ -234,7 +236,7 @@ impl Read {
         if cx.jobs.is_operation(job) {
             cx.uncarried.push((job, self.responses.key.id));
         } else {
-            cx.jobs.report(job, News::Uncarried);
+            cx.jobs.report(job, Completion::Uncarried);
         }
     }
 
@@ -242,7 +244,7 @@ impl Read {
         let fresh =
             Self::new(cx, std::mem::take(&mut self.jobs), self.responses.key.id, false, round);
         *self = Self { rounds: self.rounds, ..fresh };
-        round.seats.iter_mut().for_each(|seat| seat.asked = false);
+        round.members.iter_mut().for_each(|member| member.asked = false);
         self.ask_for_records(cx, round);
         Progress::Waiting
     }
@@ -262,7 +264,7 @@ impl Read {
         let is_harmless = self.is_contended
             || self.rounds == 1 && self.volunteered > 0 && self.responses.was_shown_whole(index);
         for place in self.responses.dissenters(index).filter(|_| !is_harmless) {
-            cx.link(round.group, place).repute.dissented();
+            cx.link(round.group, place).score.dissented();
         }
         let stamp = self.responses.stamp(index).expect("a decided record has been shown");
         let result = cx.open_stamped(&self.responses.key, stamp, &self.responses.ciphertext(index));

@@ -17,7 +17,7 @@ const LASTING_OBSTACLE: Micros = SECOND;
 const ROOM_LEASE: Micros = SECOND;
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Seat {
+pub(crate) struct MemberState {
     pub(crate) asked: bool,
     pub(crate) outstanding: u8,
     /// Caps how many answers a liar can make a round keep.
@@ -29,7 +29,7 @@ pub(crate) struct Seat {
     is_deferred: bool,
 }
 
-impl Seat {
+impl MemberState {
     /// Whether it has yet to be asked, or has not refused since the last timeout.
     pub(crate) fn is_free(&self) -> bool {
         !self.asked && self.refusal.is_none() && !self.is_deferred
@@ -40,7 +40,7 @@ pub(crate) struct Round {
     pub(crate) request: RequestId,
     pub(crate) group: GroupId,
     /// One for each member, in the map's order.
-    pub(crate) seats: SmallVec<[Seat; 10]>,
+    pub(crate) members: SmallVec<[MemberState; 10]>,
     pub(crate) began: Micros,
     pub(crate) wake: Micros,
     /// For each member, the first of the timeouts since which it has been no help.
@@ -50,7 +50,7 @@ pub(crate) struct Round {
     /// Since when none of its answers has been dropped.
     has_room_since: Micros,
     timeouts: u32,
-    /// The group's serial when the seats were last brought up to date.
+    /// The group's serial when the members' states were last brought up to date.
     serial: u64,
 }
 
@@ -62,7 +62,7 @@ impl Round {
         Self {
             request,
             group,
-            seats: smallvec![Seat::default(); members.links.len()],
+            members: smallvec![MemberState::default(); members.links.len()],
             began: now,
             wake,
             blocked_since: Vec::new(),
@@ -73,21 +73,22 @@ impl Round {
         }
     }
 
-    /// Empties the seats whose answers no longer count, and returns their places.
+    /// Empties the state of each member whose answers no longer count, and returns their places.
     pub(crate) fn sync(&mut self, cx: &mut Context<impl Cipher>) -> Vec<usize> {
         let group = cx.group(self.group);
         let mut emptied = Vec::new();
         let synced = std::mem::replace(&mut self.serial, group.serial);
         if synced != group.serial {
-            for (place, (seat, link)) in self.seats.iter_mut().zip(&mut group.links).enumerate() {
+            for (place, (member, link)) in self.members.iter_mut().zip(&mut group.links).enumerate()
+            {
                 if link.era > synced {
-                    if seat.asked {
-                        link.repute.was_no_help();
+                    if member.asked {
+                        link.score.was_no_help();
                     }
-                    *seat = Seat::default();
+                    *member = MemberState::default();
                     emptied.push(place);
-                } else if seat.refusal == Some(Refusal::CatchingUp) {
-                    seat.refusal = None;
+                } else if member.refusal == Some(Refusal::CatchingUp) {
+                    member.refusal = None;
                 }
             }
         }
@@ -95,55 +96,55 @@ impl Round {
     }
 
     pub(crate) fn ask(&mut self, cx: &mut Context<impl Cipher>, place: usize, request: Request) {
-        let seat = &mut self.seats[place];
-        (seat.asked, seat.outstanding) = (true, seat.outstanding.saturating_add(1));
-        seat.replies = seat.replies.saturating_sub(1);
+        let member = &mut self.members[place];
+        (member.asked, member.outstanding) = (true, member.outstanding.saturating_add(1));
+        member.replies = member.replies.saturating_sub(1);
         cx.send(self.group, place, request);
     }
 
     /// The members that are free to be asked, best first.
     pub(crate) fn recruits(&self, cx: &mut Context<impl Cipher>) -> SmallVec<[usize; 10]> {
-        if self.seats.iter().all(|seat| seat.asked) {
+        if self.members.iter().all(|member| member.asked) {
             return SmallVec::new();
         }
         let ranking = cx.group(self.group).ranking.places.iter().copied();
-        ranking.filter(|&place| self.seats[place].is_free()).collect()
+        ranking.filter(|&place| self.members[place].is_free()).collect()
     }
 
     /// Notes a reply. Returns false if the member has sent far more than it was asked for.
     pub(crate) fn replied(&mut self, place: usize) -> bool {
-        let seat = &mut self.seats[place];
-        (seat.outstanding, seat.replies) =
-            (seat.outstanding.saturating_sub(1), seat.replies.saturating_add(1));
-        seat.replies <= 4
+        let member = &mut self.members[place];
+        (member.outstanding, member.replies) =
+            (member.outstanding.saturating_sub(1), member.replies.saturating_add(1));
+        member.replies <= 4
     }
 
     pub(crate) fn refused(&mut self, place: usize, why: Refusal) {
-        let seat = &mut self.seats[place];
-        (seat.asked, seat.refusal) = (false, Some(why));
+        let member = &mut self.members[place];
+        (member.asked, member.refusal) = (false, Some(why));
     }
 
     pub(crate) fn refusal(&self, place: usize) -> Option<Refusal> {
-        self.seats[place].refusal
+        self.members[place].refusal
     }
 
     /// Leaves a member to be asked anew after the next timeout. Its answer would find no room sooner.
     pub(crate) fn defer(&mut self, place: usize) {
-        self.seats[place] = Seat { is_deferred: true, ..Seat::default() };
+        self.members[place] = MemberState { is_deferred: true, ..MemberState::default() };
     }
 
     pub(crate) fn has_refused(&self, place: usize) -> bool {
-        self.seats[place].refusal.is_some() || self.seats[place].is_deferred
+        self.members[place].refusal.is_some() || self.members[place].is_deferred
     }
 
     pub(crate) fn is_waiting(&self) -> bool {
-        self.seats.iter().any(|seat| seat.outstanding > 0)
+        self.members.iter().any(|member| member.outstanding > 0)
     }
 
     /// Whether it waits for a member that is likely to help.
     pub(crate) fn is_hopeful(&self, cx: &mut Context<impl Cipher>) -> bool {
         let trusted = cx.group(self.group).ranking.trusted();
-        trusted.iter().any(|&place| self.seats[place].outstanding > 0)
+        trusted.iter().any(|&place| self.members[place].outstanding > 0)
     }
 
     /// Gives the requests just sent the time of a round and a commit.
@@ -151,7 +152,7 @@ impl Round {
         let (now, ranking) = (cx.now.steady, &cx.group(self.group).ranking);
         let wake = now + ranking.hedge() + ranking.slack;
         // Only a timeout lets a member that refused be asked again, so a liar must not put it off.
-        let has_refusal = self.seats.iter().any(|seat| seat.refusal.is_some());
+        let has_refusal = self.members.iter().any(|member| member.refusal.is_some());
         self.wake = if has_refusal { wake.min(self.wake) } else { wake };
     }
 
@@ -165,7 +166,7 @@ impl Round {
         cx.blockage(group, |_| None).unwrap_or_else(|| {
             let late = rounds.filter(|round| round.group == group && round.timeouts > 0);
             let latest = late.max_by_key(|round| (round.timeouts, Reverse(round.request)));
-            let owes = |place: usize| latest.is_some_and(|r| r.seats[place].outstanding > 0);
+            let owes = |place: usize| latest.is_some_and(|r| r.members[place].outstanding > 0);
             let map = cx.links.map.clone();
             let links = cx.group(group).links.iter().enumerate();
             let missing = links.filter(|(place, link)| !link.counts() || owes(*place));
@@ -186,21 +187,22 @@ impl Round {
         self.wake = now + (hedge << self.timeouts.min(10)).min(LONGEST_WAIT.max(hedge));
         self.timeouts += 1;
         // A round that has had room and has not ended may never end, so it goes to the back.
-        if self.seats.iter().any(|seat| seat.is_deferred) {
+        if self.members.iter().any(|member| member.is_deferred) {
             self.has_room_since = now;
         } else if now >= self.has_room_since + ROOM_LEASE + 2 * hedge {
             (self.in_line_since, self.has_room_since) = (now, now);
         }
-        self.seats.iter_mut().for_each(|seat| seat.is_deferred = false);
+        self.members.iter_mut().for_each(|member| member.is_deferred = false);
 
-        let refusals: Vec<_> = self.seats.iter_mut().map(|seat| seat.refusal.take()).collect();
-        self.blocked_since.resize(self.seats.len(), None);
+        let refusals: Vec<_> =
+            self.members.iter_mut().map(|member| member.refusal.take()).collect();
+        self.blocked_since.resize(self.members.len(), None);
         let (mut persistent, mut lasting) = (0, 0);
         for (place, link) in cx.group(self.group).links.iter().enumerate() {
             let since = &mut self.blocked_since[place];
             let Some(obstacle) = link.obstacle().or(refusals[place].map(Obstacle::Refused)) else {
                 // A member that has been asked again may be about to refuse again.
-                since.take_if(|_| self.seats[place].outstanding == 0);
+                since.take_if(|_| self.members[place].outstanding == 0);
                 continue;
             };
             let is_final = match obstacle {

@@ -8,12 +8,12 @@ use super::read::Read;
 use super::round::Round;
 use super::write::Write;
 use crate::client::context::Context;
-use crate::client::jobs::{JobId, News};
+use crate::client::jobs::{Completion, JobId};
 use crate::client::{Cipher, Progress};
 use crate::offence::Offence;
 use crate::wire::{Refusal, Reply};
 
-pub(crate) enum Question {
+pub(crate) enum Phase {
     Lookup(Box<Lookup>),
     Read(Box<Read>),
     Probe(Box<Probe>),
@@ -24,33 +24,33 @@ pub(crate) enum Question {
 
 pub(crate) struct Task {
     pub(crate) round: Round,
-    pub(crate) question: Question,
+    pub(crate) question: Phase,
 }
 
 impl Task {
     fn jobs(&self) -> Vec<JobId> {
         match &self.question {
-            Question::Lookup(lookup) => lookup.jobs().collect(),
-            Question::Read(read) => read.jobs.clone(),
-            Question::Probe(probe) => vec![probe.job],
-            Question::Prepare(prepare) => vec![prepare.job],
-            Question::Write(write) => write.jobs().collect(),
-            Question::Clock(clock) => clock.jobs.iter().map(|(job, _)| *job).collect(),
+            Phase::Lookup(lookup) => lookup.jobs().collect(),
+            Phase::Read(read) => read.jobs.clone(),
+            Phase::Probe(probe) => vec![probe.job],
+            Phase::Prepare(prepare) => vec![prepare.job],
+            Phase::Write(write) => write.jobs().collect(),
+            Phase::Clock(clock) => clock.jobs.iter().map(|(job, _)| *job).collect(),
         }
     }
 
     fn forget(&mut self, place: usize) {
-        self.round.seats[place].bytes = 0;
+        self.round.members[place].bytes = 0;
         match &mut self.question {
-            Question::Lookup(lookup) => lookup.forget(place),
-            Question::Read(read) => read.forget(place),
-            Question::Probe(probe) => probe.answers.forget(place),
-            Question::Prepare(prepare) => {
+            Phase::Lookup(lookup) => lookup.forget(place),
+            Phase::Read(read) => read.forget(place),
+            Phase::Probe(probe) => probe.answers.forget(place),
+            Phase::Prepare(prepare) => {
                 prepare.forget(place);
                 prepare.promises.records.prune();
             }
-            Question::Write(write) => write.forget(place),
-            Question::Clock(_) => {}
+            Phase::Write(write) => write.forget(place),
+            Phase::Clock(_) => {}
         }
     }
 
@@ -73,7 +73,7 @@ impl Task {
         reply: Reply,
     ) {
         self.sync(cx);
-        if let Question::Lookup(lookup) = &mut self.question {
+        if let Phase::Lookup(lookup) = &mut self.question {
             lookup.follow_up(cx, &mut self.round, cell, reply);
         }
     }
@@ -81,7 +81,7 @@ impl Task {
     /// Takes a reply from a member whose answers count.
     pub(crate) fn hear(&mut self, cx: &mut Context<impl Cipher>, place: usize, reply: Reply) {
         self.sync(cx);
-        if let (Question::Prepare(prepare), Reply::Notice { notice, .. }) =
+        if let (Phase::Prepare(prepare), Reply::Notice { notice, .. }) =
             (&mut self.question, &reply)
         {
             return prepare.notice(cx, place, *notice);
@@ -89,11 +89,11 @@ impl Task {
         if !self.round.replied(place) {
             return;
         }
-        self.round.seats[place].bytes += crate::client::policy::retention::weight(&reply) as u32;
+        self.round.members[place].bytes += crate::client::policy::retention::weight(&reply) as u32;
         match &mut self.question {
             _ if cx.is_frozen(self.round.group, place) => {}
-            Question::Read(read) => read.responses.note_thaw(place),
-            Question::Prepare(prepare) => prepare.promises.records.note_thaw(place),
+            Phase::Read(read) => read.responses.note_thaw(place),
+            Phase::Prepare(prepare) => prepare.promises.records.note_thaw(place),
             _ => {}
         }
         if let Reply::Found { found, .. } = &reply
@@ -102,44 +102,44 @@ impl Task {
             session.clock = session.clock.max(Some((self.round.began, found.clock)));
         }
         let is_sound = match (&mut self.question, reply) {
-            (Question::Write(write), Reply::Refused { why: Refusal::LacksValue, .. })
+            (Phase::Write(write), Reply::Refused { why: Refusal::LacksValue, .. })
                 if write.was_briefed(place) =>
             {
-                self.round.seats[place].asked = false;
+                self.round.members[place].asked = false;
                 true
             }
             (_, Reply::Refused { why, .. }) => {
-                cx.link(self.round.group, place).repute.was_no_help();
+                cx.link(self.round.group, place).score.was_no_help();
                 self.round.refused(place, why);
                 self.forget(place);
                 true
             }
-            (Question::Lookup(lookup), Reply::Found { found, .. }) => {
+            (Phase::Lookup(lookup), Reply::Found { found, .. }) => {
                 lookup.answer(place, *found, cx.is_frozen(self.round.group, place))
             }
-            (Question::Clock(_), Reply::Found { .. }) => true,
-            (Question::Read(read), Reply::Holds { answer, .. }) => read.answer(place, answer),
-            (Question::Probe(probe), Reply::Probed { header, .. }) => {
+            (Phase::Clock(_), Reply::Found { .. }) => true,
+            (Phase::Read(read), Reply::Holds { answer, .. }) => read.answer(place, answer),
+            (Phase::Probe(probe), Reply::Probed { header, .. }) => {
                 probe.answers.add(place, header);
                 true
             }
             (
-                Question::Prepare(prepare),
+                Phase::Prepare(prepare),
                 Reply::Promised { answer, proposals, forgotten, accepted, .. },
             ) => prepare.promised(place, answer, proposals, forgotten, accepted),
-            (Question::Prepare(prepare), Reply::Outbid { promised, ceiling, .. }) => {
+            (Phase::Prepare(prepare), Reply::Outbid { promised, ceiling, .. }) => {
                 prepare.outbid(place, promised, ceiling)
             }
-            (Question::Prepare(prepare), Reply::Holds { answer, .. }) => {
+            (Phase::Prepare(prepare), Reply::Holds { answer, .. }) => {
                 prepare.promises.add_record(place, answer)
             }
-            (Question::Write(write), Reply::Written { path, signature, outbid, .. }) => {
+            (Phase::Write(write), Reply::Written { path, signature, outbid, .. }) => {
                 write.answer(cx, &self.round, place, (path, signature), outbid)
             }
             _ => false,
         };
         if !is_sound {
-            cx.link(self.round.group, place).repute.lied(Offence::UnfitReply);
+            cx.link(self.round.group, place).score.lied(Offence::UnfitReply);
         }
     }
 
@@ -153,22 +153,23 @@ impl Task {
                 return Progress::Finished;
             }
             let stubborn = match &self.question {
-                Question::Prepare(prepare) => prepare.request.pursuit.is_some(),
-                question => matches!(question, Question::Write(_)),
+                Phase::Prepare(prepare) => prepare.request.pursuit.is_some(),
+                question => matches!(question, Phase::Write(_)),
             };
             if let Some(cause) = self.round.time_out(cx, stubborn) {
-                jobs.into_iter().for_each(|job| cx.jobs.report(job, News::Failed(cause.clone())));
+                jobs.into_iter()
+                    .for_each(|job| cx.jobs.report(job, Completion::Failed(cause.clone())));
                 return Progress::Finished;
             }
         }
         let round = &mut self.round;
         match &mut self.question {
-            Question::Lookup(lookup) => lookup.advance(cx, round, late),
-            Question::Read(read) => read.advance(cx, round, late),
-            Question::Probe(probe) => probe.advance(cx, round, late),
-            Question::Prepare(prepare) => prepare.advance(cx, round),
-            Question::Write(write) => write.advance(cx, round),
-            Question::Clock(clock) => clock.advance(cx, round),
+            Phase::Lookup(lookup) => lookup.advance(cx, round, late),
+            Phase::Read(read) => read.advance(cx, round, late),
+            Phase::Probe(probe) => probe.advance(cx, round, late),
+            Phase::Prepare(prepare) => prepare.advance(cx, round),
+            Phase::Write(write) => write.advance(cx, round),
+            Phase::Clock(clock) => clock.advance(cx, round),
         }
     }
 }

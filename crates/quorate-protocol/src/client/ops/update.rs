@@ -11,12 +11,12 @@ use std::task::Poll;
 use bytes::Bytes;
 
 use super::carry::Stranded;
-use super::prepare::{Prepared, Rebuff};
+use super::prepare::{Preemption, Prepared};
 use super::proposer::{Attempt, Proposer};
 use crate::batch::{Hint, Item};
 use crate::certificate::Certificate;
 use crate::client::context::Context;
-use crate::client::jobs::{JobId, News};
+use crate::client::jobs::{Completion, JobId};
 use crate::client::{Cause, Cipher, PollFn, Success, UpdateFn};
 use crate::map::GroupId;
 use crate::proposal::{Ballot, Bid};
@@ -38,7 +38,7 @@ pub(crate) enum Function {
     Poll(PollFn),
 }
 
-struct Rider {
+struct BatchedUpdate {
     job: JobId,
     function: Function,
     /// What the function was last given, and whether it wrote.
@@ -51,7 +51,7 @@ struct Rider {
     is_put: bool,
 }
 
-impl Rider {
+impl BatchedUpdate {
     fn new(job: JobId, function: Function) -> Self {
         Self {
             job,
@@ -65,7 +65,7 @@ impl Rider {
     }
 }
 
-/// The riders' own proposal, while it may have been accepted or is known to be chosen.
+/// The updates' own proposal, while it may have been accepted or is known to be chosen.
 struct Own {
     pursuit: Pursuit,
     successor: Successor,
@@ -73,7 +73,7 @@ struct Own {
     is_chosen: bool,
 }
 
-/// What a prepare found, while a rider's function has yet to answer.
+/// What a prepare found, while an update's function has yet to answer.
 struct Held {
     base: Box<Base>,
     plaintext: Option<Vec<u8>>,
@@ -101,10 +101,10 @@ pub(crate) enum Admission {
 pub(crate) struct Updates {
     id: Id,
     pub(crate) admission: Admission,
-    queue: Vec<Rider>,
-    riders: Vec<Rider>,
+    queue: Vec<BatchedUpdate>,
+    batched: Vec<BatchedUpdate>,
     own: Option<Own>,
-    /// What the accept or store under way is for: the riders' proposal, or another's.
+    /// What the accept or store under way is for: the updates' proposal, or another's.
     carried: Option<Successor>,
     held: Option<Box<Held>>,
     proposer: Proposer,
@@ -114,26 +114,26 @@ pub(crate) struct Updates {
 
 impl Updates {
     pub(crate) fn new(id: Id, admission: Admission) -> Self {
-        let (queue, riders) = (Vec::new(), Vec::new());
+        let (queue, batched) = (Vec::new(), Vec::new());
         let (own, carried, held, proposer) = (None, None, None, Proposer::new(id));
-        Self { id, admission, queue, riders, own, carried, held, proposer, prepared_in: 0 }
+        Self { id, admission, queue, batched, own, carried, held, proposer, prepared_in: 0 }
     }
 
     pub(crate) fn push(&mut self, job: JobId, function: Function) {
-        self.queue.push(Rider::new(job, function));
+        self.queue.push(BatchedUpdate::new(job, function));
     }
 
     /// Fails the updates that have not joined an instance.
     pub(crate) fn refuse_queued(&mut self, cx: &mut Context<impl Cipher>, cause: &Cause) {
-        for rider in self.queue.drain(..) {
-            cx.jobs.report(rider.job, News::Failed(cause.clone()));
+        for update in self.queue.drain(..) {
+            cx.jobs.report(update.job, Completion::Failed(cause.clone()));
         }
     }
 
     /// Starts an instance if none is under way, or if nobody waits for that one any longer.
     pub(crate) fn resume(&mut self, cx: &mut Context<impl Cipher>) -> Next {
-        self.queue.retain(|rider| cx.jobs.is_open(rider.job));
-        if self.riders.iter().any(|rider| cx.jobs.is_open(rider.job)) {
+        self.queue.retain(|update| cx.jobs.is_open(update.job));
+        if self.batched.iter().any(|update| cx.jobs.is_open(update.job)) {
             let Some(held) = self.held.take() else { return Next::Wait };
             return self.build_on(cx, held.base, held.plaintext, Some(held.until));
         }
@@ -147,33 +147,33 @@ impl Updates {
         cx: &mut Context<impl Cipher>,
         ballot: Ballot,
     ) -> Option<JobId> {
-        self.queue.retain(|rider| cx.jobs.is_open(rider.job));
+        self.queue.retain(|update| cx.jobs.is_open(update.job));
         let is_new =
-            self.riders.is_empty() && self.own.is_none() && self.proposer.ballot().is_none();
+            self.batched.is_empty() && self.own.is_none() && self.proposer.ballot().is_none();
         (is_new && !self.queue.is_empty() && self.put_to_store(cx).is_none()).then(|| {
-            std::mem::swap(&mut self.riders, &mut self.queue);
+            std::mem::swap(&mut self.batched, &mut self.queue);
             self.proposer.prepare_in_column(cx, ballot)
         })
     }
 
     /// Moves the deadlines of all that wait for the key, which is advancing in its line.
     pub(crate) fn renew(&self, cx: &mut Context<impl Cipher>) {
-        for rider in self.riders.iter().chain(&self.queue) {
-            cx.jobs.renew(rider.job, cx.now.steady);
+        for update in self.batched.iter().chain(&self.queue) {
+            cx.jobs.renew(update.job, cx.now.steady);
         }
     }
 
     fn prepare(&mut self, cx: &mut Context<impl Cipher>, above: Micros) -> Next {
         self.proposer.release(cx);
         (self.carried, self.held) = (None, None);
-        self.riders.retain(|rider| cx.jobs.is_open(rider.job));
-        if self.riders.is_empty() {
+        self.batched.retain(|update| cx.jobs.is_open(update.job));
+        if self.batched.is_empty() {
             self.own = None;
         }
         if self.own.is_none() {
-            self.riders.append(&mut self.queue);
+            self.batched.append(&mut self.queue);
         }
-        if self.riders.is_empty() {
+        if self.batched.is_empty() {
             return Next::Idle;
         }
         if let Some(put) = self.put_to_store(cx) {
@@ -185,13 +185,13 @@ impl Updates {
         }
     }
 
-    /// The client's put in doubt, which must be saved before the riders read the key.
+    /// The client's put in doubt, which must be saved before the updates read the key.
     fn put_to_store(&self, cx: &Context<impl Cipher>) -> Option<Successor> {
         let put = cx.in_doubt.get(&self.id).filter(|_| self.own.is_none())?;
         (!cx.generations.is_old(&put.version)).then(|| (put.version, put.ciphertext.clone()))
     }
 
-    /// Applies the riders' functions in order. Returns the result if any of them wrote. Unless it
+    /// Applies the updates' functions in order. Returns the result if any of them wrote. Unless it
     /// `may_wait`, a function that has no answer writes nothing.
     ///
     /// It leaves out those whose deadlines have passed, since their callers may have given up.
@@ -201,14 +201,15 @@ impl Updates {
         (mut current, version): (Option<Vec<u8>>, Version),
         may_wait: bool,
     ) -> Poll<Option<Vec<u8>>> {
-        self.riders.retain(|rider| cx.jobs.has_time(rider.job, cx.now.steady));
+        self.batched.retain(|update| cx.jobs.has_time(update.job, cx.now.steady));
         let mut version = Some(version);
-        for rider in self.riders.iter_mut().filter(|rider| matches!(rider.function, Function::Read))
+        for update in
+            self.batched.iter_mut().filter(|update| matches!(update.function, Function::Read))
         {
-            (rider.found, rider.version, rider.wrote) = (current.clone(), version, false);
+            (update.found, update.version, update.wrote) = (current.clone(), version, false);
         }
-        for rider in &mut self.riders {
-            let written = match &mut rider.function {
+        for update in &mut self.batched {
+            let written = match &mut update.function {
                 Function::Read => continue,
                 Function::Call(function) => function(current.as_deref()),
                 Function::Swap(swap) => {
@@ -220,16 +221,16 @@ impl Updates {
                     Poll::Pending => None,
                 },
             };
-            (rider.version, rider.wrote) = (version, written.is_some());
-            // What it wrote has no version, since later riders may change it again.
-            version = version.filter(|_| !rider.wrote);
+            (update.version, update.wrote) = (version, written.is_some());
+            // What it wrote has no version, since later updates may change it again.
+            version = version.filter(|_| !update.wrote);
             let next = written.or_else(|| current.clone());
-            rider.found = std::mem::replace(&mut current, next);
+            update.found = std::mem::replace(&mut current, next);
         }
         Poll::Ready(current.filter(|_| version.is_none()))
     }
 
-    /// Whether the riders write nothing after this plaintext and version.
+    /// Whether the updates write nothing after this plaintext and version.
     fn only_read(
         &mut self,
         cx: &mut Context<impl Cipher>,
@@ -239,7 +240,7 @@ impl Updates {
     }
 
     fn succeed(&mut self, cx: &mut Context<impl Cipher>, certificate: Option<Certificate>) -> Next {
-        for Rider { job, found, version, wrote, .. } in self.riders.drain(..) {
+        for BatchedUpdate { job, found, version, wrote, .. } in self.batched.drain(..) {
             cx.jobs.succeed(
                 job,
                 Success {
@@ -255,17 +256,17 @@ impl Updates {
     }
 
     fn fail(&mut self, cx: &mut Context<impl Cipher>, cause: Cause) -> Next {
-        for rider in self.riders.drain(..) {
-            cx.jobs.report(rider.job, News::Failed(cause.clone()));
+        for update in self.batched.drain(..) {
+            cx.jobs.report(update.job, Completion::Failed(cause.clone()));
         }
         self.prepare(cx, 0)
     }
 
     fn set_own(&mut self, cx: &mut Context<impl Cipher>, own: Option<Own>) {
-        for rider in &self.riders {
+        for update in &self.batched {
             cx.jobs.set_may_apply(
-                rider.job,
-                rider.wrote && (own.is_some() || rider.stranded.is_some()),
+                update.job,
+                update.wrote && (own.is_some() || update.stranded.is_some()),
             );
         }
         self.own = own;
@@ -307,7 +308,7 @@ impl Updates {
         self.proposer.promised();
         self.prepared_in = cx.links.era();
         match (prepared, &self.own) {
-            // The put's deadline may have passed before the riders began, and been noticed since.
+            // The put's deadline may have passed before the updates began, and been noticed since.
             (Prepared::Base(..), _) if self.put_to_store(cx).is_some() => self.prepare(cx, 0),
             (Prepared::Base(mut base, plaintext), _) => {
                 if let Some(next) = self.cross(cx, &mut base, plaintext.as_ref()) {
@@ -334,7 +335,7 @@ impl Updates {
         }
     }
 
-    /// Acts on what the riders make of `base`. `until` is given if it has been held for them.
+    /// Acts on what the updates make of `base`. `until` is given if it has been held for them.
     fn build_on(
         &mut self,
         cx: &mut Context<impl Cipher>,
@@ -343,7 +344,7 @@ impl Updates {
         until: Option<Micros>,
     ) -> Next {
         let may_wait = until.is_none_or(|until| cx.now.steady < until)
-            && self.riders.iter().any(|rider| matches!(rider.function, Function::Poll(_)));
+            && self.batched.iter().any(|update| matches!(update.function, Function::Poll(_)));
         let (kept, version) = (may_wait.then(|| plaintext.clone()), cx.version_of(&base.stamp));
         let Poll::Ready(written) = self.evaluate(cx, (plaintext, version), may_wait) else {
             let until = until.unwrap_or_else(|| {
@@ -404,7 +405,7 @@ impl Updates {
         self.send_hinted(cx, Some(base), successor, hint)
     }
 
-    /// Gives up the turn, and ends the riders once `record` is saved.
+    /// Gives up the turn, and ends the updates once `record` is saved.
     fn store_again(
         &mut self,
         cx: &mut Context<impl Cipher>,
@@ -416,26 +417,26 @@ impl Updates {
         self.send(cx, None, record)
     }
 
-    /// Makes `successor` the riders' own proposal.
+    /// Makes `successor` the updates' own proposal.
     fn stake(&mut self, cx: &mut Context<impl Cipher>, base: Version, successor: &Successor) {
         let pursuit = Pursuit { base, since: self.proposer.ballot().unwrap_or_default() };
         self.set_own(cx, Some(Own { pursuit, successor: successor.clone(), is_chosen: false }));
     }
 
-    fn outbid(&mut self, cx: &mut Context<impl Cipher>, rebuff: Rebuff) -> Next {
-        // Riders that wrote nothing need not learn how their instance ended.
-        self.own.take_if(|_| self.riders.iter().all(|rider| !rider.wrote));
-        let above = self.proposer.outbid(rebuff, self.carried.is_some());
+    fn outbid(&mut self, cx: &mut Context<impl Cipher>, preemption: Preemption) -> Next {
+        // Updates that wrote nothing need not learn how their instance ended.
+        self.own.take_if(|_| self.batched.iter().all(|update| !update.wrote));
+        let above = self.proposer.outbid(preemption, self.carried.is_some());
         self.prepare(cx, above)
     }
 
     /// Acts on the end of the step under way.
-    pub(crate) fn hear(&mut self, cx: &mut Context<impl Cipher>, news: News) -> Next {
+    pub(crate) fn hear(&mut self, cx: &mut Context<impl Cipher>, news: Completion) -> Next {
         self.proposer.end_step(cx);
         match news {
-            News::Prepared(prepared) => self.prepared(cx, prepared),
-            News::Outbid(rebuff) => self.outbid(cx, rebuff),
-            News::Chosen(digest) => {
+            Completion::Prepared(prepared) => self.prepared(cx, prepared),
+            Completion::Outbid(preemption) => self.outbid(cx, preemption),
+            Completion::Chosen(digest) => {
                 let Some(chosen) = self.carried.take() else { return self.prepare(cx, 0) };
                 if self.own.as_ref().is_some_and(|own| own.successor != chosen) {
                     self.set_own(cx, None);
@@ -445,19 +446,21 @@ impl Updates {
                 let hint = unopposed.map(|own| Hint::Accepted { base: own.pursuit.base, digest });
                 self.send_hinted(cx, None, chosen, hint)
             }
-            News::Saved(certificate) => {
+            Completion::Saved(certificate) => {
                 self.proposer.stored();
                 match self.own {
                     Some(_) => self.succeed(cx, Some(certificate)),
                     None => self.prepare(cx, 0),
                 }
             }
-            News::Read(plaintext, version) => match self.only_read(cx, (plaintext, version)) {
-                true => self.succeed(cx, None),
-                false => self.prepare(cx, 0),
-            },
-            News::Uncarried => self.prepare(cx, 0),
-            News::Failed(cause) => self.fail(cx, cause),
+            Completion::Read(plaintext, version) => {
+                match self.only_read(cx, (plaintext, version)) {
+                    true => self.succeed(cx, None),
+                    false => self.prepare(cx, 0),
+                }
+            }
+            Completion::Uncarried => self.prepare(cx, 0),
+            Completion::Failed(cause) => self.fail(cx, cause),
         }
     }
 }

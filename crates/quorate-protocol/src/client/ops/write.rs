@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::prepare::Rebuff;
+use super::prepare::Preemption;
 use super::round::Round;
 use crate::batch::{Batch, BatchRoot, Hint, Item};
 use crate::certificate::{AttachedMap, Certificate, Vote, VoteRoot, batch_leaf};
 use crate::client::context::Context;
-use crate::client::jobs::{JobId, News};
+use crate::client::jobs::{Completion, JobId};
 use crate::client::{Cipher, Output, Progress};
 use crate::crypto::{Digest, Signature};
 use crate::map::GroupId;
@@ -101,12 +101,12 @@ impl Write {
         batch.signature = cx.key.sign(&cx.links.map.cluster, &BatchRoot(tree.root()));
         brief.iter_mut().for_each(|brief| brief.signature = batch.signature);
         let (batch, brief, sent) =
-            (Arc::new(batch), brief.map(Arc::new), vec![0; round.seats.len()]);
+            (Arc::new(batch), brief.map(Arc::new), vec![0; round.members.len()]);
         for (index, &job) in jobs.iter().flatten().enumerate() {
             cx.jobs.sign(job, &batch, index);
         }
-        round.wake += Rebuff::grace(cx, round.group);
-        let replies = round.seats.iter().map(|_| None).collect();
+        round.wake += Preemption::grace(cx, round.group);
+        let replies = round.members.iter().map(|_| None).collect();
         let last_era = jobs.iter().flatten().filter_map(|&job| cx.jobs.last_era(job)).min();
         if last_era.is_none() && batch.items.iter().any(|item| item.bid.is_none()) {
             copy_to_recovering(cx, round.group, &batch);
@@ -206,11 +206,12 @@ impl Write {
         }
         let now = cx.now.steady;
         let links = &cx.group(round.group).links;
-        let is_suspect = |place: &usize| links[*place].repute.is_banned(now);
+        let is_suspect = |place: &usize| links[*place].score.is_banned(now);
         let (suspects, mut places): (Vec<usize>, Vec<usize>) =
             self.places(Check::Pending).partition(is_suspect);
-        let hopeful =
-            (0..links.len()).filter(|p| round.seats[*p].outstanding > 0 && !is_suspect(p)).count();
+        let hopeful = (0..links.len())
+            .filter(|p| round.members[*p].outstanding > 0 && !is_suspect(p))
+            .count();
         if self.impatient || places.len() + hopeful < needed {
             places.extend(suspects);
         }
@@ -250,7 +251,7 @@ impl Write {
                 votes: votes.clone(),
                 map: AttachedMap(Some(cx.links.map.clone())),
             };
-            cx.jobs.report(job, News::Saved(certificate));
+            cx.jobs.report(job, Completion::Saved(certificate));
         }
     }
 
@@ -263,16 +264,16 @@ impl Write {
             };
             let acceptors = self.replied().filter(|(_, reply)| outbid(reply).is_none());
             let news = if rules::is_chosen(cx.threshold(), acceptors.map(|(place, _)| place)) {
-                News::Chosen(self.stamps[index].digest)
+                Completion::Chosen(self.stamps[index].digest)
             } else {
                 let outbid: Vec<_> =
                     self.replied().filter_map(|(_, reply)| outbid(reply)).collect();
-                let grace = Rebuff::grace(cx, round.group);
+                let grace = Preemption::grace(cx, round.group);
                 let until = self.quorate_at.map(|since| since + cx.jobs.stretch(job, grace));
                 let impatient =
                     until.is_some_and(|until| until <= cx.now.steady) || !round.is_waiting();
-                match Rebuff::weigh(cx, replied - outbid.len(), outbid, impatient) {
-                    Some(rebuff) => News::Outbid(rebuff),
+                match Preemption::weigh(cx, replied - outbid.len(), outbid, impatient) {
+                    Some(preemption) => Completion::Outbid(preemption),
                     None => continue,
                 }
             };
@@ -285,7 +286,7 @@ impl Write {
     /// the others wait for another batch.
     fn give_up_if_withheld(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) {
         let Some(since) = self.withheld_at else { return };
-        let grace = Rebuff::grace(cx, round.group);
+        let grace = Preemption::grace(cx, round.group);
         let until = since + self.jobs().map(|job| cx.jobs.stretch(job, grace)).max().unwrap_or(0);
         if cx.now.steady < until {
             round.wake = round.wake.min(until);
@@ -294,7 +295,7 @@ impl Write {
         for (item, job) in self.batch.items.iter().zip(&mut self.jobs) {
             match job.take().filter(|&job| cx.jobs.is_open(job)) {
                 Some(job) if cx.jobs.last_era(job).is_some() => {
-                    cx.jobs.report(job, News::Outbid(Rebuff::default()));
+                    cx.jobs.report(job, Completion::Outbid(Preemption::default()));
                 }
                 Some(job) => cx.post(job, item.clone()),
                 None => {}
@@ -329,7 +330,7 @@ impl Write {
         let replied = self.replies.iter().flatten().count();
         if replied >= cx.quorum() {
             let until =
-                *self.quorate_at.get_or_insert(cx.now.steady) + Rebuff::grace(cx, round.group);
+                *self.quorate_at.get_or_insert(cx.now.steady) + Preemption::grace(cx, round.group);
             self.impatient = until <= cx.now.steady;
             round.wake = if self.impatient { round.wake } else { round.wake.min(until) };
             self.count_accepts(cx, round, replied);

@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 
 use super::flow::{FULL_BATCH, FULL_BYTES, Flow, Signal};
 use crate::batch::Item;
-use crate::client::jobs::{JobId, News};
+use crate::client::jobs::{Completion, JobId};
 use crate::client::ops::lookup::{Lookup, Readers};
 use crate::client::ops::probe::Probe;
-use crate::client::ops::task::Question;
+use crate::client::ops::task::Phase;
 use crate::client::ops::update::Admission;
 use crate::client::{Cause, Cipher, Client};
 use crate::map::{GroupId, NodeId};
@@ -229,7 +229,7 @@ impl<C: Cipher> Client<C> {
                     self.stirred.push(id);
                 }
                 (Work::Update, _) => {}
-                _ => self.cx.jobs.report(job, News::Failed(cause)),
+                _ => self.cx.jobs.report(job, Completion::Failed(cause)),
             }
         }
         self.run_updates();
@@ -256,7 +256,7 @@ impl<C: Cipher> Client<C> {
 
         let request = if !reads.is_empty() || !probes.is_empty() {
             self.start(group, |cx, round| {
-                Question::Lookup(Box::new(Lookup::new(cx, round, reads, probes, None)))
+                Phase::Lookup(Box::new(Lookup::new(cx, round, reads, probes, None)))
             })
         } else if admitted_reads > 0 && self.tasks.len() > FEW
             || self.cx.queue(group).flow.writes_begun() > FEW
@@ -316,7 +316,7 @@ impl<C: Cipher> Client<C> {
                             probes.push(Probe::new(&self.cx, job, self.cx.key_of(id), plaintext));
                         }
                         Ok(()) => {}
-                        Err(cause) => self.cx.jobs.report(job, News::Failed(cause)),
+                        Err(cause) => self.cx.jobs.report(job, Completion::Failed(cause)),
                     }
                 }
                 Work::Update => match self.updates.get_mut(&id) {

@@ -5,5 +5,5 @@ pub(super) mod dispatch;
 pub(super) mod fanout;
 pub(super) mod flow;
 pub(super) mod ranking;
-pub(super) mod repute;
 pub(super) mod retention;
+pub(super) mod score;

@@ -44,7 +44,7 @@ impl Ranking {
             let standing = (link.standing())
                 .filter(|own| link.counts() || own.is_voting() && own.epoch < map.epoch())?;
             let lagging = if standing.behind || standing.adopting { CATCHING_UP } else { 0 };
-            Some((link.answers.current(now) + lagging + link.repute.handicap(), place))
+            Some((link.answers.current(now) + lagging + link.score.handicap(), place))
         };
         let mut scores: Vec<_> = links.iter().enumerate().filter_map(score).collect();
         scores.sort_unstable();

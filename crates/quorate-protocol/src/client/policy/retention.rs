@@ -51,11 +51,11 @@ impl<C: Cipher> Client<C> {
     pub(crate) fn shed_replies(&mut self, group: GroupId, place: usize) {
         let holders = self.tasks.values_mut().filter(|task| task.round.group == group);
         let mut holders: Vec<_> =
-            holders.filter(|task| task.round.seats[place].bytes > 0).collect();
+            holders.filter(|task| task.round.members[place].bytes > 0).collect();
         holders.sort_unstable_by_key(|task| (task.round.in_line_since, task.round.request));
         let (mut kept, most) = (0, self.cx.tuning.limits.retained_reply_bytes / 2);
         for task in holders {
-            let bytes = task.round.seats[place].bytes as usize;
+            let bytes = task.round.members[place].bytes as usize;
             if kept == 0 || kept + bytes <= most {
                 kept += bytes;
             } else {

@@ -8,7 +8,7 @@ use super::memtable::{HashedKey, Memtable};
 use crate::incarnation::Condition;
 use crate::map::SlotSet;
 use crate::record::{Fingerprint, Hashed, Key, Namespace, Stamp};
-use crate::replica::paxos::line::Suitor;
+use crate::replica::paxos::line::QueuedPrepare;
 use crate::replica::serve::writes::OwedVote;
 use crate::replica::session::budget::Account;
 use crate::replica::state::{Commits, Identity, Name, State};
@@ -43,7 +43,7 @@ pub(crate) enum Waiter {
         stamp: Stamp,
         bytes: usize,
     },
-    Promise(Suitor),
+    Promise(QueuedPrepare),
     Fence {
         session: SessionId,
         request: RequestId,
@@ -72,7 +72,7 @@ impl Waiter {
         match *self {
             Self::Vote(OwedVote { account: Account { session, .. }, request, .. })
             | Self::WriteBack { session, request, .. }
-            | Self::Promise(Suitor { session, request, .. })
+            | Self::Promise(QueuedPrepare { session, request, .. })
             | Self::Fence { session, request } => Some((session, request)),
             Self::Ceiling(..)
             | Self::Generation(..)
@@ -124,7 +124,7 @@ impl Stage {
 
 pub(crate) struct Staging {
     open: Stage,
-    flying: Option<(Stage, Marker)>,
+    in_flight: Option<(Stage, Marker)>,
     commits: Commits,
     /// The commit that the marker names.
     marked: u64,
@@ -140,11 +140,20 @@ pub(crate) struct Staging {
 impl Staging {
     pub(crate) fn new(commits: Commits, marked: u64, seed: u64) -> Self {
         let (open, hasher) = (Stage::new(0), hasher(seed));
-        Self { open, flying: None, commits, marked, hold_until: 0, started: 0, retry: None, hasher }
+        Self {
+            open,
+            in_flight: None,
+            commits,
+            marked,
+            hold_until: 0,
+            started: 0,
+            retry: None,
+            hasher,
+        }
     }
 
     fn stages(&self) -> impl Iterator<Item = &Stage> {
-        std::iter::once(&self.open).chain(self.flying.as_ref().map(|(stage, _)| stage))
+        std::iter::once(&self.open).chain(self.in_flight.as_ref().map(|(stage, _)| stage))
     }
 
     /// The highest record of `key` that is on its way to the disk.
@@ -182,7 +191,7 @@ impl Staging {
 
     /// How many more commits must land before all that is staged now is durable.
     pub(crate) fn commits_owed(&self) -> u64 {
-        u64::from(self.flying.is_some()) + u64::from(self.open.due < Micros::MAX)
+        u64::from(self.in_flight.is_some()) + u64::from(self.open.due < Micros::MAX)
     }
 
     /// The same, but for a commit that nobody is waiting for.
@@ -191,7 +200,7 @@ impl Staging {
         match self.open.due {
             _ if self.is_disk_full() => 0,
             0 => self.commits_owed(),
-            _ => self.flying.as_ref().is_some_and(is_awaited).into(),
+            _ => self.in_flight.as_ref().is_some_and(is_awaited).into(),
         }
     }
 
@@ -202,7 +211,7 @@ impl Staging {
 
     /// How long the disk has had the commit in flight. One that found it full is not with the disk.
     pub(crate) fn commit_age(&self, now: Micros) -> Micros {
-        let is_with_disk = self.flying.is_some() && self.retry.is_none();
+        let is_with_disk = self.in_flight.is_some() && self.retry.is_none();
         if is_with_disk { now.saturating_sub(self.started) } else { 0 }
     }
 
@@ -236,8 +245,8 @@ impl Staging {
         for record in records {
             let (key, length) =
                 (HashedKey::new(&self.hasher, record.key()), record.ciphertext().len());
-            let flying = self.flying.as_ref().and_then(|(stage, _)| stage.records.get(&key));
-            if flying.is_none_or(|flying| flying.stamp() < record.stamp())
+            let in_flight = self.in_flight.as_ref().and_then(|(stage, _)| stage.records.get(&key));
+            if in_flight.is_none_or(|in_flight| in_flight.stamp() < record.stamp())
                 && open.records.offer(&key, record)
             {
                 added += size(length);
@@ -304,7 +313,7 @@ impl Staging {
     /// Waits until the first staged record of `key` that reaches `stamp` is durable.
     pub(crate) fn wait_for(&mut self, key: &Key, stamp: &Stamp, waiter: Waiter) {
         let key = HashedKey::new(&self.hasher, *key);
-        match &mut self.flying {
+        match &mut self.in_flight {
             Some((stage, _)) if stage.records.get(&key).map(Held::stamp) >= Some(stamp) => {
                 stage.waiters.push(waiter)
             }
@@ -314,7 +323,7 @@ impl Staging {
 
     /// When the next commit should start, or the last be tried again.
     pub(crate) fn next_wake(&self) -> Micros {
-        match self.flying {
+        match self.in_flight {
             Some(_) => self.retry.unwrap_or(Micros::MAX),
             None => self.open.due.max(self.hold_until),
         }
@@ -324,7 +333,7 @@ impl Staging {
     /// full again. Call it at [`Staging::next_wake`].
     pub(crate) fn launch(&mut self, now: Micros, name: u64, identity: &Identity) -> Output {
         self.retry = self.retry.and(Some(Micros::MAX));
-        let (stage, marker) = self.flying.get_or_insert_with(|| {
+        let (stage, marker) = self.in_flight.get_or_insert_with(|| {
             let next = Stage::new(self.open.records.records().len());
             let mut stage = std::mem::replace(&mut self.open, next);
             self.commits = Commits { last: name, previous: self.commits.last };
@@ -344,7 +353,7 @@ impl Staging {
     /// Takes the commit that is now durable. If several requests shared it, the next one is held
     /// for up to three times `interval` from its start; a lone writer never waits.
     pub(crate) fn land(&mut self, interval: Micros) -> Option<Stage> {
-        let (stage, _) = self.flying.take()?;
+        let (stage, _) = self.in_flight.take()?;
         self.retry = None;
         let batches =
             stage.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Vote(_))).count();
@@ -360,7 +369,7 @@ impl Staging {
     /// Keeps everything staged for a later try, and returns the requests that waited for it.
     pub(crate) fn stall(&mut self, now: Micros) -> Vec<Waiter> {
         self.retry = Some(now + FULL_DISK_RETRY);
-        let stages = self.flying.iter_mut().map(|(stage, _)| stage).chain([&mut self.open]);
+        let stages = self.in_flight.iter_mut().map(|(stage, _)| stage).chain([&mut self.open]);
         stages.flat_map(|stage| stage.waiters.extract_if(.., |w| w.request().is_some())).collect()
     }
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use super::held::{HeldProposal, in_order};
 use super::key_table::KeyTable;
-use super::line::{Line, Mail, Suitor, Verdict};
+use super::line::{Line, Mail, QueuedPrepare, Verdict};
 use super::offers::Offers;
 use super::open_proposals::OpenProposals;
 use super::recall::Recalled;
@@ -71,19 +71,19 @@ impl Acceptor {
         self.bounds.get(namespace).copied().unwrap_or_default()
     }
 
-    /// Counts a suitor in, unless it would wait and its namespace has too many that do. Short lines
+    /// Counts a prepare in, unless it would wait and its namespace has too many that do. Short lines
     /// have some more room: a crowd on one key must not leave the rivals on another with no order.
     pub(crate) fn book(&mut self, now: Micros, key: &Key) -> bool {
-        let suitors = self.queued.entry(key.namespace).or_default();
+        let count = self.queued.entry(key.namespace).or_default();
         let (line, limit) = (self.lines.get(key), self.limits.namespace_prepares);
         let is_short = line.is_none_or(|line| line.len() < SHORT_LINE);
-        let has_room = *suitors < limit + if is_short { SHORT_LINES * SHORT_LINE } else { 0 }
+        let has_room = *count < limit + if is_short { SHORT_LINES * SHORT_LINE } else { 0 }
             || line.is_none_or(|line| line.is_free(now));
-        *suitors += usize::from(has_room);
+        *count += usize::from(has_room);
         has_room
     }
 
-    /// Counts a suitor out, once it has its verdict.
+    /// Counts a prepare out, once it has its verdict.
     pub(crate) fn unbook(&mut self, namespace: Namespace) {
         *self.queued.entry(namespace).or_default() -= 1;
     }
@@ -140,7 +140,7 @@ impl Acceptor {
         self.lines.retain(|key, line| {
             if key.namespace == namespace {
                 let left =
-                    std::mem::take(line).into_waiters().map(|suitor| (suitor, Verdict::Left));
+                    std::mem::take(line).into_waiters().map(|queued| (queued, Verdict::Left));
                 self.mail.verdicts.extend(left);
             }
             key.namespace != namespace
@@ -164,21 +164,21 @@ impl Acceptor {
         line
     }
 
-    /// Puts `suitor` in line. It gets exactly one verdict.
-    pub(crate) fn prepare(&mut self, now: Micros, suitor: Suitor) {
-        let ballot = suitor.prepare.ballot;
-        let line = self.line(now, suitor.key);
+    /// Puts a prepare in line. It gets exactly one verdict.
+    pub(crate) fn prepare(&mut self, now: Micros, queued: QueuedPrepare) {
+        let ballot = queued.prepare.ballot;
+        let line = self.line(now, queued.key);
         if ballot <= line.promised {
             let promised = line.promised;
             let verdict =
                 if ballot == promised { Verdict::Promised } else { Verdict::Outbid(promised) };
-            return self.mail.verdicts.push((suitor, verdict));
+            return self.mail.verdicts.push((queued, verdict));
         }
-        let repeated = line.join(now, suitor);
+        let repeated = line.join(now, queued);
         let needs_timer = line.len() == 1 || line.turn_ends <= now;
         self.mail.verdicts.extend(repeated.map(|earlier| (earlier, Verdict::Left)));
         if needs_timer {
-            self.advance(now, suitor.key);
+            self.advance(now, queued.key);
         }
     }
 
@@ -213,7 +213,7 @@ impl Acceptor {
     /// Ends the turn of `ballot`, or takes it out of line.
     pub(crate) fn release(&mut self, key: &Key, ballot: &Ballot) {
         let left = self.lines.get_mut(key).and_then(|line| line.leave(ballot));
-        self.mail.verdicts.extend(left.map(|suitor| (suitor, Verdict::Left)));
+        self.mail.verdicts.extend(left.map(|queued| (queued, Verdict::Left)));
         self.end_turn(key, *ballot);
     }
 
@@ -380,7 +380,7 @@ impl Acceptor {
         self.offers.sweep(self.open.namespaces());
         self.superseded.retain(|_, own| own.bytes() > 0);
         self.open.sweep();
-        self.queued.retain(|_, suitors| *suitors > 0);
+        self.queued.retain(|_, count| *count > 0);
         let is_crowded = self.lines.len() > self.limits.idle_promises;
         let memory = if is_crowded { memory.min(SECOND) } else { memory };
         self.lines.retain(|key, line| {

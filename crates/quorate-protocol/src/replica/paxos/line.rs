@@ -15,14 +15,14 @@ const NOTICE_EVERY: Micros = 2 * SECOND;
 
 /// A prepare that has yet to be answered.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Suitor {
+pub(crate) struct QueuedPrepare {
     pub(crate) session: SessionId,
     pub(crate) request: RequestId,
     pub(crate) key: Key,
     pub(crate) prepare: Prepare,
 }
 
-/// What to tell a suitor.
+/// What to tell a prepare.
 pub(crate) enum Verdict {
     Promised,
     Outbid(Ballot),
@@ -33,9 +33,9 @@ pub(crate) enum Verdict {
 /// What lines have decided, for the replica to deliver.
 #[derive(Default)]
 pub(crate) struct Mail {
-    pub(crate) verdicts: Vec<(Suitor, Verdict)>,
+    pub(crate) verdicts: Vec<(QueuedPrepare, Verdict)>,
     /// Waiters to tell that their line has moved.
-    pub(crate) notices: Vec<Suitor>,
+    pub(crate) notices: Vec<QueuedPrepare>,
 }
 
 #[derive(Default)]
@@ -52,13 +52,13 @@ pub(crate) struct Line {
 
 #[derive(Default)]
 struct Queue {
-    waiting: BTreeMap<Ballot, Suitor>,
-    tour: Tour,
+    waiting: BTreeMap<Ballot, QueuedPrepare>,
+    notices: NoticeRound,
 }
 
 /// One round of notices, from the head of a line to its end.
 #[derive(Default)]
-struct Tour {
+struct NoticeRound {
     began: Micros,
     /// The most that have waited meanwhile, which sets its pace.
     size: u64,
@@ -89,19 +89,19 @@ impl Line {
     }
 
     /// Adds a waiter, and returns the one with the same ballot that it replaces.
-    pub(crate) fn join(&mut self, now: Micros, suitor: Suitor) -> Option<Suitor> {
+    pub(crate) fn join(&mut self, now: Micros, queued: QueuedPrepare) -> Option<QueuedPrepare> {
         let queue = self.queue.get_or_insert_default();
         if queue.waiting.is_empty() {
-            queue.tour = Tour { began: now, ..Tour::default() };
+            queue.notices = NoticeRound { began: now, ..NoticeRound::default() };
         }
-        queue.waiting.insert(suitor.prepare.ballot, suitor)
+        queue.waiting.insert(queued.prepare.ballot, queued)
     }
 
-    pub(crate) fn leave(&mut self, ballot: &Ballot) -> Option<Suitor> {
+    pub(crate) fn leave(&mut self, ballot: &Ballot) -> Option<QueuedPrepare> {
         self.queue.as_mut()?.waiting.remove(ballot)
     }
 
-    pub(crate) fn into_waiters(self) -> impl Iterator<Item = Suitor> {
+    pub(crate) fn into_waiters(self) -> impl Iterator<Item = QueuedPrepare> {
         self.queue.into_iter().flat_map(|queue| queue.waiting.into_values())
     }
 
@@ -113,9 +113,9 @@ impl Line {
             if *first.key() <= self.promised {
                 mail.verdicts.push((first.remove(), Verdict::Outbid(self.promised)));
             } else if self.turn_ends <= now {
-                let suitor = first.remove();
-                self.promise(now, suitor.prepare.ballot, suitor.prepare.turn);
-                mail.verdicts.push((suitor, Verdict::Promised));
+                let queued = first.remove();
+                self.promise(now, queued.prepare.ballot, queued.prepare.turn);
+                mail.verdicts.push((queued, Verdict::Promised));
                 queue.give_notices(now, mail);
             } else {
                 self.queue = Some(queue);
@@ -129,17 +129,18 @@ impl Line {
 impl Queue {
     /// Goes round the waiters, a few at each turn, so that thousands never cost one long pause.
     fn give_notices(&mut self, now: Micros, mail: &mut Mail) {
-        let tour = &mut self.tour;
-        tour.size = tour.size.max(self.waiting.len() as u64);
-        let is_over = tour.began + NOTICE_EVERY <= now;
-        let due = if is_over { u64::MAX } else { tour.size * (now - tour.began) / NOTICE_EVERY };
-        let rest = self.waiting.range((Excluded(tour.last), Unbounded));
-        for (ballot, suitor) in rest.take((due - tour.told) as usize) {
-            (tour.last, tour.told) = (*ballot, tour.told + 1);
-            mail.notices.push(*suitor);
+        let notices = &mut self.notices;
+        notices.size = notices.size.max(self.waiting.len() as u64);
+        let is_over = notices.began + NOTICE_EVERY <= now;
+        let due =
+            if is_over { u64::MAX } else { notices.size * (now - notices.began) / NOTICE_EVERY };
+        let rest = self.waiting.range((Excluded(notices.last), Unbounded));
+        for (ballot, queued) in rest.take((due - notices.told) as usize) {
+            (notices.last, notices.told) = (*ballot, notices.told + 1);
+            mail.notices.push(*queued);
         }
         if is_over {
-            *tour = Tour { began: now, ..Tour::default() };
+            *notices = NoticeRound { began: now, ..NoticeRound::default() };
         }
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::acceptor::Acceptor;
 use super::held::HeldProposal;
-use super::line::{Suitor, Verdict};
+use super::line::{QueuedPrepare, Verdict};
 use super::open_proposals::Room;
 use crate::batch::{Batch, BatchEntry, HashedBatch, Hint};
 use crate::credential::{Credential, Holder};
@@ -41,21 +41,21 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    pub(crate) fn prepare(&mut self, suitor: Suitor) -> Outcome {
-        self.check_serves(&suitor.key.id)?;
-        self.check_ceiling(suitor.key.namespace, &suitor.prepare.ballot)?;
-        self.check_proposal_room(&suitor)?;
+    pub(crate) fn prepare(&mut self, queued: QueuedPrepare) -> Outcome {
+        self.check_serves(&queued.key.id)?;
+        self.check_ceiling(queued.key.namespace, &queued.prepare.ballot)?;
+        self.check_proposal_room(&queued)?;
         let most = self.tuning.limits.session_prepares;
-        match self.sessions.get(suitor.session) {
+        match self.sessions.get(queued.session) {
             Some(session)
-                if session.in_line < most && self.acceptor.book(self.now.steady, &suitor.key) =>
+                if session.in_line < most && self.acceptor.book(self.now.steady, &queued.key) =>
             {
                 session.in_line += 1
             }
             _ => return Err(Refusal::Unfinished.into()),
         }
-        self.tell_successor(&suitor);
-        self.acceptor.prepare(self.now.steady, suitor);
+        self.tell_successor(&queued);
+        self.acceptor.prepare(self.now.steady, queued);
         Ok(())
     }
 
@@ -78,7 +78,10 @@ impl<S: Storage> Replica<S> {
 
     /// An update that could not be accepted is refused before it has signed anything. A pursuit, or
     /// a prepare that will find a proposal to finish, leads to more room.
-    fn check_proposal_room(&mut self, &Suitor { session, key, prepare, .. }: &Suitor) -> Outcome {
+    fn check_proposal_room(
+        &mut self,
+        &QueuedPrepare { session, key, prepare, .. }: &QueuedPrepare,
+    ) -> Outcome {
         let open = &self.acceptor.open;
         if open.has_room(&key.namespace, 0) {
             return Ok(());
@@ -90,7 +93,10 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Tells a pursuer how its instance ended, if this replica knows. That needs no turn.
-    fn tell_successor(&mut self, &Suitor { session, request, key, prepare }: &Suitor) {
+    fn tell_successor(
+        &mut self,
+        &QueuedPrepare { session, request, key, prepare }: &QueuedPrepare,
+    ) {
         let known =
             prepare.pursuit.and_then(|pursuit| self.acceptor.successor(&(key, pursuit.base)));
         if let Some(stamp) = known {
@@ -98,12 +104,12 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Tells suitors what the acceptor has decided.
+    /// Tells proposers what the acceptor has decided.
     pub(crate) fn deliver_verdicts(&mut self) {
         self.acceptor.poll(self.now.steady);
         while !self.acceptor.mail.verdicts.is_empty() {
-            for (suitor, verdict) in std::mem::take(&mut self.acceptor.mail.verdicts) {
-                let Suitor { session, request, key, prepare } = suitor;
+            for (queued, verdict) in std::mem::take(&mut self.acceptor.mail.verdicts) {
+                let QueuedPrepare { session, request, key, prepare } = queued;
                 self.acceptor.unbook(key.namespace);
                 let Some(open) = self.sessions.get(session) else {
                     self.acceptor.release(&key, &prepare.ballot);
@@ -112,7 +118,7 @@ impl<S: Storage> Replica<S> {
                 open.in_line -= 1;
                 match verdict {
                     Verdict::Promised => {
-                        let outcome = self.promise(suitor);
+                        let outcome = self.promise(queued);
                         self.conclude(session, request, outcome);
                     }
                     Verdict::Outbid(promised) => {
@@ -128,16 +134,16 @@ impl<S: Storage> Replica<S> {
             }
             self.acceptor.poll(self.now.steady);
         }
-        for suitor in std::mem::take(&mut self.acceptor.mail.notices) {
-            self.tell_successor(&suitor);
-            let notice = Reply::Notice { request: suitor.request, notice: Notice::Moving };
-            self.sessions.reply(suitor.session, notice);
+        for queued in std::mem::take(&mut self.acceptor.mail.notices) {
+            self.tell_successor(&queued);
+            let notice = Reply::Notice { request: queued.request, notice: Notice::Moving };
+            self.sessions.reply(queued.session, notice);
         }
     }
 
     /// Sends a promise, once its ceiling and its proposer's credential are on disk.
-    pub(crate) fn promise(&mut self, suitor: Suitor) -> Outcome {
-        let Suitor { session, key, prepare, .. } = suitor;
+    pub(crate) fn promise(&mut self, queued: QueuedPrepare) -> Outcome {
+        let QueuedPrepare { session, key, prepare, .. } = queued;
         let writer =
             self.sessions.get(session).and_then(|open| Some(open.grant.as_ref()?.holder()));
         if !self.acceptor.covers(&key.namespace, &prepare.ballot)
@@ -145,15 +151,15 @@ impl<S: Storage> Replica<S> {
         {
             self.check_ceiling(key.namespace, &prepare.ballot)?;
             self.check_room()?;
-            self.staging.wait(Waiter::Promise(suitor));
+            self.staging.wait(Waiter::Promise(queued));
             return Ok(());
         }
         let account = Account { session, namespace: key.namespace };
-        self.metered(account, |replica| replica.send_promise(suitor))
+        self.metered(account, |replica| replica.send_promise(queued))
     }
 
-    fn send_promise(&mut self, suitor: Suitor) -> Outcome {
-        let Suitor { session, request, key, prepare } = suitor;
+    fn send_promise(&mut self, queued: QueuedPrepare) -> Outcome {
+        let QueuedPrepare { session, request, key, prepare } = queued;
         let answer = self.answer(session, &key, prepare.want)?;
         let proposals = self.acceptor.proposals(key, prepare.pursuit);
         for proposal in &proposals {
@@ -171,7 +177,7 @@ impl<S: Storage> Replica<S> {
             Some(bid) if self.records.version(&key)? <= bid.base => Some(bid),
             _ => None,
         };
-        self.tell_successor(&suitor);
+        self.tell_successor(&queued);
         let promised = Reply::Promised { request, answer, proposals, forgotten, accepted };
         self.sessions.reply(session, promised);
         Ok(())

@@ -10,7 +10,7 @@ use crate::credential::Holder;
 use crate::record::{Fingerprint, Key, Version};
 use crate::replica::log::records::Need;
 use crate::replica::session::budget::Account;
-use crate::replica::{Outcome, Replica, SessionId, Setback};
+use crate::replica::{Outcome, Replica, RequestError, SessionId};
 use crate::storage::{Damaged, Storage};
 use crate::wire::{
     Cell, FRAME_BUDGET, Found, Lookup, MANY_READS, Probe, Refusal, Reply, Request, RequestId, Want,
@@ -72,7 +72,7 @@ impl<S: Storage> Replica<S> {
             replica.fill_columns(asked, &mut draft)
         }) {
             // Fingerprints come from the index, and need none of the turn's room.
-            Err(Setback::Refused(Refusal::Overloaded)) => {
+            Err(RequestError::Refused(Refusal::Overloaded)) => {
                 draft.room = 0;
                 self.fill_columns(asked, &mut draft)?;
             }
@@ -126,7 +126,7 @@ impl<S: Storage> Replica<S> {
                 draft.found.fingerprints.push(fingerprint.unwrap_or(Fingerprint::ABSENT));
                 if fingerprint.is_some_and(|held| held != Fingerprint::NO_ANSWER) {
                     match self.fill_read(asked, number, key, draft) {
-                        Err(Setback::Damaged(Damaged::Record(_))) => {
+                        Err(RequestError::Damaged(Damaged::Record(_))) => {
                             draft.found.fingerprints[usize::from(number)] = Fingerprint::NO_ANSWER;
                         }
                         outcome => outcome?,
@@ -144,7 +144,7 @@ impl<S: Storage> Replica<S> {
             let cell = match may_probe && self.check_serves(&probe.id).is_ok() {
                 true if is_below && has_plenty => None,
                 true => match self.fill_probe(asked, probe, draft) {
-                    Err(Setback::Damaged(Damaged::Record(_))) => Some(Cell::Deferred),
+                    Err(RequestError::Damaged(Damaged::Record(_))) => Some(Cell::Deferred),
                     cell => cell?,
                 },
                 false => Some(Cell::Deferred),

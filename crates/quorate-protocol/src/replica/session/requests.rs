@@ -8,7 +8,7 @@ use crate::crypto::{PublicKey, Verified};
 use crate::fact::{Fact, Topic};
 use crate::map::Epoch;
 use crate::record::Key;
-use crate::replica::paxos::line::Suitor;
+use crate::replica::paxos::line::QueuedPrepare;
 use crate::replica::serve::columns::Asked;
 use crate::replica::serve::lookups::{Query, Question};
 use crate::replica::{Outcome, Replica, SessionId};
@@ -169,7 +169,7 @@ impl<S: Storage> Replica<S> {
             }
             Request::Prepare { request, prepare } if writes => {
                 self.tell_shortage(session, namespace);
-                self.prepare(Suitor { session, request, key: key(prepare.id), prepare })
+                self.prepare(QueuedPrepare { session, request, key: key(prepare.id), prepare })
             }
             Request::Release { id, ballot } if writes => {
                 self.answer_held_prepares(session, ballot);

@@ -10,7 +10,7 @@ use super::effort::{self, SLICE, Share};
 use crate::map::{NodeId, Phase, slot};
 use crate::record::{Fingerprint, Key, Record};
 use crate::replica::serve::cold::Stall;
-use crate::replica::{Outcome, Replica, SessionId, Setback};
+use crate::replica::{Outcome, Replica, RequestError, SessionId};
 use crate::storage::{Damaged, FeedPage, Position, Storage};
 use crate::time::Micros;
 use crate::wire::{
@@ -143,7 +143,7 @@ impl<S: Storage> Replica<S> {
                     self.tell_evictions(session);
                     self.sessions.reply(session, reply);
                 }
-                Err(setback) => self.conclude(session, request, Err(setback)),
+                Err(error) => self.conclude(session, request, Err(error)),
             }
         }
         if !self.is_switching() {
@@ -232,7 +232,9 @@ impl<S: Storage> Replica<S> {
                         return Ok(None);
                     }
                     match self.fetch_next(fetch) {
-                        Err(Setback::Damaged(Damaged::Record(_))) if fetch.covered > 0 => break,
+                        Err(RequestError::Damaged(Damaged::Record(_))) if fetch.covered > 0 => {
+                            break;
+                        }
                         effort => *spent += effort?,
                     }
                 }

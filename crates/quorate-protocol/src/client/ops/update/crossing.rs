@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use super::{Function, Next, Own, Rider, Updates};
+use super::{BatchedUpdate, Function, Next, Own, Updates};
 use crate::client::context::Context;
-use crate::client::jobs::{JobId, News};
+use crate::client::jobs::{Completion, JobId};
 use crate::client::ops::carry::{Fate, Stranded};
 use crate::client::{Cause, Cipher};
 use crate::rules::proposer::Base;
@@ -12,8 +12,13 @@ use crate::rules::proposer::Base;
 impl Updates {
     /// Takes on a put that a rotation caught. If that turns out to be lost, it begins again.
     pub(crate) fn push_put(&mut self, job: JobId, put: Stranded) {
-        let (stranded, rider) = (Arc::new(put), Rider::new(job, Function::Read));
-        self.queue.push(Rider { wrote: true, stranded: Some(stranded), is_put: true, ..rider });
+        let (stranded, update) = (Arc::new(put), BatchedUpdate::new(job, Function::Read));
+        self.queue.push(BatchedUpdate {
+            wrote: true,
+            stranded: Some(stranded),
+            is_put: true,
+            ..update
+        });
     }
 
     /// Gives up the step under way, now that its generation is closed.
@@ -24,11 +29,11 @@ impl Updates {
             return;
         };
         match cx.strand(self.id, (version, &ciphertext), is_chosen).map(Arc::new) {
-            Ok(own) => self.riders.iter_mut().for_each(|rider| {
-                rider.stranded.get_or_insert_with(|| own.clone());
+            Ok(own) => self.batched.iter_mut().for_each(|update| {
+                update.stranded.get_or_insert_with(|| own.clone());
             }),
-            Err(cause) => (self.riders.drain(..))
-                .for_each(|rider| cx.jobs.report(rider.job, News::Failed(cause.clone()))),
+            Err(cause) => (self.batched.drain(..))
+                .for_each(|update| cx.jobs.report(update.job, Completion::Failed(cause.clone()))),
         }
     }
 
@@ -37,41 +42,41 @@ impl Updates {
         self.prepare(cx, 0)
     }
 
-    /// Whether what it sends now may be a carried value, and is no rider's write.
+    /// Whether what it sends now may be a carried value, and is no update's write.
     ///
     /// Such a record outranks every old one, which is right only while the old generation stays
     /// closed. A restore opens it again, and no session outlives a restore.
     pub(super) fn only_carries(&self, cx: &Context<impl Cipher>) -> bool {
         (cx.generations.is_under_way() || cx.assumes_restored)
-            && (self.own.is_none() || self.riders.iter().all(|rider| !rider.wrote))
+            && (self.own.is_none() || self.batched.iter().all(|update| !update.wrote))
     }
 
-    /// Acts on the fates of the stranded riders. If any is covered, only those stay aboard.
+    /// Acts on the fates of the stranded updates. If any is covered, only those stay aboard.
     fn settle(&mut self, cx: &mut Context<impl Cipher>, fate: impl Fn(&Stranded) -> Fate) -> bool {
-        for rider in &mut self.riders {
-            match rider.stranded.as_deref().map(&fate) {
+        for update in &mut self.batched {
+            match update.stranded.as_deref().map(&fate) {
                 None | Some(Fate::Covered) => {}
-                Some(Fate::Unknown) if rider.wrote => {
-                    cx.jobs.report(rider.job, News::Failed(Cause::Rotated));
+                Some(Fate::Unknown) if update.wrote => {
+                    cx.jobs.report(update.job, Completion::Failed(Cause::Rotated));
                 }
                 Some(_) => {
-                    cx.jobs.set_may_apply(rider.job, false);
-                    if let Some(put) = rider.stranded.take().filter(|_| rider.is_put) {
-                        cx.lost_puts.push((rider.job, self.id, put.plaintext.clone()));
+                    cx.jobs.set_may_apply(update.job, false);
+                    if let Some(put) = update.stranded.take().filter(|_| update.is_put) {
+                        cx.lost_puts.push((update.job, self.id, put.plaintext.clone()));
                     }
                 }
             }
         }
-        let is_lost_put = |rider: &Rider| rider.is_put && rider.stranded.is_none();
-        self.riders.retain(|rider| cx.jobs.is_open(rider.job) && !is_lost_put(rider));
-        let has_covered = self.riders.iter().any(|rider| rider.stranded.is_some());
+        let is_lost_put = |update: &BatchedUpdate| update.is_put && update.stranded.is_none();
+        self.batched.retain(|update| cx.jobs.is_open(update.job) && !is_lost_put(update));
+        let has_covered = self.batched.iter().any(|update| update.stranded.is_some());
         if has_covered {
-            self.queue.splice(..0, self.riders.extract_if(.., |rider| rider.stranded.is_none()));
+            self.queue.splice(..0, self.batched.extract_if(.., |update| update.stranded.is_none()));
         }
         has_covered
     }
 
-    /// Takes the step that a rotation calls for before the riders can build on `base`, if any.
+    /// Takes the step that a rotation calls for before the updates can build on `base`, if any.
     pub(super) fn cross(
         &mut self,
         cx: &mut Context<impl Cipher>,
@@ -92,7 +97,7 @@ impl Updates {
         }
         let has_covered = self.settle(cx, |stranded| stranded.beside(&base.stamp, generations));
         let in_doubt = cx.stranded_in_doubt(self.id);
-        let stranded = self.riders.iter().filter_map(|rider| rider.stranded.as_deref());
+        let stranded = self.batched.iter().filter_map(|update| update.stranded.as_deref());
         let (highest, plaintext) =
             (stranded.chain(&in_doubt).map(|own| (own.stamp, &own.plaintext)))
                 .chain(plaintext.map(|plaintext| (base.stamp, plaintext)))
@@ -100,7 +105,7 @@ impl Updates {
         let version = generations.carried(&highest.version);
         let first = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
         let plaintext = plaintext.clone();
-        // Riders that write nothing have read the value that is carried, once that is saved.
+        // Updates that write nothing have read the value that is carried, once that is saved.
         if has_covered || self.only_read(cx, (Some(plaintext), version)) {
             self.stake(cx, instance, &first);
         }

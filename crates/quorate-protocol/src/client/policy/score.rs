@@ -17,7 +17,7 @@ const FIRST_BAN: Micros = 50 * MILLISECOND;
 const LONGEST_BAN: Micros = 30 * SECOND;
 
 #[derive(Default)]
-pub(crate) struct Repute {
+pub(crate) struct PeerScore {
     pub(crate) totals: Reputation,
     /// For proven lies.
     penalty: Micros,
@@ -28,7 +28,7 @@ pub(crate) struct Repute {
     aged: Micros,
 }
 
-impl Repute {
+impl PeerScore {
     /// Of `asked` values in a lookup, it did not give `failed` in time, which cost them `delay`.
     pub(crate) fn failed_values(&mut self, failed: usize, asked: usize, delay: Micros) {
         self.totals.delays += 1;
