@@ -53,7 +53,7 @@ After a client was killed 40 ms away, a settle of its hot key took 219, 496, 1,0
 
 ### Rivals
 
-Each rival was a few lines behind a switch, and none is in a commit. They ran in turn on one cluster, for 3 s each, in the development profile.
+Each rival is a few lines of `experiments/transactions/rivals.patch`, which applies to `921f800`, and the variable `RIVAL` picks one. They ran in turn on one cluster, for 3 s each, in the development profile.
 
 | Design | Alone | 512 on a million accounts | 32 on 100 accounts |
 |---|---|---|---|
