@@ -48,6 +48,7 @@ impl Scene {
 
     fn send(&mut self, member: usize, request: Request) {
         let keys = match &request {
+            Request::Lookup { lookup, .. } if lookup.prepares.is_some() => lookup.len(),
             Request::Lookup { lookup, .. } => {
                 lookup.len() - lookup.reads.len() + lookup.reads.len().div_ceil(10)
             }
