@@ -283,6 +283,60 @@ These changes to tests were judged by reading:
 | Directed schedules take a put as far as its signature (`b9022b2`) | Stricter: they fail if it never comes. `vote-outlives-its-disk` keeps its steps, and three schedules are new |
 | `feed-begins-again` restarts only the follower | It has fewer restarts, but [now reaches its situation](simulator.md#thirteen-mutants-that-escaped). `feed-moves-undone` still restarts all. The mutants were not run again for this check |
 
+## After transactions, expiry and the rebuilt data path
+
+The whole check had nothing for transactions, expiry, mending or forwarding. Three stages were added, from the manual's promises.
+
+| Stage | Choice | Why |
+|---|---|---|
+| `transactions` | Each write appends its id to its keys, and transfers also move a balance | A key's last value then gives the order of its writes, so strict serializability is a search for a cycle. Conserved money alone would miss a lost, doubled or stale transfer |
+| | 24 clients only transfer, on uncontended keys | With the 16 contending clients alone, a run had 4 unknown outcomes with an id to resolve. With these it had 39 |
+| `expiry` | One gateway's clock jumps by 1.5 s or an hour, either way | The promise allows one wrong clock, and a client tolerates the first error and must refuse the second |
+| `damage` | The same records are damaged on three replicas, beside three `amnesiac` liars, with three others down | Every quorum then has one sound copy. Finding the ciphertext in the files again shows the mending without the replica's word |
+
+The first two run on two groups and four gateways, three of which forward, beside 10,000 operations a second of wallet traffic. Each plants faults in its
+own history, of 13 and 5 kinds. A run with `EXISTS` in place of `WATCH` was caught too.
+
+The demo and all fourteen stages ran once on release builds of `c038202`, with their limits, timing and seeds unchanged. The three that must fail were caught, and the others passed.
+They ran in two lanes of 16 cores, so the surge had two processes of each kind in place of four. A full test run shared the machine, at a load average of 23 to 75, so the rates compare nothing.
+
+| Stage | Operations checked | Also |
+|---|---|---|
+| `storm` | 6,076,453 | 80 faults. Recovery took 34.3 s, all of it a rotation |
+| `power-cuts` | 3,428,949 | 6 power cuts. Recovery took 31.3 s, all of it a rotation |
+| `careless` | 71,944 | Slips of all 19 kinds |
+| `unknown-outcomes` | 398,417 | 2,962 increments were unknown, and all were settled |
+| `transactions` | 11,999 | 8,609 transfers were saved and 266 unknown. 13 transactions were resolved, all as committed |
+| `expiry` | 9,815 | 380 keys were made and 140 extensions saved. 447 calls were refused for the clock |
+| `damage` | 8,000 keys, twice | 36 records were mended on each of three replicas, with no rebuild |
+| `upgrade`, `upgrade-mid-rotation` | 38,751 keys each | Every old segment was gone before the reboot, so neither run rebooted in the midst of the migration |
+| The demo | 44,001 | No error, and 15,818 lies |
+
+Three more runs on those binaries passed: `transactions` with `--attack amnesiac --seed 2` and `--attack stale --seed 3`, and `expiry` with `--attack stale --seed 2`.
+They resolved 47 transactions as committed and 4 as aborted.
+
+These stages do not cover a plain `SET` that races a transaction, a reader's credential, or transactions during a power cut or a change of the map.
+An unknown transaction that resolves as aborted is rare, so a run need not have one.
+
+On the busy machine, 16 clients on 16 accounts ran into the gateway's timeout with no fault but the liars. In 8 s, 8 of 30 reads of all 32 keys in a `MULTI` and
+4 of 66 transfers ended as not applied. Four clients had no error.
+
+### Changes to tests
+
+| Change | Verdict |
+|---|---|
+| The overload scene charges a get a tenth of a key (`a3d0d49`) | **Weakened by accident.** Since `8e0bedf` a prepare is in the column of reads, so an update cost 2.1 keys in place of 3, and the bound of 85% asked for 60%. A prepare is charged in full again, and the tests pass |
+| The simulator excuses a call that finds no checkpoint (`cb8f949`) | **Looser than its reason, and still so.** It applies once any server was harmed or the map has changed, whether or not members lacked a checkpoint. It can hide a needless refusal during the storm, and no wrong answer |
+| The simulator's operator reboots a replica that stays damaged beside a dead member (`e54dd58`) | **Looser than its reason, and still so.** It does that even if a live honest peer has the record, so such runs can hide a failure to mend. The same commit's exception for storing a damaged record again is exact |
+| Trials run on the simulator's cluster (`570cf42`) | The bounds are the same, and the model is milder. An fsync takes about 690 µs in place of 800, and neither it nor a hop has an exponential tail. With about the old distributions put back, all six tests pass. Latencies from before and after do not compare |
+| `tests/manual/run` replaces the deployment guide's test (`3ec51c6`) | Much wider, and looser in one detail: `hello` and `valid:` may come from any of eight pages, and need not be the last lines. Every command must still succeed |
+| A false base is a hint in a batch, in `hostile/cold.rs` (`8e0bedf`) | As strict. It fails if the replica trusts any hint |
+| `tests/scan.rs`, `sim/oracle.rs` and `directed/adoption.rs` follow the new messages (`8e0bedf`, `b41e87c`) | As strict. The trials' bound on requests is stricter, since none is left out of the count |
+| The store's listing test counts pages (`8929ac9`) | The same bound. The model now compares fingerprints too |
+| `cluster sign` gets `--only-signer` (`20d1389`), and `restore` gets `--signer` or `--allow-unsigned` (`3599bc7`) | As strict. New assertions show each refusal without the flag |
+| The simulator's lister runs the real scan (`e710304`), and commits are reported late (`f3872ad`) | Stricter |
+| The flow controller's `settled` (`a3d0d49`), `d38a05e`, `7481f7f`, and the gateway's refusals that became features (`3f76751`) | As strict |
+
 ## Separate machines
 
 One group at f = 3 ran on eleven two-core virtual machines: ten members, three of them colluding liars, and a spare. An

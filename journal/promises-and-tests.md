@@ -153,8 +153,8 @@ the upgrade. The rest of these have only their tests.
 ## The whole check
 
 ```sh
-apt-get install xfsprogs eatmydata redis-tools python3-venv
-EARLIER=path/to/last/release tests/promises/run    # as root; eight to twelve minutes
+apt-get install xfsprogs eatmydata libfaketime redis-tools python3-venv
+EARLIER=path/to/last/release tests/promises/run    # as root; about fourteen minutes
 ```
 
 `EARLIER` names a directory with the last release's two binaries. Without it, the upgrade stages are left out.
@@ -186,7 +186,9 @@ The other stages are Python scripts that use redis-py, `redis-cli` and the `quor
 | `quotas` | With one liar of four, writers overfill a quota while replicas and gateways are killed. A disk is wiped, the keys are deleted, and the namespace is evicted while one replica is down. The group reboots twice | Passed: no refused write was seen and no saved one lost. The evicted namespace stayed out, and another was whole |
 | `upgrade`, `upgrade-mid-rotation` | Release 0.1.0 fills two namespaces on four honest replicas, revokes, rotates, replaces a server and backs up. Its gateway is then killed until updates fail. In the second stage it also leaves a rotation unfinished | Passed: updates worked within a second of the start. Over 37,000 keys, the credentials and the certificates were right after the upgrade, after compaction, after a reboot of all, and once no old segment was left. The old backup restored whole |
 
-The whole check does not cover a real disk's write cache. Nor does it cover clocks that differ or draining a group, which the simulator and
+The stages `transactions`, `expiry` and `damage` came later. They are described with [the latest run of the whole check](independent-check.md#after-transactions-expiry-and-the-rebuilt-data-path).
+
+The whole check does not cover a real disk's write cache. Nor does it cover replicas' clocks that differ or draining a group, which the simulator and
 the runs below do. The wallet traffic's final reads cover only its 1,000 most popular keys. A run this short
 [can miss f+1 liars](independent-check.md#what-it-found), so the exact threshold rests on the simulator's mutants.
 
