@@ -218,7 +218,11 @@ impl World {
             let client = self.users[OWNER].client.as_mut().filter(|_| kind == Kind::Carry);
             client.zip(decree.as_ref()).map(|(client, decree)| client.learn_rotation(decree));
             let patience = 4 * self.plan.storm + self.env.now / 8;
-            match (self.try_submit(OWNER, key, kind, patience), self.scanning()) {
+            let token = self.try_submit(OWNER, key, kind, patience);
+            if let (Some(token), Kind::Get) = (token, kind) {
+                self.users[OWNER].lend(token);
+            }
+            match (token, self.scanning()) {
                 (Some(token), Some(scanning)) => _ = scanning.calls.insert(token, (id, answer)),
                 _ => self.poll_soon(Host::Lister),
             }

@@ -256,7 +256,8 @@ impl World {
             client.assume_restored();
         }
         self.poll_soon(Host::User(OWNER));
-        if !self.users[OWNER].is_idle() {
+        // Scans that only read follow one another with hardly a pause, so the owner can't wait for them.
+        if self.users[OWNER].has_own_operations() {
             return;
         }
         let patience = 4 * self.plan.storm + self.env.now / 8;

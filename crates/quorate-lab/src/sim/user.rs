@@ -48,6 +48,8 @@ struct Running {
     last_call: Arc<Mutex<Option<Action>>>,
     must_succeed: bool,
     kind: Kind,
+    /// Whether it is a scan's get, which only borrows this user's client.
+    is_borrowed: bool,
 }
 
 pub struct User {
@@ -66,6 +68,16 @@ pub struct User {
 impl User {
     pub fn is_idle(&self) -> bool {
         self.running.is_empty()
+    }
+
+    /// Whether anything runs on its client other than a scan's gets.
+    pub fn has_own_operations(&self) -> bool {
+        self.running.values().any(|running| !running.is_borrowed)
+    }
+
+    /// Notes that a running operation is a scan's get.
+    pub fn lend(&mut self, token: Token) {
+        self.running.entry(token).and_modify(|running| running.is_borrowed = true);
     }
 
     /// When its oldest running operation began, on the history's clock.
@@ -239,8 +251,9 @@ impl World {
         self.env.trace(host, format_args!("begins {token}: {kind:?} {id:?} within {patience}"));
         let outcome = Outcome::Pending;
         let entry = Entry { client: index as u32, key: key as u64, action, start, end: 0, outcome };
+        let must_succeed = patience == PATIENCE;
         user.running
-            .insert(token, Running { entry, last_call, must_succeed: patience == PATIENCE, kind });
+            .insert(token, Running { entry, last_call, must_succeed, kind, is_borrowed: false });
         let deadline = now.steady + patience;
         user.executor.as_mut()?.follow(now, token, (id, &mut operation), &(deadline..=deadline));
         client.submit(now, token, id, operation, deadline);
