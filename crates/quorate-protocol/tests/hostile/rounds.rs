@@ -134,3 +134,18 @@ fn a_round_that_can_not_end_gives_up_the_room_for_replies() {
     let found: Vec<_> = scene.ended.into_values().collect();
     assert_eq!(found, vec![Ok(Some(vec![7; 100])); KEYS]);
 }
+
+#[test]
+fn a_signed_write_outwaits_an_overload() {
+    for operation in [Operation::Put(vec![7]), Operation::Settle(Vec::new())] {
+        let mut scene = Scene::new(Limits::default());
+        scene.submit(1, 1, operation);
+        scene.run(3 * SECOND, |member, request| match request {
+            Request::Write { .. } if member < 2 => Treatment::Refuse,
+            _ => Treatment::Serve,
+        });
+        assert!(scene.ended.is_empty(), "{:?}", scene.ended);
+        scene.run(SECOND, |_, _| Treatment::Serve);
+        assert!(scene.ended[&1].is_ok());
+    }
+}

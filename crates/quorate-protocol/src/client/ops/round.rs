@@ -176,7 +176,8 @@ impl Round {
     }
 
     /// Backs off, and lets those that refused be asked again. Returns a cause if the round should
-    /// fail now. A `stubborn` one, whose outcome would be unknown, outwaits replicas that are down.
+    /// fail now. A `stubborn` one, whose outcome would be unknown, outwaits replicas that are down or
+    /// overloaded.
     pub(crate) fn time_out(
         &mut self,
         cx: &mut Context<impl Cipher>,
@@ -206,7 +207,8 @@ impl Round {
                 continue;
             };
             let is_final = match obstacle {
-                Obstacle::Refused(why) => why.is_for_lack_of_room() || why == Refusal::Overloaded,
+                Obstacle::Refused(Refusal::Overloaded) => !stubborn,
+                Obstacle::Refused(why) => why.is_for_lack_of_room(),
                 _ => !stubborn,
             };
             let age = now - *since.get_or_insert(now);
