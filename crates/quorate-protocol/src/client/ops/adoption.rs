@@ -25,6 +25,8 @@ use crate::wire::Pursuit;
 
 /// A member that still wants a proposal finished offers it again long before this has passed.
 const LIFETIME: Micros = 60 * SECOND;
+/// Each offer may start a round, so even the smallest is not free.
+const LEAST_COST: Micros = 100;
 
 /// What comes next for an adoption.
 enum Next {
@@ -109,8 +111,9 @@ struct Offerer {
 /// How long a member's next offer waits for `proposal`, if that leads to nothing.
 fn cost(cx: &Context<impl Cipher>, proposal: &Proposal) -> Micros {
     let limits = &cx.tuning.limits;
-    limits.abandoned_after * proposal.weight().min(limits.offer_bytes) as Micros
-        / limits.offer_bytes as Micros
+    let share = limits.abandoned_after * proposal.weight().min(limits.offer_bytes) as Micros
+        / limits.offer_bytes as Micros;
+    share.max(LEAST_COST)
 }
 
 impl Offerer {
