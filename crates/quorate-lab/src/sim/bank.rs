@@ -75,8 +75,8 @@ pub struct Bank {
     history: Vec<Transaction>,
     /// The transactions of unknown outcome, each with its place in the history.
     unresolved: Vec<(TransactionId, usize)>,
-    /// How many calls have failed, and the first that broke its contract.
-    pub failures: u64,
+    /// The errors of the calls that have failed, and the first call that broke its contract.
+    pub failures: Vec<Error>,
     breach: Option<String>,
     ticks: u64,
 }
@@ -95,7 +95,7 @@ impl Bank {
             ledger: Ledger::default(),
             history: Vec::new(),
             unresolved: Vec::new(),
-            failures: 0,
+            failures: Vec::new(),
             breach: None,
             ticks: 0,
         }
@@ -200,7 +200,7 @@ impl Bank {
         };
         env.count(call.kind.coverage(outcome));
         if let Err(error) = &result {
-            self.failures += 1;
+            self.failures.push(error.clone());
             self.unresolved.extend(error.transaction().map(|id| (id, self.history.len())));
             let is_named = error.transaction().is_some();
             let is_expected = match error.reason() {

@@ -63,11 +63,12 @@ impl World {
             .collect::<Vec<_>>()
         {
             self.demand("the bank's calls end", is_idle);
-            let failures = self.bank.failures;
+            let failures = self.bank.failures.len();
             self.begin_bank_call(0, kind, PATIENCE);
             self.demand("the bank's calls end", is_idle);
-            if self.bank.failures > failures {
-                self.oracle.fail(Check::Liveness, format!("the bank's last {kind:?} failed"));
+            if let Some(error) = self.bank.failures.get(failures) {
+                self.oracle
+                    .fail(Check::Liveness, format!("the bank's last {kind:?} failed: {error}"));
             }
         }
     }

@@ -138,11 +138,11 @@ impl Model {
         (self.stragglers, self.unknowns) = (0.0, 0.0);
         let sweeps = if self.env.chance(0.03) { 2 } else { 0 };
         for kind in vec![Kind::Sweep; sweeps].into_iter().chain([Kind::Resolve, Kind::Audit]) {
-            let failures = self.bank.failures;
+            let failures = self.bank.failures.len();
             self.env.now += 30 * SECOND;
             self.begin(0, kind, 60 * SECOND);
             self.drain();
-            if self.bank.failures > failures || !self.bank.calls.is_empty() {
+            if self.bank.failures.len() > failures || !self.bank.calls.is_empty() {
                 return Err((Check::Liveness, format!("the last {kind:?} failed")));
             }
         }
@@ -356,7 +356,7 @@ mod tests {
             let statuses = Vec::from_iter(model.envelopes().filter(|it| it.space == Space::Status));
             // One status record, with no abort and no entry.
             assert_eq!(Vec::from_iter(statuses.iter().flat_map(Envelope::value)), [[0; 8]]);
-            assert_eq!((model.bank.failures, model.bank.judge()), (0, Ok(())));
+            assert_eq!((model.bank.failures.len(), model.bank.judge()), (0, Ok(())));
         }
     }
 
@@ -367,7 +367,18 @@ mod tests {
             model.after(0, Event::Crash(0));
             model.begin(1, kind, SECOND);
             model.drain();
-            assert_eq!((model.bank.failures, model.bank.judge()), (0, Ok(())));
+            assert_eq!((model.bank.failures.len(), model.bank.judge()), (0, Ok(())));
+        }
+    }
+
+    #[test]
+    fn a_client_that_crashes_after_an_outage_holds_no_writer_up_for_long() {
+        for (seed, kind) in (0..40).zip([Kind::Update, Kind::Audit].into_iter().cycle()) {
+            let mut model = locked(seed, 6 * SECOND);
+            model.after(0, Event::Crash(0));
+            model.begin(1, kind, 7 * SECOND);
+            model.drain();
+            assert_eq!((model.bank.failures.len(), model.bank.judge()), (0, Ok(())));
         }
     }
 }

@@ -24,6 +24,10 @@ use crate::time::{MILLISECOND, Micros, SECOND};
 const SPREAD: u8 = 16;
 /// A transaction's patience, in rounds. It needs three from its last lock to its decision.
 const PATIENCE_ROUNDS: u64 = 10;
+/// No round counts for more than this. One that spans an outage says nothing of the next.
+const LONGEST_ROUND: Micros = 500 * MILLISECOND;
+/// The most that aborts raise a patience to, and so the longest that a crashed client holds a key.
+const LONGEST_PATIENCE: Micros = 10 * SECOND;
 /// An entry whose transaction began this long ago is stale at first sight, if the clocks agree.
 const ANCIENT: Micros = 60 * SECOND;
 
@@ -134,6 +138,7 @@ impl Statuses {
     }
 
     pub(super) fn time_round(&mut self, sample: Micros) {
+        let sample = sample.min(LONGEST_ROUND);
         self.round = if self.round == 0 { sample } else { (3 * self.round + sample) / 4 };
     }
 
@@ -174,7 +179,8 @@ impl Place {
             place.id.aborts = read(handle, status).await?.aborts;
             handle.with(|it| it.statuses.time_round(handle.now().steady - began));
         }
-        let patience = handle.with(|it| it.statuses.patience()) << aborts.min(3);
+        let patience =
+            (handle.with(|it| it.statuses.patience()) << aborts.min(3)).min(LONGEST_PATIENCE);
         place.id.patience = patience.div_ceil(MILLISECOND).try_into().unwrap_or(u16::MAX);
         Ok(place)
     }
