@@ -14,7 +14,7 @@ use crate::group::{Caller, Group, Plain, id};
 /// What a member does with a request.
 enum Treatment {
     Serve,
-    Refuse,
+    Refuse(Refusal),
     Ignore,
 }
 
@@ -61,8 +61,8 @@ impl Scene {
                     Output::Send(node, request) => {
                         let member = (0..3).find(|&at| self.group.node(at) == node).unwrap();
                         match (treat(member, &request), request.id()) {
-                            (Treatment::Refuse, Some(request)) => {
-                                let reply = Reply::Refused { request, why: Refusal::Overloaded };
+                            (Treatment::Refuse(why), Some(request)) => {
+                                let reply = Reply::Refused { request, why };
                                 self.client.handle(self.group.clock(), Event::Reply(node, reply));
                             }
                             (Treatment::Ignore, _) => {}
@@ -86,7 +86,10 @@ impl Scene {
 }
 
 fn refused_by(refuser: usize) -> impl Fn(usize, &Request) -> Treatment {
-    move |member, _| if member == refuser { Treatment::Refuse } else { Treatment::Serve }
+    move |member, _| match member == refuser {
+        true => Treatment::Refuse(Refusal::Overloaded),
+        false => Treatment::Serve,
+    }
 }
 
 #[test]
@@ -105,6 +108,19 @@ fn single_refusals_by_different_members_do_not_end_a_get() {
     let refusal = Reply::Refused { request: delayed.get().unwrap(), why: Refusal::Overloaded };
     scene.client.handle(scene.group.clock(), Event::Reply(scene.group.node(1), refusal));
     scene.run(SECOND, |_, _| Treatment::Serve);
+    assert_eq!(scene.ended.get(&1), Some(&Ok(None)));
+}
+
+#[test]
+fn a_wait_for_room_for_proposals_does_not_count_as_overload() {
+    let mut scene = Scene::new(Limits::default());
+    scene.submit(1, 1, Operation::Update(Box::new(|_| Some(vec![1]))));
+    scene.run(2 * SECOND, |member, _| match member {
+        0 => Treatment::Refuse(Refusal::Unfinished),
+        _ => Treatment::Serve,
+    });
+    scene.run(SECOND / 2, refused_by(0));
+    scene.run(2 * SECOND, |_, _| Treatment::Serve);
     assert_eq!(scene.ended.get(&1), Some(&Ok(None)));
 }
 
@@ -141,7 +157,7 @@ fn a_signed_write_outwaits_an_overload() {
         let mut scene = Scene::new(Limits::default());
         scene.submit(1, 1, operation);
         scene.run(3 * SECOND, |member, request| match request {
-            Request::Write { .. } if member < 2 => Treatment::Refuse,
+            Request::Write { .. } if member < 2 => Treatment::Refuse(Refusal::Overloaded),
             _ => Treatment::Serve,
         });
         assert!(scene.ended.is_empty(), "{:?}", scene.ended);

@@ -36,6 +36,14 @@ impl MemberState {
     }
 }
 
+/// The timeouts at which a member began to be no help.
+#[derive(Clone, Copy)]
+struct Blocked {
+    since: Micros,
+    /// Since when its obstacle has been of a kind that ends a round.
+    final_since: Option<Micros>,
+}
+
 pub(crate) struct Round {
     pub(crate) request: RequestId,
     pub(crate) group: GroupId,
@@ -43,8 +51,8 @@ pub(crate) struct Round {
     pub(crate) members: SmallVec<[MemberState; 10]>,
     pub(crate) began: Micros,
     pub(crate) wake: Micros,
-    /// For each member, the first of the timeouts since which it has been no help.
-    blocked_since: Vec<Option<Micros>>,
+    /// For each member, since when it has been no help.
+    blocked_since: Vec<Option<Blocked>>,
     /// When it joined the line for the room for replies. The earliest keep their answers.
     pub(crate) in_line_since: Micros,
     /// Since when none of its answers has been dropped.
@@ -211,9 +219,11 @@ impl Round {
                 Obstacle::Refused(why) => why.is_for_lack_of_room(),
                 _ => !stubborn,
             };
-            let age = now - *since.get_or_insert(now);
-            persistent += usize::from(age >= LASTING_OBSTACLE / 2);
-            lasting += usize::from(is_final && age >= LASTING_OBSTACLE);
+            let Blocked { since, final_since } =
+                since.get_or_insert(Blocked { since: now, final_since: None });
+            *final_since = is_final.then(|| final_since.unwrap_or(now));
+            persistent += usize::from(now - *since >= LASTING_OBSTACLE / 2);
+            lasting += usize::from(final_since.is_some_and(|it| now - it >= LASTING_OBSTACLE));
         }
         let cause = cx.blockage(self.group, |place| refusals[place])?;
         if !matches!(cause, Cause::Unavailable { .. }) {
