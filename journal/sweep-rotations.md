@@ -42,13 +42,5 @@ Longer pauses between scans, or more turns for the owner, would only have made t
 
 The whole sweep has not been repeated with the fix. No directed schedule covers it, since the fault was in the simulator's owner.
 
-Of seeds 0 to 1,999 under `--rotate`, only 1639 fails, with "the bank's last Audit failed". It fails on `c038202` too, and it is a fault
-of the product that is not fixed. It delays calls, and gives no wrong answer.
-
-An account there holds an intent whose patience is 60,522 ms. Patience is ten of the client's rounds, and `Statuses::time_round` takes the
-first sample whole. The client that crashed had been stalled for about 6 s, which fits that figure. Each call that meets the intent begins
-a `Wait` of its own from zero, so a call whose deadline is shorter than the patience never aborts the transaction. The audit polls for its 45 s and
-fails as locked. By the code, recovery in the background would come after four times the patience, which is four minutes.
-
-Two fixes are open, and neither was tried. A cap on patience, below a call's usual timeout, may abort live transactions on a very slow network.
-Counting the wait from the client's first sight of the intent frees the key after one patience, but that is still a minute here.
+Of seeds 0 to 1,999 under `--rotate`, only 1639 failed, in the bank's last audit. An account there held an intent whose patience was 60,522 ms.
+[Patience now has a bound](sweep-transactions.md#one-slow-round-held-keys-for-a-minute).
