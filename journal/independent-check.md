@@ -315,6 +315,9 @@ They ran in two lanes of 16 cores, so the surge had two processes of each kind i
 Three more runs on those binaries passed: `transactions` with `--attack amnesiac --seed 2` and `--attack stale --seed 3`, and `expiry` with `--attack stale --seed 2`.
 They resolved 47 transactions as committed and 4 as aborted.
 
+Private types were then renamed, so the demo and all fourteen stages ran once more, in the same way, on `d7d7b70`. The verdicts were the same.
+`storm` checked 7,069,831 operations and recovered in 33.0 s, and `power-cuts` 4,998,357 and 20.4 s. `transactions` saved 6,229 transfers and resolved 29 transactions, all as committed.
+
 These stages do not cover a plain `SET` that races a transaction, a reader's credential, or transactions during a power cut or a change of the map.
 An unknown transaction that resolves as aborted is rare, so a run need not have one.
 
