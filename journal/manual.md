@@ -33,3 +33,9 @@ A silent replica was first to be a counter of timeouts. A gateway stops asking s
 
 Replicas keep only writers' credentials, and only once they have connected, so they can't give an owner a complete list. A label in the credential would show its purpose to every server.
 The list is therefore a file beside the owner's, and knows only what was done there.
+
+## A first reader
+
+A model that had seen none of the code was given only the manual and the two programs. It ran the README's transfer unchanged, and sized the guide's own example. For a second size it had to guess
+the number of groups and the traffic. In three staged clusters it named a forger, a slow server and a paused one, but the manual gave it no next step for the slow one, and `status` calls that cluster healthy.
+The pages now answer its fifteen questions. `status` still has no note for a slow server, because it can't tell slow from far. The two liars were both the first server, so the trial was easier than it might have been.

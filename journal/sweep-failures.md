@@ -132,3 +132,9 @@ the clients sent 34,000 prepares and 24 accepts. This is the client bidding agai
 
 In 10861736, the update's own prepare has two promises, and the third member refuses it for lack of room. As the oldest round it keeps all the room for
 replies, so the promises to the adoptions that would make room are dropped. This is the fault of 10244352.
+
+## A liar's offers that cost nothing
+
+This one is from a later sweep, on `c038202`. In seed 30589673 a liar offered two finished instances of one key in turn. Each offer ended the adoption of the other and began a prepare,
+and each prepare drew more offers. The pause that an offer earns is in proportion to its size, and under that seed's bounds it rounded to zero. The default bounds give about half a millisecond.
+An offer now costs at least 100 µs. The seed passes, and there is no separate test.
