@@ -318,6 +318,9 @@ They resolved 47 transactions as committed and 4 as aborted.
 Private types were then renamed, so the demo and all fourteen stages ran once more, in the same way, on `d7d7b70`. The verdicts were the same.
 `storm` checked 7,069,831 operations and recovered in 33.0 s, and `power-cuts` 4,998,357 and 20.4 s. `transactions` saved 6,229 transfers and resolved 29 transactions, all as committed.
 
+After the fixes for overload, patience and adoption, they ran a third time, on the code of `f8c9825`, which is release 0.2.0. The verdicts were again the same, and no stage was rerun.
+`storm` checked 9,312,961 operations and recovered in 28.3 s, and `power-cuts` 6,159,724 and 12.9 s. `transactions` saved 9,312 transfers and resolved 19 transactions, all as committed.
+
 These stages do not cover a plain `SET` that races a transaction, a reader's credential, or transactions during a power cut or a change of the map.
 An unknown transaction that resolves as aborted is rare, so a run need not have one.
 
@@ -338,6 +341,7 @@ On the busy machine, 16 clients on 16 accounts ran into the gateway's timeout wi
 | The store's listing test counts pages (`8929ac9`) | The same bound. The model now compares fingerprints too |
 | `cluster sign` gets `--only-signer` (`20d1389`), and `restore` gets `--signer` or `--allow-unsigned` (`3599bc7`) | As strict. New assertions show each refusal without the flag |
 | The simulator's lister runs the real scan (`e710304`), and commits are reported late (`f3872ad`) | Stricter |
+| The simulated owner no longer waits for a scan's gets (`22e77c6`) | As strict. It changes the owner, after six seeds failed, and no check, limit or excuse |
 | The flow controller's `settled` (`a3d0d49`), `d38a05e`, `7481f7f`, and the gateway's refusals that became features (`3f76751`) | As strict |
 
 ## Separate machines
