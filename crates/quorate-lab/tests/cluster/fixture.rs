@@ -43,6 +43,17 @@ impl Fixture {
         Self::start(faults, |args| (args.liars, args.attack) = (liars, Some(attack.into())))
     }
 
+    /// Four replicas, of which one serves old records. The liar votes before this returns, since its
+    /// first merge needs every peer, and a test that kills one needs its votes.
+    pub fn with_stale_liar() -> Self {
+        let mut cluster = Self::with_liars(1, 1, "stale");
+        let liar = cluster.nodes().into_iter().find(|node| node.liar).unwrap();
+        cluster.eventually("the liar votes", |cluster| {
+            cluster.status(&liar.name).is_some_and(|status| status.standing.is_voting())
+        });
+        cluster
+    }
+
     pub fn start(faults: u8, adjust: impl FnOnce(&mut Args)) -> Self {
         let dir = TempDir::with_prefix("quorate-test-").unwrap();
         let dev = dev::Args {

@@ -12,7 +12,7 @@ use crate::fixture::{Fixture, PATIENCE, PROGRAMS, expect_all, name, names, put_a
 /// The liar and a replica that missed the deletes both offer the old values, to reads and to merges.
 #[test]
 fn a_delete_neither_revives_an_old_value_nor_kills_a_new_one() {
-    let mut cluster = Fixture::with_liars(1, 1, "stale");
+    let mut cluster = Fixture::with_stale_liar();
     let [ignorant, wiped, _] = cluster.honest_nodes().try_into().unwrap();
     let client = cluster.client();
     put_all(&client, 0..32, 0);

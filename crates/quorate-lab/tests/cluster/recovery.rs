@@ -96,7 +96,7 @@ fn a_replica_that_was_away_converges_with_no_reads() {
 #[test]
 fn a_replica_with_an_old_or_empty_disk_never_helps_to_hide_a_write() {
     for (wipe, reboot) in [(true, false), (true, true), (false, false), (false, true)] {
-        let mut cluster = Fixture::with_liars(1, 1, "stale");
+        let mut cluster = Fixture::with_stale_liar();
         let [forgetful, ignorant, witness] = cluster.honest_nodes().try_into().unwrap();
         let old_disk = cluster.dir.path().join("old-disk");
         put_all(&cluster.client(), 0..8, 0);

@@ -41,7 +41,7 @@ fn seal(dir: &Path) {
 #[test]
 fn a_peers_segment_never_helps_to_hide_a_write() {
     for replaces in [true, false] {
-        let mut cluster = Fixture::with_liars(1, 1, "stale");
+        let mut cluster = Fixture::with_stale_liar();
         let [victim, ignorant, witness] = cluster.honest_nodes().try_into().unwrap();
         cluster.kill(&[&witness.name]).unwrap();
         put_all(&cluster.client(), 0..8, 0);
