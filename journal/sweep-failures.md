@@ -138,3 +138,16 @@ replies, so the promises to the adoptions that would make room are dropped. This
 This one is from a later sweep, on `c038202`. In seed 30589673 a liar offered two finished instances of one key in turn. Each offer ended the adoption of the other and began a prepare,
 and each prepare drew more offers. The pause that an offer earns is in proportion to its size, and under that seed's bounds it rounded to zero. The default bounds give about half a millisecond.
 An offer now costs at least 100 µs. The seed passes, and there is no separate test.
+
+## Still open
+
+The sweep on `c038202` failed 61 of 1.1 million seeds, all in `Liveness`. [Rotations](sweep-rotations.md) and [transactions](sweep-transactions.md) have their causes. A sweep of 1.1 million new seeds on
+`f8c9825` failed seven: 60412757, 60506053, 60611989, 60797218 and 60982779, and with `--rotate` 70035655 and 70088377. Seeds 30365659 and 30742701 of the first sweep look the same.
+
+All seven have hosts of a small capacity and a `turn_record_bytes` of 5,600 or 11,200, where the default is 128 MiB. Six are gets with a `session_reply_bytes` of 1. Each is refused as overloaded for
+a second and ends as not applied, which is true. They were not traced further. The guess is that requests which come out of one wait together meet one turn's budget again on every try.
+
+## A failing seed hid an escaped mutant
+
+In a run of the mutants on `c038202`, two were "caught" by seed 1543, which failed on the unbroken source too. The control runs only the first 500 seeds. Run again after that seed's fix, `offer-outlives-session` escaped
+8,000 seeds. Its directed schedule no longer catches it, so it now has a direct test. The last figures combine that first run with a second of the 45 that seeds had caught.

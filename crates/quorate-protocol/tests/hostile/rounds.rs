@@ -165,3 +165,28 @@ fn a_signed_write_outwaits_an_overload() {
         assert!(scene.ended[&1].is_ok());
     }
 }
+
+#[test]
+fn an_adoption_ends_with_the_session_that_offered_it() {
+    let mut scene = Scene::new(Limits::default());
+    let (now, offerer) = (scene.group.clock(), scene.group.node(0));
+    let writer = scene.group.writer(1);
+    let proposal = writer.proposal(id(1), vec![7].into());
+    scene.client.handle(now, Event::Reply(offerer, Reply::Writer(Box::new(writer.credential))));
+    scene.client.handle(now, Event::Reply(offerer, Reply::Abandoned(vec![proposal])));
+    let (prepares, releases) = (std::cell::Cell::new(0), std::cell::Cell::new(0));
+    let count = |_, request: &Request| {
+        match request {
+            Request::Prepare { .. } => prepares.update(|count| count + 1),
+            Request::Release { .. } => releases.update(|count| count + 1),
+            _ => {}
+        }
+        Treatment::Ignore
+    };
+    scene.run(10 * MILLISECOND, count);
+    assert_eq!((prepares.get(), releases.get()), (3, 0));
+
+    scene.client.handle(scene.group.clock(), Event::Connected(offerer));
+    scene.run(SECOND, count);
+    assert!(releases.get() > 0);
+}
