@@ -210,3 +210,7 @@ with `--rotate` took 110 ms each, and one failed. The sweep did not find their c
 | `Drained`: staged bytes are left | 10285039, 10482910, 10965856 |
 | `Liveness`: a change of map does not end | 10668378, 10756032 |
 | `Liveness`: an operation fails | 10014070, 10121386, 10210498, 10244352, 10320394, 10640683, 10786163, 10824048, 10861736, 10869544, 10880772, 10952202 |
+
+## The variants' code
+
+The variants that were tried were switched by environment variables. `experiments/flow/switches-1.patch` applies to `3ec51c6`, and `switches-2.patch` to `9e3254c`.
