@@ -82,14 +82,20 @@ fn a_sync_that_fails_on_every_server_costs_none_its_disk() {
             strace.arg(format!("inject=fdatasync:error={error}:when=4")).args(&node.command);
             Background::start(&mut strace, &node.log)
         });
-        for (node, replica) in nodes.iter().zip(&mut replicas) {
-            eventually("its sync fails", || {
-                let has_failed = fs::read_to_string(&node.log).unwrap().contains("(INJECTED)");
-                if !has_failed {
+        // Any may fail first, and those that are left sync only while the group has a quorum.
+        let mut left = Vec::from_iter(nodes.iter().zip(&mut replicas));
+        while !left.is_empty() {
+            let mut failed = None;
+            eventually("another sync fails", || {
+                failed = left.iter().position(|(node, _)| {
+                    fs::read_to_string(&node.log).unwrap().contains("(INJECTED)")
+                });
+                if failed.is_none() {
                     dev.run("put other value");
                 }
-                has_failed
+                failed.is_some()
             });
+            let (node, replica) = left.remove(failed.unwrap());
             if ends {
                 eventually("it ends", || replica.0.try_wait().unwrap().is_some());
                 let mut command = Command::new(&node.command[0]);
