@@ -180,7 +180,7 @@ impl<C: Cipher> Context<C> {
         if *stamp == Stamp::ABSENT { self.generations.origin() } else { stamp.version }
     }
 
-    pub(crate) fn news_of_read(
+    pub(crate) fn completion_of_read(
         &self,
         opened: Result<Option<Vec<u8>>, Cause>,
         stamp: &Stamp,

@@ -77,9 +77,9 @@ pub(crate) struct Jobs {
     /// No operation's deadline is earlier.
     pub(crate) next_deadline: Micros,
     /// Ended steps, for the updates to act on.
-    pub(crate) news: Vec<(Id, Completion)>,
+    pub(crate) completions: Vec<(Id, Completion)>,
     /// Ended steps of adoptions, each with the member that made the offer.
-    pub(crate) adoption_news: Vec<(NodeId, Id, Completion)>,
+    pub(crate) adoption_completions: Vec<(NodeId, Id, Completion)>,
     /// Keys whose updates are advancing in a line.
     pub(crate) advancing: Vec<Id>,
     /// Signed puts that have ended with an unknown outcome.
@@ -93,14 +93,15 @@ pub(crate) struct Jobs {
 
 impl Jobs {
     pub(crate) fn new() -> Self {
-        let (news, adoption_news, advancing, failed_puts, resent, done) = Default::default();
+        let (completions, adoption_completions, advancing, failed_puts, resent, done) =
+            Default::default();
         Self {
             open: SerialTable::default(),
             last: 0,
             operations: 0,
             next_deadline: Micros::MAX,
-            news,
-            adoption_news,
+            completions,
+            adoption_completions,
             advancing,
             failed_puts,
             resent,
@@ -228,24 +229,24 @@ impl Jobs {
         }
     }
 
-    pub(crate) fn report(&mut self, job: JobId, news: Completion) {
+    pub(crate) fn report(&mut self, job: JobId, completion: Completion) {
         let (token, outcome_unknown) = match self.close(job) {
             Some(Job::Operation { token, may_apply, is_delete, signed, .. }) => {
-                if let (Completion::Failed(_), Some((batch, index))) = (&news, signed) {
+                if let (Completion::Failed(_), Some((batch, index))) = (&completion, signed) {
                     self.failed_puts.push(Put { item: batch.items[index].clone(), is_delete });
                 }
                 (token, may_apply)
             }
             Some(Job::Resend(group)) => {
-                return self.resent.push((group, matches!(news, Completion::Saved(_))));
+                return self.resent.push((group, matches!(completion, Completion::Saved(_))));
             }
             Some(Job::Step { id, reserve: Some(Reserve { member, .. }), .. }) => {
-                return self.adoption_news.push((member, id, news));
+                return self.adoption_completions.push((member, id, completion));
             }
-            Some(Job::Step { id, .. }) => return self.news.push((id, news)),
+            Some(Job::Step { id, .. }) => return self.completions.push((id, completion)),
             None => return,
         };
-        let result = match news {
+        let result = match completion {
             Completion::Read(found, version) => {
                 Ok(Success { found, version: Some(version), ..Success::default() })
             }

@@ -330,12 +330,12 @@ impl<C: Cipher> Client<C> {
     fn start(
         &mut self,
         group: GroupId,
-        question: impl FnOnce(&mut Context<C>, &mut Round) -> Phase,
+        phase: impl FnOnce(&mut Context<C>, &mut Round) -> Phase,
     ) -> RequestId {
         self.last_request += 1;
         let mut round = Round::new(&mut self.cx, self.last_request, group);
-        let question = question(&mut self.cx, &mut round);
-        self.tasks.insert(self.last_request, Task { round, question });
+        let phase = phase(&mut self.cx, &mut round);
+        self.tasks.insert(self.last_request, Task { round, phase });
         self.advance(self.last_request, false);
         self.last_request
     }
@@ -378,7 +378,7 @@ impl<C: Cipher> Client<C> {
         self.last_request += 1;
         let group = self.cx.group_of(&id);
         let round = Round::new(&mut self.cx, self.last_request, group);
-        let question = match key {
+        let phase = match key {
             LeavingKey::Read(_, readers, source) => {
                 let mut read = Read::new(&self.cx, readers.into_vec(), id, false, &round);
                 source.into_iter().for_each(|place| read.was_source(place));
@@ -389,7 +389,7 @@ impl<C: Cipher> Client<C> {
                 Phase::Prepare(Box::new(Prepare::new(&self.cx, job, request, back_off)))
             }
         };
-        let mut task = Task { round, question };
+        let mut task = Task { round, phase };
         for (place, reply) in replies {
             task.round.members[place].asked = true;
             task.hear(&mut self.cx, place, reply);
@@ -481,10 +481,10 @@ impl<C: Cipher> Client<C> {
         let progress = task.advance(&mut self.cx, late);
         let leavers = std::mem::take(&mut self.cx.leavers);
         if progress == Progress::Finished {
-            if let Phase::Write(write) = &task.question {
+            if let Phase::Write(write) = &task.phase {
                 self.cx.outbox.finished(task.round.group, write.items());
             }
-            if let Phase::Read(read) = &task.question
+            if let Phase::Read(read) = &task.phase
                 && let Some(id) = read.raced()
             {
                 self.contended.insert(self.cx.now.steady, id);
@@ -529,7 +529,7 @@ impl<C: Cipher> Client<C> {
             for request in requests {
                 let Some(task) = self.tasks.get_mut(&request) else { continue };
                 task.sync(&mut self.cx);
-                let Phase::Write(write) = &mut task.question else { continue };
+                let Phase::Write(write) = &mut task.phase else { continue };
                 for (place, statement) in write.votes_to_check(&mut self.cx, &task.round) {
                     owners.push((request, place));
                     statements.push(statement);
@@ -537,7 +537,7 @@ impl<C: Cipher> Client<C> {
             }
             let verdicts = self.cx.verifier.check(&statements, &mut self.cx.rng);
             for (&(request, place), valid) in owners.iter().zip(verdicts) {
-                if let Some(Task { round, question: Phase::Write(write) }) =
+                if let Some(Task { round, phase: Phase::Write(write) }) =
                     self.tasks.get_mut(&request)
                 {
                     write.checked(place, valid);
@@ -564,16 +564,16 @@ impl<C: Cipher> Client<C> {
                 self.repeat(job, id, Work::Put(plaintext));
             }
             // News comes first: a step that has ended must not be taken for one that is under way.
-            let (id, news) = match self.cx.jobs.news.pop() {
-                Some((id, news)) => (id, Some(news)),
+            let (id, completion) = match self.cx.jobs.completions.pop() {
+                Some((id, completion)) => (id, Some(completion)),
                 None => match self.stirred.pop() {
                     Some(id) => (id, None),
                     None => return,
                 },
             };
             let Some(updates) = self.updates.get_mut(&id) else { continue };
-            let next = match news {
-                Some(news) => updates.hear(&mut self.cx, news),
+            let next = match completion {
+                Some(completion) => updates.hear(&mut self.cx, completion),
                 None if updates.admission == Admission::Waiting => continue,
                 None => updates.resume(&mut self.cx),
             };
@@ -636,7 +636,7 @@ impl<C: Cipher> Client<C> {
             if has_begun { queue.repeats.push_back(waiting) } else { queue.push(waiting) }
         }
         for (_, task) in self.tasks.drain().collect::<Vec<_>>() {
-            match task.question {
+            match task.phase {
                 Phase::Lookup(lookup) => {
                     for key in lookup.into_keys() {
                         match key {

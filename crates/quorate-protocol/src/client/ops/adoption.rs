@@ -61,10 +61,10 @@ impl Adoption {
         Next::Wait
     }
 
-    fn hear(&mut self, cx: &mut Context<impl Cipher>, news: Completion) -> Next {
+    fn hear(&mut self, cx: &mut Context<impl Cipher>, completion: Completion) -> Next {
         let Proposal { bid: Bid { base, .. }, version, ref ciphertext, .. } = self.offered;
         let (offered, accepting) = ((version, ciphertext.clone()), self.accepting.take());
-        match (news, self.proposer.ballot(), accepting) {
+        match (completion, self.proposer.ballot(), accepting) {
             (Completion::Prepared(Prepared::Pursued(Pursued::Open(later))), Some(ballot), _) => {
                 self.proposer.promised();
                 self.send(cx, Some(Bid { base, ballot }), later.unwrap_or(offered))
@@ -218,13 +218,13 @@ impl Adoptions {
     /// Acts on the rounds that have ended and the offers that are due, and returns prepares to start.
     fn advance(&mut self, cx: &mut Context<impl Cipher>) -> Vec<Attempt> {
         let (now, mut attempts) = (cx.now.steady, Vec::new());
-        while let Some((member, id, news)) = cx.jobs.adoption_news.pop() {
+        while let Some((member, id, completion)) = cx.jobs.adoption_completions.pop() {
             let Some(offerer) = self.offerers.get_mut(&member) else { continue };
             let Some(adoption) = offerer.running.get_mut(&id) else { continue };
-            if matches!(news, Completion::Chosen(_)) {
+            if matches!(completion, Completion::Chosen(_)) {
                 offerer.next_offer = offerer.next_offer.saturating_sub(cost(cx, &adoption.offered));
             }
-            match adoption.hear(cx, news) {
+            match adoption.hear(cx, completion) {
                 Next::Wait => {}
                 Next::Prepare(attempt) => attempts.push(attempt),
                 Next::Yield(above) => {

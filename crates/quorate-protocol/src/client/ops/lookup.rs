@@ -332,7 +332,7 @@ impl Lookup {
             return Verdict::Settled;
         }
         for (result, &job) in std::iter::repeat_n(result, readers.len()).zip(readers) {
-            cx.jobs.report(job, cx.news_of_read(result, &stamp));
+            cx.jobs.report(job, cx.completion_of_read(result, &stamp));
         }
         cx.counters.read_rounds[0] += 1;
         Verdict::Settled

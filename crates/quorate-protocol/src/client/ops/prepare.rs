@@ -308,19 +308,19 @@ impl Prepare {
             return Progress::Waiting;
         }
         self.recruit(cx, round);
-        let Some(mut news) = self.decide(cx, round) else { return Progress::Waiting };
+        let Some(mut completion) = self.decide(cx, round) else { return Progress::Waiting };
         if let Completion::Outbid(preemption @ Preemption { proven: 0, claimed: 1.., .. }) =
-            &mut news
+            &mut completion
         {
             let ceilings = self.outbid.values().filter_map(|(_, ceiling)| ceiling.as_deref());
             preemption.credible = cx.credible(preemption.claimed, ceilings.collect());
         }
-        if let (Completion::Outbid(preemption), pause @ 1..) = (&news, self.back_off.pause) {
+        if let (Completion::Outbid(preemption), pause @ 1..) = (&completion, self.back_off.pause) {
             cx.release(self.request.id, self.request.ballot);
             self.failure = Some((*preemption, cx.now.steady + pause));
             return self.advance(cx, round);
         }
-        cx.jobs.report(self.job, news);
+        cx.jobs.report(self.job, completion);
         Progress::Finished
     }
 }

@@ -274,7 +274,7 @@ impl Read {
             if is_old && !cx.jobs.is_operation(job) {
                 self.hand_over(cx, job);
             } else {
-                cx.jobs.report(job, cx.news_of_read(result, stamp));
+                cx.jobs.report(job, cx.completion_of_read(result, stamp));
             }
         }
     }

@@ -1,4 +1,4 @@
-//! A round together with the kind of question that it asks.
+//! A round together with the phase of the operation that it serves.
 
 use super::clock::Clock;
 use super::lookup::Lookup;
@@ -24,12 +24,12 @@ pub(crate) enum Phase {
 
 pub(crate) struct Task {
     pub(crate) round: Round,
-    pub(crate) question: Phase,
+    pub(crate) phase: Phase,
 }
 
 impl Task {
     fn jobs(&self) -> Vec<JobId> {
-        match &self.question {
+        match &self.phase {
             Phase::Lookup(lookup) => lookup.jobs().collect(),
             Phase::Read(read) => read.jobs.clone(),
             Phase::Probe(probe) => vec![probe.job],
@@ -41,7 +41,7 @@ impl Task {
 
     fn forget(&mut self, place: usize) {
         self.round.members[place].bytes = 0;
-        match &mut self.question {
+        match &mut self.phase {
             Phase::Lookup(lookup) => lookup.forget(place),
             Phase::Read(read) => read.forget(place),
             Phase::Probe(probe) => probe.answers.forget(place),
@@ -73,7 +73,7 @@ impl Task {
         reply: Reply,
     ) {
         self.sync(cx);
-        if let Phase::Lookup(lookup) = &mut self.question {
+        if let Phase::Lookup(lookup) = &mut self.phase {
             lookup.follow_up(cx, &mut self.round, cell, reply);
         }
     }
@@ -81,16 +81,14 @@ impl Task {
     /// Takes a reply from a member whose answers count.
     pub(crate) fn hear(&mut self, cx: &mut Context<impl Cipher>, place: usize, reply: Reply) {
         self.sync(cx);
-        if let (Phase::Prepare(prepare), Reply::Notice { notice, .. }) =
-            (&mut self.question, &reply)
-        {
+        if let (Phase::Prepare(prepare), Reply::Notice { notice, .. }) = (&mut self.phase, &reply) {
             return prepare.notice(cx, place, *notice);
         }
         if !self.round.replied(place) {
             return;
         }
         self.round.members[place].bytes += crate::client::policy::retention::weight(&reply) as u32;
-        match &mut self.question {
+        match &mut self.phase {
             _ if cx.is_frozen(self.round.group, place) => {}
             Phase::Read(read) => read.responses.note_thaw(place),
             Phase::Prepare(prepare) => prepare.promises.records.note_thaw(place),
@@ -101,7 +99,7 @@ impl Task {
         {
             session.clock = session.clock.max(Some((self.round.began, found.clock)));
         }
-        let is_sound = match (&mut self.question, reply) {
+        let is_sound = match (&mut self.phase, reply) {
             (Phase::Write(write), Reply::Refused { why: Refusal::LacksValue, .. })
                 if write.was_briefed(place) =>
             {
@@ -152,9 +150,9 @@ impl Task {
             if !jobs.iter().any(|&job| cx.jobs.is_open(job)) {
                 return Progress::Finished;
             }
-            let stubborn = match &self.question {
+            let stubborn = match &self.phase {
                 Phase::Prepare(prepare) => prepare.request.pursuit.is_some(),
-                question => matches!(question, Phase::Write(_)),
+                phase => matches!(phase, Phase::Write(_)),
             };
             if let Some(cause) = self.round.time_out(cx, stubborn) {
                 jobs.into_iter()
@@ -163,7 +161,7 @@ impl Task {
             }
         }
         let round = &mut self.round;
-        match &mut self.question {
+        match &mut self.phase {
             Phase::Lookup(lookup) => lookup.advance(cx, round, late),
             Phase::Read(read) => read.advance(cx, round, late),
             Phase::Probe(probe) => probe.advance(cx, round, late),

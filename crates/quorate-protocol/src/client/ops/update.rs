@@ -431,9 +431,9 @@ impl Updates {
     }
 
     /// Acts on the end of the step under way.
-    pub(crate) fn hear(&mut self, cx: &mut Context<impl Cipher>, news: Completion) -> Next {
+    pub(crate) fn hear(&mut self, cx: &mut Context<impl Cipher>, completion: Completion) -> Next {
         self.proposer.end_step(cx);
-        match news {
+        match completion {
             Completion::Prepared(prepared) => self.prepared(cx, prepared),
             Completion::Outbid(preemption) => self.outbid(cx, preemption),
             Completion::Chosen(digest) => {

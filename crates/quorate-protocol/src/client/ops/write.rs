@@ -263,7 +263,8 @@ impl Write {
                 reply.outbid.iter().find(|(item, _)| usize::from(*item) == index).map(|at| at.1)
             };
             let acceptors = self.replied().filter(|(_, reply)| outbid(reply).is_none());
-            let news = if rules::is_chosen(cx.threshold(), acceptors.map(|(place, _)| place)) {
+            let completion = if rules::is_chosen(cx.threshold(), acceptors.map(|(place, _)| place))
+            {
                 Completion::Chosen(self.stamps[index].digest)
             } else {
                 let outbid: Vec<_> =
@@ -278,7 +279,7 @@ impl Write {
                 }
             };
             self.jobs[index] = None;
-            cx.jobs.report(job, news);
+            cx.jobs.report(job, completion);
         }
     }
 
