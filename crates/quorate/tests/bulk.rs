@@ -227,7 +227,9 @@ fn import_takes_files_as_people_save_them_and_resumes_after_a_mistake() {
 
     fails(import("oops"), "in.jsonl:53");
     fs::write(here.join("in.jsonl"), r#"{"key":"n","value":"anew"}"#).unwrap();
-    assert!(succeeds(quorate(&cluster, here, "import in.jsonl")).contains("starts anew"));
+    fails(quorate(&cluster, here, "import in.jsonl"), "changed at or before line 52");
+    fs::remove_file(here.join("in.jsonl.checkpoint")).unwrap();
+    succeeds(quorate(&cluster, here, "import in.jsonl"));
     assert_eq!(client.get("n").wait().unwrap(), Some("anew".into()));
 }
 
@@ -313,5 +315,8 @@ fn small_limits_on_what_is_in_flight_only_slow_bulk_commands() {
         deletes.into_iter().for_each(|delete| _ = delete.wait().unwrap());
         run(&format!("import {index}"));
         assert!(contents(&cluster) == expected, "{limit}");
+        run(&format!("backup-key key{index}"));
+        run(&format!("backup b{index} --recipient key{index}.pub"));
+        run(&format!("restore b{index} --identity key{index} --overwrite"));
     }
 }

@@ -11,7 +11,8 @@ use quorate_protocol::crypto::PublicKey;
 use serde_json::json;
 
 use super::backup::read_key_line;
-use super::directory::{INDEX, PARTS, read_file};
+use super::directory::{INDEX, PARTS};
+use super::folder::Folder;
 use super::index::Current;
 use super::lines::Decoder;
 use super::manifest::{MANIFEST, Manifest};
@@ -38,7 +39,7 @@ pub(super) struct Opening {
 
 /// A backup that is trusted, and the key that opens it.
 pub(super) struct Archive {
-    directory: PathBuf,
+    folder: Folder,
     identity: age::pq::Identity,
     signer: Option<Holder>,
     /// Present if the backup is incremental.
@@ -48,13 +49,17 @@ pub(super) struct Archive {
 
 impl Opening {
     pub(super) fn open(&self, global: &Global) -> Result<Archive> {
-        let directory = self.directory.clone();
+        let directory = &self.directory;
         let identity: age::pq::Identity = read_key_line(&self.identity)?.parse().map_err(|_| {
             anyhow!("{:?} is not an age key that starts with `AGE-SECRET-KEY-PQ-`", self.identity)
         })?;
-        let path = directory.join(MANIFEST);
-        ensure!(path.exists(), "{directory:?} has no {MANIFEST}, so it is not a finished backup");
-        let parsed = decrypt(&identity, &read_file(&path)?).and_then(|json| Manifest::parse(&json));
+        let (folder, path) = (Folder::open(directory)?, directory.join(MANIFEST));
+        ensure!(
+            folder.has(MANIFEST),
+            "{directory:?} has no {MANIFEST}, so it is not a finished backup"
+        );
+        let parsed =
+            decrypt(&identity, &folder.read(MANIFEST)?).and_then(|json| Manifest::parse(&json));
         let (manifest, signer) = parsed.with_context(|| format!("can't open {path:?}"))?;
         match signer {
             Some(Holder { key, .. }) => ensure!(
@@ -70,9 +75,9 @@ impl Opening {
                  --allow-unsigned"
             ),
         }
-        let index = manifest.index.as_ref().map(|hashes| INDEX.read_all(&directory, hashes));
+        let index = manifest.index.as_ref().map(|hashes| INDEX.read_all(&folder, hashes));
         let current = index.map(|index| Current::new(manifest.parts.len(), index)).transpose()?;
-        Ok(Archive { directory, identity, signer, current, manifest })
+        Ok(Archive { folder, identity, signer, current, manifest })
     }
 
     fn trusted(&self, global: &Global) -> Result<Vec<PublicKey>> {
@@ -98,8 +103,8 @@ fn public_key(name: &str) -> Result<PublicKey> {
 
 impl Archive {
     pub(super) fn part(&self, index: usize) -> Result<Vec<Entry>> {
-        let path = PARTS.path(&self.directory, index);
-        let encrypted = PARTS.read(&self.directory, &self.manifest.parts, index)?;
+        let path = self.folder.path.join(PARTS.name(index));
+        let encrypted = PARTS.read(&self.folder, &self.manifest.parts, index)?;
         let part = decrypt(&self.identity, &encrypted).with_context(|| format!("{path:?}"))?;
         let mut decoder = Decoder::default();
         let decode = |(number, line)| {

@@ -4,7 +4,6 @@
 //! which are age files, and an [index](super::index). The manifest is written last. An age stream can't
 //! be appended to, so parts are what make a backup resumable.
 
-use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::sync_channel;
@@ -17,7 +16,8 @@ use quorate_client::{Client, Entry};
 use zeroize::Zeroizing;
 
 use super::checkpoint::{Checkpoint, now};
-use super::directory::{BAD_BASE, Base, INDEX, Inventory, PARTS};
+use super::directory::{BAD_BASE, Base, INDEX, Inventory, PARTS, READABLE};
+use super::folder::Folder;
 use super::index::{Indexer, Place};
 use super::lines::MAX_LINE;
 use super::manifest::{MANIFEST, Manifest};
@@ -86,7 +86,6 @@ struct Chunk {
 
 impl Backup {
     pub(super) fn run(self, client: &Client, access: &Access, json: bool) -> Result<()> {
-        let directory = &self.directory;
         let key = read_key_line(&self.recipient)?;
         let recipient: age::pq::Recipient = key.parse().map_err(|_| {
             anyhow!("{:?} is not an age public key that starts with `age1pq1`", self.recipient)
@@ -94,19 +93,18 @@ impl Backup {
         let base = self.base.as_deref().map(|base| Base::open(base, access, &key));
         let base = base.transpose().context(BAD_BASE)?;
         let indexer = Indexer::new(access, base.iter().flat_map(Base::index)).context(BAD_BASE)?;
-        quorate_files::create_dir(directory, 0o777)
-            .with_context(|| format!("can't create {directory:?}"))?;
-        let lock = File::open(directory)?;
-        lock.try_lock().with_context(|| format!("another backup is writing {directory:?}"))?;
-        let mut checkpoint =
-            Checkpoint::new(directory.join("checkpoint"), "backup-checkpoint", client);
+        let directory = &Folder::lock(&self.directory)?;
+        let mut checkpoint = Checkpoint::of_backup(directory, client);
         let mut inventory =
             Inventory::resume(directory, &mut checkpoint, access, key, base.as_ref())?;
 
-        let mut source = self.reading.start(client, inventory.tally.clone(), directory)?;
+        let mut source = self.reading.start(client, inventory.tally.clone(), &self.directory)?;
         let (mut ended, progress) = (None, Progress::new());
         let mut next_part = u32::try_from(inventory.parts.len())?;
         let mut save = |chunk: Chunk| {
+            if chunk.tally == inventory.tally {
+                return Ok(());
+            }
             if chunk.lines > 0 {
                 PARTS.push(directory, &mut inventory.parts, &encrypt(&recipient, &chunk.part)?)?;
             }
@@ -157,9 +155,9 @@ impl Backup {
         let index = base.is_some().then_some(index);
         let period = Some((date(tally.began), date(now())));
         let manifest = Manifest { keys: tally.keys, parts, index, period }.sign(access)?;
-        quorate_files::replace(&directory.join(MANIFEST), &encrypt(&recipient, &manifest)?)?;
+        directory.write(MANIFEST, &encrypt(&recipient, &manifest)?, READABLE)?;
         checkpoint.remove()?;
-        source.report(json, "Backed up", directory)?;
+        source.report(json, "Backed up", &self.directory)?;
         if let (Some(base), false) = (&self.base, json) {
             let stored = count(stored as usize, "key");
             note(format_args!("It stores {stored}, and shares the rest with {base:?}."));

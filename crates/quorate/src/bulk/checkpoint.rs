@@ -1,7 +1,6 @@
 //! Remembers how far a command got, so that running it again resumes it.
 //!
-//! A checkpoint is only a claim. Each command checks it against the work that it describes, and
-//! starts anew if that work is gone.
+//! A checkpoint is only a claim. Each command checks it against the work that it describes.
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -15,10 +14,12 @@ use quorate_protocol::crypto::Cluster;
 use quorate_protocol::record::{Id, Namespace};
 use sha2::{Digest, Sha256};
 
+use super::folder::Folder;
 use crate::output::note;
 
+const IN_BACKUP: &str = "checkpoint";
 const INTERVAL: Duration = Duration::from_secs(2);
-/// A job that has stood still for longer starts anew, so that tomorrow's run holds none of today's.
+/// A copy that has stood still for longer starts anew, so that tomorrow's holds none of today's.
 const LIFETIME: Duration = Duration::from_secs(3600);
 
 /// A time, in whole seconds since 1970.
@@ -32,59 +33,95 @@ pub(super) fn fingerprint(client: &Client, plaintext: &Sha256) -> Id {
 }
 
 /// A checkpoint file. It holds no name or value.
-pub(super) struct Checkpoint {
+pub(super) struct Checkpoint<'a> {
     path: PathBuf,
+    /// Present if it is a backup's.
+    folder: Option<&'a Folder>,
     kind: &'static str,
     subject: (Cluster, Namespace),
     saved: Instant,
 }
 
-impl Checkpoint {
+/// What an interrupted run left.
+pub(super) enum Left<T> {
+    Nothing,
+    Damaged,
+    /// Its state, and when it saved that.
+    State(T, u64),
+}
+
+impl<'a> Checkpoint<'a> {
     pub(super) fn new(path: PathBuf, kind: &'static str, client: &Client) -> Self {
         let subject = (client.map().cluster, client.namespace());
-        Self { path, kind, subject, saved: Instant::now() }
+        Self { path, folder: None, kind, subject, saved: Instant::now() }
+    }
+
+    pub(super) fn of_backup(folder: &'a Folder, client: &Client) -> Self {
+        let plain = Self::new(folder.path.join(IN_BACKUP), "backup-checkpoint", client);
+        Self { folder: Some(folder), ..plain }
     }
 
     pub(super) fn exists(&self) -> bool {
-        self.path.symlink_metadata().is_ok()
+        self.folder.map_or_else(|| self.path.symlink_metadata().is_ok(), |f| f.has(IN_BACKUP))
     }
 
-    /// What an interrupted run saved, unless that is missing, damaged or old. It fails if the file
-    /// is another job's, or no checkpoint.
-    pub(super) fn load<T: BorshDeserialize>(&self) -> Result<Option<T>> {
+    /// It fails if the file is another job's, or no checkpoint.
+    pub(super) fn read<T: BorshDeserialize>(&self) -> Result<Left<T>> {
         let path = &self.path;
-        let (subject, saved, state): (_, u64, T) = match quorate_files::read_public(path, self.kind)
-        {
-            Err(error) if error.is_not_found() => return Ok(None),
-            Err(error) if matches!(error.cause, Cause::Damaged) => {
-                note(format_args!("{path:?} can't be read, so the job starts anew."));
-                return Ok(None);
-            }
+        let read = match self.folder {
+            Some(_) if !self.exists() => return Ok(Left::Nothing),
+            Some(folder) => folder.read_line(IN_BACKUP, self.kind)?,
+            None => quorate_files::read_public(path, self.kind),
+        };
+        let (subject, saved, state): (_, u64, T) = match read {
+            Err(error) if error.is_not_found() => return Ok(Left::Nothing),
+            Err(error) if matches!(error.cause, Cause::Damaged) => return Ok(Left::Damaged),
             read => read?,
         };
         ensure!(
             self.subject == subject,
             "{path:?} is for another namespace; delete it to start anew"
         );
-        if now().abs_diff(saved) > LIFETIME.as_secs() {
-            note(format_args!("{path:?} is over an hour old, so the job starts anew."));
-            return Ok(None);
-        }
-        Ok(Some(state))
+        Ok(Left::State(state, saved))
+    }
+
+    /// What an interrupted export or backup saved, unless that is missing, damaged or old.
+    pub(super) fn load<T: BorshDeserialize>(&self) -> Result<Option<T>> {
+        let flaw = match self.read()? {
+            Left::Nothing => return Ok(None),
+            Left::Damaged => "can't be read",
+            Left::State(_, saved) if now().abs_diff(saved) > LIFETIME.as_secs() => {
+                "is over an hour old"
+            }
+            Left::State(state, _) => return Ok(Some(state)),
+        };
+        note(format_args!("{:?} {flaw}, so the job starts anew.", self.path));
+        Ok(None)
     }
 
     pub(super) fn is_due(&self) -> bool {
         self.saved.elapsed() >= INTERVAL
     }
 
+    /// Saving renews its date, so call it only when the job has moved.
     pub(super) fn save(&mut self, state: &impl BorshSerialize) -> Result<()> {
-        quorate_files::write_unshared(&self.path, self.kind, &(self.subject, now(), state))?;
+        let payload = (self.subject, now(), state);
+        match self.folder {
+            Some(folder) => {
+                let line = quorate_files::public_line(self.kind, &payload);
+                folder.write(IN_BACKUP, line.as_bytes(), 0o600)?;
+            }
+            None => quorate_files::write_unshared(&self.path, self.kind, &payload)?,
+        }
         self.saved = Instant::now();
         Ok(())
     }
 
     /// Ends a finished run. Another copy of the job may have removed the file already.
     pub(super) fn remove(self) -> Result<()> {
+        if let Some(folder) = self.folder {
+            return folder.remove(IN_BACKUP);
+        }
         match quorate_files::remove(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             removed => removed.with_context(|| format!("can't remove {:?}", self.path)),

@@ -1,8 +1,6 @@
 //! The files of a backup's directory, and the signed inventory of those that `backup` has written.
 
-use std::fs::File;
-use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,12 +9,13 @@ use quorate_protocol::crypto::{Signed, Statement};
 use sha2::{Digest, Sha256};
 
 use super::checkpoint::Checkpoint;
+use super::folder::Folder;
 use super::manifest::MANIFEST;
 use super::source::Tally;
 use crate::output::note;
 
-/// Longer than any file of a backup.
-const MAX_FILE: usize = 64 << 20;
+/// The mode of every file but the checkpoint.
+pub(super) const READABLE: u32 = 0o644;
 const INVENTORY: &str = "inventory";
 const INVENTORY_KIND: &str = "backup-inventory";
 
@@ -31,8 +30,8 @@ pub(super) const PARTS: Series = Series { prefix: "part-", suffix: ".age" };
 pub(super) const INDEX: Series = Series { prefix: "index-", suffix: ".bin" };
 
 impl Series {
-    pub(super) fn path(self, directory: &Path, number: usize) -> PathBuf {
-        directory.join(format!("{}{:06}{}", self.prefix, number + 1, self.suffix))
+    pub(super) fn name(self, number: usize) -> String {
+        format!("{}{:06}{}", self.prefix, number + 1, self.suffix)
     }
 
     fn has(self, name: &str) -> bool {
@@ -42,11 +41,11 @@ impl Series {
     /// Writes the next file, and adds its hash to `hashes`.
     pub(super) fn push(
         self,
-        directory: &Path,
+        directory: &Folder,
         hashes: &mut Vec<String>,
         bytes: &[u8],
     ) -> Result<()> {
-        quorate_files::replace(&self.path(directory, hashes.len()), bytes)?;
+        directory.write(&self.name(hashes.len()), bytes, READABLE)?;
         hashes.push(hash(bytes));
         Ok(())
     }
@@ -54,19 +53,19 @@ impl Series {
     /// Reads a file, and fails unless it has its hash in `hashes`.
     pub(super) fn read(
         self,
-        directory: &Path,
+        directory: &Folder,
         hashes: &[String],
         number: usize,
     ) -> Result<Vec<u8>> {
-        let path = self.path(directory, number);
-        let bytes = read_file(&path)?;
+        let name = self.name(number);
+        let (bytes, path) = (directory.read(&name)?, directory.path.join(name));
         ensure!(hash(&bytes) == hashes[number], "{path:?} is damaged, or from another backup");
         Ok(bytes)
     }
 
     pub(super) fn read_all(
         self,
-        directory: &Path,
+        directory: &Folder,
         hashes: &[String],
     ) -> impl Iterator<Item = Result<Vec<u8>>> {
         (0..hashes.len()).map(move |number| self.read(directory, hashes, number))
@@ -75,14 +74,6 @@ impl Series {
 
 fn hash(bytes: &[u8]) -> String {
     hex::encode(Sha256::digest(bytes))
-}
-
-pub(super) fn read_file(path: &Path) -> Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    let read = File::open(path).and_then(|f| f.take(MAX_FILE as u64 + 1).read_to_end(&mut bytes));
-    read.with_context(|| format!("can't read {path:?}"))?;
-    ensure!(bytes.len() <= MAX_FILE, "{path:?} is larger than {} MiB", MAX_FILE >> 20);
-    Ok(bytes)
 }
 
 /// What a backup has written. It is the backup's checkpoint, and at the end a file for later backups
@@ -105,19 +96,19 @@ impl Statement for Inventory {
 }
 
 /// A finished backup that an incremental one builds on.
-pub(super) struct Base<'a> {
-    directory: &'a Path,
+pub(super) struct Base {
+    directory: Folder,
     inventory: Inventory,
 }
 
-impl<'a> Base<'a> {
-    pub(super) fn open(directory: &'a Path, access: &Access, recipient: &str) -> Result<Self> {
-        let path = directory.join(INVENTORY);
+impl Base {
+    pub(super) fn open(path: &Path, access: &Access, recipient: &str) -> Result<Self> {
+        let directory = Folder::open(path)?;
         ensure!(
-            directory.join(MANIFEST).exists() && path.exists(),
-            "{directory:?} is not a finished backup, or an earlier release made it"
+            directory.has(MANIFEST) && directory.has(INVENTORY),
+            "{path:?} is not a finished backup, or an earlier release made it"
         );
-        let signed = quorate_files::read_public(&path, INVENTORY_KIND)?;
+        let signed = directory.read_line(INVENTORY, INVENTORY_KIND)??;
         let inventory = Inventory::if_by(signed, access);
         let inventory = inventory.context("it was not made with this credential")?;
         ensure!(inventory.recipient == recipient, "it was made with another backup key");
@@ -125,17 +116,14 @@ impl<'a> Base<'a> {
     }
 
     pub(super) fn index(&self) -> impl Iterator<Item = Result<Vec<u8>>> {
-        INDEX.read_all(self.directory, &self.inventory.index)
+        INDEX.read_all(&self.directory, &self.inventory.index)
     }
 
     /// Gives its parts second names in `directory`, so that either backup can be deleted alone.
-    fn link_parts(&self, directory: &Path) -> Result<()> {
+    fn link_parts(&self, directory: &Folder) -> Result<()> {
         for number in 0..self.inventory.parts.len() {
-            PARTS.read(self.directory, &self.inventory.parts, number).context(BAD_BASE)?;
-            let (from, to) = (PARTS.path(self.directory, number), PARTS.path(directory, number));
-            std::fs::hard_link(&from, &to).with_context(|| {
-                format!("can't link {from:?} to {to:?}; both must be on one file system")
-            })?;
+            PARTS.read(&self.directory, &self.inventory.parts, number).context(BAD_BASE)?;
+            directory.link(&self.directory, &PARTS.name(number))?;
         }
         Ok(())
     }
@@ -156,28 +144,29 @@ impl Inventory {
         checkpoint.save(&self.signed(access))
     }
 
-    pub(super) fn publish(&self, directory: &Path, access: &Access) -> Result<()> {
-        let path = directory.join(INVENTORY);
-        Ok(quorate_files::write_public(&path, INVENTORY_KIND, &self.signed(access))?)
+    /// Fails if a file has been taken from the directory while the backup ran.
+    pub(super) fn publish(&self, directory: &Folder, access: &Access) -> Result<()> {
+        let parts = (0..self.parts.len()).map(|number| PARTS.name(number));
+        for name in parts.chain((0..self.index.len()).map(|number| INDEX.name(number))) {
+            ensure!(directory.has(&name), "{:?} was removed meanwhile", directory.path.join(name));
+        }
+        let line = quorate_files::public_line(INVENTORY_KIND, &self.signed(access));
+        directory.write(INVENTORY, line.as_bytes(), READABLE)
     }
 
     /// What earlier runs have written, if all of it is still there. Otherwise it starts anew.
     pub(super) fn resume(
-        directory: &Path,
+        directory: &Folder,
         checkpoint: &mut Checkpoint,
         access: &Access,
         recipient: String,
         base: Option<&Base>,
     ) -> Result<Self> {
-        let entries = directory.read_dir()?.map(|entry| Ok(entry?.file_name()));
-        let names = entries.collect::<Result<Vec<_>>>()?;
+        let (names, path) = (directory.names()?, &directory.path);
         // The directory may be the root of a new file system.
-        let is_empty = names.iter().all(|name| name == "lost+found");
-        let is_unfinished = checkpoint.exists() && !names.iter().any(|name| name == MANIFEST);
-        ensure!(
-            is_empty || is_unfinished,
-            "{directory:?} is not empty, and a backup never overwrites"
-        );
+        let is_empty = names.iter().all(|name| name == c"lost+found");
+        let is_unfinished = checkpoint.exists() && !directory.has(MANIFEST);
+        ensure!(is_empty || is_unfinished, "{path:?} is not empty, and a backup never overwrites");
 
         let inherited =
             base.map(|Base { inventory, .. }| (inventory.parts.clone(), inventory.index.clone()));
@@ -186,7 +175,7 @@ impl Inventory {
         if let Some(signed) = checkpoint.load::<Signed<Self>>()? {
             ensure!(
                 signed.body.recipient == fresh.recipient,
-                "the backup in {directory:?} was begun with another key"
+                "the backup in {path:?} was begun with another key"
             );
             let earlier = Self::if_by(signed, access).context("another credential began it");
             match earlier.and_then(|earlier| earlier.check(directory, &fresh)) {
@@ -196,15 +185,14 @@ impl Inventory {
         }
         fresh.save(checkpoint, access)?;
         let is_own = |name: &&str| PARTS.has(name) || INDEX.has(name);
-        for name in names.iter().filter_map(|name| name.to_str()).filter(is_own) {
-            let path = directory.join(name);
-            quorate_files::remove(&path).with_context(|| format!("can't remove {path:?}"))?;
+        for name in names.iter().filter_map(|name| name.to_str().ok()).filter(is_own) {
+            directory.remove(name)?;
         }
         base.map_or(Ok(()), |base| base.link_parts(directory))?;
         Ok(fresh)
     }
 
-    fn check(self, directory: &Path, fresh: &Self) -> Result<Self> {
+    fn check(self, directory: &Folder, fresh: &Self) -> Result<Self> {
         ensure!(self.base == fresh.base, "--base is not what it was begun with");
         PARTS
             .read_all(directory, &self.parts)

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::Client;
 
-use super::checkpoint::Checkpoint;
+use super::checkpoint::{Checkpoint, Left};
 use super::partial::{Extent, Partial, is_same_file};
 use super::source::{Reading, Source, Tally};
 use super::{Progress, lines};
@@ -70,10 +70,16 @@ impl Export {
 
     fn write_file(&self, client: &Client, json: bool) -> Result<()> {
         let file = &self.file;
-        ensure_absent(file)?;
         let path = file.with_added_extension("partial");
         let checkpoint = file.with_added_extension("checkpoint");
         let mut checkpoint = Checkpoint::new(checkpoint, "export-checkpoint", client);
+        if let Err(taken) = ensure_absent(file) {
+            // A run that was killed after its rename has left its checkpoint, where `import` keeps one.
+            if !path.exists() && matches!(checkpoint.read::<State>(), Ok(Left::State(..))) {
+                checkpoint.remove()?;
+            }
+            return Err(taken);
+        }
         if !checkpoint.exists() {
             // The checkpoint comes first, so a partial file without one is somebody else's.
             ensure_absent(&path)?;
@@ -89,7 +95,7 @@ impl Export {
 
         let directory = std::path::absolute(file)?.with_file_name("");
         let (mut source, progress) =
-            (self.reading.start(client, tally, &directory)?, Progress::new());
+            (self.reading.start(client, tally.clone(), &directory)?, Progress::new());
         let ended = loop {
             let earlier = source.keys();
             let entry = match source.next() {
@@ -103,8 +109,10 @@ impl Export {
                 checkpoint.save(&State { tally: source.tally(), written })?;
             }
         };
-        let written = partial.sync(client).with_context(unwritable)?;
-        checkpoint.save(&State { tally: source.tally(), written })?;
+        if source.tally() != tally {
+            let written = partial.sync(client).with_context(unwritable)?;
+            checkpoint.save(&State { tally: source.tally(), written })?;
+        }
         ended.context("the export is incomplete; run the command again to go on")?;
         drop(progress);
         partial.write(lines::export_end(source.keys()).as_bytes()).with_context(unwritable)?;

@@ -4,9 +4,9 @@ mod archive;
 mod backup;
 mod check;
 mod checkpoint;
-mod compare;
 mod directory;
 mod export;
+mod folder;
 mod import;
 mod index;
 mod lines;
@@ -88,8 +88,12 @@ impl Progress {
     /// Shows the count of keys, and the share done, for one count in many.
     pub(crate) fn update(&self, keys: u64, share: impl FnOnce() -> f64) {
         if keys.is_multiple_of(256) {
-            self.0.set_position((share() * Self::STEPS as f64) as u64);
-            self.0.set_message(format!("{keys} keys"));
+            self.show(keys, share());
         }
+    }
+
+    fn show(&self, keys: u64, share: f64) {
+        self.0.set_position((share * Self::STEPS as f64) as u64);
+        self.0.set_message(format!("{keys} keys"));
     }
 }

@@ -19,7 +19,7 @@ pub(super) struct Reading {
 }
 
 /// What a job has read, in all of its runs.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Tally {
     pub(super) position: ScanPosition,
     pub(super) keys: u64,

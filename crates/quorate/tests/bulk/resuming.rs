@@ -68,6 +68,8 @@ fn an_import_that_succeeds_has_every_key_though_its_earlier_run_was_undone() {
     let (client, here) = (cluster.client(), cluster.dir.path());
     interrupt_import(&cluster);
     client.delete("k49").wait().unwrap();
+    fails(quorate(&cluster, here, "import in"), "delete \"in.checkpoint\"");
+    fs::remove_file(here.join("in.checkpoint")).unwrap();
     succeeds(quorate(&cluster, here, "import in"));
     assert_eq!(contents(&cluster).len(), 60);
 
@@ -79,17 +81,20 @@ fn an_import_that_succeeds_has_every_key_though_its_earlier_run_was_undone() {
 }
 
 #[test]
-fn an_import_starts_anew_if_its_checkpoint_is_old_or_cut_short() {
+fn an_import_resumes_from_an_old_checkpoint_and_stops_at_one_that_is_cut_short() {
     let cluster = TestCluster::start(1);
     let here = cluster.dir.path();
     let checkpoint = here.join("in.checkpoint");
-    let cut = || fs::write(&checkpoint, &fs::read(&checkpoint).unwrap()[..90]).unwrap();
-    let harms: [&dyn Fn(); 2] = [&cut, &|| age(&checkpoint, "import-checkpoint", 3700)];
-    for harm in harms {
-        interrupt_import(&cluster);
-        harm();
-        assert!(succeeds(quorate(&cluster, here, "import in")).contains("Imported 60 keys"));
-    }
+    interrupt_import(&cluster);
+    age(&checkpoint, "import-checkpoint", 3700);
+    assert!(succeeds(quorate(&cluster, here, "import in")).contains("Imported 10 keys"));
+    assert_eq!(contents(&cluster).len(), 60);
+
+    interrupt_import(&cluster);
+    cluster.client().put("k7", "newer").wait().unwrap();
+    fs::write(&checkpoint, &fs::read(&checkpoint).unwrap()[..90]).unwrap();
+    fails(quorate(&cluster, here, "import in"), "checkpoint is damaged");
+    assert_eq!(cluster.client().get("k7").wait().unwrap(), Some("newer".into()));
     fails(quorate(&cluster, here, "import in --checkpoint app.credential"), "kind is `credential`");
     fails(quorate(&cluster, here, "import in --checkpoint in"), "expected a Quorate");
 }
@@ -228,6 +233,40 @@ fn a_resumed_export_writes_only_to_its_own_unchanged_file() {
     delete_all(&cluster);
     succeeds(quorate(&cluster, here, "import e"));
     assert!(contents(&cluster) == expected);
+}
+
+#[test]
+fn a_retry_that_reads_nothing_does_not_renew_a_checkpoint() {
+    let (mut cluster, scratch) = (TestCluster::start(2), tempfile::tempdir().unwrap());
+    let here = scratch.path();
+    fill(&cluster);
+    succeeds(quorate(&cluster, here, "backup-key key"));
+    let jobs = [
+        (BACKUP, "b/checkpoint", "backup-checkpoint"),
+        ("export e", "e.checkpoint", "export-checkpoint"),
+    ];
+    during_an_outage(&mut cluster, |down| {
+        for (job, checkpoint, kind) in jobs {
+            fails(quorate(down, here, job), "no quorum");
+            age(&here.join(checkpoint), kind, 3000);
+            let aged = fs::read(here.join(checkpoint)).unwrap();
+            fails(quorate(down, here, job), "no quorum");
+            assert!(fs::read(here.join(checkpoint)).unwrap() == aged, "{job}");
+        }
+    });
+}
+
+#[test]
+fn an_export_that_was_killed_after_its_rename_imports() {
+    let (mut cluster, scratch) = (TestCluster::start(2), tempfile::tempdir().unwrap());
+    let here = scratch.path();
+    fill(&cluster);
+    during_an_outage(&mut cluster, |down| fails(quorate(down, here, "export e"), "no quorum"));
+    copy(here, "e.checkpoint", "left");
+    succeeds(quorate(&cluster, here, "export e"));
+    copy(here, "left", "e.checkpoint");
+    fails(quorate(&cluster, here, "export e"), "never overwrites");
+    succeeds(quorate(&cluster, here, "import e"));
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod offline;
 mod operator_slips;
 mod recovery;
 mod released;
+mod reruns;
 mod rotation;
 mod slips;
 mod space;

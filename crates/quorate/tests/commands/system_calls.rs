@@ -22,8 +22,10 @@ fn left_unsynced(dev: &Dev, line: &str) -> BTreeSet<String> {
     for call in fs::read_to_string(dev.path("trace")).unwrap().lines() {
         if call.contains(" fsync(") {
             unsynced.remove(call.split(['<', '>']).nth(1).unwrap());
-        } else if let Some(path) = call.rsplit('"').nth(1) {
-            unsynced.insert(name(here.join(path).parent().unwrap()));
+        } else if let [_, path, before, ..] = call.rsplit('"').collect::<Vec<_>>()[..] {
+            // A path may be relative to the open directory in the argument before it.
+            let base = before.rsplit(['<', '>']).nth(1).map_or(&*here, Path::new);
+            unsynced.insert(name(base.join(path).parent().unwrap()));
             changes += 1;
         }
     }
@@ -106,4 +108,25 @@ fn a_sync_that_fails_on_every_server_costs_none_its_disk() {
         assert_eq!(dev.run("get saved").ok(), "value");
         assert!(replicas.iter_mut().all(|replica| replica.0.try_wait().unwrap().is_none()));
     }
+}
+
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
+fn a_backup_that_is_killed_at_its_first_rename_can_be_run_again() {
+    let dev = Dev::start("--gateways 0");
+    dev.run("backup-key age").ok();
+    let (backup, mut strace) = ("backup b --recipient age.pub", Command::new("strace"));
+    strace.args([
+        "-f",
+        "-e",
+        "trace=/^rename",
+        "-e",
+        "inject=/^rename:signal=KILL:when=1",
+        QUORATE,
+    ]);
+    strace.args(["--config", "cluster/client/client.toml"]).args(backup.split(' '));
+    finish(strace.current_dir(dev.dir()), b"").exits(-1);
+    assert_eq!(dev.path("b").read_dir().unwrap().count(), 1);
+    dev.run(backup).ok();
+    dev.run("check-backup b --identity age").ok();
 }

@@ -32,10 +32,21 @@ impl Operator<'_> {
         fs::write(&file, [before.concat(), "oops\n".into(), after.concat()].concat())?;
         self.shell.run(&import)?.expect_refusal("line")?;
         fs::write(&file, lines.concat())?;
+        // It brings no deleted key back unless its checkpoint is deleted too.
+        let checkpoint = file.with_added_extension("checkpoint");
         self.delete_some(&from, &contents)?;
+        from.delete("key 0").wait()?;
+        self.shell.run(&import)?.expect_refusal("--keep-changes")?;
+        ensure!(from.get("key 0").wait()?.is_none(), "a refused import wrote");
+        fs::remove_file(&checkpoint)?;
         self.kill_once(&import, || is_begun(&from, &contents))?;
         self.delete_some(&from, &contents)?;
-        self.shell.run(&import)?.expect_success()?;
+        let rerun = self.shell.run(&import)?;
+        if !rerun.succeeded {
+            rerun.expect_refusal("--keep-changes")?;
+            fs::remove_file(&checkpoint)?;
+            self.shell.run(&import)?.expect_success()?;
+        }
         expect_contents(&from, &contents, "import")?;
 
         self.shell.run(&format!("backup-key {source}.age"))?.expect_success()?;

@@ -1,0 +1,98 @@
+//! Reads the lines of an import.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_client::{Client, Entry};
+use quorate_protocol::record::Id;
+use sha2::{Digest, Sha256};
+
+use crate::bulk::checkpoint::fingerprint;
+use crate::bulk::lines::{self, Decoder};
+
+/// Stands for the first lines of a file.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Prefix {
+    pub(super) lines: u64,
+    fingerprint: Id,
+}
+
+pub(super) struct Input {
+    path: PathBuf,
+    reader: Box<dyn BufRead>,
+    decoder: Decoder,
+    line: Vec<u8>,
+    /// These three cover the lines that have been decoded.
+    pub(super) lines: u64,
+    pub(super) bytes: u64,
+    hash: Sha256,
+}
+
+impl Input {
+    pub(super) fn open(path: &Path) -> Result<Self> {
+        let reader: Box<dyn BufRead> = if path == "-" {
+            Box::new(std::io::stdin().lock())
+        } else {
+            let file = File::open(path).with_context(|| format!("can't read {path:?}"))?;
+            Box::new(BufReader::with_capacity(64 << 10, file))
+        };
+        let (path, decoder, hash) = (path.into(), Decoder::default(), Sha256::new());
+        Ok(Self { path, reader, decoder, line: Vec::new(), lines: 0, bytes: 0, hash })
+    }
+
+    fn read(&mut self) -> Result<bool> {
+        let read = lines::read(&mut self.reader, &mut self.line);
+        read.with_context(|| format!("can't read {:?}", self.path))
+    }
+
+    /// Where the line that was just read is.
+    fn place(&self) -> String {
+        format!("{}:{}", self.path.display(), self.lines + 1)
+    }
+
+    fn count(&mut self) {
+        self.lines += 1;
+        self.bytes += self.line.len() as u64;
+        self.hash.update(&self.line);
+    }
+
+    /// The next entry that is not after line `last`. A line with a mistake is not counted.
+    pub(super) fn next(&mut self, last: u64) -> Result<Option<Entry>> {
+        while self.lines < last && self.read()? {
+            let entry = self.decoder.decode(&self.line).with_context(|| self.place())?;
+            self.count();
+            if entry.is_some() {
+                return Ok(entry);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Fails if what has been read is an export that lacks its end.
+    pub(super) fn finish(&self) -> Result<()> {
+        self.decoder.finish().with_context(|| self.path.display().to_string())
+    }
+
+    /// Refuses a failed export before any of it is imported. It leaves other mistakes for later.
+    pub(super) fn ensure_whole(mut self) -> Result<()> {
+        while self.read()? && self.line.len() <= lines::MAX_LINE {
+            self.decoder.skim(&self.line).with_context(|| self.place())?;
+            self.lines += 1;
+        }
+        if self.line.is_empty() { self.finish() } else { Ok(()) }
+    }
+
+    pub(super) fn starts_with(mut self, client: &Client, prefix: &Prefix) -> Result<bool> {
+        while self.lines < prefix.lines && self.read()? {
+            self.count();
+        }
+        Ok(self.prefix(client) == *prefix)
+    }
+
+    pub(super) fn prefix(&self, client: &Client) -> Prefix {
+        Prefix { lines: self.lines, fingerprint: fingerprint(client, &self.hash) }
+    }
+}

@@ -1,0 +1,159 @@
+//! Imports, backups and restores that meet others' work, and must not destroy it.
+
+use std::fs::{self, File};
+use std::io::Write;
+
+use rustix::fs::{CWD, FileType, Mode, mknodat};
+use rustix::process::Signal;
+
+use crate::harness::{Background, Dev, eventually, signal};
+
+const BACKUP: &str = "backup b --recipient key.pub";
+const RESTORE: &str = "restore b --identity key";
+
+fn write_lines(dev: &Dev, pairs: &[(&str, &str)], rest: &str) {
+    let line = |(key, value): &(&str, &str)| format!(r#"{{"key":"{key}","value":"{value}"}}"#);
+    let lines: String = pairs.iter().map(|pair| line(pair) + "\n").collect();
+    fs::write(dev.path("in"), lines + rest).unwrap();
+}
+
+/// The option for a reader whose calls outlast any pause.
+fn reader(dev: &Dev) -> &'static str {
+    dev.run("namespace issue reader --owner cluster/client/dev.owner --role reader").ok();
+    let settings = "map_file = \"cluster/operator/cluster.map\"\ncredential_file = \"reader\"\n";
+    fs::write(dev.path("reader.toml"), format!("{settings}timeout_ms = 120000\n")).unwrap();
+    "--config reader.toml"
+}
+
+fn values<const N: usize>(dev: &Dev, keys: [&str; N]) -> [String; N] {
+    keys.map(|key| String::from_utf8(dev.run(&format!("get {key}")).stdout).unwrap().trim().into())
+}
+
+#[test]
+fn a_resumed_import_keeps_later_writes_though_one_of_its_keys_has_expired() {
+    let dev = Dev::start("--gateways 0");
+    let session = r#"{"key":"session","value":"s","expires_at_us":1000000}"#;
+    write_lines(&dev, &[("balance", "100")], &format!("{session}\noops"));
+    dev.run("import in").fails(2, "in:3");
+    dev.run("cas balance 25 --expect 100").ok();
+    let rest = r#"{"key":"last","value":"7"}"#;
+    write_lines(&dev, &[("balance", "100")], &format!("{session}\n{rest}"));
+    assert_eq!(dev.run("import in --json").json()["changed_since"], 1);
+    assert_eq!(values(&dev, ["balance", "last"]), ["25", "7"]);
+}
+
+#[test]
+fn a_resumed_import_stops_at_a_deleted_key_until_it_is_told_what_to_do() {
+    let dev = Dev::start("--gateways 0");
+    let pairs = [("balance", "100"), ("session", "s"), ("last", "7"), ("balance", "101")];
+    write_lines(&dev, &pairs[..2], "oops");
+    dev.run("import in").fails(2, "in:3");
+    dev.run("put balance 25").ok();
+    dev.run("del session").ok();
+    write_lines(&dev, &pairs, "");
+    dev.run("import in").fails(2, "(line 2); pass --keep-changes");
+    assert_eq!(values(&dev, ["balance", "session", "last"]), ["25", "", ""]);
+    assert_eq!(dev.run("import in --keep-changes --json").json()["changed_since"], 2);
+    assert_eq!(values(&dev, ["balance", "session", "last"]), ["25", "", "7"]);
+}
+
+#[test]
+fn a_resumed_import_puts_only_the_begun_keys_that_nobody_has_written_since() {
+    let dev = Dev::start("--gateways 0");
+    let keys = ["new", "old", "put", "swapped", "deleted", "put-back"];
+    write_lines(&dev, &keys.map(|key| (key, "100")), "");
+    dev.run("put old 1").ok();
+    dev.run("put put-back 1").ok();
+    // A reader's run ends at its first put, and the test makes the puts that a killed run got through.
+    dev.run(&format!("{} import in", reader(&dev))).fails(2, "a write failed");
+    keys[2..].iter().for_each(|key| _ = dev.run(&format!("put {key} 100")).ok());
+    for write in ["cas swapped 25 --expect 100", "del deleted", "put put-back 1"] {
+        dev.run(write).ok();
+    }
+    dev.run("import in").fails(2, "(line 5, 6); pass --keep-changes");
+    assert_eq!(dev.run("import in --keep-changes --json").json()["changed_since"], 3);
+    assert_eq!(values(&dev, keys), ["100", "100", "100", "25", "", "1"]);
+}
+
+/// Starts a backup to `b`, and pauses it before it has read a key.
+fn paused_backup(dev: &Dev, reader: &str) -> Background {
+    dev.pids().into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    let job = Background::start(&mut dev.command(&format!("{reader} {BACKUP}")), &dev.path("log"));
+    eventually("the backup has begun", || dev.path("b/checkpoint").exists());
+    signal(job.0.id(), Signal::STOP);
+    dev.pids().into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    job
+}
+
+#[test]
+fn a_backup_whose_directory_is_renamed_finishes_there() {
+    let dev = Dev::start("--gateways 0");
+    dev.run("put k v").ok();
+    dev.run("backup-key key").ok();
+    let reader = reader(&dev);
+    let mut first = paused_backup(&dev, reader);
+    let renamed = fs::rename(dev.path("b"), dev.path("previous"));
+    let second = dev.run(&format!("{reader} {BACKUP}"));
+    let manifest = fs::read(dev.path("b/manifest.age"));
+    signal(first.0.id(), Signal::CONT);
+    renamed.unwrap();
+    second.ok();
+    assert!(first.0.wait().unwrap().success());
+    assert!(fs::read(dev.path("b/manifest.age")).unwrap() == manifest.unwrap());
+    for name in ["b", "previous"] {
+        dev.run(&format!("{reader} check-backup {name} --identity key")).ok();
+    }
+}
+
+/// Runs a restore, and `meanwhile` once that has listed the namespace and asks for `part`.
+fn restore_around(dev: &Dev, part: &str, meanwhile: &[&str]) -> (bool, String) {
+    let (part, aside) = (dev.path(part), dev.path("aside"));
+    fs::rename(&part, &aside).unwrap();
+    mknodat(CWD, &part, FileType::Fifo, Mode::RUSR | Mode::WUSR, 0).unwrap();
+    let mut restore = Background::start(&mut dev.command(RESTORE), &dev.path("log"));
+    let mut pipe = File::options().write(true).open(&part).unwrap();
+    fs::rename(&aside, &part).unwrap();
+    meanwhile.iter().for_each(|line| _ = dev.run(line).ok());
+    eventually("the session has expired", || dev.run("get session").code == 1);
+    pipe.write_all(&fs::read(&part).unwrap()).unwrap();
+    drop(pipe);
+    (restore.0.wait().unwrap().success(), fs::read_to_string(dev.path("log")).unwrap())
+}
+
+/// Leaves a backup with `session` in its first part and two more keys in its second, and a
+/// namespace with `session` alone.
+fn half_restored() -> Dev {
+    let dev = Dev::start("--gateways 0");
+    let setup = "backup-key key, put session s, backup base --recipient key.pub, put balance 100, \
+        put late 1, backup b --base base --recipient key.pub, del balance, del late";
+    setup.split(", ").for_each(|line| _ = dev.run(line).ok());
+    dev
+}
+
+#[test]
+fn a_restore_resumes_while_its_keys_expire() {
+    let dev = half_restored();
+    let (succeeded, said) = restore_around(&dev, "b/part-000001.age", &["expire session 1ms"]);
+    assert!(succeeded, "{said}");
+    assert_eq!(values(&dev, ["balance", "late"]), ["100", "1"]);
+}
+
+#[test]
+fn no_key_that_comes_or_goes_hides_a_foreign_value_from_a_restore() {
+    let dev = half_restored();
+    dev.run("put balance 250").ok();
+    let meanwhile = ["expire session 1ms", "put late 1"];
+    let (succeeded, said) = restore_around(&dev, "b/part-000002.age", &meanwhile);
+    assert!(!succeeded && said.contains("--overwrite"), "{said}");
+    assert_eq!(values(&dev, ["balance"]), ["250"]);
+}
+
+#[test]
+fn an_overwriting_restore_puts_a_key_that_already_has_its_value() {
+    let dev = half_restored();
+    let client = quorate_client::Client::open(dev.path("cluster/client/client.toml")).unwrap();
+    let before = client.get_versioned("session").wait().unwrap();
+    dev.run(&format!("{RESTORE} --overwrite")).ok();
+    let after = client.get_versioned("session").wait().unwrap();
+    assert!(after.value == before.value && after.version != before.version);
+}
