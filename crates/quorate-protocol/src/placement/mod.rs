@@ -11,7 +11,9 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use progress::{Holdup, Progress, Reports, Why, gainers, progress, swap_blockers};
+pub use progress::{
+    Holdup, Progress, Reports, Why, gainers, progress, progress_without_copy, swap_blockers,
+};
 
 use crate::crypto::Cluster;
 use crate::map::{GroupId, Layout, Map, MapBody, Node, NodeId, Phase, SLOTS};

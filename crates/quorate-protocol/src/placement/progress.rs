@@ -58,14 +58,7 @@ impl Progress {
 ///   have merged them. So must 2f+1 of each affected group have this map.
 /// - **Settled.** 2f+1 of every group must have this map.
 pub fn progress(map: &Map, reports: &Reports) -> Progress {
-    let unready = |members: &[NodeId], lack: fn(&Status) -> Option<Why>| -> Vec<Holdup> {
-        let why = |node| match reports.get(node) {
-            None => Some(Why::Silent),
-            Some(status) if status.standing.map != map.digest() => Some(Why::OtherMap),
-            Some(status) => lack(status),
-        };
-        members.iter().filter_map(|node| Some(Holdup { node: *node, why: why(node)? })).collect()
-    };
+    let unready = |members: &[NodeId], lack| unready(map, reports, members, lack);
     let short_of_quorum = |members: &[NodeId]| {
         Some(unready(members, |_| None)).filter(|late| late.len() > map.faults())
     };
@@ -107,6 +100,29 @@ pub fn progress(map: &Map, reports: &Reports) -> Progress {
     progress.blockers.sort_by_key(|holdup| holdup.node);
     progress.blockers.dedup();
     progress
+}
+
+/// Judges a copy that the operator wants to skip. A switch can't be abandoned, and can have only f
+/// of a group swapped, so all but f of each group's gainers must show that they exist.
+pub fn progress_without_copy(map: &Map, reports: &Reports) -> Progress {
+    let absent = gainers(map).into_values().map(|group| unready(map, reports, &group, |_| None));
+    let blockers = absent.filter(|absent| absent.len() > map.faults()).flatten().collect();
+    Progress { blockers, stragglers: Vec::new() }
+}
+
+/// The members that do not answer with `map`, or that `lack` finds fault with.
+fn unready(
+    map: &Map,
+    reports: &Reports,
+    members: &[NodeId],
+    lack: fn(&Status) -> Option<Why>,
+) -> Vec<Holdup> {
+    let why = |node| match reports.get(node) {
+        None => Some(Why::Silent),
+        Some(status) if status.standing.map != map.digest() => Some(Why::OtherMap),
+        Some(status) => lack(status),
+    };
+    members.iter().filter_map(|node| Some(Holdup { node: *node, why: why(node)? })).collect()
 }
 
 /// The servers that an earlier swap brought in, and that must vote before `draft`, a revision of

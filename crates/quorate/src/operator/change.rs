@@ -52,7 +52,8 @@ impl Signer {
 /// How long a change may wait.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Pace {
-    /// Switch without waiting for the copy. No write is lost, but keys may pause until it is done
+    /// Switch once the new servers answer, without waiting for the copy. No write is lost, but keys
+    /// may pause until it is done
     #[arg(long)]
     pub skip_copy: bool,
     /// How long to wait, and for whom.
@@ -172,7 +173,8 @@ impl Change {
                 self.offer()?;
             }
             let skip = pace.skip_copy && matches!(self.map().phase, Phase::Copying { .. });
-            if !skip && !self.wait(deadline)? {
+            let judge = if skip { placement::progress_without_copy } else { placement::progress };
+            if !self.wait(judge, deadline)? {
                 return Ok(Outcome::TimedOut);
             }
             next = placement::proceed(self.map());
@@ -248,15 +250,19 @@ impl Change {
         Ok(())
     }
 
-    /// Waits until the newest map's phase is over. Returns false at the deadline.
-    fn wait(&mut self, deadline: Option<Instant>) -> anyhow::Result<bool> {
+    /// Waits until `judge` finds the newest map's phase over. Returns false at the deadline.
+    fn wait(
+        &mut self,
+        judge: fn(&Map, &Reports) -> Progress,
+        deadline: Option<Instant>,
+    ) -> anyhow::Result<bool> {
         let (epoch, began) = (self.map().epoch(), Instant::now());
         let (mut reported, mut advised, mut grace_ends) = (began, began, None);
         note(format_args!("epoch {epoch}: {}", phase_name(&self.map().phase)));
         loop {
             let reports = self.reports()?;
             self.expect_no_newer_map()?;
-            let (progress, now) = (placement::progress(self.map(), &reports), Instant::now());
+            let (progress, now) = (judge(self.map(), &reports), Instant::now());
             if progress.may_go_on() {
                 let grace = began.elapsed().max(LEAST_GRACE);
                 if progress.stragglers.is_empty() || now >= *grace_ends.get_or_insert(now + grace) {

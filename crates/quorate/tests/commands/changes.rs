@@ -172,6 +172,25 @@ fn a_dead_newcomer_is_named_and_can_be_abandoned_or_swapped() {
 }
 
 #[test]
+fn a_copy_is_not_skipped_for_more_absent_newcomers_than_can_be_swapped() {
+    let dev = Dev::start("--gateways 0");
+    dev.run("put k v").ok();
+    edit(&dev, |servers| {
+        for mut server in servers.clone() {
+            server.name = format!("ghost-{}", server.name);
+            server.key = dev.run(&format!("keygen {}", server.name)).ok().parse().unwrap();
+            server.address =
+                TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+            servers.push(server);
+        }
+    });
+    dev.run("cluster apply --skip-copy --timeout 1ms").fails(3, "does not answer");
+    assert!(matches!(phase(&dev), Phase::Copying { .. }));
+    dev.run("cluster abandon").ok();
+    assert_eq!(dev.run("get k").ok(), "v");
+}
+
+#[test]
 fn a_second_swap_is_refused_until_the_first_has_merged() {
     let dev = Dev::start("--gateways 0");
     dev.run("put k v").ok();
