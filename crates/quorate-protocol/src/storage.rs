@@ -29,6 +29,10 @@ pub enum Damaged {
     /// The store can't tell what it has lost.
     #[error("the store is damaged: {0}")]
     Store(String),
+    /// The disk gave an error in place of bytes that are not one record's. They may be intact, so
+    /// nothing counts as lost, but the store must be opened again.
+    #[error("the disk can't read the store: {0}")]
+    Unread(String),
 }
 
 impl Damaged {
@@ -218,8 +222,15 @@ pub trait Storage {
     /// Every read of such a key fails with [`Damaged::Record`], except that [`Storage::fingerprints`]
     /// gives [`Fingerprint::NO_ANSWER`]. The feed, sizes and [`Storage::is_surely_below`] still go by
     /// the record. That lasts until a commit replaces or discards it, or a retention rule drops it.
+    /// It also ends if the disk [gave an error](Storage::may_be_intact), and a later read succeeds.
     fn unreadable(&self) -> Vec<(Key, Fingerprint)> {
         Vec::new()
+    }
+
+    /// Whether the key's record is unreadable because the disk gave an error, and not because its
+    /// bytes are wrong. Such an error may pass.
+    fn may_be_intact(&self, _key: &Key) -> bool {
+        false
     }
 
     /// Every note, as a name and a value. Read once, at start-up.

@@ -73,15 +73,10 @@ impl Config {
         Ok(config)
     }
 
-    pub(crate) fn open_store(
-        &self,
-        key: &PublicKey,
-    ) -> Result<quorate_store::Opened, quorate_store::OpenError> {
+    pub(crate) fn store_options(&self, key: &PublicKey) -> quorate_store::Options {
         let scrub_bytes_per_second = self.tuning.scrub_bytes_per_second;
         let owner = key.0.first_chunk().map(|start| u32::from_be_bytes(*start));
-        let options =
-            quorate_store::Options { scrub_bytes_per_second, owner, ..Default::default() };
-        quorate_store::open(&self.data_dir, options)
+        quorate_store::Options { scrub_bytes_per_second, owner, ..Default::default() }
     }
 
     /// A marker on a disk can be restored together with the store, which then passes for current.

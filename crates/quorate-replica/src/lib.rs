@@ -11,6 +11,7 @@ mod event_loop;
 mod health;
 mod log;
 mod marker;
+mod open;
 mod server;
 
 use std::sync::Arc;
@@ -34,7 +35,7 @@ pub type Replica = replica::Replica<quorate_store::Reader>;
 pub fn format(config: &Config) -> anyhow::Result<()> {
     config.check()?;
     let key = quorate_files::read_key(&config.key_file, quorate_files::NODE_KEY)?;
-    let mut store = config.open_store(&key.public())?;
+    let mut store = quorate_store::open(&config.data_dir, config.store_options(&key.public()))?;
     ensure!(
         !store.damaged && store.reader.feed_end() == 0 && store.reader.notes()?.is_empty(),
         "the store in {:?} is not empty; only a new server is formatted",

@@ -12,6 +12,7 @@ use quorate_net::{Endpoint, http};
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::Map;
 use quorate_protocol::replica::{self, Disk, Machine, StartError};
+use quorate_protocol::storage::Damaged;
 use quorate_protocol::time::Now;
 use tracing::{error, info, warn};
 
@@ -22,11 +23,14 @@ use crate::event_loop::{EventLoop, Exit};
 use crate::health::Health;
 use crate::log::ChangeLog;
 use crate::marker::MarkerFile;
+use crate::open::open_store;
 use crate::{Config, Replica};
 
 /// The server gives up after this many runs in a row that met damage within `SHORT_RUN`.
 const MAX_SHORT_RUNS: u32 = 8;
 const SHORT_RUN: Duration = Duration::from_secs(10);
+/// The pause after a short run that ended in a read error.
+const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 
 /// What outlives each state machine.
 struct Server<'a> {
@@ -72,6 +76,12 @@ pub fn serve_until<M: Machine>(
     loop {
         let start = Instant::now();
         let damage = match server.run(stop, met_damage, &mut wrap)? {
+            // Nothing is known to be lost, so this is no more than a restart.
+            Exit::Damaged(Damaged::Unread(cause)) => {
+                error!(?cause, "the disk can't read the store; opening it again");
+                std::thread::sleep(SHORT_RUN.saturating_sub(start.elapsed()).min(REOPEN_PAUSE));
+                continue;
+            }
             Exit::Damaged(damage) => damage,
             Exit::Stopped => {
                 info!("stopped");
@@ -109,7 +119,10 @@ impl Server<'_> {
         wrap: &mut impl FnMut(Replica) -> M,
     ) -> anyhow::Result<Exit> {
         let Self { config, key, map, endpoint, marker, health } = self;
-        let store = config.open_store(&key.public())?;
+        let options = config.store_options(&key.public());
+        let Some(store) = open_store(&config.data_dir, &options, stop)? else {
+            return Ok(Exit::Stopped);
+        };
         let disk = Disk { marker: marker.marker(), damaged: met_damage || store.damaged };
         info!(marker = disk.marker.is_some(), damaged = disk.damaged, "opened the store");
         let settings = replica::Config {

@@ -4,9 +4,9 @@
 //! file holds the flag, and then a [`Mark`] with its checksum. Both are overwritten in place, so
 //! that they can be written on a full disk.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -15,8 +15,9 @@ use quorate_files::Lock;
 use quorate_protocol::crypto::encode;
 use quorate_protocol::storage::Damaged;
 
+use crate::files::Files;
 use crate::name::{self, Name};
-use crate::{OpenError, identity};
+use crate::{OpenError, identity, rescue};
 
 /// The format file, until it is complete.
 const DRAFT: &str = "creating";
@@ -24,7 +25,7 @@ const DRAFT: &str = "creating";
 const IGNORED: [&str; 5] = [DRAFT, name::DRAFT, name::SPARE, name::RESERVE, "lost+found"];
 /// Anything else at the start of the format file counts as a raised flag.
 const INTACT: &[u8] = b"+";
-const FLAGGED: &[u8] = b"!";
+pub const FLAGGED: &[u8] = b"!";
 
 /// A segment's number and a length, which the log has durably reached.
 pub type Mark = (u64, u64);
@@ -35,22 +36,25 @@ pub struct Directory {
     pub store: u64,
     /// The segments that it held when it was opened, oldest first.
     pub segments: Vec<Name>,
-    handle: Lock,
+    pub files: Files,
     flag_file: File,
     flagged: Mutex<bool>,
     damage: OnceLock<Damaged>,
 }
 
 impl Directory {
-    pub fn open(path: &Path, owner: Option<u32>) -> Result<Self, OpenError> {
-        let io = |cause| OpenError::Io { dir: path.into(), cause };
+    /// If it `rescues`, it first [replaces](rescue) the files that have bad sectors.
+    pub fn open(path: &Path, owner: Option<u32>, rescues: bool) -> Result<Self, OpenError> {
+        let io = |cause| OpenError::of(path, cause);
         quorate_files::create_dir(path, 0o700).map_err(io)?;
         let handle = Lock::take(File::open(path).map_err(io)?).map_err(|error| match error {
             TryLockError::WouldBlock => OpenError::Locked(path.into()),
             TryLockError::Error(cause) => io(cause),
         })?;
 
-        let mut names = names_in(path).map_err(io)?;
+        let files = Files(handle);
+
+        let mut names = files.names().map_err(io)?;
         names.retain(|name| !IGNORED.contains(&name.as_str()));
         names.sort();
         let mut segments = Vec::from_iter(names.iter().filter_map(|name| Name::parse(name)));
@@ -58,30 +62,32 @@ impl Directory {
         let formats = Vec::from_iter(names.iter().filter(|name| identity::is_format_file(name)));
         let found = identity::find(path, &formats, &segments, owner)?;
         let store = found.unwrap_or_else(|| identity::draw(owner));
-        let flag_path = path.join(identity::format_file(store));
+        let format_file = identity::format_file(store);
         match formats.first() {
             // Earlier releases must refuse the store before any segment changes.
-            Some(old) if found.is_none() => fs::rename(path.join(old), &flag_path).map_err(io)?,
+            Some(old) if found.is_none() => files.rename(old, &format_file).map_err(io)?,
             Some(_) => {}
             None if names.is_empty() => {
-                let draft = File::create(path.join(DRAFT)).map_err(io)?;
+                let draft = files.create(DRAFT).map_err(io)?;
                 draft.write_all_at(INTACT, 0).and_then(|()| draft.sync_all()).map_err(io)?;
-                fs::rename(path.join(DRAFT), &flag_path).map_err(io)?;
+                files.rename(DRAFT, &format_file).map_err(io)?;
             }
             None if segments.is_empty() => return Err(OpenError::NotAStore(path.into())),
             None => {
                 // The flag may have been up. An empty file says so, and needs no room.
                 tracing::warn!("the store is damaged: its format file is missing");
-                File::create(&flag_path).map_err(io)?;
+                files.create(&format_file).map_err(io)?;
             }
         }
-        handle.sync_all().map_err(io)?;
+        files.sync().map_err(io)?;
+        if rescues {
+            rescue::run(&files, &format_file, &segments).map_err(io)?;
+        }
 
-        let flag_file = File::options().read(true).write(true).open(flag_path).map_err(io)?;
-        let mut flag = [0];
-        let flagged = flag_file.read_exact_at(&mut flag, 0).is_err() || flag != INTACT;
+        let flag_file = files.open(&format_file).map_err(io)?;
+        let flagged = read_at::<1>(&flag_file, 0).map_err(io)?.is_none_or(|flag| flag != INTACT);
         let (path, flagged) = (path.into(), flagged.into());
-        Ok(Self { path, store, segments, handle, flag_file, flagged, damage: OnceLock::new() })
+        Ok(Self { path, store, segments, files, flag_file, flagged, damage: OnceLock::new() })
     }
 
     /// Makes [`crate::open`] refuse the store because these segments can't be in one log.
@@ -95,11 +101,11 @@ impl Directory {
     }
 
     /// The last mark that reached the disk whole.
-    pub fn mark(&self) -> Option<Mark> {
-        let mut bytes = [0; size_of::<Mark>() + size_of::<u32>()];
-        self.flag_file.read_exact_at(&mut bytes, INTACT.len() as u64).ok()?;
-        let (mark, sum): (Mark, u32) = borsh::from_slice(&bytes).ok()?;
-        (sum == self.checksum(mark)).then_some(mark)
+    pub fn mark(&self) -> io::Result<Option<Mark>> {
+        const LENGTH: usize = size_of::<Mark>() + size_of::<u32>();
+        let bytes = read_at::<LENGTH>(&self.flag_file, INTACT.len() as u64)?;
+        let found = bytes.and_then(|bytes| borsh::from_slice::<(Mark, u32)>(&bytes).ok());
+        Ok(found.and_then(|(mark, sum)| (sum == self.checksum(mark)).then_some(mark)))
     }
 
     pub fn set_mark(&self, mark: Mark) -> io::Result<()> {
@@ -111,9 +117,13 @@ impl Directory {
         crc32fast::hash(&encode(&(self.store, mark)))
     }
 
-    /// Makes created, renamed and removed files durable.
-    pub fn sync(&self) -> io::Result<()> {
-        self.handle.sync_all()
+    /// Fails if the store has been deleted. Its open files would go on taking commits, which no later
+    /// open could find.
+    pub fn check_exists(&self) -> io::Result<()> {
+        match self.flag_file.metadata()?.nlink() {
+            0 => Err(io::Error::other("the store's files have been deleted")),
+            _ => Ok(()),
+        }
     }
 
     pub fn is_flagged(&self) -> bool {
@@ -142,11 +152,14 @@ impl Directory {
         self.flag_file.sync_data()
     }
 
-    /// Keeps the first damage found while the store is open, and tells the next open to salvage.
+    /// Keeps the first damage found while the store is open. Unless that is only an error of the
+    /// disk, it tells the next open to salvage.
     pub fn report(&self, damage: &Damaged) {
         if self.damage.set(damage.clone()).is_ok() {
             tracing::error!(%damage);
-            if let Err(error) = self.raise_flag() {
+            if !matches!(damage, Damaged::Unread(_))
+                && let Err(error) = self.raise_flag()
+            {
                 tracing::error!(%error, "can't raise the store's damage flag");
             }
         }
@@ -157,6 +170,12 @@ impl Directory {
     }
 }
 
-fn names_in(path: &Path) -> io::Result<Vec<String>> {
-    fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+/// The format file's bytes at `offset`, unless it ends before them.
+fn read_at<const N: usize>(file: &File, offset: u64) -> io::Result<Option<[u8; N]>> {
+    let mut bytes = [0; N];
+    match file.read_exact_at(&mut bytes, offset) {
+        Ok(()) => Ok(Some(bytes)),
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+        Err(error) => Err(io::Error::other(Damaged::Unread(format!("its format file: {error}")))),
+    }
 }

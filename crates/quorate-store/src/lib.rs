@@ -4,9 +4,11 @@
 
 mod background;
 mod directory;
+mod files;
 mod identity;
 mod log;
 mod name;
+mod rescue;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -80,7 +82,16 @@ pub enum OpenError {
          it out, and otherwise start on an empty directory and keep this one until that has caught up"
     )]
     Mismatched(Vec<PathBuf>),
-    /// The disk failed.
+    /// A read gave an error, which may pass. Nothing was changed on its account. If it lasts, there
+    /// is [`rescue()`].
+    #[error("the disk can't read the store in {dir:?}: {cause}")]
+    Unread {
+        /// The store's directory.
+        dir: PathBuf,
+        /// What failed.
+        cause: String,
+    },
+    /// The disk failed in another way.
     #[error("can't open the store in {dir:?}: {cause}")]
     Io {
         /// The store's directory.
@@ -88,6 +99,17 @@ pub enum OpenError {
         /// What failed.
         cause: io::Error,
     },
+}
+
+impl OpenError {
+    /// Sorts an error of the store in `dir`, which may wrap a more exact one.
+    fn of(dir: &Path, error: io::Error) -> Self {
+        let dir = dir.into();
+        match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(Damaged::Unread(cause)) => Self::Unread { dir, cause: cause.clone() },
+            _ => error.downcast().unwrap_or_else(|cause| Self::Io { dir, cause }),
+        }
+    }
 }
 
 /// Why a commit failed.
@@ -122,16 +144,23 @@ pub struct Stats {
 /// A store of the format `log-1` is upgraded, and earlier releases then refuse it.
 /// Everything that the reader will show is durable by the time this returns.
 pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Opened, OpenError> {
-    let directory = Arc::new(Directory::open(dir.as_ref(), options.owner)?);
-    let (source, sink) = log::open(&directory, &options).map_err(|cause| {
-        cause.downcast().unwrap_or_else(|cause| OpenError::Io { dir: dir.as_ref().into(), cause })
-    })?;
+    let directory = Arc::new(Directory::open(dir.as_ref(), options.owner, false)?);
+    let (source, sink) =
+        log::open(&directory, &options).map_err(|error| OpenError::of(dir.as_ref(), error))?;
     let damaged = directory.is_flagged();
     Ok(Opened {
         reader: Reader { source, directory: directory.clone() },
         writer: Writer { sink, directory, poisoned: false, owes_all_clear: damaged },
         damaged,
     })
+}
+
+/// Gives up on the bad sectors of a closed store, so that it opens again, as [damaged](Opened::damaged).
+///
+/// Each file with such a sector is replaced by a copy of what can be read, and is itself kept under a
+/// name that ends in `.unread`. This fails with [`OpenError::Unread`] if the whole disk is failing.
+pub fn rescue(dir: impl AsRef<Path>, options: Options) -> Result<(), OpenError> {
+    Directory::open(dir.as_ref(), options.owner, true).map(drop)
 }
 
 /// Reads a store. Clones are cheap, and all see the same commits.
@@ -146,7 +175,7 @@ impl Reader {
     /// that of [single records](Storage::unreadable). Cheap to poll.
     ///
     /// To repair it, drop the store and open it again: that salvages the rest, and sets
-    /// [`Opened::damaged`].
+    /// [`Opened::damaged`]. After [`Damaged::Unread`] it has nothing to salvage.
     pub fn damage(&self) -> Option<Damaged> {
         self.directory.damage()
     }
@@ -157,7 +186,7 @@ impl Reader {
     }
 
     fn watch<T>(&self, result: Result<T, Damaged>) -> Result<T, Damaged> {
-        if let Err(damage @ Damaged::Store(_)) = &result {
+        if let Err(damage @ (Damaged::Store(_) | Damaged::Unread(_))) = &result {
             self.directory.report(damage);
         }
         result
@@ -248,6 +277,10 @@ impl Storage for Reader {
 
     fn unreadable(&self) -> Vec<(Key, Fingerprint)> {
         self.source.unreadable()
+    }
+
+    fn may_be_intact(&self, key: &Key) -> bool {
+        self.source.may_be_intact(key)
     }
 
     fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {

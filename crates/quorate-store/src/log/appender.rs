@@ -1,6 +1,6 @@
 //! Appends frames to the log, and starts new segments.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -92,19 +92,17 @@ impl Draft {
 
     /// Puts its file in place. If that fails, the log is unchanged.
     fn write(&self, state: &State, in_spare: bool) -> io::Result<File> {
-        let dir = &state.directory.path;
-        let path = dir.join(if in_spare { SPARE } else { DRAFT });
-        let file =
-            File::options().read(true).write(true).create(true).truncate(!in_spare).open(&path)?;
+        let (files, name) = (&state.directory.files, if in_spare { SPARE } else { DRAFT });
+        let file = if in_spare { files.open_or_create(name) } else { files.create(name) }?;
         file.write_all_at(&self.frame.bytes, 0)?;
         file.sync_all()?;
-        fs::rename(path, dir.join(self.name.to_string()))?;
+        files.rename(name, &self.name.to_string())?;
         Ok(file)
     }
 
     /// Makes it the newest segment, which seals the one before it.
     fn install(self, state: &State, file: File) -> io::Result<Arc<Segment>> {
-        state.directory.sync()?;
+        state.directory.files.sync()?;
         let segment = Arc::new(Segment::new(self.name, self.place, file));
         segment.expect_random_reads();
         segment.extend(&self.frame.summary, self.frame.bytes.len() as u64);
@@ -133,7 +131,7 @@ impl Appender {
             rolled: false,
             salvaged: state.directory.is_flagged(),
             commit_bytes: 0,
-            room: Room::new(&state.directory.path),
+            room: Room::new(state.directory.clone()),
             retired,
             active,
             state,
@@ -245,6 +243,7 @@ impl Appender {
         if self.salvaged {
             self.unless_failed(|this| this.leave_damage_behind(claim))?;
         }
+        self.state.keep_files_of(&commit.discard).map_err(|error| self.refusal(error))?;
         let rules = Change { keep_only: commit.keep_only.clone(), retain: commit.retain.clone() };
         let meta = Meta { notes: (&commit.notes).into(), rules, ..Meta::default() };
         let mut frame = std::mem::take(&mut self.frame);
@@ -314,6 +313,7 @@ impl Appender {
             frame.place(this.active.name, start, this.active.end());
             let length = frame.bytes.len();
             this.write(claim, &mut frame.bytes)?;
+            this.state.directory.check_exists()?;
             on_durable()?;
             if claim != Claim::Compaction {
                 this.state.namespaces.cover(&frame.summary.entries, &frame.heights);

@@ -4,6 +4,7 @@
 //! so only the last can be torn, and a bad one with any header after it is damage.
 
 use std::borrow::Cow;
+use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,7 +13,7 @@ use quorate_protocol::storage::{Position, RecordRef};
 
 use super::block::{self, Encoder, Reader};
 use super::retention::{Change, Retention};
-use super::segment::Segment;
+use super::segment::{Segment, if_sound};
 use super::state::NoteChange;
 use super::summary::{Entry, Summary, Totals};
 use super::{append, checksum, log1};
@@ -176,12 +177,13 @@ pub fn scan(name: Name, bytes: &[u8]) -> Scan {
     scan
 }
 
-/// Reads only a segment's first frame.
-pub fn first(segment: &Segment) -> Option<Meta<'static>> {
-    let read = |length| segment.read(0..length as u64, Vec::new()).ok();
-    let (_, header) = next_header(segment.name, &read(HEADER)?, 0)?;
+/// Reads only a segment's first frame, if that is sound.
+pub fn first(segment: &Segment) -> io::Result<Option<Meta<'static>>> {
+    let read = |length| if_sound(segment.read(0..length as u64, Vec::new()));
+    let header = read(HEADER)?.and_then(|bytes| next_header(segment.name, &bytes, 0));
+    let Some((_, header)) = header else { return Ok(None) };
     let bytes = read(HEADER + header.body_length as usize)?;
-    decode(segment.name, &bytes, 0, &header).map(|(meta, _)| meta)
+    Ok(bytes.and_then(|bytes| decode(segment.name, &bytes, 0, &header)).map(|(meta, _)| meta))
 }
 
 fn next_header(name: Name, bytes: &[u8], from: usize) -> Option<(usize, Header)> {

@@ -236,6 +236,15 @@ impl Index {
         Some(Fingerprint(old)).filter(|old| *old != Fingerprint::NO_ANSWER)
     }
 
+    /// Undoes [`Index::hide_fingerprint`], if the key's record is still at `location`.
+    pub fn reveal_fingerprint(&self, key: &Key, location: Location, fingerprint: Fingerprint) {
+        let (hash, mut tables) = (self.hash(key), self.tables.write());
+        let table = route(hash, tables.len());
+        if let Some(cell) = tables[table].get_mut(hash).filter(|cell| cell.location == location) {
+            cell.fingerprint = fingerprint.0;
+        }
+    }
+
     #[cfg(test)]
     pub fn count(&self, new_keys: u64) {
         self.keys.fetch_add(new_keys, Relaxed);

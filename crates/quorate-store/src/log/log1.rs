@@ -90,9 +90,9 @@ struct OldEntry {
 }
 
 /// The segment's trailer, if it has a sound one of this format.
-pub fn trailer(segment: &Segment) -> Option<Trailer> {
-    let (bytes, seed) = segment.tail(TRAILER).filter(|_| segment.name.is_log1())?;
-    borsh::from_slice(summary::unseal(&bytes, seed)?).ok()
+pub fn trailer(segment: &Segment) -> io::Result<Option<Trailer>> {
+    let tail = segment.tail(TRAILER)?.filter(|_| segment.name.is_log1());
+    Ok(tail.and_then(|(bytes, seed)| borsh::from_slice(summary::unseal(&bytes, seed)?).ok()))
 }
 
 fn entries(segment: &Segment, trailer: &Trailer, bytes: &[u8]) -> Option<Vec<OldEntry>> {
@@ -137,16 +137,16 @@ pub fn server(meta: &Meta) -> Option<PublicKey> {
 
 /// Whether `next` can follow the scanned segment in one log. If it was started right after it, its
 /// checkpoint has the notes that the segment ended with, and no two replicas have the same.
-pub fn can_follow(segment: &Segment, scan: &Scan, next: &Segment) -> bool {
+pub fn can_follow(segment: &Segment, scan: &Scan, next: &Segment) -> io::Result<bool> {
     if segment.name.first + scan.summary.entries.len() as u64 > next.name.first {
-        return false;
+        return Ok(false);
     }
     let is_adjacent = next.name.number == segment.name.number + 1;
-    let Some(first) = frame::first(next).filter(|_| is_adjacent) else { return true };
+    let Some(first) = frame::first(next)?.filter(|_| is_adjacent) else { return Ok(true) };
     let (mut ended, mut began) = (Ledger::default(), Ledger::default());
     ended.replay(&scan.metas);
     began.replay(&[(next.name.first, first)]);
     // A segment that has lost frames since then no longer shows how it ended.
     let length = began.sealed.get(&segment.name.number).map(|seal| seal.length);
-    scan.damaged || length != Some(scan.last.end as u64) || ended.notes == began.notes
+    Ok(scan.damaged || length != Some(scan.last.end as u64) || ended.notes == began.notes)
 }

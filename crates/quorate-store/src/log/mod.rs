@@ -63,6 +63,7 @@ impl Log {
 pub struct Writer {
     reclaimer: Background,
     _scrubber: Option<Background>,
+    _rereader: Background,
     /// Declared last, so that the threads end before the appender closes the log.
     log: Arc<Log>,
 }
@@ -74,7 +75,8 @@ pub fn open(directory: &Arc<Directory>, options: &Options) -> io::Result<(Arc<St
     let log = Arc::new(Log { state: state.clone(), appender, reclaimed: Condvar::new() });
     let rate = options.scrub_bytes_per_second;
     let _scrubber = (rate > 0).then(|| scrub::spawn(state.clone(), rate)).transpose()?;
-    Ok((state, Writer { reclaimer: reclaim::spawn(log.clone())?, _scrubber, log }))
+    let _rereader = unreadable::spawn_rereader(state.clone())?;
+    Ok((state, Writer { reclaimer: reclaim::spawn(log.clone())?, _scrubber, _rereader, log }))
 }
 
 impl Writer {

@@ -2,10 +2,10 @@
 //! and all those of the format `log-1`.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use quorate_protocol::storage::{Damaged, Storage};
 
@@ -14,7 +14,7 @@ use super::appender::{Appender, MAX_IDLE_BUFFER};
 use super::budget::{self, Pressure};
 use super::frame::{Frame, Meta};
 use super::retention::Scope;
-use super::room::{self, Claim};
+use super::room::Claim;
 use super::segment::Segment;
 use super::state::State;
 use super::summary::Entry;
@@ -325,12 +325,14 @@ impl Reclaimer<'_> {
 
     /// Keeps a retired segment's file for the next segment to overwrite, if that is of use.
     fn keep_as_spare(&self, retired: Arc<Segment>) -> io::Result<()> {
-        let dir = &self.state.directory;
-        let (path, bytes) = (dir.path.join(retired.name.to_string()), retired.disk_bytes());
+        let files = &self.state.directory.files;
+        let (name, bytes) = (retired.name.to_string(), retired.disk_bytes());
         // A reader that still holds it must find it unchanged.
         let is_fit = Arc::into_inner(retired).is_some_and(|own| !own.has_bad_block.into_inner());
+        // So must a file that is kept under another name.
+        let is_fit = is_fit && files.stat(&name)?.st_nlink == 1;
         if is_fit && self.log.take_turn(|appender| appender.wants_spare(bytes)) {
-            fs::rename(path, dir.path.join(SPARE))?;
+            files.rename(&name, SPARE)?;
             self.log.take_turn(|appender| appender.room.has_spare = true);
         }
         Ok(())
@@ -338,9 +340,9 @@ impl Reclaimer<'_> {
 
     /// Removes the files of retired segments. Those that it can't are left for the next call.
     fn remove_retired(&self) -> io::Result<()> {
-        let (dir, mut result) = (&self.state.directory, Ok(()));
+        let (files, mut result) = (&self.state.directory.files, Ok(()));
         for name in self.log.take_turn(|appender| appender.retired.clone()) {
-            match room::remove(&dir.path.join(name.to_string())).and_then(|()| dir.sync()) {
+            match files.remove(&name.to_string()).and_then(|()| files.sync()) {
                 Ok(()) => self.log.take_turn(|appender| {
                     appender.retired.retain(|other| *other != name);
                     (appender.room.moved, appender.room.has_refused) = (0, false);

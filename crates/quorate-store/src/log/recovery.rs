@@ -1,6 +1,7 @@
 //! Opens a log: drops a torn tail, salvages round damage, and loads the index.
+//!
+//! Only bytes that were read, and found wrong, count as damage. An error of the disk fails the open.
 
-use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use super::ledger::{Ledger, Verdict};
 use super::log1;
 use super::namespaces::{Delta, Namespaces};
 use super::retention::Rules;
-use super::segment::{self, Segment};
+use super::segment::{self, Segment, if_sound};
 use super::state::{Segments, State};
 use super::summary::{Entry, Summary, Trailer};
 use crate::directory::Directory;
@@ -27,23 +28,20 @@ use crate::name::{DRAFT, Name, SPARE};
 const MAX_THREADS: usize = 6;
 /// While one thread waits for the disk, another has work for its core.
 const THREADS_PER_CORE: usize = 2;
-/// How much of a segment one unreadable sector takes with it.
-const READ_STEP: u64 = 256 << 10;
 
 /// Also returns the retired segments whose files are still there.
 pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
     for leftover in [SPARE, DRAFT] {
-        _ = fs::remove_file(directory.path.join(leftover));
+        _ = directory.files.remove(leftover);
     }
     // Places follow the log's order for now, so of two locations the greater is the newer.
     let mut order = Vec::new();
     for (place, &name) in directory.segments.iter().enumerate() {
-        let path = directory.path.join(name.to_string());
-        let file = File::options().read(true).write(true).open(path)?;
+        let file = directory.files.open(&name.to_string())?;
         order.push(Arc::new(Segment::new(name, place, file)));
     }
     let (mut ledger, retired) = read_newest(directory, &mut order)?;
-    if order.last().map(|newest| (newest.name.number, newest.length())) < directory.mark() {
+    if order.last().map(|newest| (newest.name.number, newest.length())) < directory.mark()? {
         tracing::warn!("the store is damaged: its log is shorter than it once was");
         directory.raise_flag()?;
     }
@@ -76,7 +74,7 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
                 stored = read_sealed(&state, &ledger, (segment, next), suspect)?;
             }
             if let Err(damage) = index(&state, &mut loader, segment, stored) {
-                directory.raise_flag()?;
+                directory.report(&damage);
                 return Err(io::Error::other(damage));
             }
             segment.expect_random_reads();
@@ -138,16 +136,11 @@ fn lose(directory: &Directory, segment: &Segment, what: &str) -> io::Result<()> 
     directory.raise_flag()
 }
 
-/// Reads a segment's frames. What the disk can't read counts as damaged.
+/// Reads a segment's frames.
 fn scan(segment: &Segment) -> io::Result<(Scan, Vec<u8>)> {
-    let mut bytes = vec![0; segment.file.metadata()?.len() as usize];
-    let mut unreadable = false;
-    for (step, part) in (0..).zip(bytes.chunks_mut(READ_STEP as usize)) {
-        unreadable |= segment.file.read_exact_at(part, step * READ_STEP).is_err();
-    }
-    let mut scan = frame::scan(segment.name, &bytes);
-    scan.damaged |= unreadable;
-    Ok((scan, bytes))
+    let length = segment.file.metadata()?.len();
+    let bytes = segment.read(0..length, Vec::new()).map_err(io::Error::other)?;
+    Ok((frame::scan(segment.name, &bytes), bytes))
 }
 
 fn log1_server(scan: &Scan) -> Option<PublicKey> {
@@ -156,7 +149,7 @@ fn log1_server(scan: &Scan) -> Option<PublicKey> {
 
 /// The server that wrote a `log-1` segment. It reads past the checkpoint only if that doesn't say.
 fn author_of_log1(segment: &Segment) -> io::Result<Option<PublicKey>> {
-    match frame::first(segment).as_ref().and_then(log1::server) {
+    match frame::first(segment)?.as_ref().and_then(log1::server) {
         None => Ok(log1_server(&scan(segment)?.0)),
         server => Ok(server),
     }
@@ -195,7 +188,7 @@ fn read_newest(
                 if ledger.is_log1 {
                     let (found, _) = scan(segment)?;
                     let is_as_long = found.damaged || found.last.end as u64 == seal.length;
-                    if !is_as_long || !log1::can_follow(segment, &found, next) {
+                    if !is_as_long || !log1::can_follow(segment, &found, next)? {
                         return Err(directory.refuse(segment.name, newest.name));
                     }
                 }
@@ -208,7 +201,7 @@ fn read_newest(
     if found.damaged {
         lose(directory, newest, "some commits are unreadable")?;
     }
-    if newest.trailer().is_some() || log1::trailer(newest).is_some() {
+    if newest.trailer()?.is_some() || log1::trailer(newest)?.is_some() {
         lose(directory, newest, "the segment after this one is missing")?;
     }
     let is_present = |n: &u64| older.binary_search_by_key(n, |segment| segment.name.number).is_ok();
@@ -236,17 +229,18 @@ fn read_sealed(
     suspect: bool,
 ) -> io::Result<Option<Vec<Entry>>> {
     let (directory, feed_end) = (&*state.directory, state.feed_end());
-    let (trailer, old_trailer) = (segment.trailer(), log1::trailer(segment));
+    let (trailer, old_trailer) = (segment.trailer()?, log1::trailer(segment)?);
     let relies_on =
         trailer.as_ref().map(|t| t.feed_end).or(old_trailer.as_ref().map(|t| t.feed_end));
     let is_usable = relies_on <= Some(feed_end);
-    let stored = trailer.filter(|_| is_usable).and_then(|trailer| {
+    let (mut stored, mut sound) = (None, None);
+    if let Some(trailer) = trailer.filter(|_| is_usable) {
         let count = trailer.entries as usize;
-        Some((segment.read_summary(trailer.length, count, 0..count).ok()?, trailer))
-    });
-    let mut sound = None;
+        stored =
+            if_sound(segment.read_summary(trailer.length, count, 0..count))?.zip(Some(trailer));
+    }
     if let Some((mut entries, trailer)) = stored {
-        if !suspect || !drop_damaged(segment, &trailer, &mut entries) {
+        if !suspect || !drop_damaged(segment, &trailer, &mut entries)? {
             segment.adopt(trailer);
             sound = Some(entries);
         } else {
@@ -260,7 +254,7 @@ fn read_sealed(
         if ledger.is_log1 && !suspect {
             let listed = ledger.sealed.get(&segment.name.number).map(|seal| seal.length);
             if old_trailer.as_ref().is_some_and(|trailer| Some(trailer.length) != listed)
-                || !log1::can_follow(segment, &found, next)
+                || !log1::can_follow(segment, &found, next)?
             {
                 return Err(directory.refuse(segment.name, next.name));
             }
@@ -286,17 +280,17 @@ fn read_sealed(
     Ok(sound)
 }
 
-/// Turns the entries of unreadable blocks into holes, and says whether there were any.
-fn drop_damaged(segment: &Segment, trailer: &Trailer, entries: &mut [Entry]) -> bool {
+/// Turns the entries of damaged blocks into holes, and says whether there were any.
+fn drop_damaged(segment: &Segment, trailer: &Trailer, entries: &mut [Entry]) -> io::Result<bool> {
     let present = entries.iter().copied().enumerate().filter(|(_, entry)| !entry.is_hole);
     let (mut is_damaged, mut buffer) = (false, Vec::new());
     for run in segment::runs(&Vec::from_iter(present)) {
-        let mut reader = segment.read_run(run, trailer.length, &mut buffer).ok();
+        let mut reader = if_sound(segment.read_run(run, trailer.length, &mut buffer))?;
         for (ordinal, Entry { key, offset, .. }) in run {
             if reader.as_mut().and_then(|reader| reader.record(key, *offset)).is_none() {
                 (entries[*ordinal], is_damaged) = (Entry::hole(*offset), true);
             }
         }
     }
-    is_damaged
+    Ok(is_damaged)
 }

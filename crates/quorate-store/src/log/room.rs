@@ -4,15 +4,16 @@
 //! any one segment, and some more for essential commits. Ordinary commits are refused until both are
 //! whole again.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::{Errno, retry_on_intr};
 
 use super::budget::Pressure;
+use crate::directory::Directory;
 use crate::name::{RESERVE, SPARE};
 
 const PAGE: u64 = 4096;
@@ -33,17 +34,8 @@ pub fn allocate(file: &File, start: u64, end: u64) -> io::Result<()> {
     Ok(retry_on_intr(|| fallocate(file, FallocateFlags::empty(), start, end - start))?)
 }
 
-/// Removes a file, unless it is gone already.
-pub fn remove(path: &Path) -> io::Result<()> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
-    }
-}
-
-#[derive(Default)]
 pub struct Room {
-    dir: PathBuf,
+    directory: Arc<Directory>,
     reserve: Option<File>,
     /// How much space the reserve has.
     held: u64,
@@ -62,8 +54,19 @@ pub struct Room {
 }
 
 impl Room {
-    pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.into(), ..Self::default() }
+    pub fn new(directory: Arc<Directory>) -> Self {
+        Self {
+            directory,
+            reserve: None,
+            held: 0,
+            for_compaction: 0,
+            for_essentials: 0,
+            moved: 0,
+            opening_floor: None,
+            free: 0,
+            has_refused: false,
+            has_spare: false,
+        }
     }
 
     /// Takes what it can of the reserve, once that has been sized.
@@ -142,7 +145,7 @@ impl Room {
     }
 
     fn measure(&mut self) {
-        self.free = statvfs(&self.dir).map_or(self.free, |disk| disk.f_bavail * disk.f_frsize);
+        self.free = self.directory.files.free_bytes().unwrap_or(self.free);
     }
 
     /// Makes the reserve whole, or else as large as the disk allows.
@@ -165,8 +168,7 @@ impl Room {
     }
 
     fn grow_to(&mut self, length: u64) -> io::Result<()> {
-        let mut options = File::options();
-        let open = || options.write(true).create(true).open(self.dir.join(RESERVE));
+        let open = || self.directory.files.open_or_create(RESERVE);
         let file = self.reserve.take().map_or_else(open, Ok)?;
         let file = self.reserve.insert(file);
         let allocated = allocate(file, 0, length);
@@ -183,7 +185,7 @@ impl Room {
     }
 
     fn drop_spare(&mut self) -> bool {
-        let is_dropped = self.has_spare && remove(&self.dir.join(SPARE)).is_ok();
+        let is_dropped = self.has_spare && self.directory.files.remove(SPARE).is_ok();
         self.has_spare &= !is_dropped;
         is_dropped
     }

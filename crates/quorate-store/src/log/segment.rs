@@ -215,18 +215,18 @@ impl Segment {
     }
 
     /// Its trailer, if it has a sound one.
-    pub fn trailer(&self) -> Option<Trailer> {
-        let (last, _) = self.tail(TRAILER_END)?;
-        let length = u64::from(u32::from_le_bytes(*last.first_chunk()?));
-        let (bytes, seed) = self.tail(length.min(MAX_TRAILER))?;
-        Trailer::decode(&bytes, seed)
+    pub fn trailer(&self) -> io::Result<Option<Trailer>> {
+        let last = self.tail(TRAILER_END)?.and_then(|(last, _)| last.first_chunk().copied());
+        let Some(length) = last.map(u32::from_le_bytes) else { return Ok(None) };
+        let tail = self.tail(u64::from(length).min(MAX_TRAILER))?;
+        Ok(tail.and_then(|(bytes, seed)| Trailer::decode(&bytes, seed)))
     }
 
-    /// The last bytes of its file, and the seed of their checksum.
-    pub fn tail(&self, length: u64) -> Option<(Vec<u8>, u64)> {
-        let end = self.file.metadata().ok()?.len();
-        let start = end.checked_sub(length)?;
-        Some((self.read(start..end, Vec::new()).ok()?, self.name.seed(start)))
+    /// The last bytes of its file, if it has that many, and the seed of their checksum.
+    pub fn tail(&self, length: u64) -> io::Result<Option<(Vec<u8>, u64)>> {
+        let end = self.file.metadata()?.len();
+        let Some(start) = end.checked_sub(length) else { return Ok(None) };
+        Ok(if_sound(self.read(start..end, Vec::new()))?.map(|bytes| (bytes, self.name.seed(start))))
     }
 
     /// Takes the summary on disk as its own.
@@ -245,7 +245,7 @@ impl Segment {
         let room = summary::size(self.count()) + TRAILER_END;
         retry_on_intr(|| fallocate(&self.file, FallocateFlags::KEEP_SIZE, at, room))?;
         // What a reused file held is overwritten and not cut off, which keeps its pages.
-        if self.name.is_log1() || self.trailer().is_some() {
+        if self.name.is_log1() || self.trailer()?.is_some() {
             self.file.set_len(at)?;
         }
         let mut totals = self.totals.lock().clone();
@@ -372,12 +372,26 @@ impl Segment {
     }
 
     fn fill(&self, start: u64, bytes: &mut [u8]) -> Result<(), Damaged> {
-        let read = self.file.read_exact_at(bytes, start);
-        read.map_err(|error| Damaged::Store(format!("{} at {start}: {error}", self.name)))
+        self.file.read_exact_at(bytes, start).map_err(|error| {
+            let cause = format!("{} at {start}: {error}", self.name);
+            match error.kind() {
+                io::ErrorKind::UnexpectedEof => Damaged::Store(cause),
+                _ => Damaged::Unread(cause),
+            }
+        })
     }
 
     pub fn bad_checksum(&self, offset: u64) -> Damaged {
         Damaged::Store(format!("{} at {offset}: bad checksum", self.name))
+    }
+}
+
+/// What a read gave, or `None` if the bytes are wrong or missing. An error of the disk says nothing
+/// about the bytes, so it stays an error.
+pub fn if_sound<T>(read: Result<T, Damaged>) -> io::Result<Option<T>> {
+    match read {
+        Err(error @ Damaged::Unread(_)) => Err(io::Error::other(error)),
+        read => Ok(read.ok()),
     }
 }
 

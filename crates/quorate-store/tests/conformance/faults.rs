@@ -1,5 +1,7 @@
 //! System calls that fail, and a process that is killed in any of them. strace brings that about.
 
+mod read_errors;
+
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -11,14 +13,18 @@ use crate::author::Author;
 use crate::harness::{Image, Model, as_child, child_dir, eventually, open, puts};
 use crate::strays::released_store;
 
-/// Runs the current test as a child, with this `fault` in the calls that touch `path`. strace counts
-/// each thread's calls apart. Returns whether the child passed, and the faults that it met.
-fn inject(dir: &Path, path: Option<&Path>, fault: &str) -> (bool, usize) {
+/// Runs the current test as a child, with this `fault` in the calls that touch `paths`, if any are
+/// given. strace counts each thread's calls apart.
+///
+/// Returns whether the child passed, and the faults that it met.
+fn inject(dir: &Path, paths: impl IntoIterator<Item: AsRef<Path>>, fault: &str) -> (bool, usize) {
     let calls = fault.split(':').next().unwrap();
     let mut strace = Command::new("strace");
     strace.args(["-f", "-e", &format!("trace={calls}"), "-e", &format!("inject={fault}")]);
-    if let Some(path) = path {
-        strace.arg("-P").arg(path);
+    for path in paths {
+        let path = path.as_ref();
+        // The store names a file relative to its directory.
+        strace.arg("-P").arg(path).arg("-P").arg(path.file_name().unwrap());
     }
     strace.arg(std::env::current_exe().unwrap());
     let output = as_child(&mut strace, dir).output().unwrap();

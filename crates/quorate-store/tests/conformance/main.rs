@@ -10,6 +10,7 @@ mod faults;
 mod format;
 mod harness;
 mod model;
+mod moved;
 mod retention;
 mod space;
 mod strays;

@@ -1,5 +1,7 @@
 //! What the manual pages of fsync(2) and fallocate(2) ask of their callers, checked under strace.
 
+mod read_errors;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;

@@ -187,9 +187,7 @@ impl<S: Storage> Replica<S> {
                 self.pull(follower);
             }
             // A peer refuses a fetch whose first record is unreadable there too.
-            (Step::Mending(keys), Reply::Refused { .. }) => {
-                return Ok(self.mend(follower, &keys[..1], Vec::new()));
-            }
+            (Step::Mending(keys), Reply::Refused { .. }) => self.mend_refused(follower, keys[0]),
             (Step::Mending(keys), Reply::Fetched { records, covered, .. }) => {
                 let covered = keys.get(..covered as usize).filter(|keys| !keys.is_empty());
                 return Ok(covered.is_some_and(|covered| self.mend(follower, covered, records)));

@@ -7,6 +7,10 @@
 //! If nobody has the record, the replica has lost something that it may have voted for. It then
 //! counts as a lost disk, discards the record, and merges. Its cursors stay valid for every other key,
 //! so that merge only has to fetch the discarded keys again from each peer.
+//!
+//! A record for which the disk gave an error may be intact, and storage that a group shares fails for
+//! all its members at once. So such a record is given up much later, and only if enough peers lack
+//! it. A peer that can't read it either is not one of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +32,8 @@ const FETCH_KEYS: usize = 64;
 const RETRY: Micros = 200 * MILLISECOND;
 /// How long slow peers have to bring a record, or repair a higher one, before it is given up.
 const GIVE_UP_AFTER: Micros = 2 * SECOND;
+/// The same for a record that may be intact.
+const GIVE_UP_INTACT_AFTER: Micros = 30 * SECOND;
 /// With more discarded keys than this, it merges everything.
 const MAX_DISCARDED: usize = 1 << 16;
 
@@ -38,6 +44,8 @@ struct Wanted {
     deadline: Option<Micros>,
     /// The peers that could not give it, each with its incarnation number then.
     lacking: BTreeMap<NodeId, u32>,
+    /// Those of them that refused, as a peer does whose own record is unreadable.
+    refusing: BTreeSet<NodeId>,
 }
 
 #[derive(Default)]
@@ -78,6 +86,7 @@ impl Mending {
     fn note_lacking(&mut self, follower: &Follower, key: &Key) {
         if let Some(wanted) = self.wanted.get_mut(key) {
             wanted.lacking.insert(follower.peer, follower.incarnation);
+            wanted.refusing.remove(&follower.peer);
         }
     }
 }
@@ -89,8 +98,11 @@ impl<S: Storage> Replica<S> {
         for (key, fingerprint) in self.records.storage.unreadable() {
             let known = earlier.remove(&key).filter(|known| known.fingerprint == fingerprint);
             found += u64::from(known.is_none());
-            let deadline = Some(self.now.steady + GIVE_UP_AFTER);
-            let new = Wanted { fingerprint, deadline, lacking: BTreeMap::new() };
+            let may_be_intact = self.records.storage.may_be_intact(&key);
+            let wait = if may_be_intact { GIVE_UP_INTACT_AFTER } else { GIVE_UP_AFTER };
+            let (lacking, refusing) = Default::default();
+            let new =
+                Wanted { fingerprint, deadline: Some(self.now.steady + wait), lacking, refusing };
             self.mending.wanted.insert(key, known.unwrap_or(new));
         }
         self.counters.damaged += found;
@@ -160,6 +172,29 @@ impl<S: Storage> Replica<S> {
         true
     }
 
+    /// Takes a peer's refusal to give its record of `key`.
+    pub(super) fn mend_refused(&mut self, follower: &mut Follower, key: Key) {
+        self.mend(follower, &[key], Vec::new());
+        if let Some(wanted) = self.mending.wanted.get_mut(&key) {
+            wanted.refusing.insert(follower.peer);
+        }
+    }
+
+    /// Forgets the refusals of records that are due to be given up, but may be intact. Those peers
+    /// may hold them too, so they don't count, and are asked again.
+    fn forget_refusals(&mut self) {
+        let now = self.now.steady;
+        for (key, wanted) in &mut self.mending.wanted {
+            if wanted.deadline.is_some_and(|deadline| deadline <= now)
+                && !wanted.refusing.is_empty()
+                && self.records.storage.may_be_intact(key)
+            {
+                let refusing = std::mem::take(&mut wanted.refusing);
+                wanted.lacking.retain(|peer, _| !refusing.contains(peer));
+            }
+        }
+    }
+
     /// Whether a merge or a change of the map may be waiting for its unreadable records.
     fn holds_up_others(&self) -> bool {
         let mut standings = self.followers.iter().filter_map(|follower| follower.standing.as_ref());
@@ -186,6 +221,7 @@ impl<S: Storage> Replica<S> {
 
     /// Gives up the records that nobody has, and begins to merge their keys.
     pub(crate) fn give_up_unreadable(&mut self) {
+        self.forget_refusals();
         let hopeless = self.hopeless_keys();
         if hopeless.is_empty() {
             return;
