@@ -20,6 +20,8 @@ use crate::name::{DRAFT, Name, SPARE};
 use crate::{CommitError, MAX_COMMIT_BYTES, Options};
 
 const MAX_SEGMENT_BYTES: u64 = 128 << 20;
+/// A longer segment might not take another commit.
+const LONGEST_SEGMENT: u64 = MAX_OFFSET - MAX_COMMIT_BYTES as u64;
 const MAX_FOR_ESSENTIALS: u64 = 1 << 30;
 /// Bounds the memory that a segment's entries take.
 const MAX_SEGMENT_RECORDS: usize = 1 << 18;
@@ -36,10 +38,11 @@ pub struct Appender {
     active: Arc<Segment>,
     /// How much of the active segment's file has space on the disk.
     allocated: u64,
-    /// The length of the active segment's checkpoint, if it was written since the store opened.
+    /// About how long a checkpoint would be now. It holds every note, so it grows and shrinks with
+    /// the replica's open proposals.
     pub checkpoint_bytes: u64,
-    /// The active segment is sealed once it is this long.
-    pub limit: u64,
+    /// How long a segment should be in a store of this size, if its checkpoint is short.
+    pub segment_bytes: u64,
     min_limit: u64,
     /// The buffers of the last commit.
     frame: Frame,
@@ -119,10 +122,12 @@ impl Appender {
             draft.write(&state, false).and_then(|file| draft.install(&state, file))
         };
         let active = newest.map_or_else(start, Ok)?;
+        let notes =
+            state.notes.lock().iter().map(|(name, value)| state::note_bytes(name, value)).sum();
         let mut appender = Self {
             allocated: active.length(),
-            checkpoint_bytes: 0,
-            limit: 0,
+            checkpoint_bytes: notes,
+            segment_bytes: 0,
             min_limit: options.min_segment_bytes,
             frame: Frame::default(),
             spare_entries: Vec::new(),
@@ -142,25 +147,50 @@ impl Appender {
         // one, the first commit tries again.
         if appender.active.name.is_log1()
             && !appender.salvaged
-            && let Err(CommitError::Failed(error)) = appender.seal(Claim::Essential)
+            && let Err(CommitError::Failed(error)) = appender.seal(Claim::Compaction)
         {
             return Err(error);
         }
-        appender.room.survey();
+        appender.survey();
         appender.publish(true);
         Ok(appender)
     }
 
     /// Segments grow with the store, so that a small store wastes little and a large one has few
-    /// files. They also dwarf their checkpoints, or compaction would make garbage without end.
+    /// files.
     pub fn set_limits(&mut self) {
-        let segments = self.state.segments.read();
-        let live = segments.live_bytes();
-        let limit = (live / 32).max(self.min_limit).min(MAX_SEGMENT_BYTES);
-        self.limit = limit.max(8 * self.checkpoint_bytes).min(MAX_OFFSET - MAX_COMMIT_BYTES as u64);
-        let longest = segments.order.iter().map(|s| s.length()).fold(self.limit, u64::max);
-        drop(segments);
-        self.room.resize(longest, (live / 256).min(MAX_FOR_ESSENTIALS).max(self.min_limit));
+        let live = self.state.segments.read().live_bytes();
+        self.segment_bytes = (live / 32).max(self.min_limit).min(MAX_SEGMENT_BYTES);
+        self.room
+            .resize(self.segment_bytes, (live / 256).min(MAX_FOR_ESSENTIALS).max(self.min_limit));
+        self.size_reserve();
+    }
+
+    fn size_reserve(&mut self) {
+        let fullest = self.state.segments.read().order.iter().map(|s| s.live_bytes()).max();
+        self.room.provide_for(fullest.unwrap_or(0), self.checkpoint_bytes);
+    }
+
+    /// Brings the reserve up to date, and learns how much else is free.
+    pub fn survey(&mut self) {
+        self.size_reserve();
+        self.room.survey();
+    }
+
+    /// The length at which the active segment is due to be sealed. It dwarfs the checkpoint that
+    /// follows, or compaction would make garbage without end.
+    pub fn limit(&self) -> u64 {
+        self.segment_bytes.max(8 * self.checkpoint_bytes).min(LONGEST_SEGMENT)
+    }
+
+    /// Whether the next frame should go in a new segment. That can wait while the disk has no room
+    /// for a long checkpoint, since the frame may be what shortens it.
+    fn should_roll(&self, claim: Claim) -> bool {
+        let length = self.active.length();
+        let is_due = length >= self.limit() || self.active.count() >= MAX_SEGMENT_RECORDS;
+        let is_long = 8 * self.checkpoint_bytes > self.segment_bytes;
+        length >= LONGEST_SEGMENT
+            || (is_due && (!is_long || self.room.can_spare(claim, self.checkpoint_bytes)))
     }
 
     /// Tells readers how much room there is. A disk does not begin to count as full while
@@ -201,8 +231,15 @@ impl Appender {
         }
         let length = draft.frame.bytes.len() as u64;
         let file = self.room.spend(claim, length, |in_spare| draft.write(&self.state, in_spare));
-        let file = file.map_err(|error| self.refusal(error))?;
+        let file = file.map_err(|error| {
+            // The part that was written would keep its space.
+            _ = self.state.directory.files.remove(DRAFT);
+            self.refusal(error)
+        })?;
         self.active = draft.install(&self.state, file)?;
+        if claim == Claim::Compaction {
+            self.room.moved += length;
+        }
         self.active.reuse(std::mem::take(&mut self.spare_entries));
         (self.room.has_spare, self.rolled, self.obstacle) = (false, true, None);
         (self.allocated, self.checkpoint_bytes) = (self.active.file.metadata()?.len(), length);
@@ -219,9 +256,9 @@ impl Appender {
 
     /// How many more bytes the segment that gets the next frame takes before it is sealed.
     pub fn until_sealed(&self) -> u64 {
-        Some(self.limit.saturating_sub(self.active.length()))
+        Some(self.limit().saturating_sub(self.active.length()))
             .filter(|&left| left > 0)
-            .unwrap_or(self.limit)
+            .unwrap_or(self.limit())
     }
 
     /// How many bytes of checkpoints it takes, at the least, to write this many `records`.
@@ -231,7 +268,9 @@ impl Appender {
 
     /// Whether a retired file of this size would do for the next segment.
     pub fn wants_spare(&self, bytes: u64) -> bool {
-        !self.room.has_spare && bytes <= 2 * self.limit && self.room.pressure() == Pressure::None
+        !self.room.has_spare
+            && bytes <= 2 * self.segment_bytes
+            && self.room.pressure() == Pressure::None
     }
 
     pub fn commit(
@@ -263,7 +302,8 @@ impl Appender {
     /// Once every salvaged segment has a summary that skips its damage, the next open finds none.
     fn leave_damage_behind(&mut self, claim: Claim) -> Result<(), CommitError> {
         if !self.rolled {
-            self.roll(claim)?;
+            // Only that part of the reserve is sure to hold a checkpoint.
+            self.roll(Claim::Compaction)?;
         }
         let sealed = self.state.segments.read().sealed().to_vec();
         for segment in sealed.iter().filter(|segment| !segment.is_summarized()) {
@@ -302,11 +342,9 @@ impl Appender {
     ) -> Result<usize, CommitError> {
         self.unless_failed(|this| {
             this.room.admit(claim).map_err(|error| this.refusal(error))?;
-            let active = &this.active;
-            if active.length() >= this.limit
-                || active.count() >= MAX_SEGMENT_RECORDS
-                || active.name.is_log1()
-            {
+            if this.active.name.is_log1() {
+                this.roll(Claim::Compaction)?;
+            } else if this.should_roll(claim) {
                 this.roll(claim)?;
             }
             let start = this.active.length();
@@ -319,8 +357,9 @@ impl Appender {
                 this.state.namespaces.cover(&frame.summary.entries, &frame.heights);
             }
             this.state.show(&this.active, &meta.rules, &frame.summary, start + length as u64);
-            state::apply(&mut this.state.notes.lock(), &meta.notes);
-            this.room.cover(this.active.length());
+            let growth = state::apply(&mut this.state.notes.lock(), &meta.notes);
+            this.checkpoint_bytes = this.checkpoint_bytes.saturating_add_signed(growth);
+            this.room.cover(this.active.live_bytes(), this.checkpoint_bytes);
             Ok(length)
         })
     }
@@ -335,7 +374,7 @@ impl Appender {
         if end > self.allocated {
             padded = end;
             if self.room.pressure() == Pressure::None {
-                let most = end + (end / 2).min(self.limit.saturating_sub(end));
+                let most = end + (end / 2).min(self.limit().saturating_sub(end));
                 padded = end.next_multiple_of(GROWTH).min(most.next_multiple_of(PAGE));
             }
             let allocate = |_| room::allocate(&self.active.file, self.allocated, padded);

@@ -100,7 +100,7 @@ impl Writer {
                     || !reclaim::can_make_room(state, appender)
                     || reclaimed.wait_until(appender, deadline).timed_out()
                 {
-                    appender.room.survey();
+                    appender.survey();
                     appender.publish(true);
                     return result;
                 }

@@ -85,7 +85,7 @@ pub(super) fn spawn(log: Arc<Log>) -> io::Result<Background> {
         loop {
             let stepped = reclaimer.step();
             log.take_turn(|appender| {
-                appender.room.survey();
+                appender.survey();
                 let is_stuck =
                     stepped.is_err() || appender.salvaged || victim(state, appender).is_none();
                 appender.publish(is_stuck);
@@ -117,7 +117,7 @@ pub fn can_make_room(state: &State, appender: &Appender) -> bool {
 /// How many bytes to move at once. A move that ran far past its segment's limit would raise the
 /// reserve, just when the disk may have no room for that.
 fn next_move(appender: &Appender) -> usize {
-    let room = appender.until_sealed() + appender.limit / 8;
+    let room = appender.until_sealed() + appender.segment_bytes / 8;
     (appender.commit_bytes * 4).clamp(MIN_MOVE, MAX_MOVE).min(room as usize)
 }
 
@@ -169,8 +169,10 @@ fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
         true => newest.length().saturating_sub(appender.checkpoint_bytes + newest.live_bytes()),
         false => newest.dropped.load(Acquire),
     };
-    let will_do =
-        gain * DROPPED_SHARE >= appender.limit && is_worth_compacting(newest, pressure, appender);
+    // Unless commits are about to stop, the gain must also be worth the checkpoint that it costs.
+    let limit =
+        if pressure == Pressure::Critical { appender.segment_bytes } else { appender.limit() };
+    let will_do = gain * DROPPED_SHARE >= limit && is_worth_compacting(newest, pressure, appender);
     emptiest.or(will_do.then_some(newest)).cloned()
 }
 

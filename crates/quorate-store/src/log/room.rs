@@ -3,6 +3,9 @@
 //! The reserve is a file, so other programs can't take its space. It has two parts: enough to compact
 //! any one segment, and some more for essential commits. Ordinary commits are refused until both are
 //! whole again.
+//!
+//! What compaction needs can grow while the disk is full. Its part then grows only with space that
+//! comes free, and never at the cost of essential commits, which may be what frees some.
 
 use std::fs::File;
 use std::io;
@@ -39,13 +42,15 @@ pub struct Room {
     reserve: Option<File>,
     /// How much space the reserve has.
     held: u64,
+    /// The records of a segment of the usual length.
+    usual_records: u64,
+    /// What compaction needs.
     for_compaction: u64,
+    /// The part of that which the reserve has found room for. Essential commits must leave it.
+    secured: u64,
     for_essentials: u64,
     /// What compaction has written since it last freed a segment. It needs that much less.
     pub moved: u64,
-    /// Set if the store opened with its reserve short. Essential commits may take it down to here,
-    /// or a replica could never record its recovery.
-    opening_floor: Option<u64>,
     /// What the disk had free when it was last asked, less what the log has taken since.
     pub free: u64,
     /// Something has found no space since compaction last made some.
@@ -62,7 +67,8 @@ impl Room {
             for_compaction: 0,
             for_essentials: 0,
             moved: 0,
-            opening_floor: None,
+            usual_records: 0,
+            secured: 0,
             free: 0,
             has_refused: false,
             has_spare: false,
@@ -72,24 +78,46 @@ impl Room {
     /// Takes what it can of the reserve, once that has been sized.
     pub fn open(&mut self) {
         if self.refill().is_err() {
-            self.opening_floor = Some(self.held.saturating_sub(self.margin()));
+            // Essential commits get a little in any case, or a replica could never record its recovery.
+            let usual = self.need(0, 0).min(self.held.saturating_sub(self.margin()));
+            self.secured = self.secured.max(usual);
         }
     }
 
-    /// Sizes the reserve for a log whose segments take up to `segment` bytes.
+    /// Sets the usual length of a segment, and the part for essential commits.
     pub fn resize(&mut self, segment: u64, for_essentials: u64) {
-        (self.for_compaction, self.for_essentials) = (0, for_essentials);
-        self.cover(segment);
-        if self.held > 2 * self.target() {
+        (self.usual_records, self.for_essentials) = (segment, for_essentials);
+    }
+
+    /// What it takes to compact a segment with this many bytes of current `records`. Moved records
+    /// share less with their new neighbours, and may need a new segment with its `checkpoint`.
+    fn need(&self, records: u64, checkpoint: u64) -> u64 {
+        let moved = records.max(self.usual_records);
+        (moved + moved / 4).max(records + records / 8 + checkpoint)
+    }
+
+    /// Sizes the reserve for a log whose fullest segment has this many bytes of current `records`.
+    pub fn provide_for(&mut self, records: u64, checkpoint: u64) {
+        // In mid-compaction the victim looks emptier, which `moved` has accounted for already.
+        let begun = self.for_compaction.min(self.need(records + self.moved, checkpoint));
+        self.for_compaction = self.need(records, checkpoint).max(begun);
+        self.secured = self.secured.min(self.for_compaction);
+        let is_tight = self.free < self.for_compaction;
+        if self.held > self.target() * if is_tight { 1 } else { 2 } {
             _ = self.shrink_to(self.target());
         }
+        _ = self.refill();
     }
 
-    /// Raises the reserve for a segment of this length. Moved records share less with their new
-    /// neighbours, and may need a new segment with its checkpoint.
-    pub fn cover(&mut self, segment: u64) {
-        self.for_compaction = self.for_compaction.max(segment + segment / 4);
+    /// Raises the reserve, if need be, for a segment with this many bytes of current `records`.
+    pub fn cover(&mut self, records: u64, checkpoint: u64) {
+        self.for_compaction = self.for_compaction.max(self.need(records, checkpoint));
         _ = self.refill();
+    }
+
+    /// Whether `claim` can take `bytes`, and leave half of what it may take of the reserve.
+    pub fn can_spare(&self, claim: Claim, bytes: u64) -> bool {
+        bytes <= self.free + self.held.saturating_sub(self.floor(claim)) / 2
     }
 
     fn target(&self) -> u64 {
@@ -105,7 +133,7 @@ impl Room {
     fn floor(&self, claim: Claim) -> u64 {
         let floor = match claim {
             Claim::Ordinary => self.target(),
-            Claim::Essential => self.for_compaction.min(self.opening_floor.unwrap_or(u64::MAX)),
+            Claim::Essential => self.secured,
             Claim::Compaction => 0,
         };
         floor.saturating_sub(self.moved)
@@ -127,7 +155,7 @@ impl Room {
     }
 
     pub fn pressure(&self) -> Pressure {
-        if self.held + self.moved < self.for_compaction + self.for_essentials / 2 {
+        if self.held + self.moved < self.secured + self.for_essentials / 2 {
             Pressure::Critical
         } else if self.has_refused || self.is_full() {
             Pressure::Full
@@ -148,8 +176,16 @@ impl Room {
         self.free = self.directory.files.free_bytes().unwrap_or(self.free);
     }
 
-    /// Makes the reserve whole, or else as large as the disk allows.
+    /// Makes the reserve whole, or else as large as the disk allows. Essential commits' part fills
+    /// before compaction's grows.
     fn refill(&mut self) -> io::Result<()> {
+        let grown = self.grow();
+        let left = (self.held + self.moved).saturating_sub(self.for_essentials);
+        self.secured = self.secured.max(left).min(self.for_compaction);
+        grown
+    }
+
+    fn grow(&mut self) -> io::Result<()> {
         let wanted = self.floor(Claim::Ordinary).next_multiple_of(PAGE);
         if !self.is_short() {
             return Ok(());
@@ -158,9 +194,7 @@ impl Room {
         if grown.is_err() && self.drop_spare() {
             grown = self.grow_to(wanted);
         }
-        if grown.is_ok() {
-            self.opening_floor = None;
-        } else {
+        if grown.is_err() {
             self.measure();
             _ = self.grow_to((self.held + self.free).clamp(PAGE, wanted));
         }
@@ -175,6 +209,10 @@ impl Room {
         // A copy of the file may have holes, and a failure may have allocated a part.
         let found = file.metadata()?;
         self.held = found.len().min(if allocated.is_ok() { length } else { found.blocks() * 512 });
+        // An earlier run may have left it longer.
+        if allocated.is_ok() && found.len() > length {
+            file.set_len(length)?;
+        }
         allocated
     }
 

@@ -85,13 +85,24 @@ impl Segments {
     }
 }
 
-pub fn apply(notes: &mut Notes, changes: &[NoteChange]) {
+/// What a note takes in a checkpoint: its name and value, their lengths, and a tag.
+pub fn note_bytes(name: &[u8], value: &[u8]) -> u64 {
+    (name.len() + value.len() + 2 * size_of::<u32>() + 1) as u64
+}
+
+/// Returns by how much the changes make a checkpoint grow.
+pub fn apply(notes: &mut Notes, changes: &[NoteChange]) -> i64 {
+    let mut growth = 0;
     for (name, value) in changes {
-        match value {
+        let old = match value {
             Some(value) => notes.insert(name.clone(), value.clone()),
             None => notes.remove(name),
         };
+        let bytes =
+            |value: &Option<Vec<u8>>| value.as_ref().map_or(0, |v| note_bytes(name, v) as i64);
+        growth += bytes(value) - bytes(&old);
     }
+    growth
 }
 
 impl State {

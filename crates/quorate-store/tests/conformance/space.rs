@@ -1,5 +1,7 @@
 //! Running out of space, and reclaiming it.
 
+mod long_notes;
+
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
