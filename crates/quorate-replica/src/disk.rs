@@ -45,7 +45,7 @@ impl<'scope> DiskThread<'scope> {
                 waker.wake();
                 durations.observe(start.elapsed().as_secs_f64());
             }
-            Ok(())
+            writer.close()
         })?;
         Ok(Self { commits, outcomes, thread })
     }
@@ -64,7 +64,7 @@ impl<'scope> DiskThread<'scope> {
         }
     }
 
-    /// Waits for the commit in flight, and drops the writer.
+    /// Waits for the commit in flight, and closes the writer.
     pub(crate) fn finish(self) -> Result<(), CommitError> {
         drop((self.commits, self.outcomes));
         self.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use quorate_net::{Endpoint, http};
-use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::map::Map;
 use quorate_protocol::replica::{self, Disk, Machine, StartError};
 use quorate_protocol::storage::Damaged;
@@ -90,7 +90,8 @@ pub fn serve_until<M: Machine>(
             Exit::Retired => {
                 info!("the map has retired this server; erasing its key");
                 let path = &config.key_file;
-                return erase(path).with_context(|| format!("can't erase the key in {path:?}"));
+                return erase(path, &server.key.public())
+                    .with_context(|| format!("can't erase the key in {path:?}"));
             }
             Exit::Duplicate(Duplicate(address)) => bail!(
                 "another process is running with this server's key, at {address}, where the map \
@@ -179,9 +180,17 @@ impl Server<'_> {
     }
 }
 
-fn erase(path: &Path) -> io::Result<()> {
+/// Erases the key file, unless it has been given another key than `own`, such as a successor's.
+fn erase(path: &Path, own: &PublicKey) -> anyhow::Result<()> {
+    if quorate_files::read_key(path, quorate_files::NODE_KEY)?.public() != *own {
+        warn!(
+            ?path,
+            "key_file now holds another key, so it stays; erase this server's key yourself"
+        );
+        return Ok(());
+    }
     let mut file = File::options().write(true).open(path)?;
     io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
     file.sync_all()?;
-    quorate_files::remove(path)
+    Ok(quorate_files::remove(path)?)
 }

@@ -319,4 +319,9 @@ impl Writer {
         self.poisoned = !matches!(result, Ok(()) | Err(CommitError::Full));
         result
     }
+
+    /// Records where the log ends. Dropping the writer does that too, but can't report a failure.
+    pub fn close(self) -> Result<(), CommitError> {
+        Ok(self.sink.close()?)
+    }
 }

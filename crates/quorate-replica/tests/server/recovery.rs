@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::Map;
 use quorate_protocol::placement;
@@ -139,11 +140,13 @@ fn a_file_damaged_in_service_is_repaired_in_process() {
     eventually("repair", || shows_all(&cluster, 0));
 }
 
-#[test]
-fn a_replaced_server_erases_its_key_and_exits() {
+/// Replaces server 0, calls `meanwhile` with it while it still runs, and waits until it has exited.
+fn replace_first_server(meanwhile: impl FnOnce(&Server)) -> Cluster {
     let mut cluster = stopped_with_records();
     cluster.servers.push(Server::new(&cluster.dir, 4));
     cluster.servers.iter_mut().for_each(Server::start);
+    cluster.servers[0].wait_until_ready();
+    meanwhile(&cluster.servers[0]);
     let nodes: Vec<_> = cluster.servers[1..].iter().map(|server| server.node.clone()).collect();
     let mut next = placement::revise(&cluster.map, &nodes).unwrap();
     while let Some(body) = next {
@@ -160,8 +163,26 @@ fn a_replaced_server_erases_its_key_and_exits() {
         next = placement::proceed(&map);
     }
     eventually("retirement", || cluster.servers[0].has_exited());
+    cluster
+}
+
+#[test]
+fn a_replaced_server_erases_its_key_and_exits() {
+    let cluster = replace_first_server(|_| {});
     assert!(!cluster.servers[0].config.key_file.exists());
     assert!(shows_all(&cluster, 4));
+}
+
+#[test]
+fn a_replaced_server_leaves_another_key_at_its_path_alone() {
+    let successor = SecretKey::from_seed([99; 32]);
+    let cluster = replace_first_server(|Server { config, .. }| {
+        fs::remove_file(&config.key_file).unwrap();
+        quorate_files::write_key(&config.key_file, quorate_files::NODE_KEY, &successor).unwrap();
+    });
+    let left =
+        quorate_files::read_key(&cluster.servers[0].config.key_file, quorate_files::NODE_KEY);
+    assert_eq!(left.unwrap().public(), successor.public());
 }
 
 #[test]

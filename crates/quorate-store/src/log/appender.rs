@@ -50,6 +50,7 @@ pub struct Appender {
     pub spare_entries: Vec<Entry>,
     /// A write or a sync has failed.
     failed: bool,
+    is_closed: bool,
     /// Why commits are being refused, if it is not for lack of space.
     obstacle: Option<Errno>,
     /// Whether a segment has been started since the store opened.
@@ -132,6 +133,7 @@ impl Appender {
             frame: Frame::default(),
             spare_entries: Vec::new(),
             failed: false,
+            is_closed: false,
             obstacle: None,
             rolled: false,
             salvaged: state.directory.is_flagged(),
@@ -252,6 +254,15 @@ impl Appender {
     /// Records how far the log reaches, so that losing its end can't pass for a torn write.
     fn mark(&self) -> io::Result<()> {
         self.state.directory.set_mark((self.active.name.number, self.active.length()))
+    }
+
+    /// Sets the mark for the last time, unless the damage that the open found must be found again.
+    pub fn close(&mut self) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_closed, true) || self.salvaged {
+            Ok(())
+        } else {
+            self.mark()
+        }
     }
 
     /// How many more bytes the segment that gets the next frame takes before it is sealed.
@@ -407,8 +418,6 @@ impl Appender {
 
 impl Drop for Appender {
     fn drop(&mut self) {
-        if !self.salvaged {
-            _ = self.mark();
-        }
+        _ = self.close();
     }
 }

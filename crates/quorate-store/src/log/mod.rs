@@ -80,6 +80,11 @@ pub fn open(directory: &Arc<Directory>, options: &Options) -> io::Result<(Arc<St
 }
 
 impl Writer {
+    pub fn close(self) -> io::Result<()> {
+        drop(self.reclaimer);
+        self.log.take_turn(|appender| appender.close())
+    }
+
     /// Makes `commit` durable, calls `on_durable`, and then shows it to readers.
     pub fn commit(
         &mut self,
