@@ -17,6 +17,7 @@ use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::{Micros, Now};
 
 use crate::config::{ClientConfig, Options};
+use crate::doubts::Doubts;
 use crate::driver;
 use crate::error::{Error, OpenError, Reason};
 use crate::health::Health;
@@ -78,6 +79,7 @@ struct Shared {
     assumes_restored: bool,
     namer: Namer,
     link: Link,
+    doubts: Arc<Doubts>,
     spawner: Spawner,
 }
 
@@ -113,12 +115,20 @@ impl Client {
         let (timeout, longest) = (options.timeout, options.longest());
         let room = Room::new(&options.tuning);
         let (spawner, jobs) = Spawner::new();
+        let doubts = Doubts::of(map.cluster, namespace);
         let shared = Shared {
             access: access.clone(),
             options: options.clone(),
             assumes_restored,
             namer: Namer::new(&access.secrets),
-            link: driver::spawn(map, access, (options, jobs), decree, assumes_restored)?,
+            link: driver::spawn(
+                map,
+                access,
+                (options, jobs, doubts.clone()),
+                decree,
+                assumes_restored,
+            )?,
+            doubts,
             spawner,
         };
         Ok(Self { shared: Arc::new(shared), timeout, longest, room })
@@ -273,11 +283,11 @@ impl Client {
     /// Once it has succeeded, none of these can take effect any more:
     ///
     /// - an update of the key whose client had died or answered before this call began;
-    /// - a put or delete of the key that this client had answered by then.
+    /// - a put or delete of the key that a client in this process had answered by then.
     ///
-    /// Another client's unknown put still can, and with it any update that built on that put. A
-    /// [`delete`](Self::delete) or [`put`](Self::put) outranks those, unless that client's clock
-    /// was ahead.
+    /// Another process's unknown put still can, and with it any update that built on that put. A
+    /// [`delete`](Self::delete) or [`put`](Self::put) outranks those, unless the clock of one of
+    /// the key's writers was ahead.
     ///
     /// It changes no value, so every failure is [`Error::NotApplied`].
     pub fn settle(&self, name: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
@@ -286,12 +296,9 @@ impl Client {
         self.start(name, [], || (Operation::Settle(absent()), Finish::get(name)))
     }
 
-    /// Whether it has a put or delete of `name` that ended as unknown, and that it has yet to finish.
-    ///
-    /// A program with several clients should send that key's writes to this one meanwhile, since
-    /// only this one orders them after that put.
+    /// Whether a put or delete of `name` ended as unknown in this process, and has yet to be finished.
     pub fn has_put_in_doubt(&self, name: impl AsRef<[u8]>) -> bool {
-        self.shared.link.is_in_doubt(|| self.id(name))
+        self.shared.doubts.contains(|| self.id(name))
     }
 
     /// A queue, which is cheaper than a future for each of many operations.

@@ -20,6 +20,7 @@ use slab::Slab;
 
 use crate::certificate_log::CertificateLog;
 use crate::config::Options;
+use crate::doubts::{Doubts, Sharer};
 use crate::health::Monitor;
 use crate::keys::{Access, system_rng};
 use crate::link::{self, Completion, Inbox, Link, Submission};
@@ -33,7 +34,7 @@ const LONGEST_NAP: Micros = 5 * MILLISECOND;
 pub(crate) fn spawn(
     map: Map,
     access: &Access,
-    (options, jobs): (Options, Jobs),
+    (options, jobs, doubts): (Options, Jobs, Arc<Doubts>),
     decree: Option<&Decree>,
     assumes_restored: bool,
 ) -> io::Result<Link> {
@@ -68,6 +69,7 @@ pub(crate) fn spawn(
     let driver = move || Driver {
         machine,
         executor: Executor::new(setup),
+        sharer: Sharer::new(doubts, endpoint.waker()),
         endpoint,
         inbox,
         map_cache_file: options.map_cache_file,
@@ -104,6 +106,7 @@ fn time_until(steady: Micros) -> Duration {
 struct Driver {
     machine: Machine<Sealer>,
     executor: Executor,
+    sharer: Sharer,
     endpoint: Endpoint,
     inbox: Inbox,
     map_cache_file: Option<PathBuf>,
@@ -124,6 +127,8 @@ struct Driver {
 impl Driver {
     fn run(mut self) -> io::Result<()> {
         let (mut submissions, mut outputs) = (Vec::new(), Vec::new());
+        // Clients that ended before this one began may have left it puts to finish.
+        self.sharer.adopt_orphans(&mut self.machine);
         loop {
             let now = self.receive()?;
             let abandoned = self.inbox.take(&mut submissions);
@@ -139,8 +144,12 @@ impl Driver {
     }
 
     fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
-        let Self { machine, executor, certificate_log: log, .. } = self;
-        executor.run(now, |token, id, operation, by| machine.submit(now, token, id, operation, by));
+        let Self { machine, executor, sharer, certificate_log: log, .. } = self;
+        sharer.adopt_orphans(machine);
+        executor.run(now, |token, id, operation, by| {
+            sharer.precede(machine, id, &operation);
+            machine.submit(now, token, id, operation, by);
+        });
         machine.poll(now, outputs);
         executor.sift(outputs, |certificate| {
             log.iter_mut().for_each(|log| log.add(now.steady, certificate, machine.map()));
@@ -186,6 +195,7 @@ impl Driver {
         let index = self.in_flight.insert((completion, bytes));
         let token = Token::from(self.submitted) << 32 | index as Token;
         self.executor.follow(now, token, (id, &mut operation), &deadlines);
+        self.sharer.precede(&mut self.machine, id, &operation);
         self.machine.submit_patiently(now, token, id, operation, deadlines);
     }
 
@@ -203,7 +213,7 @@ impl Driver {
                     self.endpoint.disconnect(node);
                 }
                 Output::NewMap(map) => new_map = Some(map),
-                Output::InDoubt(id, is_in_doubt) => self.inbox.set_in_doubt(id, is_in_doubt),
+                Output::InDoubt(id, _) => self.sharer.review(&self.machine, id),
                 Output::Done(token, result) => {
                     let (completion, bytes) = self.in_flight.remove(token as u32 as usize);
                     self.ended.push((completion, bytes, result));

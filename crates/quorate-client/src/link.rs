@@ -1,9 +1,8 @@
 //! What a client's handles share with its thread: submissions one way, and results and a
 //! report the other.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task;
 use std::time::Duration;
@@ -111,12 +110,9 @@ impl Queue {
 struct Shared {
     queue: Mutex<Queue>,
     report: Mutex<Report>,
-    /// The keys that have a put in doubt, and whether there is any, which needs no lock.
-    in_doubt: Mutex<BTreeSet<Id>>,
-    has_doubts: AtomicBool,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
@@ -133,8 +129,7 @@ pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
         traffic,
         cpu_time,
     });
-    let (queue, in_doubt, has_doubts) = Default::default();
-    let shared = Arc::new(Shared { queue, report, in_doubt, has_doubts });
+    let shared = Arc::new(Shared { queue: Mutex::default(), report });
     (Link { shared: shared.clone(), waker, budget }, Inbox(shared))
 }
 
@@ -204,11 +199,6 @@ impl Link {
     pub(crate) fn report(&self) -> MutexGuard<'_, Report> {
         lock(&self.shared.report)
     }
-
-    pub(crate) fn is_in_doubt(&self, id: impl FnOnce() -> Id) -> bool {
-        self.shared.has_doubts.load(Ordering::Acquire)
-            && lock(&self.shared.in_doubt).contains(&id())
-    }
 }
 
 impl Drop for Link {
@@ -264,12 +254,6 @@ impl Inbox {
                 _ = sender.send(result);
             }
         }
-    }
-
-    pub(crate) fn set_in_doubt(&self, id: Id, is_in_doubt: bool) {
-        let mut ids = lock(&self.0.in_doubt);
-        _ = if is_in_doubt { ids.insert(id) } else { ids.remove(&id) };
-        self.0.has_doubts.store(!ids.is_empty(), Ordering::Release);
     }
 
     /// The report, to change. A map that the thread replaces stays in [`Report::map_of`].

@@ -111,6 +111,13 @@ impl Finish<Option<Content>> {
     pub(crate) fn previous(name: &[u8], veto: Option<Veto>) -> Self {
         Self { veto, uncertain: Error::OutcomeUnknown, ..Self::content(name) }
     }
+
+    /// Like [`Self::previous`], for a write that is saved even if the content before it is malformed.
+    pub(crate) fn replaced(name: &[u8], veto: Veto) -> Self {
+        Self::write(name, Some(veto), |name, success| {
+            Ok(envelope::into_content(name, success.found).unwrap_or_default())
+        })
+    }
 }
 
 impl Finish<Certificate> {

@@ -10,11 +10,11 @@ use quorate_protocol::envelope::{Content, Envelope};
 use quorate_protocol::time::{Micros, Now};
 use slab::Slab;
 
-use crate::client::{check_limits, micros, vetoable};
+use crate::client::{catch_panic, check_limits, micros, vetoable};
 use crate::expiry::change_content;
 use crate::link::{Completion, Ended, Submission};
 use crate::pending::{Finish, Name};
-use crate::{Client, Error, Provenance};
+use crate::{Client, Error, Provenance, Reason};
 
 type Value = Option<Content>;
 
@@ -87,6 +87,32 @@ impl Queue {
         self.note((tag, Finish::previous(name, Some(veto))), deadline, name, None, || update);
     }
 
+    /// Stores what `content` gives, or deletes the key, whatever the key holds. `size` is about the
+    /// value's length. The result is the content that it replaced, if that was readable.
+    ///
+    /// Unlike a put, this is an atomic update. It takes one more round and waits its turn, and any
+    /// client's [`settle`](Client::settle) ends it if its outcome is unknown.
+    pub fn overwrite<B: AsRef<[u8]>>(
+        &mut self,
+        tag: u64,
+        deadline: Instant,
+        name: &[u8],
+        size: usize,
+        mut content: impl FnMut() -> Option<Content<B>> + Send + 'static,
+    ) {
+        let own_name = Name::from_slice(name);
+        let (function, veto) = vetoable(move |_| {
+            let owned = catch_panic(&mut content)?;
+            let content = owned.as_ref().map(Content::borrowed);
+            let envelope = Envelope { content, ..Envelope::plain(&own_name, None) };
+            check_limits(&own_name, [envelope.value()]).map(|_| Some(envelope.encode()))
+        });
+        let Operation::Update(function) = function else { unreachable!("it makes an update") };
+        let bytes = check_limits(name, []).map(|bytes| bytes + size);
+        let overwrite = || Operation::Overwrite(size, function);
+        self.note_checked((tag, Finish::replaced(name, veto)), deadline, name, bytes, overwrite);
+    }
+
     /// Starts the operations that were noted, and passes `each` the results that have come, in the
     /// order in which they came. `waker` is woken when there are more.
     pub fn poll(&mut self, waker: &Waker, mut each: impl FnMut(u64, Result<Value, Error>)) {
@@ -130,8 +156,20 @@ impl Queue {
         value: Option<&[u8]>,
         operation: impl FnOnce() -> Operation,
     ) {
+        self.note_checked(waiter, deadline, name, check_limits(name, [value]), operation);
+    }
+
+    /// `bytes` is the size of the operation's arguments, or the limit that they pass.
+    fn note_checked(
+        &mut self,
+        waiter: (u64, Finish<Value>),
+        deadline: Instant,
+        name: &[u8],
+        bytes: Result<usize, Reason>,
+        operation: impl FnOnce() -> Operation,
+    ) {
         let slot = self.unfinished.insert(waiter);
-        match check_limits(name, [value]) {
+        match bytes {
             Ok(bytes) => {
                 let (id, deadlines) = (self.client.id(name), self.on_steady_clock(deadline));
                 let completion = Completion::Queue { mailbox: self.mailbox, slot };

@@ -1,6 +1,6 @@
 //! What commands do to one key's value, as pure functions.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use bytes::{Bytes, BytesMut};
 use quorate_client::{Content, MAX_VALUE};
 use quorate_protocol::client::Times;
@@ -13,7 +13,7 @@ use crate::resp::{Reply, integer};
 pub(crate) type Value = Content<Bytes>;
 
 /// One command's work on one key.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub(crate) enum Action {
     Get,
     Exists,
@@ -46,7 +46,7 @@ pub(crate) enum Action {
     Join,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub(crate) enum Condition {
     Always,
     Absent,
@@ -55,7 +55,7 @@ pub(crate) enum Condition {
 }
 
 /// What a write replies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
 pub(crate) enum Answer {
     /// OK, or null if the condition failed.
     Status,
@@ -69,7 +69,8 @@ pub(crate) enum Answer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Method {
     Get,
-    Put,
+    /// An update that begins with a blind write.
+    Overwrite,
     Update,
     Settle,
     /// Reads the time.
@@ -79,7 +80,7 @@ pub(crate) enum Method {
 
 impl Method {
     pub(crate) const ALL: [Self; 6] =
-        [Self::Get, Self::Put, Self::Update, Self::Settle, Self::Clock, Self::Call];
+        [Self::Get, Self::Overwrite, Self::Update, Self::Settle, Self::Clock, Self::Call];
 
     /// Whether it changes no value, so that it can be run again if its replies don't fit.
     pub(crate) fn is_repeatable(self) -> bool {
@@ -138,7 +139,7 @@ impl Action {
             _ if self.is_read() => Method::Get,
             Self::Settle => Method::Settle,
             Self::Join => Method::Call,
-            _ if self.is_blind() => Method::Put,
+            _ if self.is_blind() => Method::Overwrite,
             _ => Method::Update,
         }
     }
@@ -156,9 +157,9 @@ impl Action {
             (Method::Get, _) | (Method::Settle, Method::Settle) => true,
             // Reads go without the writes behind them, since those may then need no consensus.
             (Method::Settle, _) | (_, Method::Get | Method::Settle) => false,
-            // A blind write must outrank unknown writes, and only a put's version does.
-            (Method::Put, Method::Update) => false,
-            (Method::Put | Method::Update, _) => true,
+            // A blind write must be saved even if it changes nothing, or the old value is unreadable.
+            (Method::Overwrite, Method::Update) => false,
+            (Method::Overwrite | Method::Update, _) => true,
         }
     }
 }

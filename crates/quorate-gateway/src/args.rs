@@ -35,11 +35,11 @@ pub struct Args {
     /// Threads that talk to the replicas. Raise it only if one is fully busy, and cores are free
     #[arg(long, value_name = "N", default_value = "1")]
     pub client_threads: NonZeroUsize,
-    /// Forward each command to the one of these gateways that serves its key's group. Give every
+    /// Forward each read to the one of these gateways that serves its key's group. Give every
     /// gateway the same list, itself included, and the same credential. It helps with tens of groups
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = peer)]
     pub peers: Vec<String>,
-    /// Take other gateways' commands at this IP:PORT, over TLS under the credential's key
+    /// Take other gateways' reads at this IP:PORT, over TLS under the credential's key
     #[arg(long, value_name = "ADDRESS", value_parser = listen_address)]
     pub peer_listen: Option<SocketAddr>,
 }

@@ -22,7 +22,6 @@ use crate::limits::{
 };
 use crate::metrics::Metrics;
 use crate::output::Output;
-use crate::overdue::OverduePuts;
 use crate::pipeline::Pipeline;
 use crate::resp::{MAX_REQUEST, Parsed, Parser, Reply};
 use crate::security::Password;
@@ -45,7 +44,6 @@ pub(crate) struct Shared<S> {
     pub(crate) password: Option<Password>,
     pub(crate) budget: Arc<Budget>,
     pub(crate) in_flight: Arc<InFlight>,
-    pub(crate) overdue: Arc<OverduePuts>,
     pub(crate) strangers: Strangers,
     pub(crate) metrics: Metrics,
     /// Once cancelled, connections answer the commands that they have taken, and close.
@@ -69,7 +67,7 @@ pub(crate) async fn serve<S: Store>(
     let Accepted { id, heartbeat, delay } = accepted;
     let deadlines = Deadlines::new(shared.timeout, Instant::now() - delay);
     let window = Window::new(shared.in_flight.clone(), shared.timeout);
-    let lanes = Lanes::new(shared.store.clone(), deadlines, window, shared.overdue.clone());
+    let lanes = Lanes::new(shared.store.clone(), deadlines, window);
     let mut connection = Connection {
         socket: &mut socket,
         id,

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,14 +19,12 @@ use crate::batch::Batch;
 use crate::budget::Account;
 use crate::call::Call;
 use crate::deadlines::Deadlines;
-use crate::overdue::{OverduePut, OverduePuts};
 use crate::resp::Reply;
 use crate::steps::{Outcome, Run, State, Step, StepId, Steps};
 use crate::store::{Done, Failure, Found, Operation, Queue, Store};
 use crate::window::{Verdict, Window};
 
 const FENCED: &str = "an earlier write to this key in the pipeline may yet take effect";
-const UNFINISHED: &str = "an earlier write to this key is still running";
 const EXPIRED: &str = "the timeout passed before the gateway could start the command";
 const OVERDUE: &str = "the timeout passed before the replicas answered";
 pub(crate) const NO_ROOM: &str = "the gateway has no memory left for the reply";
@@ -41,9 +39,6 @@ pub(crate) struct Lanes<S: Store> {
     pub(crate) steps: Steps,
     pub(crate) deadlines: Deadlines,
     window: Window,
-    overdue: Arc<OverduePuts>,
-    /// This connection's part of `overdue`, by tag.
-    overdue_puts: HashMap<u64, OverduePut>,
     /// The first step of each lane that has nothing in flight, in order.
     idle: VecDeque<StepId>,
     /// The lanes with a write that may yet take effect, and the last step that failed for it. A later
@@ -67,14 +62,8 @@ struct Join {
 }
 
 impl<S: Store> Lanes<S> {
-    pub(crate) fn new(
-        store: S,
-        deadlines: Deadlines,
-        window: Window,
-        overdue: Arc<OverduePuts>,
-    ) -> Self {
-        let (queue, ended, steps, overdue_puts, idle, fences, no_room_before, joins, alarm) =
-            Default::default();
+    pub(crate) fn new(store: S, deadlines: Deadlines, window: Window) -> Self {
+        let (queue, ended, steps, idle, fences, no_room_before, joins, alarm) = Default::default();
         Self {
             store,
             queue,
@@ -82,8 +71,6 @@ impl<S: Store> Lanes<S> {
             steps,
             deadlines,
             window,
-            overdue,
-            overdue_puts,
             idle,
             fences,
             no_room_before,
@@ -154,7 +141,7 @@ impl<S: Store> Lanes<S> {
                 }
                 (Some(_), Ok(Done::Reply(reply))) => self.end_call(id, Ok(reply)),
                 (Some(run), Err(failure)) => self.fail(id, run, failure, now),
-                (None, _) => drop(self.overdue_puts.remove(&tag)),
+                (None, _) => {}
             }
         }
         self.ended = ended;
@@ -258,16 +245,12 @@ impl<S: Store> Lanes<S> {
     /// Why a step may never start, if it may not. One whose deadline is `hurried` has too little time.
     fn obstacle(&self, id: StepId, hurried: Instant) -> Option<&'static str> {
         let step = &self.steps[id];
-        let builds_on_puts =
-            matches!(step.action.method(), Method::Update | Method::Settle | Method::Call);
         if step.is_fenced {
             Some(FENCED)
         } else if id < self.no_room_before {
             Some(NO_ROOM)
-        } else if self.deadlines.of(id, step) <= hurried {
-            Some(EXPIRED)
         } else {
-            (builds_on_puts && self.overdue.contains(&step.key)).then_some(UNFINISHED)
+            (self.deadlines.of(id, step) <= hurried).then_some(EXPIRED)
         }
     }
 
@@ -298,21 +281,16 @@ impl<S: Store> Lanes<S> {
             let actions = served.map(|(id, step)| (step.action.clone(), id < oldest_end));
             batch.insert(Arc::new(Batch::new(actions.collect(), account))).clone()
         };
-        let operation = match (method, &first.action) {
-            (Method::Get, _) => Operation::Get,
-            (Method::Settle, _) => Operation::Settle,
-            (Method::Put, action) if last == id => {
-                let mut cell = Cell::new(None);
-                cell.apply(action);
-                Operation::Put(cell.value)
-            }
-            (Method::Clock, _) => Operation::Clock,
-            (Method::Call, _) => {
+        let operation = match method {
+            Method::Get => Operation::Get,
+            Method::Settle => Operation::Settle,
+            Method::Clock => Operation::Clock,
+            Method::Call => {
                 let call = self.joins.get_mut(&id).and_then(|join| join.call.take());
                 Operation::Call(call.expect("a call starts once"), account.reservation())
             }
-            (Method::Put, _) => Operation::Put(make_batch().apply(None).value),
-            (Method::Update, _) => Operation::Update(make_batch()),
+            Method::Overwrite => Operation::Overwrite(make_batch()),
+            Method::Update => Operation::Update(make_batch()),
         };
         let queue = self.queue.get_or_insert_with(|| self.store.queue());
         queue.push(id * METHODS + method as u64, &first.key, operation, deadline);
@@ -390,11 +368,7 @@ impl<S: Store> Lanes<S> {
         let (now, margin) = (Instant::now(), self.deadlines.margin());
         for id in self.steps.ids() {
             if let Some(run) = self.steps.take_run(id, |run| run.deadline + margin <= now) {
-                let (key, method) = (&self.steps[id].key, run.method);
-                if method == Method::Put {
-                    self.overdue_puts.insert(id * METHODS + method as u64, self.overdue.add(key));
-                }
-                let outcome_unknown = !method.is_repeatable();
+                let outcome_unknown = !run.method.is_repeatable();
                 self.fail(id, run, Failure { outcome_unknown, cause: OVERDUE.into() }, now);
             } else if let State::Running(run) = &self.steps[id].state {
                 self.alarm.ring_by(run.deadline + margin);
@@ -426,18 +400,5 @@ impl<S: Store> Lanes<S> {
         self.ended.shrink_to(steps);
         self.fences.shrink_to(0);
         self.queue.take_if(|_| self.window.is_empty());
-    }
-}
-
-impl<S: Store> Drop for Lanes<S> {
-    /// An overdue put goes on after its connection has ended, and must be counted until it ends too.
-    fn drop(&mut self) {
-        let (mut puts, mut ended) = (std::mem::take(&mut self.overdue_puts), Vec::new());
-        let Some(mut queue) = self.queue.take().filter(|_| !puts.is_empty()) else { return };
-        tokio::spawn(std::future::poll_fn(move |cx| {
-            queue.poll(cx.waker(), &mut ended);
-            ended.drain(..).for_each(|(tag, _)| drop(puts.remove(&tag)));
-            if puts.is_empty() { Poll::Ready(()) } else { Poll::Pending }
-        }));
     }
 }

@@ -3,7 +3,7 @@
 //! A `connection` parses requests (`resp`), and its `session` turns each into a reply or into an
 //! `action` on some keys. Its `pipeline` keeps the replies in order, and its `lanes` keep each key's
 //! actions in order and run them on the `store`. That is a queue of each of the gateway's
-//! `clients`, unless `forward` hands them to other gateways.
+//! `clients`, unless `forward` hands the gets to other gateways.
 //!
 //! A `call`, such as a `transaction`, spans several lanes, and starts once it is first in all of them.
 //!
@@ -36,7 +36,6 @@ mod limits;
 mod listener;
 mod metrics;
 mod output;
-mod overdue;
 mod pipeline;
 mod probe;
 mod reload;

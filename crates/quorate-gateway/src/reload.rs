@@ -1,7 +1,6 @@
 //! Takes a renewed credential and TLS certificate on SIGHUP. No connection is closed for it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use quorate_client::ClientConfig;
@@ -12,9 +11,6 @@ use tokio::sync::watch;
 use crate::clients::Clients;
 use crate::probe::probe;
 use crate::security::Tls;
-
-/// How long the old credential's clients may go on finishing their puts of unknown outcome.
-const RETIREMENT: Duration = Duration::from_secs(60);
 
 /// Reads the files again at each signal. One that can't be used is logged, and changes nothing.
 pub(crate) async fn on_each(
@@ -36,10 +32,6 @@ pub(crate) async fn on_each(
             Ok(Some(new)) => {
                 current.send_replace(Arc::new(new));
                 tracing::info!("using the new credential");
-                tokio::spawn(async move {
-                    tokio::time::sleep(RETIREMENT).await;
-                    drop(old);
-                });
             }
             Ok(None) => tracing::info!("the credential has not changed"),
             Err(error) => {

@@ -86,7 +86,6 @@ async fn serve(
         timeout: limit,
         password: security.password,
         in_flight: Arc::default(),
-        overdue: Arc::default(),
         strangers: Strangers::default(),
         budget: Budget::new(SHARED_BYTES),
         metrics: Metrics::new(&mut registry),
@@ -114,7 +113,7 @@ async fn serve(
             .with_context(|| format!("can't listen for peers on {address}"))?;
         tracing::info!(address = %listener.address()?, "serving peers");
         let agent = Arc::new(Agent { clients, probe, timeout: limit, nonce });
-        tokio::spawn(agent.accept(listener, connections.clone()));
+        tokio::spawn(agent.accept(listener));
     }
     let (tls, password) = (security.tls.is_some(), shared.password.is_some());
     let max_connections = max_connections(descriptors, shared.store.clients.borrow().links());

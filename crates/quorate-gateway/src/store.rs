@@ -25,7 +25,7 @@ const RESOLVE: &str = "; to learn the outcome, send QUORATE.RESOLVE";
 pub(crate) type Found = Result<Done, Failure>;
 
 pub(crate) enum Done {
-    /// The value that an operation found. A put finds nothing.
+    /// The value that an operation found.
     Value(Option<Value>, Option<Provenance>),
     Times(Times),
     /// The reply to a call.
@@ -35,8 +35,9 @@ pub(crate) enum Done {
 pub(crate) enum Operation {
     Get,
     Settle,
-    /// Stores a value, or deletes the key.
-    Put(Option<Value>),
+    /// Like an update, for a batch that begins with a blind write. It is never sent as a put, which
+    /// could take effect after a settle. See journal/bug-unknown-set-outlives-settle.md.
+    Overwrite(Arc<Batch>),
     /// Applies the batch atomically.
     Update(Arc<Batch>),
     Clock,
@@ -112,7 +113,7 @@ pub(crate) struct ClientQueues {
 
 impl Queue for ClientQueues {
     fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
-        // A key keeps to one client, since only that one orders its writes after an unknown put.
+        // A key keeps to one client, which applies its waiting updates together and in order.
         let queue = match &mut self.queues[..] {
             [only] => only,
             all => &mut all[FixedState::default().hash_one(key) as usize % all.len()],
@@ -122,8 +123,9 @@ impl Queue for ClientQueues {
         let call = match operation {
             Operation::Get => return queue.get(tag, deadline.into(), key),
             Operation::Settle => return queue.settle(tag, deadline.into(), key),
-            Operation::Put(value) => {
-                return queue.put(tag, deadline.into(), key, value.as_ref().map(Value::borrowed));
+            Operation::Overwrite(batch) => {
+                let (size, content) = (batch.size(), move || batch.apply(None).value);
+                return queue.overwrite(tag, deadline.into(), key, size, content);
             }
             Operation::Update(batch) => {
                 let apply = move |content: &mut Option<Content>| {

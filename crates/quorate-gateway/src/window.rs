@@ -36,8 +36,7 @@ const MOST_LOAD: usize = 8192 * load(Method::Update);
 const fn load(method: Method) -> usize {
     match method {
         Method::Get | Method::Clock => 8,
-        Method::Put => 32,
-        Method::Update | Method::Settle => 64,
+        Method::Overwrite | Method::Update | Method::Settle => 64,
         Method::Call => 512,
     }
 }

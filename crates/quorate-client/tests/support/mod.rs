@@ -2,5 +2,6 @@
 #![allow(dead_code)]
 
 mod cluster;
+pub mod rubbish;
 
 pub use cluster::*;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prometheus_client::metrics::gauge::Gauge;
-use quorate_protocol::time::Micros;
+use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::wire::write_frame;
 use slab::Slab;
 use tokio::net::TcpStream;
@@ -15,14 +15,13 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::pipe::Pipe;
-use super::{Call, Ending, PROTOCOL, Request, Response};
+use super::{Ending, PROTOCOL, RENEWED, Request, Response};
 use crate::clients::Current;
 
 /// An agent is given up once it has owed answers in silence for this many eighths of a timeout.
 const SILENT_TICKS: u32 = 4;
-const LOST: &str = "the gateway that it was forwarded to did not answer";
 
-/// Where one connection's forwarded operations end, each under its slot.
+/// Where one connection's forwarded gets end, each under its slot.
 #[derive(Default)]
 pub(super) struct Mailbox(Mutex<(Endings, Option<Waker>)>);
 
@@ -39,7 +38,6 @@ impl Mailbox {
 struct Waiter {
     mailbox: Arc<Mailbox>,
     slot: usize,
-    is_repeatable: bool,
 }
 
 impl Waiter {
@@ -82,19 +80,11 @@ pub(super) struct Settings {
 
 impl Link {
     /// Returns false if the agent takes no requests now.
-    pub(super) fn send(
-        &self,
-        key: Bytes,
-        call: Call,
-        deadline: Micros,
-        mailbox: Arc<Mailbox>,
-        slot: usize,
-    ) -> bool {
+    pub(super) fn send(&self, key: Bytes, mailbox: Arc<Mailbox>, slot: usize) -> bool {
         let mut state = self.state();
         if state.is_up {
-            let is_repeatable = matches!(call, Call::Get | Call::Settle);
-            let id = state.waiting.insert(Waiter { mailbox, slot, is_repeatable }) as u32;
-            write_frame(&mut state.output, &Request { id, key, call, deadline });
+            let id = state.waiting.insert(Waiter { mailbox, slot }) as u32;
+            write_frame(&mut state.output, &Request { id, key });
             state.waker.take().into_iter().for_each(Waker::wake);
         }
         state.is_up
@@ -108,23 +98,24 @@ impl Link {
                 tracing::warn!(peer, %error, "not forwarding to a peer");
             }
             self.state().set_up(false, &settings.links_up);
-            let lost = std::mem::take(&mut *self.state()).waiting.into_iter().map(|(_, it)| it);
-            let (reads, writes): (Vec<_>, Vec<_>) = lost.partition(|waiter| waiter.is_repeatable);
-            reads.into_iter().for_each(|read| read.end(Ending::Declined));
-            // The agent may begin a write until its deadline, and would then overtake a later one.
+            let lost = std::mem::take(&mut *self.state()).waiting;
+            lost.into_iter().for_each(|(_, waiter)| waiter.end(Ending::Declined));
             sleep(settings.timeout).await;
-            for write in writes {
-                write.end(Ending::Failed { outcome_unknown: true, cause: LOST.into() });
-            }
         }
     }
 
     async fn run(&self, peer: &str, settings: &Settings, is_logged: &mut bool) -> io::Result<()> {
-        let mut pipe = timeout(settings.timeout, dial(peer, &settings.clients)).await??;
+        let mut clients = settings.clients.clone();
+        let key = clients.borrow_and_update().key.clone();
+        let mut pipe = timeout(settings.timeout, dial(peer, &key)).await??;
         let (mut ticks, mut silence, mut is_greeted) = (interval(settings.timeout / 8), 0, false);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut responses = Vec::new();
         let turn = |cx: &mut Context| {
+            // The peer has proved only the old credential, which may be revoked next.
+            if clients.has_changed().unwrap_or(true) {
+                return Poll::Ready(Err(io::Error::other(RENEWED)));
+            }
             let received = pipe.receive(cx, |response| responses.push(response));
             let mut state = self.state();
             for response in responses.drain(..) {
@@ -144,8 +135,6 @@ impl Link {
                             .ok_or_else(|| io::Error::other("it answered no request"))?
                             .end(ending);
                     }
-                    Response::Alive => {}
-                    Response::Closing => state.set_up(false, &settings.links_up),
                 }
             }
             received?;
@@ -153,8 +142,8 @@ impl Link {
             while ticks.poll_tick(cx).is_ready() {
                 silence = if is_done { 0 } else { silence + 1 };
             }
-            if silence > SILENT_TICKS || (is_done && !state.is_up) {
-                return Poll::Ready(Err(io::Error::other("it is silent, unready or stopping")));
+            if silence > SILENT_TICKS {
+                return Poll::Ready(Err(io::Error::other("it is silent")));
             }
             pipe.output.append(&mut state.output);
             state.waker = Some(cx.waker().clone());
@@ -170,9 +159,8 @@ impl Link {
     }
 }
 
-async fn dial(peer: &str, clients: &Current) -> io::Result<Pipe> {
-    let (tls, _) =
-        quorate_net::twin_tls(&clients.borrow().key, PROTOCOL).map_err(io::Error::other)?;
+async fn dial(peer: &str, key: &SecretKey) -> io::Result<Pipe> {
+    let (tls, _) = quorate_net::twin_tls(key, PROTOCOL).map_err(io::Error::other)?;
     let socket = TcpStream::connect(peer).await?;
     socket.set_nodelay(true)?;
     let name = socket.peer_addr()?.ip().into();

@@ -1,6 +1,7 @@
 //! Chooses between an agent and the gateway's own clients.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -9,20 +10,19 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use quorate_client::Client;
-use quorate_protocol::map::{Layout, slot};
-use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::map::{GroupId, Layout, slot};
 use slab::Slab;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use super::Ending;
 use super::link::{Link, Mailbox, Settings};
-use super::{Call, Ending};
 use crate::clients::Current;
-use crate::store::{ClientQueues, Done, Failure, Found, Operation, Queue, Store};
+use crate::store::{ClientQueues, Done, Found, Operation, Queue, Store};
 
-/// A larger write fills packets by itself, and is not forwarded.
-const LARGEST_WRITE: usize = 16 << 10;
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
+/// How long a group's gets are not forwarded after an agent has declined one.
+const AVOID_FOR: Duration = Duration::from_secs(10);
 
 /// The store that connections use.
 #[derive(Clone)]
@@ -35,8 +35,10 @@ pub(crate) struct Origin {
 struct Routes {
     /// Only turns names into ids.
     namer: Client,
-    /// The link of each slot.
-    links: Vec<Arc<Link>>,
+    /// The group of each slot, and its link unless the group is avoided.
+    links: Vec<(GroupId, Option<Arc<Link>>)>,
+    /// When an agent last declined a get of each group.
+    declined: Arc<Mutex<BTreeMap<GroupId, Instant>>>,
     forwarded: Counter,
 }
 
@@ -53,22 +55,34 @@ impl Origin {
             return Self { clients, routes: None };
         }
         let (links_up, forwarded) = (Gauge::default(), Counter::default());
-        registry.register(
-            "peers",
-            "Other gateways that take this one's operations",
-            links_up.clone(),
-        );
-        registry.register("forwarded", "Operations sent to other gateways", forwarded.clone());
+        registry.register("peers", "Other gateways that take this one's reads", links_up.clone());
+        registry.register("forwarded", "Reads sent to other gateways", forwarded.clone());
         let settings = Settings { clients: clients.clone(), timeout, nonce, links_up };
         let links: Vec<Arc<Link>> = peers.iter().map(|_| Arc::default()).collect();
         for (link, peer) in links.iter().zip(peers) {
             tokio::spawn(link.clone().keep_up(peer.clone(), settings.clone()));
         }
+        let declined = Arc::<Mutex<BTreeMap<GroupId, Instant>>>::default();
         let draw = move || {
             let clients = settings.clients.borrow();
-            let agents = agents(&clients.newest_map().layout, links.len());
-            let links = agents.into_iter().map(|agent| links[agent].clone()).collect();
-            Arc::new(Routes { namer: clients.all[0].clone(), links, forwarded: forwarded.clone() })
+            let (map, mut avoided) =
+                (clients.newest_map(), declined.lock().expect("never poisoned"));
+            avoided.retain(|_, at| at.elapsed() < AVOID_FOR);
+            let route = |(&group, agent): (&GroupId, usize)| {
+                (group, (!avoided.contains_key(&group)).then(|| links[agent].clone()))
+            };
+            Arc::new(Routes {
+                namer: clients.all[0].clone(),
+                links: map
+                    .layout
+                    .slots
+                    .iter()
+                    .zip(agents(&map.layout, links.len()))
+                    .map(route)
+                    .collect(),
+                declined: declined.clone(),
+                forwarded: forwarded.clone(),
+            })
         };
         let (sender, routes) = watch::channel(draw());
         tokio::spawn(async move {
@@ -100,8 +114,8 @@ impl Store for Origin {
 
     fn queue(&self) -> OriginQueue {
         let routes = self.routes.as_ref().map(|routes| (routes.borrow().clone(), routes.clone()));
-        let (mailbox, forwarded, ended, clock) = Default::default();
-        OriginQueue { direct: self.clients.queue(), routes, mailbox, forwarded, ended, clock }
+        let (mailbox, forwarded, ended) = Default::default();
+        OriginQueue { direct: self.clients.queue(), routes, mailbox, forwarded, ended }
     }
 }
 
@@ -109,30 +123,21 @@ pub(crate) struct OriginQueue {
     direct: ClientQueues,
     routes: Option<(Arc<Routes>, watch::Receiver<Arc<Routes>>)>,
     mailbox: Arc<Mailbox>,
-    forwarded: Slab<(u64, Bytes, Operation, Instant)>,
+    forwarded: Slab<(u64, Bytes, GroupId, Instant)>,
     ended: Vec<(usize, Ending)>,
-    /// The last deadline, and what that is on the wall clock.
-    clock: Option<(Instant, Micros)>,
 }
 
 impl Queue for OriginQueue {
     fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
-        if let Some((routes, _)) = &self.routes
-            && let Some(call) = call(&operation)
+        if let (Some((routes, _)), Operation::Get) = (&self.routes, &operation)
+            && let (group, Some(link)) = &routes.links[slot(&routes.namer.id(key))]
+            && link.send(key.clone(), self.mailbox.clone(), self.forwarded.vacant_key())
         {
-            let known = self.clock.filter(|known| known.0 == deadline);
-            let convert =
-                || (deadline, Now::read().wall + (deadline - Instant::now()).as_micros() as Micros);
-            let (_, wall) = *self.clock.insert(known.unwrap_or_else(convert));
-            let link = &routes.links[slot(&routes.namer.id(key))];
-            if link.send(key.clone(), call, wall, self.mailbox.clone(), self.forwarded.vacant_key())
-            {
-                routes.forwarded.inc();
-                self.forwarded.insert((tag, key.clone(), operation, deadline));
-                return;
-            }
+            routes.forwarded.inc();
+            self.forwarded.insert((tag, key.clone(), *group, deadline));
+        } else {
+            self.direct.push(tag, key, operation, deadline);
         }
-        self.direct.push(tag, key, operation, deadline);
     }
 
     fn poll(&mut self, waker: &Waker, ended: &mut Vec<(u64, Found)>) {
@@ -141,38 +146,17 @@ impl Queue for OriginQueue {
                 *routes = newest.borrow_and_update().clone();
             }
             self.mailbox.take(waker, &mut self.ended);
-        }
-        for (slot, ending) in self.ended.drain(..) {
-            let (tag, key, operation, deadline) = self.forwarded.remove(slot);
-            match ending {
-                Ending::Declined => self.direct.push(tag, &key, operation, deadline),
-                Ending::Failed { outcome_unknown, cause } => {
-                    ended.push((tag, Err(Failure { outcome_unknown, cause: cause.into() })));
-                }
-                Ending::Found(value, provenance) => {
-                    if let Operation::Update(batch) = &operation {
-                        batch.applied_elsewhere();
-                    }
+            for (slot, ending) in self.ended.drain(..) {
+                let (tag, key, group, deadline) = self.forwarded.remove(slot);
+                if let Ending::Found(value, provenance) = ending {
                     ended.push((tag, Ok(Done::Value(value, provenance))));
+                } else {
+                    routes.declined.lock().expect("never poisoned").insert(group, Instant::now());
+                    self.direct.push(tag, &key, Operation::Get, deadline);
                 }
             }
         }
         self.direct.poll(waker, ended);
-    }
-}
-
-fn call(operation: &Operation) -> Option<Call> {
-    match operation {
-        Operation::Clock | Operation::Call(..) => None,
-        Operation::Get => Some(Call::Get),
-        Operation::Settle => Some(Call::Settle),
-        Operation::Put(value) => (value.as_ref().map_or(0, |value| value.bytes.len())
-            <= LARGEST_WRITE)
-            .then(|| Call::Put(value.clone())),
-        Operation::Update(batch) => {
-            let bytes: usize = batch.actions().flat_map(borsh::object_length).sum();
-            (bytes <= LARGEST_WRITE).then(|| Call::Update(batch.actions().cloned().collect()))
-        }
     }
 }
 

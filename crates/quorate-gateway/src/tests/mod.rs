@@ -134,7 +134,7 @@ impl Queue for Calls {
         let kind = match operation {
             Operation::Get => "get",
             Operation::Settle => "settle",
-            Operation::Put(_) => "put",
+            Operation::Overwrite(_) => "overwrite",
             Operation::Update(_) => "update",
             Operation::Clock => "clock",
             Operation::Call(..) => "call",
@@ -143,10 +143,7 @@ impl Queue for Calls {
             let found = values.get(&key).cloned().flatten();
             match operation {
                 Operation::Get | Operation::Settle => {}
-                Operation::Put(value) => {
-                    values.insert(key, value);
-                    return Done::Value(None, None);
-                }
+                Operation::Overwrite(batch) => _ = values.insert(key, batch.apply(None).value),
                 Operation::Update(batch) => {
                     _ = values.insert(key, batch.apply(found.clone()).value)
                 }
@@ -191,7 +188,6 @@ impl Gateway {
             timeout: DEFAULT_TIMEOUT,
             password: None,
             in_flight: Arc::default(),
-            overdue: Arc::default(),
             strangers: Default::default(),
             budget: Budget::new(SHARED_BYTES),
             metrics: Metrics::new(&mut Default::default()),

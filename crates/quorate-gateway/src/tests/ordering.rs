@@ -20,7 +20,7 @@ async fn a_burst_on_one_key_takes_the_fewest_and_cheapest_operations() {
     assert_eq!(gateway.started(), ["update"]);
     let replies = peer.ask("GET k|EXISTS k|SET k 1|INCR k|GET k|DEL k").await;
     assert_eq!(replies, "$4|1000|:1|+OK|:2|$1|2|:1|");
-    assert_eq!(gateway.started(), ["get", "put"]);
+    assert_eq!(gateway.started(), ["get", "overwrite"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -28,7 +28,7 @@ async fn settling_and_erasing_never_ride_on_a_weaker_operation() {
     let gateway = Gateway::new();
     let replies = gateway.connect().ask("GET k|SETTLE k|INCR k|SETTLE k|DEL k|ERASE k|GET k").await;
     assert_eq!(replies, "$-1|$-1|:1|$1|1|:1|+OK|$-1|");
-    assert_eq!(gateway.started(), ["get", "settle", "update", "settle", "update", "put"]);
+    assert_eq!(gateway.started(), ["get", "settle", "update", "settle", "update", "overwrite"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -162,29 +162,10 @@ proptest! {
     }
 }
 
-/// The put's client is late, so no other client knows of the put.
+/// An update would write nothing if it left the value as it was.
 #[tokio::test(start_paused = true)]
-async fn nothing_settles_a_key_while_its_answered_put_is_still_running() {
-    let gateway = Gateway::new();
-    gateway.script([Fate::After(10_000)]);
-    let mut setter = gateway.connect();
-    setter.send("SET k late\n").await;
-    sleep(Duration::from_secs(2)).await;
-    assert!(setter.replies().await.starts_with("-UNKNOWN"));
-    setter.stream.shutdown().await.unwrap();
-    setter.closed().await.unwrap();
-
-    let mut peer = gateway.connect();
-    let refusal = "-NOTAPPLIED an earlier write to this key is still running|";
-    assert_eq!(peer.ask("SETTLE k|DEL k|INCR j").await, format!("{refusal}{refusal}:1|"));
-    sleep(Duration::from_secs(10)).await;
-    assert_eq!(peer.ask("SETTLE k").await, "$4|late|");
-}
-
-/// Only a put's version outranks another gateway's unknown put.
-#[tokio::test(start_paused = true)]
-async fn a_plain_set_is_a_put_even_behind_an_update() {
+async fn a_plain_set_is_an_overwrite_even_behind_an_update() {
     let gateway = Gateway::new();
     assert_eq!(gateway.connect().ask("DEL k|SET k 1|INCR k").await, ":0|+OK|:2|");
-    assert_eq!(gateway.started(), ["update", "put"]);
+    assert_eq!(gateway.started(), ["update", "overwrite"]);
 }

@@ -28,6 +28,8 @@ pub struct Cut {
     pub outbound: f64,
     /// Each connection's inbound bytes are also late by a time of its own, up to this.
     pub lag: Duration,
+    /// A longer burst of inbound bytes is held back too, with all that follows it.
+    pub longest: Option<usize>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -92,9 +94,11 @@ async fn join(
     far.set_nodelay(true)?;
     let ((from_near, to_near), (from_far, to_far)) = (near.into_split(), far.into_split());
     let (lot, delay) = (rand::random::<f64>(), round_trip / 2);
-    let inbound =
-        move |cut: Cut| (lot >= cut.inbound).then(|| delay + cut.lag.mul_f64(lot.powi(3)));
-    let outbound = move |cut: Cut| (lot >= cut.outbound).then_some(delay);
+    let inbound = move |cut: Cut, length| {
+        (lot >= cut.inbound && cut.longest.is_none_or(|longest| length <= longest))
+            .then(|| delay + cut.lag.mul_f64(lot.powi(3)))
+    };
+    let outbound = move |cut: Cut, _| (lot >= cut.outbound).then_some(delay);
     let inbound = pump(from_near, to_far, state.clone(), inbound);
     let outbound = pump(from_far, to_near, state.clone(), outbound);
     tokio::select! {
@@ -103,12 +107,12 @@ async fn join(
     }
 }
 
-/// `delay_under` gives the bytes' delay, or `None` while they are held.
+/// `delay_under` gives the delay of so many bytes, or `None` while they are held.
 async fn pump(
     mut from: OwnedReadHalf,
     mut to: OwnedWriteHalf,
     mut state: watch::Receiver<State>,
-    delay_under: impl Fn(Cut) -> Option<Duration>,
+    delay_under: impl Fn(Cut, usize) -> Option<Duration>,
 ) -> io::Result<()> {
     let (sender, mut receiver) = mpsc::channel::<(u64, BytesMut)>(CHUNKS_IN_FLIGHT);
     let read = async move {
@@ -125,9 +129,9 @@ async fn pump(
         // Tokio's timer would add a millisecond or more in each direction.
         let mut timer = None;
         while let Some((arrived, chunk)) = receiver.recv().await {
-            let open = state.wait_for(|state| delay_under(state.cut).is_some());
+            let open = state.wait_for(|state| delay_under(state.cut, chunk.len()).is_some());
             let cut = open.await.map_err(io::Error::other)?.cut;
-            let due = arrived + clock::nanos(delay_under(cut).unwrap_or_default());
+            let due = arrived + clock::nanos(delay_under(cut, chunk.len()).unwrap_or_default());
             if due > clock::now() {
                 let timer = match &mut timer {
                     Some(timer) => timer,

@@ -15,3 +15,4 @@ mod resources;
 mod status;
 mod store_files;
 mod transfers;
+mod unknown_writes;

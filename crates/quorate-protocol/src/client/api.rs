@@ -57,6 +57,10 @@ pub enum Operation {
     Delete(Vec<u8>),
     /// Read, and write directly after the value read, at most once.
     Update(UpdateFn),
+    /// An update whose result does not depend on the value before it. So it also replaces a record
+    /// that does not decrypt, which its function is given as an empty plaintext. The number is about
+    /// how many bytes it writes.
+    Overwrite(usize, UpdateFn),
     /// Read, and write the same plaintext directly after it, so that no earlier proposal can be
     /// chosen there. If the key has no record, write this plaintext, which stands for an absent key.
     Settle(Vec<u8>),

@@ -96,6 +96,9 @@ impl<C: Cipher> Context<C> {
         while let Some(group) = self.jobs.released.pop() {
             self.queue(group).flow.end_write();
         }
+        while let Some((group, bytes)) = self.jobs.unloaded.pop() {
+            self.queue(group).write_bytes -= bytes;
+        }
     }
 
     /// Sends `request` with the group's next batch. A lookup is that batch's last part, so it waits

@@ -39,6 +39,8 @@ pub(crate) enum Job {
         signed: Option<(Arc<Batch>, usize)>,
         /// The group in whose limits a put has a place.
         place: Option<GroupId>,
+        /// The bytes that a write adds to a group's load, once it has begun.
+        load: Option<(GroupId, usize)>,
     },
     /// One step of a key's updates, or of an adoption.
     Step {
@@ -88,6 +90,8 @@ pub(crate) struct Jobs {
     pub(crate) resent: Vec<(GroupId, bool)>,
     /// The places of puts that have ended.
     pub(crate) released: Vec<GroupId>,
+    /// The loads of writes that have ended.
+    pub(crate) unloaded: Vec<(GroupId, usize)>,
     pub(crate) done: Vec<Output>,
 }
 
@@ -106,6 +110,7 @@ impl Jobs {
             failed_puts,
             resent,
             released: Vec::new(),
+            unloaded: Vec::new(),
             done,
         }
     }
@@ -174,7 +179,8 @@ impl Jobs {
 
     fn close(&mut self, job: JobId) -> Option<Job> {
         let closed = self.open.remove(&job);
-        if let Some(Job::Operation { place, .. }) = closed {
+        if let Some(Job::Operation { place, load, .. }) = closed {
+            self.unloaded.extend(load);
             self.operations -= 1;
             self.released.extend(place);
         }
@@ -186,6 +192,14 @@ impl Jobs {
         match self.open.get_mut(&job) {
             Some(Job::Operation { place, .. }) => *place = Some(group),
             _ => self.released.push(group),
+        }
+    }
+
+    /// Has a write's bytes count against a group until it ends.
+    pub(crate) fn hold_load(&mut self, job: JobId, group: GroupId, bytes: usize) {
+        match self.open.get_mut(&job) {
+            Some(Job::Operation { load, .. }) => *load = Some((group, bytes)),
+            _ => self.unloaded.push((group, bytes)),
         }
     }
 

@@ -21,6 +21,7 @@ use rand::rngs::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 
 pub use api::*;
+pub use ops::in_doubt::Put;
 
 use crate::batch::Item;
 use crate::credential::Role;
@@ -156,6 +157,7 @@ impl<C: Cipher> Client<C> {
             Operation::Admitted(operation) => (*operation, true),
             operation => (operation, false),
         };
+        let size = if let Operation::Overwrite(size, _) = operation { size } else { 0 };
         let is_delete = matches!(operation, Operation::Delete(_));
         let (may_apply, signed) = (false, None);
         let job = self.cx.jobs.open(Job::Operation {
@@ -167,6 +169,7 @@ impl<C: Cipher> Client<C> {
             is_delete,
             signed,
             place: None,
+            load: None,
         });
         let may_write = self.cx.credential.grant.body.role == Role::Writer;
         let waiting = |work| Waiting { job, id, since: now.steady, deadline, work };
@@ -193,6 +196,7 @@ impl<C: Cipher> Client<C> {
                 return begin(self, Work::Put(plaintext));
             }
             Operation::Update(function) => Function::Call(function),
+            Operation::Overwrite(_, function) => Function::Overwrite(function),
             Operation::Swap(swap) => Function::Swap(swap),
             Operation::Carry => Function::Call(Box::new(|_| None)),
             Operation::Poll(function) => Function::Poll(function),
@@ -202,7 +206,7 @@ impl<C: Cipher> Client<C> {
         };
         match is_admitted {
             true => self.updates_of(id).push(job, function),
-            false => self.enqueue_update(waiting(Work::Update), function),
+            false => self.enqueue_update(waiting(Work::Update(size)), function),
         }
     }
 

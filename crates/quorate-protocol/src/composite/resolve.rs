@@ -56,6 +56,7 @@ enum Rest {
     Get,
     Settle,
     Update(Update),
+    Overwrite(Update),
 }
 
 impl Sequel {
@@ -71,10 +72,18 @@ impl Sequel {
             Operation::Admitted(operation) => return Self::of(now, id, operation, deadlines),
             Operation::Get => (Rest::Get, deadline),
             Operation::Settle(_) => (Rest::Settle, latest),
-            Operation::Update(_) | Operation::Swap(_) | Operation::Poll(_) => {
+            Operation::Update(_)
+            | Operation::Overwrite(..)
+            | Operation::Swap(_)
+            | Operation::Poll(_) => {
+                let rest = if matches!(operation, Operation::Overwrite(..)) {
+                    Rest::Overwrite
+                } else {
+                    Rest::Update
+                };
                 let update = Update(Arc::new(std::mem::replace(operation, Operation::Get).into()));
                 *operation = update.guarded(None);
-                (Rest::Update(update), latest)
+                (rest(update), latest)
             }
             _ => return None,
         };
@@ -116,6 +125,9 @@ impl Sequel {
                 let read = expiry::read_through(handle, call, success.await?).await?;
                 Ok(Success { certificate: found.certificate, ..read })
             }
+            Rest::Overwrite(update) => {
+                intent::write_through(handle, self.id, found, || update.guarded(None)).await
+            }
             Rest::Update(update) => {
                 let found = intent::write_through(handle, self.id, found, || update.guarded(None));
                 expiry::write_through(handle, call, found.await?, |times| {
@@ -133,7 +145,7 @@ struct Update(Arc<Mutex<Operation>>);
 
 impl Update {
     /// An operation like it, which writes nothing over an intent and keeps the key's mark. Over a
-    /// deadline it writes only if that has not passed by `times`.
+    /// deadline it writes only if that has not passed by `times`, unless it is an overwrite.
     fn guarded(&self, times: Option<Times>) -> Operation {
         let update = self.clone();
         let at_once = |update: Self| {
@@ -145,22 +157,25 @@ impl Update {
         match &*self.0.lock().expect("its function catches panics") {
             Operation::Poll(_) => Operation::Poll(Box::new(move |found| update.call(found, times))),
             Operation::Swap(swap) => Operation::Swap(Box::new((swap.0, at_once(update)))),
+            Operation::Overwrite(size, _) => Operation::Overwrite(*size, at_once(update)),
             _ => Operation::Update(at_once(update)),
         }
     }
 
     fn call(&self, found: Option<&[u8]>, times: Option<Times>) -> Poll<Option<Vec<u8>>> {
         let old = found.and_then(envelope::unless_plain);
+        let mut operation = self.0.lock().expect("its function catches panics");
+        let is_blind = matches!(*operation, Operation::Overwrite(..));
         let may_have_passed = |deadline| times.is_none_or(|times| times.has_passed(deadline));
         if old.is_some_and(|old| old.intent.is_some())
-            || expiry::deadline_of(found).is_some_and(may_have_passed)
+            || !is_blind && expiry::deadline_of(found).is_some_and(may_have_passed)
         {
             return Poll::Ready(None);
         }
-        let written = match &mut *self.0.lock().expect("its function catches panics") {
+        let written = match &mut *operation {
             Operation::Poll(function) => std::task::ready!(function(found)),
             Operation::Swap(swap) => swap.1(found),
-            Operation::Update(function) => function(found),
+            Operation::Update(function) | Operation::Overwrite(_, function) => function(found),
             _ => unreachable!("no other operation has a function"),
         };
         let Some(mark) = old.and_then(|old| old.mark) else { return Poll::Ready(written) };

@@ -1,5 +1,7 @@
 //! The gateway as a process, in front of real replicas.
 
+mod forwarding;
+
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
@@ -75,6 +77,12 @@ impl Gateway {
         );
         let mut command = Command::new("sh");
         Self::run(dev, "gateway.log", command.args(["-c", &line, QUORATE]).current_dir(dev.dir()))
+    }
+
+    fn freeze(&self) {
+        signal(self.process.0.id(), Signal::STOP);
+        let state = format!("/proc/{}/status", self.process.0.id());
+        eventually("it has stopped", || fs::read_to_string(&state).unwrap().contains("(stopped)"));
     }
 
     fn metric(&self, name: &str) -> u64 {
@@ -180,9 +188,7 @@ fn a_write_that_waited_out_a_frozen_gateway_does_not_replace_a_newer_one() {
     let mut old = Peer::connect(frozen.address);
     assert_eq!(old.ask("SET a first"), "+OK");
 
-    signal(frozen.process.0.id(), Signal::STOP);
-    let state = format!("/proc/{}/status", frozen.process.0.id());
-    eventually("it has stopped", || fs::read_to_string(&state).unwrap().contains("(stopped)"));
+    frozen.freeze();
     let mut new = Peer::connect(frozen.address);
     for (peer, command) in [(&mut old, "SET a older"), (&mut new, "SET b older")] {
         peer.send(command);
@@ -362,70 +368,6 @@ fn dead_and_silent_replicas_are_logged_and_counted_until_they_answer() {
     gateway.await_metric(r#"replica_silent{replica="node-0"} 0"#);
     let log = fs::read_to_string(dev.path("gateway.log")).unwrap();
     assert!(!log.contains(r#"replica="node-2""#), "{log}");
-}
-
-/// A gateway that takes others' operations, and one that forwards all of its own to it.
-fn agent_and_origin(dev: &Dev) -> (Gateway, Gateway) {
-    let agent = Gateway::with(dev, "agent.log", "--peer-listen 127.0.0.1:0");
-    let peers = format!("--peers {}", logged_address(dev, "agent.log", "serving peers").unwrap());
-    let origin = Gateway::with(dev, "origin.log", &peers);
-    origin.await_metric("peers 1");
-    (agent, origin)
-}
-
-#[test]
-fn an_agent_runs_small_operations_and_leaves_large_ones_to_their_origin() {
-    let dev = Dev::start("--gateways 0");
-    let (mut agent, origin) = agent_and_origin(&dev);
-    let mut peer = Peer::connect(origin.address);
-    let commands = ["SET a 1", "INCR a", "GETSET a 5", "SETTLE a", "GET a", "DEL a", "GET a"];
-    assert_eq!(commands.map(|it| peer.ask(it)), ["+OK", ":2", "2", "5", "5", ":1", "$-1"]);
-    assert_eq!([origin.metric("forwarded_total"), origin.metric("signed_items_total")], [7, 0]);
-
-    let large = "x".repeat(40_000);
-    assert_eq!(peer.ask(&format!("SET key {large}")), "+OK");
-    assert_eq!([peer.ask("GETSET key new"), peer.ask("GET key")], [&large, "new"]);
-
-    signal(agent.process.0.id(), Signal::TERM);
-    for count in 1.. {
-        let has_ended = agent.process.0.try_wait().unwrap().is_some();
-        assert_eq!(peer.ask("INCR n"), format!(":{count}"), "a shutdown loses no command");
-        if has_ended {
-            break;
-        }
-    }
-}
-
-#[test]
-fn deadlines_and_transactions_work_beside_forwarded_commands() {
-    let dev = Dev::start("--gateways 0");
-    let (_agent, origin) = agent_and_origin(&dev);
-    let mut peer = Peer::connect(origin.address);
-    let commands = ["MSET a 1 b 2", "EXPIREAT a 4000000000", "INCR a", "EXPIRETIME a", "SET c 3"];
-    assert_eq!(commands.map(|it| peer.ask(it)), ["+OK", ":1", ":2", ":4000000000", "+OK"]);
-    // Only `c` has no mark, so the keys are read again, and that must come before the next command.
-    assert_eq!(peer.ask("MGET b c\nSET c 4"), "*2");
-    assert_eq!([(); 3].map(|()| peer.reply()), ["2", "3", "+OK"]);
-    assert!(peer.ask("QUORATE.RESOLVE 12").starts_with("-ERR a transaction's id"));
-    assert_eq!(peer.ask(&format!("QUORATE.RESOLVE {}", "0".repeat(46))), ":0");
-}
-
-#[test]
-fn a_frozen_agent_costs_only_the_writes_in_flight_and_does_not_run_them_later() {
-    let dev = Dev::start("--gateways 0");
-    let (agent, origin) = agent_and_origin(&dev);
-    let mut peer = Peer::connect(origin.address);
-    assert_eq!(peer.ask("SET a first"), "+OK");
-    signal(agent.process.0.id(), Signal::STOP);
-    let state = format!("/proc/{}/status", agent.process.0.id());
-    eventually("it has stopped", || fs::read_to_string(&state).unwrap().contains("(stopped)"));
-    assert_eq!(peer.ask("GET a\nSET b older"), "first");
-    assert!(peer.reply().starts_with("-UNKNOWN "));
-    eventually("it writes by itself", || peer.ask("SET b newer") == "+OK");
-
-    signal(agent.process.0.id(), Signal::CONT);
-    origin.await_metric("peers 1");
-    assert_eq!(peer.ask("GET b"), "newer");
 }
 
 #[test]

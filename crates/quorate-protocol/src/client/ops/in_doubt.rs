@@ -7,6 +7,8 @@
 //! - stores the put before it updates that key;
 //! - sends it again in the background, which is what empties this table.
 //!
+//! A client may also adopt another's put in doubt, and then treats it as its own.
+//!
 //! No put is ever forgotten to make room. A group with too many gets no new put signed instead.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +17,7 @@ use crate::batch::{Item, MAX_ITEMS};
 use crate::client::context::Context;
 use crate::client::jobs::{Completion, Job, JobId};
 use crate::client::{Cause, Cipher, Client, Output};
+use crate::credential::Role;
 use crate::map::GroupId;
 use crate::record::{Height, Id, Version};
 use crate::table::{Table, table};
@@ -29,13 +32,19 @@ const FIRST_PAUSE: Micros = 250 * MILLISECOND;
 const MAX_DOUBLINGS: u32 = 4;
 
 /// A signed put.
-pub(crate) struct Put {
+#[derive(Clone)]
+pub struct Put {
     pub(crate) item: Item,
     /// Deletes have room of their own, so that a namespace whose puts are refused can free space.
     pub(crate) is_delete: bool,
 }
 
 impl Put {
+    /// The version that it was signed with.
+    pub fn version(&self) -> Version {
+        self.item.version
+    }
+
     fn weight(&self) -> usize {
         self.item.ciphertext.len() + 2 * size_of::<Self>()
     }
@@ -187,6 +196,24 @@ impl<C: Cipher> Context<C> {
 }
 
 impl<C: Cipher> Client<C> {
+    /// Its put of `id` whose outcome is unknown, if it has one.
+    pub fn put_in_doubt(&self, id: &Id) -> Option<&Put> {
+        self.cx.in_doubt.puts.get(id)
+    }
+
+    /// Takes on a put in doubt of another client of its namespace, from the next poll on. Returns
+    /// false if it could not finish that put.
+    pub fn adopt_put(&mut self, put: &Put) -> bool {
+        let may_finish = self.cx.credential.grant.body.role == Role::Writer
+            && self.cx.check_has_key().is_ok()
+            && put.version().generation <= self.cx.cipher.generation();
+        if may_finish {
+            self.cx.jobs.failed_puts.push(put.clone());
+            self.cx.keep_failed_puts();
+        }
+        may_finish
+    }
+
     /// Sends the puts in doubt again, one batch at a time for each group.
     pub(crate) fn resend_puts(&mut self) {
         let Context { now, jobs, in_doubt, .. } = &mut self.cx;

@@ -16,7 +16,7 @@ use super::probe::Probe;
 use super::proposer::Attempt;
 use super::round::Round;
 use crate::client::context::Context;
-use crate::client::jobs::{Completion, JobId};
+use crate::client::jobs::JobId;
 use crate::client::policy::fanout::is_too_split;
 use crate::client::policy::ranking::source_of;
 use crate::client::policy::retention::weight_of_cell;
@@ -326,9 +326,8 @@ impl Lookup {
         };
         let (result, readers) = (cx.open_stamped(&key, &stamp, ciphertext), &self.readers[number]);
         if self.asked.prepares.is_some() {
-            let base = Box::new(Base::agreed(stamp, ciphertext.clone(), cx.generations));
-            let prepared = |plaintext| Completion::Prepared(Prepared::Base(base, plaintext));
-            cx.jobs.report(readers[0], result.map_or_else(Completion::Failed, prepared));
+            let base = Base::agreed(stamp, ciphertext.clone(), cx.generations);
+            cx.jobs.report(readers[0], Prepared::of(base, result));
             return Verdict::Settled;
         }
         for (result, &job) in std::iter::repeat_n(result, readers.len()).zip(readers) {

@@ -19,7 +19,20 @@ use crate::wire::{self, Answer, Notice, Request, Want};
 pub(crate) enum Prepared {
     /// The record to build on, and its plaintext unless the key is absent.
     Base(Box<Base>, Option<Vec<u8>>),
+    /// The same, for a record that does not open under a key that the client has.
+    Undecryptable(Box<Base>),
     Pursued(Pursued),
+}
+
+impl Prepared {
+    /// How a prepare ends that has found `base`, and tried to open it.
+    pub(crate) fn of(base: Base, opened: Result<Option<Vec<u8>>, Cause>) -> Completion {
+        match opened {
+            Ok(plaintext) => Completion::Prepared(Self::Base(base.into(), plaintext)),
+            Err(Cause::Undecryptable(_)) => Completion::Prepared(Self::Undecryptable(base.into())),
+            Err(cause) => Completion::Failed(cause),
+        }
+    }
 }
 
 /// Why a ballot failed.
@@ -202,13 +215,12 @@ impl Prepare {
         }
         let base = self.promises.confirm(&mut cx.evidence(group), candidate)?;
         let records = &self.promises.records;
-        let plaintext = match cx.open_stamped(&records.key, &base.stamp, &base.ciphertext) {
-            Ok(plaintext) => plaintext,
+        let opened = match cx.open_stamped(&records.key, &base.stamp, &base.ciphertext) {
             // A thief's rubbish must not stop a rotation. It stays unreadable.
-            Err(_) if records.is_old(&base.stamp) => Some(Vec::new()),
-            Err(cause) => return Some(Completion::Failed(cause)),
+            Err(_) if records.is_old(&base.stamp) => Ok(Some(Vec::new())),
+            opened => opened,
         };
-        Some(Completion::Prepared(Prepared::Base(Box::new(base), plaintext)))
+        Some(Prepared::of(base, opened))
     }
 
     fn recruit(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) {

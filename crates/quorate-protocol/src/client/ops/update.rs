@@ -34,6 +34,7 @@ pub(crate) enum Function {
     /// It is a get, and comes before the instance's updates.
     Read,
     Call(UpdateFn),
+    Overwrite(UpdateFn),
     Swap(Box<(Version, UpdateFn)>),
     Poll(PollFn),
 }
@@ -211,7 +212,9 @@ impl Updates {
         for update in &mut self.batched {
             let written = match &mut update.function {
                 Function::Read => continue,
-                Function::Call(function) => function(current.as_deref()),
+                Function::Call(function) | Function::Overwrite(function) => {
+                    function(current.as_deref())
+                }
                 Function::Swap(swap) => {
                     (version == Some(swap.0)).then(|| swap.1(current.as_deref())).flatten()
                 }
@@ -310,6 +313,7 @@ impl Updates {
         match (prepared, &self.own) {
             // The put's deadline may have passed before the updates began, and been noticed since.
             (Prepared::Base(..), _) if self.put_to_store(cx).is_some() => self.prepare(cx, 0),
+            (Prepared::Undecryptable(base), _) => self.overwrite(cx, base),
             (Prepared::Base(mut base, plaintext), _) => {
                 if let Some(next) = self.cross(cx, &mut base, plaintext.as_ref()) {
                     return next;
@@ -332,6 +336,19 @@ impl Updates {
                 self.set_own(cx, None);
                 self.prepare(cx, 0)
             }
+        }
+    }
+
+    /// Fails the updates that need the plaintext of `base`, which does not decrypt. The others go on.
+    fn overwrite(&mut self, cx: &mut Context<impl Cipher>, base: Box<Base>) -> Next {
+        let cause = Cause::Undecryptable(base.stamp.version.generation);
+        let reads = |update: &mut BatchedUpdate| !matches!(update.function, Function::Overwrite(_));
+        for update in self.batched.extract_if(.., reads) {
+            cx.jobs.report(update.job, Completion::Failed(cause.clone()));
+        }
+        match self.batched.is_empty() {
+            true => self.prepare(cx, 0),
+            false => self.prepared(cx, Prepared::Base(base, Some(Vec::new()))),
         }
     }
 

@@ -37,12 +37,16 @@ const SMALL_BATCH: usize = 128;
 /// One of several groups may have this many operations waiting for each place that the client has
 /// left, so a group that stalls never takes the last places from the others.
 const WAITING_PER_FREE_PLACE: usize = 8;
+/// No write begins while a group's begun writes have this many bytes. More would only wait to be
+/// sent, ahead of the earlier writes' last rounds, until all of them ended as unknown.
+const WRITE_BYTES: usize = 16 << 20;
 
 pub(crate) enum Work {
     Get,
     Put(Vec<u8>),
-    /// The first of a key's updates. Later ones join it, and take no place of their own.
-    Update,
+    /// The first of a key's updates, with its size if that is known. Later ones join it, and take no
+    /// place of their own.
+    Update(usize),
 }
 
 impl Work {
@@ -50,7 +54,8 @@ impl Work {
     fn bytes(&self) -> usize {
         match self {
             Self::Put(plaintext) => plaintext.len() + size_of::<Item>(),
-            Self::Get | Self::Update => 0,
+            Self::Update(size) => *size,
+            Self::Get => 0,
         }
     }
 
@@ -59,7 +64,7 @@ impl Work {
         match self {
             Self::Get => round_trip,
             Self::Put(_) => 2 * round_trip + vote_trip,
-            Self::Update => 3 * round_trip + 2 * vote_trip,
+            Self::Update(_) => 3 * round_trip + 2 * vote_trip,
         }
     }
 }
@@ -91,12 +96,14 @@ pub(crate) struct Queue {
     /// Later rounds, each with the era of the link that it is meant for.
     pub(crate) requests: Vec<(NodeId, u64, Request)>,
     pub(crate) is_overloaded: bool,
+    /// The bytes of the writes that have begun.
+    pub(crate) write_bytes: usize,
 }
 
 impl Default for Queue {
     fn default() -> Self {
-        let (reads, writes, repeats, requests, is_overloaded) = Default::default();
-        Self { flow: Flow::new(), reads, writes, repeats, requests, is_overloaded }
+        let (reads, writes, repeats, requests, is_overloaded, write_bytes) = Default::default();
+        Self { flow: Flow::new(), reads, writes, repeats, requests, is_overloaded, write_bytes }
     }
 }
 
@@ -106,16 +113,22 @@ impl Queue {
         if is_read { &mut self.reads } else { &mut self.writes }.push_back(waiting);
     }
 
+    /// How many more operations may begin, and how many of those may be writes.
+    fn room(&self) -> (usize, usize) {
+        let (room, write_room) = self.flow.room();
+        (room, if self.write_bytes < WRITE_BYTES { write_room } else { 0 })
+    }
+
     /// How many operations the next batch could take.
     fn ready(&self) -> usize {
-        let (room, write_room) = self.flow.room();
+        let (room, write_room) = self.room();
         self.repeats.len() + room.min(self.reads.len() + self.writes.len().min(write_room))
     }
 
-    /// Whether the puts that could begin, with so many `bytes` of signed writes, fill a batch.
+    /// Whether the writes that could begin, with so many `bytes` of signed writes, fill a batch.
     fn fills_bytes(&self, mut bytes: usize) -> bool {
         bytes >= FULL_BYTES
-            || self.writes.iter().take(self.flow.room().1).any(|waiting| {
+            || self.writes.iter().take(self.room().1).any(|waiting| {
                 bytes += waiting.work.bytes();
                 bytes >= FULL_BYTES
             })
@@ -123,7 +136,7 @@ impl Queue {
 
     /// Begins the oldest operation that the limits allow.
     fn admit(&mut self) -> Option<Waiting> {
-        let (room, write_room) = self.flow.room();
+        let (room, write_room) = self.room();
         let read = self.reads.front().filter(|_| room > 0);
         let write = self.writes.front().filter(|_| write_room > 0);
         if read.is_some_and(|read| write.is_none_or(|write| read.job < write.job)) {
@@ -138,7 +151,7 @@ impl Queue {
     /// Takes out an operation that the limits hold back, and that would have too little time left.
     fn shed(&mut self, now: Micros, signal: Signal) -> Option<Waiting> {
         let longest = if self.is_overloaded { LONGEST_WAIT_IN_OVERLOAD } else { Micros::MAX };
-        let (room, write_room) = self.flow.room();
+        let (room, write_room) = self.room();
         let take = |queue: &mut VecDeque<Waiting>, room: usize| {
             let is_held = queue.len() > room;
             let newest = queue.back().map_or(0, |last| last.since);
@@ -223,12 +236,12 @@ impl<C: Cipher> Client<C> {
         while let Some(Waiting { job, id, work, .. }) = self.cx.queue(group).shed(now, signal) {
             let cause = self.cx.blockage(group, |_| None).unwrap_or(Cause::Overloaded);
             match (work, self.updates.get_mut(&id)) {
-                (Work::Update, Some(updates)) if updates.admission == Admission::Waiting => {
+                (Work::Update(_), Some(updates)) if updates.admission == Admission::Waiting => {
                     updates.admission = Admission::Begun(None);
                     updates.refuse_queued(&mut self.cx, &cause);
                     self.stirred.push(id);
                 }
-                (Work::Update, _) => {}
+                (Work::Update(_), _) => {}
                 _ => self.cx.jobs.report(job, Completion::Failed(cause)),
             }
         }
@@ -300,6 +313,10 @@ impl<C: Cipher> Client<C> {
             };
             let Waiting { job, id, deadline, work, .. } = waiting;
             bytes += work.bytes();
+            if is_new && work.bytes() > 0 {
+                queue.write_bytes += work.bytes();
+                self.cx.jobs.hold_load(job, group, work.bytes());
+            }
             match work {
                 Work::Get => {
                     admitted_reads += usize::from(is_new);
@@ -319,7 +336,7 @@ impl<C: Cipher> Client<C> {
                         Err(cause) => self.cx.jobs.report(job, Completion::Failed(cause)),
                     }
                 }
-                Work::Update => match self.updates.get_mut(&id) {
+                Work::Update(_) => match self.updates.get_mut(&id) {
                     Some(updates) if updates.admission == Admission::Waiting => {
                         updates.admission = Admission::Begun(Some(group));
                         updated.push(id);
@@ -353,5 +370,18 @@ mod tests {
         queue.push(put(2 * SECOND));
         assert!(queue.shed(2 * SECOND, signal).is_none());
         assert_eq!(queue.shed(late, signal).map(|shed| shed.since), Some(0));
+    }
+
+    #[test]
+    fn a_write_is_refused_unsigned_while_earlier_ones_hold_the_bytes() {
+        let mut queue = Queue { write_bytes: WRITE_BYTES, ..Queue::default() };
+        for job in 0..2 {
+            let (id, work) = (Id([0; 16]), Work::Update(1 << 20));
+            queue.push(Waiting { job, id, since: 0, deadline: SECOND, work });
+        }
+        assert!(queue.admit().is_none());
+        assert_eq!(queue.shed(2 * SECOND, Signal::default()).map(|shed| shed.job), Some(0));
+        queue.write_bytes -= 1;
+        assert_eq!(queue.admit().map(|begun| begun.job), Some(1));
     }
 }

@@ -1,0 +1,71 @@
+//! The update that stores a value whatever the key holds, as the gateway's `SET` does.
+
+mod support;
+
+use std::future::poll_fn;
+use std::task::Poll;
+use std::time::Instant;
+
+use quorate_client::keys::Role;
+use quorate_client::{Client, Content, Error, ErrorKind, Provenance, Queue};
+use support::rubbish::plant_rubbish;
+use support::{PATIENCE, TestCluster};
+
+/// The provenance of what each operation found, in the order of their tags.
+async fn results(mut queue: Queue) -> Vec<Result<Provenance, Error>> {
+    let mut results = std::collections::BTreeMap::new();
+    poll_fn(|cx| {
+        queue.poll_with_provenance(cx.waker(), |tag, result, provenance| {
+            results.insert(tag, result.map(|_| provenance.unwrap()));
+        });
+        if queue.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+    results.into_values().collect()
+}
+
+fn overwriting(client: &Client, name: &[u8]) -> Queue {
+    let mut queue = client.queue();
+    queue.overwrite(0, Instant::now() + PATIENCE, name, 3, || Some(Content::string("new")));
+    queue
+}
+
+#[tokio::test]
+async fn it_replaces_a_record_that_does_not_decrypt_and_no_other_update_does() {
+    let cluster = TestCluster::start(1);
+    let (client, thief) = (cluster.client(), cluster.owner.issue(Role::Writer, None));
+    plant_rubbish(&cluster, &thief, client.id("k"), 1);
+    assert_eq!(client.settle("k").await.unwrap_err().kind(), ErrorKind::BadRecord);
+    assert_eq!(client.create("k", "v").await.unwrap_err().kind(), ErrorKind::BadRecord);
+
+    assert!(results(overwriting(&client, b"k")).await[0].is_ok());
+    assert_eq!(client.get("k").await, Ok(Some("new".into())));
+}
+
+#[tokio::test]
+async fn it_replaces_an_expired_key_and_its_deadline() {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client();
+    client.put_content("k", Content { deadline: Some(1), ..Content::string("old") }).await.unwrap();
+    assert!(results(overwriting(&client, b"k")).await[0].is_ok());
+    assert_eq!(client.get_content("k").await, Ok(Some(Content::string("new".into()))));
+}
+
+#[tokio::test]
+async fn it_keeps_the_mark_by_which_a_multi_get_knows_a_transaction() {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client();
+    let write_both = client.transact(async |transaction| {
+        ["a", "b"].into_iter().for_each(|name| transaction.set(name, "old"));
+        Ok::<_, Error>(())
+    });
+    write_both.await.unwrap();
+    assert!(results(overwriting(&client, b"a")).await[0].is_ok());
+
+    let mut gets = client.queue();
+    (0..)
+        .zip([b"a", b"b", b"c"])
+        .for_each(|(tag, name)| gets.get(tag, Instant::now() + PATIENCE, name));
+    let found = results(gets).await;
+    assert!(found[0] == found[1] && found[0] != found[2], "{found:?}");
+}
