@@ -127,6 +127,11 @@ impl Generations {
         version.generation < self.oldest
     }
 
+    /// The generation of new records.
+    pub fn current(&self) -> u32 {
+        self.current.max(FIRST_GENERATION)
+    }
+
     /// The oldest generation that is not void.
     pub fn oldest(&self) -> u32 {
         self.oldest
@@ -143,10 +148,18 @@ impl Generations {
     }
 
     /// The version of the record that carries over `old`. Every put of the current generation
-    /// outranks it, and its tag tells the writers of other old records how theirs fared.
+    /// outranks it, and its tag tells the writers of other old records how theirs fared. The tag is
+    /// never 0, which is that of an update of an absent key.
     pub fn carried(&self, old: &Version) -> Version {
-        Version { tag: old.counter, step: 1, ..self.origin() }
+        Version { tag: old.counter.max(1), step: 1, ..self.origin() }
     }
+}
+
+/// Whether this version is one that [`Generations::carried`] gives.
+pub fn is_carried(version: &Version) -> bool {
+    version.generation > FIRST_GENERATION
+        && (version.counter, version.step) == (0, 1)
+        && version.tag != 0
 }
 
 /// The id of the one record in a [`Namespace::register`].

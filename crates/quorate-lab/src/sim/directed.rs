@@ -17,7 +17,7 @@ use self::Loss::{RolledBack, Wiped};
 pub use self::unknown::put_in_doubt;
 use super::env::Host;
 use super::rotation::restores::Witness::{HoldsAHigherOne, HoldsIt};
-use super::rotation::{leftovers, old_record_resurfaces, restores, revoked};
+use super::rotation::{carries, leftovers, old_record_resurfaces, restores, revoked};
 use super::user::Kind::{Get, Put, Update};
 use super::user::PATIENCE;
 use super::world::World;
@@ -90,6 +90,7 @@ pub const SCHEDULES: &[Schedule] = &[
         "adopted-loser-meets-a-rotation",
         super::rotation::adopters::adopted_loser_meets_a_rotation,
     ),
+    on_four("lost-carry-meets-a-rotation", carries::loser_meets_the_next_rotation),
     on_four("put-with-a-slow-clock", put_with_a_slow_clock),
     on_four("room-comes-back", room_comes_back),
     on_four("ceiling-never-written", ceiling_never_written),

@@ -5,7 +5,9 @@
 //! signs in a later generation.
 
 pub mod adopters;
+pub mod carries;
 mod checkpoints;
+mod left_behind;
 pub mod leftovers;
 pub mod restores;
 pub mod revoked;
@@ -24,6 +26,7 @@ use quorate_protocol::time::{Micros, SECOND};
 use rand::{RngExt, SeedableRng};
 
 use self::checkpoints::Reports;
+use self::left_behind::Carries;
 use super::env::{Host, Task};
 use super::server::Server;
 use super::thief::{Accomplice, Forgeries};
@@ -52,6 +55,7 @@ pub struct Rotator {
     /// The thief's, if the owner revokes it as well.
     revocation: Option<Fact>,
     pub reports: Reports,
+    carries: Carries,
     /// The servers that the owner never hears from.
     unreachable: Vec<usize>,
     /// Whether a restore has undone a carry that the owner has yet to repeat.
@@ -160,6 +164,7 @@ impl World {
             forges: true,
             revocation,
             reports: Reports::default(),
+            carries: Carries::default(),
             unreachable: Vec::new(),
             is_undone: false,
             reissues: false,
@@ -181,6 +186,7 @@ impl World {
     fn decree(&mut self, complete: bool) -> Decree {
         let last = self.rotator().decree.as_ref().map_or(FIRST_GENERATION, |d| d.generation);
         let generation = last + u32::from(!complete);
+        self.rotator().carries.previous.entry(generation).or_insert(last);
         let member = |key: &SecretKey| Member { key: key.public(), generation, share: "".into() };
         let mut members: Vec<Member> = self.users.iter().map(|user| member(&user.key)).collect();
         members.sort_by_key(|member| member.key);

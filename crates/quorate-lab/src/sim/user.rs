@@ -322,6 +322,7 @@ impl World {
                     }
                     self.note_hidden_keys(&request);
                     self.observe_request(&request);
+                    self.judge_carries(&request);
                     self.maybe_set_trap(host, &request);
                     self.network.send(&mut self.env, host, node, request);
                 }

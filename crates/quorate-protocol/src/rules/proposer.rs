@@ -229,8 +229,13 @@ impl Promises {
         if let Some(&stamp) = self.decided.values().find(|s| faults.include_honest(tellers(*s))) {
             return Some(Pursued::Decided(stamp));
         }
+        // The record that a later rotation makes of the pursuer's own may also follow an absent key.
+        // Taken for a rival's, it would have the update applied twice.
+        let generation = self.records.generations.current();
+        let is_successor =
+            |version: &Version| version.follows(&pursuit.base) && version.generation <= generation;
         for (stamp, index) in self.records.in_order() {
-            if stamp.version.follows(&pursuit.base) && self.records.is_authentic(evidence, index) {
+            if is_successor(&stamp.version) && self.records.is_authentic(evidence, index) {
                 return Some(Pursued::Found(stamp, self.records.ciphertext(index)));
             }
         }

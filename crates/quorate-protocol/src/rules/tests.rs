@@ -187,6 +187,18 @@ fn a_pursuit_ends_only_on_an_honest_members_word() {
 }
 
 #[test]
+fn a_carried_record_is_no_successor_to_a_pursuer_of_the_generation_before() {
+    let pursuit = Pursuit { base: Version::ABSENT, since: Ballot::default() };
+    for (generation, is_successor) in [(1, true), (2, false)] {
+        let (version, ciphertext) = (Version { generation, step: 1, ..pursuit.base }, Bytes::new());
+        let record = Box::new(Record { key: KEY, version, ciphertext, proof: proof() });
+        let mut promises = promises("0");
+        promises.add(1, (Answer::Record(record), Vec::new(), None), false);
+        assert_eq!(promises.pursue(&mut Group, pursuit).is_some(), is_successor, "{generation}");
+    }
+}
+
+#[test]
 fn a_void_record_is_absent_only_on_an_honest_members_word() {
     for (generations, verdict) in [
         ("2", Verdict::Open),

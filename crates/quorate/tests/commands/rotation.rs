@@ -1,5 +1,6 @@
 //! Rotating a namespace's data key.
 
+mod carries;
 mod owners;
 mod restores;
 
@@ -8,7 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use quorate_client::{Cause, Change, Client, Error, Reason};
+use quorate_client::keys::Owner;
+use quorate_client::rotation::Rotator;
+use quorate_client::{Cause, Change, Client, Error, Options, Reason};
 
 use crate::harness::{Background, Dev, eventually};
 
@@ -21,7 +24,20 @@ fn issue(dev: &Dev, name: &str, role: &str) -> (String, Client) {
     let config = dev.path(&format!("{name}.toml"));
     let text = format!("map_file = 'cluster/operator/cluster.map'\ncredential_file = '{name}'");
     fs::write(&config, text).unwrap();
-    (key, Client::open(config).unwrap().with_timeout(Duration::from_secs(60)))
+    (key, open(dev, name))
+}
+
+/// A new client with a credential that has been issued.
+fn open(dev: &Dev, name: &str) -> Client {
+    Client::open(dev.path(&format!("{name}.toml"))).unwrap().with_timeout(Duration::from_secs(60))
+}
+
+fn rotator(dev: &Dev) -> (Owner, Rotator) {
+    let owner = Owner::load(&dev.path("cluster/client/dev.owner")).unwrap();
+    let map = Client::open(dev.manifest().client_config).unwrap().map();
+    let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
+    let rotator = Rotator::open(&owner, map, options, None).unwrap();
+    (owner, rotator)
 }
 
 fn number(value: Option<&[u8]>) -> u64 {

@@ -12,7 +12,7 @@ use crate::sim::world::World;
 
 const ALL: &[usize] = &[0, 1, 2, 3];
 
-fn start_in_first_generation(world: &mut World) {
+pub(super) fn start_in_first_generation(world: &mut World) {
     world.plan.generation = FIRST_GENERATION;
     for user in 0..world.users.len() {
         world.stop_user(user);
@@ -22,7 +22,7 @@ fn start_in_first_generation(world: &mut World) {
 }
 
 /// Has every replica close the generation, and leaves the carry for later.
-fn close_generation(world: &mut World) {
+pub(super) fn close_generation(world: &mut World) {
     world.enter_thief(0);
     world.rotator().stage = Stage::Listing;
     let decree = world.decree(false);

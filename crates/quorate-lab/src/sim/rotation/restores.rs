@@ -37,7 +37,7 @@ impl World {
         self.env.after(0, Task::Rotate);
     }
 
-    fn rotate_until(&mut self, has_come: fn(&Rotator) -> bool) {
+    pub(super) fn rotate_until(&mut self, has_come: fn(&Rotator) -> bool) {
         self.demand("the rotation goes on", |world| world.rotator.as_ref().is_some_and(has_come));
     }
 

@@ -124,7 +124,9 @@ impl<C: Cipher> Client<C> {
         }
         let holder = self.cx.credential.holder();
         // The operator could admit a second owner, whose decree would hand out a data key of its own.
-        let is_own = decree.0.0.body == self.cx.credential.admission.body;
+        // The register shares its admission with the namespace, and has no rotations.
+        let is_own = decree.0.0.body == self.cx.credential.admission.body
+            && decree.namespace == holder.namespace;
         if !is_own || !decree.is_valid(&self.map().cluster) {
             return false;
         }

@@ -37,7 +37,7 @@ fn unreadable(client: &Client, names: &[String]) -> usize {
 }
 
 /// Stops the cluster, does something to each server's disk, and starts it as after a reboot.
-fn with_each_disk(dev: &mut Dev, act: impl Fn(&NodeEntry)) {
+pub(super) fn with_each_disk(dev: &mut Dev, act: impl Fn(&NodeEntry)) {
     dev.stop();
     for node in dev.manifest().nodes {
         act(&node);
@@ -46,12 +46,12 @@ fn with_each_disk(dev: &mut Dev, act: impl Fn(&NodeEntry)) {
     dev.resume("");
 }
 
-fn copy(node: &NodeEntry) {
+pub(super) fn copy(node: &NodeEntry) {
     let copy = node.data_dir.with_added_extension("copy");
     assert!(Command::new("cp").arg("-a").arg(&node.data_dir).arg(copy).status().unwrap().success());
 }
 
-fn restore(node: &NodeEntry) {
+pub(super) fn restore(node: &NodeEntry) {
     fs::remove_dir_all(&node.data_dir).unwrap();
     fs::rename(node.data_dir.with_added_extension("copy"), &node.data_dir).unwrap();
 }

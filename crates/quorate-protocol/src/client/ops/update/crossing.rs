@@ -25,9 +25,10 @@ impl Updates {
     pub(crate) fn strand(&mut self, cx: &mut Context<impl Cipher>) {
         self.proposer.end_step(cx);
         (self.carried, self.held) = (None, None);
-        let Some(Own { successor: (version, ciphertext), is_chosen, .. }) = self.own.take() else {
-            return;
-        };
+        // Updates that wrote nothing just begin again. Their proposal only carried a value, and may
+        // have lost to a lower one, whose successors it would outrank.
+        let own = self.own.take().filter(|_| self.batched.iter().any(|update| update.wrote));
+        let Some(Own { successor: (version, ciphertext), is_chosen, .. }) = own else { return };
         match cx.strand(self.id, (version, &ciphertext), is_chosen).map(Arc::new) {
             Ok(own) => self.batched.iter_mut().for_each(|update| {
                 update.stranded.get_or_insert_with(|| own.clone());
