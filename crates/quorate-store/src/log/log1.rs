@@ -109,12 +109,21 @@ fn entries(segment: &Segment, trailer: &Trailer, bytes: &[u8]) -> Option<Vec<Old
 
 /// Makes a scan of the segment's `bytes` agree with its old summary, if that is sound. The summary
 /// says which records still count, so damage that touches none of them is no loss.
-pub fn reconcile(segment: &Segment, trailer: &Trailer, bytes: &[u8], scan: &mut Scan) {
-    let Some(listed) = entries(segment, trailer, bytes) else { return };
-    let summary = &mut scan.summary;
+///
+/// Returns the keys and positions of the damaged records that it lists, which may since have been
+/// superseded.
+pub fn reconcile(
+    segment: &Segment,
+    trailer: &Trailer,
+    bytes: &[u8],
+    scan: &mut Scan,
+) -> Vec<(Key, Position)> {
+    let Some(listed) = entries(segment, trailer, bytes) else { return Vec::new() };
+    let (summary, mut damaged) = (&mut scan.summary, Vec::new());
     (scan.damaged, scan.last.end) = (false, trailer.length as usize);
     summary.entries.resize(listed.len(), Entry::hole(0));
-    for (entry, OldEntry { key, offset, weight, .. }) in summary.entries.iter_mut().zip(listed) {
+    let pairs = (segment.name.first..).zip(summary.entries.iter_mut().zip(listed));
+    for (position, (entry, OldEntry { key, offset, weight, .. })) in pairs {
         if entry.is_hole && weight > 0 {
             // Its frame is bad, but its own block may not be.
             match Reader::new(segment.name, 0, bytes).record(&key, offset) {
@@ -122,11 +131,12 @@ pub fn reconcile(segment: &Segment, trailer: &Trailer, bytes: &[u8], scan: &mut 
                     *entry = summary.totals.count(&frame::hashed(record), offset);
                     summary.totals.blocks += entry.size.bytes();
                 }
-                None => scan.damaged = true,
+                None => damaged.push((key, position)),
             }
         }
         (entry.offset, entry.is_hole) = (offset, entry.is_hole || weight == 0);
     }
+    damaged
 }
 
 /// The server that wrote a frame, if the frame says. Every checkpoint but a store's first does.

@@ -227,7 +227,7 @@ impl Reclaimer<'_> {
     fn summarize(&self) -> io::Result<()> {
         let (end, sealed) = (self.state.feed_end(), self.state.segments.read().sealed().to_vec());
         for segment in sealed {
-            if !segment.is_summarized() && segment.live_size() > 0 {
+            if !segment.is_summarized() && !segment.needs_old_summary() && segment.live_size() > 0 {
                 segment.summarize(|| self.state.settled_end())?;
             }
             if segment.end() + RECENT_ENTRIES <= end

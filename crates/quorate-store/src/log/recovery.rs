@@ -8,8 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
+use parking_lot::Mutex;
 use quorate_protocol::crypto::PublicKey;
-use quorate_protocol::storage::{Damaged, Storage};
+use quorate_protocol::record::Key;
+use quorate_protocol::storage::{Damaged, Position, Storage};
 
 use super::frame::{self, Scan};
 use super::index::{Index, Loader, Loading};
@@ -65,13 +67,14 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
     }
     let (taken, suspect) = (AtomicUsize::new(0), directory.is_flagged());
     let loading = Loading::new(&state.index, ledger.keys);
+    let damaged = Mutex::new(Vec::new());
     let load = || -> io::Result<()> {
         let mut loader = loading.loader();
         // Newest first, so that a superseded record mostly belongs to the segment in hand.
         while let Some(at) = order.len().checked_sub(taken.fetch_add(1, Relaxed) + 1) {
             let (segment, mut stored) = (&order[at], None);
             if let Some(next) = order.get(at + 1) {
-                stored = read_sealed(&state, &ledger, (segment, next), suspect)?;
+                stored = read_sealed(&state, &ledger, (segment, next), suspect, &damaged)?;
             }
             if let Err(damage) = index(&state, &mut loader, segment, stored) {
                 directory.report(&damage);
@@ -89,7 +92,20 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
     })?;
     loading.finish();
     state.namespaces.settle();
+    if !damaged.into_inner().iter().all(|(key, position)| is_superseded(&state, key, *position)) {
+        tracing::warn!("the store is damaged: some records of the format log-1 are unreadable");
+        directory.raise_flag()?;
+    }
     Ok((state, retired))
+}
+
+/// Whether the key's current record lies after `position`.
+fn is_superseded(state: &State, key: &Key, position: Position) -> bool {
+    let segments = state.segments.read();
+    state.index.get(key).is_some_and(|(_, location)| {
+        let segment = segments.at(location);
+        segment.name.first + segment.live.lock().ordinal(location) as u64 > position
+    })
 }
 
 /// Puts a segment's records in the index. Its entries are `stored`, if those have just been read.
@@ -221,12 +237,14 @@ fn read_newest(
 }
 
 /// Finds a sealed segment's entries, in its summary or else in its frames. If the store is `suspect`,
-/// checks every block too. Returns a sound summary's entries.
+/// checks every block too. Returns a sound summary's entries. It adds to `damaged` the bad records that
+/// a summary of the format `log-1` lists.
 fn read_sealed(
     state: &State,
     ledger: &Ledger,
     (segment, next): (&Segment, &Segment),
     suspect: bool,
+    damaged: &Mutex<Vec<(Key, Position)>>,
 ) -> io::Result<Option<Vec<Entry>>> {
     let (directory, feed_end) = (&*state.directory, state.feed_end());
     let (trailer, old_trailer) = (segment.trailer()?, log1::trailer(segment)?);
@@ -260,7 +278,11 @@ fn read_sealed(
             }
         }
         if let Some(trailer) = old_trailer.filter(|_| is_usable) {
-            log1::reconcile(segment, &trailer, &bytes, &mut found);
+            // Bad bytes after the last whole frame look like a torn write to a scan.
+            let has_bad_block = found.damaged || found.last.end as u64 != trailer.length;
+            segment.has_bad_block.store(has_bad_block, Relaxed);
+            let listed = log1::reconcile(segment, &trailer, &bytes, &mut found);
+            damaged.lock().extend(listed);
         }
         if found.damaged {
             lose(directory, segment, "some commits are unreadable")?;
@@ -274,7 +296,7 @@ fn read_sealed(
         lose(directory, segment, "it is cut short, or is another copy than the log went on from")?;
     }
     // If this fails, as on a full disk, the entries stay in memory and it is tried again later.
-    if sound.is_none() && segment.summarize(|| feed_end).is_ok() {
+    if sound.is_none() && !segment.needs_old_summary() && segment.summarize(|| feed_end).is_ok() {
         segment.forget_recent();
     }
     Ok(sound)

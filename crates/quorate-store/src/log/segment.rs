@@ -113,6 +113,12 @@ impl Segment {
         self.summarized.load(Acquire)
     }
 
+    /// Whether only its summary of the format `log-1` tells which records its bad blocks held. Writing
+    /// a new summary cuts that one off first, so it waits for compaction instead.
+    pub fn needs_old_summary(&self) -> bool {
+        self.name.is_log1() && self.has_bad_block.load(Acquire)
+    }
+
     pub fn disk_bytes(&self) -> u64 {
         let id_lists = self.totals.lock().bounds.last().map_or(0, |last| last.id_list.1);
         self.length()
