@@ -142,7 +142,8 @@ fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appende
 }
 
 /// The emptiest segment that is worth compacting. The newest is the last resort, and only for
-/// dropped records or a disk that is nearly full.
+/// dropped records or a disk that is nearly full. One that there is no room to move is left alone, since
+/// a part of the work frees nothing, and takes the room of essential commits.
 ///
 /// One with a bad block comes first, since that finds any others in it. The newest is thereby sealed,
 /// so that the next open does not read its bad frame.
@@ -158,7 +159,8 @@ fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
     }
     let worthwhile = (sealed.iter())
         .filter(|segment| unreadable.get(&segment.place).is_none_or(|&n| n < segment.live_size()))
-        .filter(|segment| is_worth_compacting(segment, pressure, appender));
+        .filter(|segment| is_worth_compacting(segment, pressure, appender))
+        .filter(|segment| appender.room.can_move(segment.live_bytes()));
     let emptiest = worthwhile.min_by_key(|segment| {
         (
             !segment.has_bad_block.load(Acquire),
@@ -172,7 +174,10 @@ fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
     // Unless commits are about to stop, the gain must also be worth the checkpoint that it costs.
     let limit =
         if pressure == Pressure::Critical { appender.segment_bytes } else { appender.limit() };
-    let will_do = gain * DROPPED_SHARE >= limit && is_worth_compacting(newest, pressure, appender);
+    let cost = appender.checkpoint_bytes + newest.live_bytes() + newest.live_bytes() / 16;
+    let will_do = gain * DROPPED_SHARE >= limit
+        && is_worth_compacting(newest, pressure, appender)
+        && appender.room.can_move(cost);
     emptiest.or(will_do.then_some(newest)).cloned()
 }
 

@@ -44,6 +44,8 @@ pub struct Room {
     held: u64,
     /// The records of a segment of the usual length.
     usual_records: u64,
+    /// The current records of the fullest segment.
+    most_records: u64,
     /// What compaction needs.
     for_compaction: u64,
     /// The part of that which the reserve has found room for. Essential commits must leave it.
@@ -68,6 +70,7 @@ impl Room {
             for_essentials: 0,
             moved: 0,
             usual_records: 0,
+            most_records: 0,
             secured: 0,
             free: 0,
             has_refused: false,
@@ -101,7 +104,7 @@ impl Room {
         // In mid-compaction the victim looks emptier, which `moved` has accounted for already.
         let begun = self.for_compaction.min(self.need(records + self.moved, checkpoint));
         self.for_compaction = self.need(records, checkpoint).max(begun);
-        self.secured = self.secured.min(self.for_compaction);
+        (self.most_records, self.secured) = (records, self.secured.min(self.for_compaction));
         let is_tight = self.free < self.for_compaction;
         if self.held > self.target() * if is_tight { 1 } else { 2 } {
             _ = self.shrink_to(self.target());
@@ -111,8 +114,14 @@ impl Room {
 
     /// Raises the reserve, if need be, for a segment with this many bytes of current `records`.
     pub fn cover(&mut self, records: u64, checkpoint: u64) {
-        self.for_compaction = self.for_compaction.max(self.need(records, checkpoint));
+        self.most_records = self.most_records.max(records);
+        self.for_compaction = self.for_compaction.max(self.need(self.most_records, checkpoint));
         _ = self.refill();
+    }
+
+    /// Whether compaction has room to write `bytes`.
+    pub fn can_move(&self, bytes: u64) -> bool {
+        bytes <= self.free + self.held
     }
 
     /// Whether `claim` can take `bytes`, and leave half of what it may take of the reserve.

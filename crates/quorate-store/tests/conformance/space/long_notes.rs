@@ -93,3 +93,20 @@ fn a_reserve_that_took_the_whole_disk_is_cut_back() {
         model.check(&store.reader);
     });
 }
+
+/// The disk takes the notes, and then has no room for the reserve to hold their checkpoint too.
+#[test]
+fn notes_that_the_reserve_does_not_cover_can_still_be_deleted() {
+    on_a_small_disk("size=1200k", |disk| {
+        let (dir, mut author) = (disk.join("store"), Author::default());
+        let (mut store, mut model) = (open_with_small_segments(&dir), Model::default());
+        model.commit(&mut store, &note(0, Some(600_000)));
+        assert!(store.reader.space().reserve_left >= 60_000);
+        for _ in 0..8 {
+            model.commit(&mut store, &essential(puts(&mut author, 0..5, 1000)));
+        }
+        model.commit(&mut store, &note(0, None));
+        eventually(|| !store.reader.space().is_full);
+        model.check(&store.reader);
+    });
+}
