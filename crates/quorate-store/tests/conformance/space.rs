@@ -257,7 +257,9 @@ fn essential_commits_leave_room_for_a_restart_and_for_compaction() {
         let (full, image) = (store.reader.stats().disk_bytes, Image::of(&dir));
         let keep_only = Some(SlotSet::from_fn(|slot| slot % 8 != 0));
         model.commit(&mut store, &essential(Commit { keep_only, ..puts(&mut author, [], 0) }));
-        eventually(|| image.data_files().all(|(name, _)| !dir.join(name).exists()));
+        // Moved records may fill the newest segment, until too little of it is dropped to matter.
+        let sealed = image.data_files().count() - 1;
+        eventually(|| image.data_files().take(sealed).all(|(name, _)| !dir.join(name).exists()));
         assert!(store.reader.stats().disk_bytes < full * 19 / 20);
         eventually(|| !store.reader.space().is_full);
         model.commit(&mut store, &puts(&mut author, 0..20, 1000));
