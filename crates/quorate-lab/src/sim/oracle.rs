@@ -10,10 +10,11 @@ use std::fmt;
 
 use quorate_protocol::batch::Hint;
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::fact::Fact;
+use quorate_protocol::crypto::encode;
+use quorate_protocol::fact::{Fact, Topic};
 use quorate_protocol::map::{Epoch, NodeId};
 use quorate_protocol::record::{Key, Stamp, Version};
-use quorate_protocol::storage::Commit;
+use quorate_protocol::storage::{Commit, Storage};
 use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 
 use super::env::Host;
@@ -169,6 +170,14 @@ impl Oracle {
     }
 }
 
+/// Whether the server's disk lacks the credential of the writer of `key`, or `commit` drops it.
+fn is_orphan(server: &Server, key: &Key, commit: &Commit) -> bool {
+    let Ok(Some(record)) = server.store.record(key) else { return false };
+    let topic = encode(&Topic::Writer(record.writer()));
+    server.store.image.borrow().notes_naming(&topic) == 0
+        || commit.notes.iter().any(|(name, value)| name.ends_with(&topic) && value.is_none())
+}
+
 fn written(action: Action) -> Option<Value> {
     match action {
         Action::Put { value } => Some(value),
@@ -287,7 +296,8 @@ impl World {
             let image = server.store.image.borrow();
             let is_mend = image.is_bad(&key) && stamp == image.stamp(&key);
             self.env.add("replica: mended a record", is_mend.into());
-            if !keys.insert(key) || (stamp <= image.stamp(&key) && !is_mend) {
+            let may_go_back = || is_mend || (!is_voting && is_orphan(server, &key, commit));
+            if !keys.insert(key) || (stamp <= image.stamp(&key) && !may_go_back()) {
                 self.oracle.fail(Check::Contract, format!("{host} goes back to {stamp:?}"));
             }
             if key.namespace == self.keys[0].namespace

@@ -1,5 +1,7 @@
 //! Crashes, reboots, lost disks and time away.
 
+mod feeds;
+
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread;
 use std::time::Duration;

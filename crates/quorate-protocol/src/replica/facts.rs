@@ -9,15 +9,9 @@ use super::{Output, Replica};
 use crate::crypto::Signed;
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Incarnation, Standing};
-use crate::map::{Map, MapError, Phase, SignedMap, slot};
+use crate::map::{Map, MapError, SignedMap, slot};
 use crate::record::Key;
 use crate::storage::{Damaged, Storage};
-
-/// Whether `new` switches to the very layouts that `old` was copying between.
-fn is_switch_of(old: &Map, new: &Map) -> bool {
-    matches!((&old.phase, &new.phase), (Phase::Copying { next }, Phase::Switching { previous, .. })
-        if *next == new.layout && *previous == old.layout && new.epoch() == old.epoch() + 1)
-}
 
 impl<S: Storage> Replica<S> {
     /// Takes in `fact` if it is news. Returns false if it is news that does not prove itself.
@@ -151,22 +145,22 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn offer_map(&mut self, signed: SignedMap) -> bool {
         match self.next.map.advance(signed) {
             Ok(map) => {
-                self.next.install(map);
-                self.stage_map();
+                self.stage_map(map);
                 true
             }
             Err(error) => error != MapError::Unsigned,
         }
     }
 
-    pub(crate) fn stage_map(&mut self) {
+    pub(crate) fn stage_map(&mut self, map: Map) {
+        let condition = self.next.identity.condition;
+        self.next.install(map);
         self.staging.note(self.now.steady, Name::Map.set(self.next.map.signed()));
         // Until the map takes effect, reads may still need the slots that it gives up.
         self.staging.keep_only(self.kept.union(&self.next.kept()));
         let identity = &self.next.identity;
-        let missed_a_change = !identity.merged.covers(&self.next.established());
         let is_unnamed = identity.incarnation.is_none() || self.next.has_new_id();
-        if is_unnamed || (self.next.is_voting() && missed_a_change) {
+        if is_unnamed || identity.condition != condition {
             self.reincarnate(0);
         }
         self.staging.state(&self.next);
@@ -190,12 +184,7 @@ impl<S: Storage> Replica<S> {
                 && !self.state.identity.is_provisional()
                 && old.map.digest() == self.state.map.digest();
             if !is_same_wait {
-                let declared = std::mem::take(&mut self.followers.declared);
                 self.followers.begin_wait(self.rng.next_u64());
-                // What was declared to a newcomer that copied holds for the merge that follows.
-                if !is_new_life && is_switch_of(&old.map, &self.state.map) {
-                    self.followers.declared = declared;
-                }
             }
         }
         self.take_up_duties();
@@ -222,7 +211,7 @@ impl<S: Storage> Replica<S> {
         self.drop_proposals(|key| !kept.contains(slot(&key.id)));
         self.review_checkpoints();
         self.review_discarded();
-        self.choose_peers();
+        self.choose_sessions();
         self.announce();
         if self.is_merging() {
             self.thaw();

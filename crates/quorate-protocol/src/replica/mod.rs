@@ -118,6 +118,8 @@ pub struct Replica<S> {
     supply: Supply,
     followers: Followers,
     mending: sync::mend::Mending,
+    /// The member of the next group to which it offers its map.
+    neighbour: Option<NodeId>,
     fence_allowed: BTreeMap<NodeId, Micros>,
     next_sweep: Micros,
     counters: Counters,
@@ -251,6 +253,9 @@ impl<S: Storage> Machine for Replica<S> {
                 let id = request.id().unwrap_or(0);
                 let outcome = self.receive(session, request);
                 self.conclude(session, id, outcome);
+            }
+            Event::PeerConnected(peer) if self.neighbour == Some(peer) => {
+                self.neighbour_connected(peer);
             }
             Event::PeerConnected(peer) => self.with_follower(peer, |replica, follower| {
                 replica.peer_connected(follower);

@@ -69,7 +69,10 @@ impl<S: Storage> Replica<S> {
             // What is left of the store is no longer a prefix of its history.
             identity = blank;
         }
-        let state = State::new(stored.unwrap_or(latest.clone()), identity);
+        let state = match stored {
+            Some(stored) => State::new(stored, identity),
+            None => State::first(latest.clone(), identity),
+        };
         let condition = state.identity.condition;
         let marked = match condition {
             Condition::Lost => disk.marker.map_or(0, |marker| marker.commit),
@@ -78,7 +81,10 @@ impl<S: Storage> Replica<S> {
         let marker = state.identity.marker(marked);
         let mut staging = Staging::new(notes.commits, marked, seed);
         for (peer, _) in notes.bookmarks.extract_if(.., |_, _| disk.damaged) {
-            staging.note(now.steady, Name::Cursor(peer).delete());
+            staging.note(now.steady, Name::Bookmark(peer).delete());
+        }
+        for name in notes.obsolete {
+            staging.note(now.steady, name.delete());
         }
         let standing = Standing::of(&state.map, condition);
         let mut replica = Self {
@@ -117,6 +123,7 @@ impl<S: Storage> Replica<S> {
             supply: Supply::default(),
             followers: Followers::new(now.steady, notes.bookmarks, rng.next_u64(), seed),
             mending: Mending::new(notes.discarded),
+            neighbour: None,
             fence_allowed: BTreeMap::new(),
             next_sweep: now.steady,
             counters: Counters::default(),
@@ -131,8 +138,7 @@ impl<S: Storage> Replica<S> {
             replica.reincarnate(number);
         }
         if !is_stored {
-            replica.next.install(latest);
-            replica.stage_map();
+            replica.stage_map(latest);
         }
         replica.take_up_duties();
         Ok((replica, marker))

@@ -9,7 +9,7 @@ use super::{Disk, Marker};
 use crate::crypto::{PublicKey, Signed, encode};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Incarnation};
-use crate::map::{Map, NodeId, Phase, SignedMap, SlotSet};
+use crate::map::{Epoch, Map, NodeId, Phase, SignedMap, SlotSet};
 use crate::proposal::Proposal;
 use crate::record::{Key, Namespace};
 use crate::rotation::Checkpoint;
@@ -18,6 +18,8 @@ use crate::wire::Cursor;
 
 /// How many past incarnations' cursors stay valid.
 const LINEAGE: usize = 64;
+/// Copying, switching and settled.
+const MAPS_IN_A_CHANGE: Epoch = 3;
 
 /// The name of a note. A changed format takes a new variant.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -25,12 +27,14 @@ pub(crate) enum Name {
     Identity,
     Map,
     Commits,
+    /// A bookmark that does not say where its last whole pass ended. It is deleted unread.
     Cursor(NodeId),
     Fact(Topic),
     Checkpoint(Namespace),
     /// A batch of accepted proposals, by a number that no other has until the next start.
     Accepted(Namespace, u64),
     Discarded,
+    Bookmark(NodeId),
 }
 
 impl Name {
@@ -54,8 +58,21 @@ pub(crate) struct Commits {
 /// How far a peer's feed has been taken in, and for which slots.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Bookmark {
+    /// It holds only while the peer's process is `run`. A record may have moved from before it to after
+    /// it unseen, and a rollback of the peer's disk would move that record back.
     pub(crate) cursor: Cursor,
+    /// Names the peer's process, by the issuer that its pages give for their facts.
+    pub(crate) run: u64,
+    /// Where a pass last reached the feed's end. Every record that has lain before it was taken in.
+    pub(crate) whole: Cursor,
     pub(crate) slots: SlotSet,
+}
+
+impl Bookmark {
+    /// The start of a feed.
+    pub(crate) fn new(slots: SlotSet) -> Self {
+        Self { cursor: Cursor::default(), run: 0, whole: Cursor::default(), slots }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -132,6 +149,16 @@ impl State {
         state
     }
 
+    /// The state of a disk that has no map yet. If a change may have given it its slots, it may be a
+    /// copy from before that change, and counts as lost.
+    pub(crate) fn first(map: Map, identity: Identity) -> Self {
+        let mut state = Self::new(map, identity);
+        if state.map.epoch() > MAPS_IN_A_CHANGE && state.established().count() > 0 {
+            state.identity.condition = Condition::Lost;
+        }
+        state
+    }
+
     /// Whether the map gives its key another id than its incarnation has.
     pub(crate) fn has_new_id(&self) -> bool {
         let own = self.identity.incarnation.as_ref();
@@ -177,13 +204,20 @@ impl State {
     }
 
     /// Moves to a newer map. Slots that it has not held throughout no longer count as merged.
+    ///
+    /// No change ends before each new owner has merged. So a disk that finds itself established on slots
+    /// that it never merged is a copy from before a change, and counts as lost.
     pub(crate) fn install(&mut self, map: Map) {
         let since = |map: &Map| match map.phase {
             Phase::Switching { since, .. } => Some(since),
             _ => None,
         };
         let same_switch = since(&map).is_some() && since(&map) == since(&self.map);
+        let held = self.established().union(&self.identity.merged);
         *self = Self::new(map, self.identity.clone());
+        if !held.covers(&self.established()) {
+            self.identity.condition = Condition::Lost;
+        }
         if !same_switch {
             self.identity.merged = self.identity.merged.intersection(&self.established());
         }
@@ -197,6 +231,8 @@ pub(crate) struct Notes {
     pub(crate) map: Option<SignedMap>,
     pub(crate) commits: Commits,
     pub(crate) bookmarks: BTreeMap<NodeId, Bookmark>,
+    /// The notes that are of no use any more.
+    pub(crate) obsolete: Vec<Name>,
     pub(crate) facts: Vec<Fact>,
     pub(crate) accepted: Vec<(Name, Vec<Proposal>)>,
     pub(crate) checkpoints: BTreeMap<Namespace, Checkpoint>,
@@ -216,7 +252,8 @@ impl Notes {
                 Name::Identity => notes.identity = Some(decode(&value)?),
                 Name::Map => notes.map = Some(decode(&value)?),
                 Name::Commits => notes.commits = decode(&value)?,
-                Name::Cursor(peer) => drop(notes.bookmarks.insert(peer, decode(&value)?)),
+                name @ Name::Cursor(_) => notes.obsolete.push(name),
+                Name::Bookmark(peer) => drop(notes.bookmarks.insert(peer, decode(&value)?)),
                 Name::Checkpoint(of) => drop(notes.checkpoints.insert(of, decode(&value)?)),
                 name @ Name::Accepted(..) => {
                     let malformed = || Damaged::Store("a batch of proposals is malformed".into());

@@ -17,14 +17,16 @@ use quorate_protocol::map::{Map, Node, NodeId, SlotSet, slot};
 use quorate_protocol::placement::first_map;
 use quorate_protocol::proposal::{Ballot, Bid, Ceiling, Proposal};
 use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Proof, Record, Version};
-use quorate_protocol::replica::{self, Disk, Event, Machine, Output, Replica, SessionId, Tuning};
+use quorate_protocol::replica::{
+    self, Disk, Event, Machine, Marker, Output, Replica, SessionId, Tuning,
+};
 use quorate_protocol::storage::{
     self, Commit, Damaged, DiskFull, FeedPage, Note, Position, Retain, Space, Storage, Usage,
 };
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Contents {
     log: Vec<(Record, Fingerprint)>,
     /// Each key's last place in the log.
@@ -82,6 +84,11 @@ impl Memory {
                 None => contents.notes.remove(&name),
             };
         }
+    }
+
+    /// A second disk with the same contents.
+    pub fn copy(&self) -> Self {
+        Self(Rc::new(self.0.as_ref().clone()))
     }
 
     /// From now on, records and new notes come out of this reserve, and nothing refills it.
@@ -259,6 +266,7 @@ pub struct Group {
     pub is_full: bool,
     /// For the members that start from now on.
     pub tuning: Tuning,
+    markers: BTreeMap<usize, Marker>,
     in_flight: BTreeMap<(Micros, u64), (usize, Event)>,
     serial: u64,
     /// What callers have been sent.
@@ -294,6 +302,7 @@ impl Group {
             most_notes: 0,
             is_full: false,
             tuning,
+            markers: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             serial: FIRST_CALLER,
             heard: BTreeMap::new(),
@@ -301,14 +310,14 @@ impl Group {
         };
         for member in 0..4 {
             group.disks[member].commit(replica::format(&group.key(member).public()));
-            group.replicas.push(group.start(member));
+            group.replicas.push(group.start(member, Disk::default()));
         }
         group.run(SECOND);
         assert!((0..4).all(|member| group.is_voting(member)));
         group
     }
 
-    fn start(&self, member: usize) -> Replica<Memory> {
+    fn start(&self, member: usize, disk: Disk) -> Replica<Memory> {
         let seed = [self.now.to_le_bytes(), member.to_le_bytes(), [0; 8], [0; 8]];
         let config = replica::Config {
             key: self.key(member),
@@ -316,7 +325,7 @@ impl Group {
             seed: seed.as_flattened().try_into().unwrap(),
             tuning: self.tuning,
         };
-        Replica::start(self.clock(), config, self.disks[member].clone(), Disk::default()).unwrap().0
+        Replica::start(self.clock(), config, self.disks[member].clone(), disk).unwrap().0
     }
 
     /// Restarts a member on an empty disk.
@@ -327,7 +336,21 @@ impl Group {
 
     /// Restarts a member without its marker, so that it must merge.
     pub fn reboot(&mut self, member: usize) {
-        self.replicas[member] = self.start(member);
+        self.start_again(member, Disk::default());
+    }
+
+    /// The same, on a store that has found damage of unknown extent.
+    pub fn reboot_damaged(&mut self, member: usize) {
+        self.start_again(member, Disk { marker: None, damaged: true });
+    }
+
+    /// Restarts a member with its marker, so that it votes at once.
+    pub fn restart(&mut self, member: usize) {
+        self.start_again(member, Disk { marker: Some(self.markers[&member]), damaged: false });
+    }
+
+    fn start_again(&mut self, member: usize, disk: Disk) {
+        self.replicas[member] = self.start(member, disk);
         self.in_flight.retain(|_, (to, _)| *to != member);
         for peer in (0..4).filter(|&peer| peer != member) {
             self.dial(peer, member);
@@ -414,7 +437,8 @@ impl Group {
             Output::Commit(..) if self.is_full && from == 0 => {
                 self.tell(from, Event::Committed(Err(DiskFull)));
             }
-            Output::Commit(commit, _) => {
+            Output::Commit(commit, marker) => {
+                self.markers.insert(from, marker);
                 self.most_notes = self.most_notes.max(commit.notes.len());
                 let bytes = commit.records.iter().map(|held| held.ciphertext().len()).sum();
                 self.largest_commit = self.largest_commit.max(bytes);
@@ -469,6 +493,13 @@ pub struct Writer {
 }
 
 impl Writer {
+    /// Another writer of its namespace.
+    pub fn sibling(&self, key: SecretKey) -> Self {
+        let grant = Grant { holder: key.public(), ..self.credential.grant.body };
+        let grant = Signed::new(&self.cluster, &self::key(100 + self.namespace.0[0]), grant);
+        Self { key, credential: Credential { grant, ..self.credential.clone() }, ..*self }
+    }
+
     /// Opens a session, under a ceiling that allows any ballot.
     pub fn call(&self, group: &mut Group, member: usize) -> Caller {
         let caller = group.call(member, self.key.public(), Some(self.credential.clone()));

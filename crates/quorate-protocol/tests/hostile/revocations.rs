@@ -11,7 +11,7 @@ use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 
 use crate::group::{Group, OPERATOR, Writer, id, key};
 
-fn revoke(group: &Group, writer: &Writer) -> Request {
+pub fn revoke(group: &Group, writer: &Writer) -> Request {
     let revocation = Revocation(writer.credential.holder());
     let revocation = Signed::new(&group.map.cluster, &key(101), revocation);
     Request::Learn(Fact::Revoked(Box::new((writer.credential.admission.clone(), revocation))))

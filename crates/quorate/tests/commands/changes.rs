@@ -223,7 +223,17 @@ fn a_change_that_is_short_of_a_quorum_names_its_override() {
     eventually("the newcomer is up", || dev.status_of("node-4")["state"] == "joining");
     dev.run("cluster apply --timeout 1ms").fails(3, "`quorate declare node-4");
     dev.run("declare node-4 --faulty node-1").ok();
-    dev.run("cluster apply --assume-newest").ok();
+
+    // The declaration ends with the wait that it was given for, so the switch needs its own.
+    let mut apply = dev.command("cluster apply --assume-newest");
+    let mut apply = Background::start(&mut apply, &dev.path("apply.log"));
+    eventually("it waits at the switch", || {
+        let status = dev.status_of("node-4");
+        status["epoch"] == 3
+            && status["waits_for"] == "needs 1 more voting peer among node-0, node-1"
+    });
+    dev.run("declare node-4 --faulty node-1").ok();
+    assert!(apply.0.wait().unwrap().success());
     assert_eq!(dev.run("get k").ok(), "v");
 }
 

@@ -13,6 +13,7 @@ mod operator_slips;
 mod recovery;
 mod released;
 mod reruns;
+mod restored;
 mod rotation;
 mod slips;
 mod space;

@@ -22,6 +22,8 @@ pub fn proposal_outlives_its_client(world: &mut World, is_absent: bool) {
 
 /// Has a put reach only D, and end as unknown. The others' disks stay full.
 pub fn put_in_doubt(world: &mut World, user: usize) {
+    // A full disk refuses the probes of a writer whose credential it has yet to save.
+    world.perform(user, Put, 1, ALL);
     [A, B, C].into_iter().for_each(|server| world.server(server).full_until = 100 * SECOND);
     world.submit(user, 0, Put, 100 * MILLISECOND);
     world.talk(user, ALL);

@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use super::memtable::{HashedKey, Memtable};
 use crate::batch::{Batch, MAX_ITEMS};
+use crate::credential::Holder;
 use crate::record::{Fingerprint, Height, Key, Namespace, Proof, Record, Stamp, Version};
 use crate::storage::{Damaged, Held, Storage};
 use crate::time::{MILLISECOND, Micros};
@@ -81,6 +82,8 @@ pub(crate) struct Records<S> {
     /// or a writer could search for a fingerprint that any record of another namespace has.
     versions: Vec<Option<(Fingerprint, Key, Version)>>,
     bytes_read: Cell<usize>,
+    /// The key and writer of the last record that it has read since a commit landed.
+    last_read: Cell<Option<(Key, Holder)>>,
 }
 
 impl<S: Storage> Records<S> {
@@ -91,6 +94,7 @@ impl<S: Storage> Records<S> {
             hasher,
             versions: vec![None; KNOWN_VERSIONS],
             bytes_read: Cell::new(0),
+            last_read: Cell::new(None),
         }
     }
 
@@ -100,6 +104,7 @@ impl<S: Storage> Records<S> {
     }
 
     fn counted(&self, record: Option<Record>) -> Option<Record> {
+        self.last_read.set(record.as_ref().map(|record| (record.key, record.writer())));
         self.bytes_read.update(|sum| sum + record.as_ref().map_or(0, |r| r.ciphertext.len()));
         record
     }
@@ -110,6 +115,7 @@ impl<S: Storage> Records<S> {
 
     /// Notes the records of a commit that has just become durable.
     pub(crate) fn landed(&mut self, now: Micros, records: Memtable) {
+        self.last_read.set(None);
         match self.fresh.back_mut() {
             _ if records.records().is_empty() => {}
             Some(newest) if now < newest.first_landed + FRESH_FOR / FRESH_TABLES => {
@@ -305,6 +311,14 @@ impl<S: Storage> Records<S> {
                 .filter(|record| reaches(&record.version))
                 .map(|record| (record.stamp(), record.proof)),
         })
+    }
+
+    /// Who signed the record of `key`, which must not be on its way to the disk.
+    pub(crate) fn writer(&self, key: &Key) -> Result<Option<Holder>, Damaged> {
+        match self.last_read.get() {
+            Some((read, writer)) if read == *key => Ok(Some(writer)),
+            _ => Ok(self.read(key)?.map(|record| record.writer())),
+        }
     }
 
     /// Whether the record of `key` is lower than `stamp`.

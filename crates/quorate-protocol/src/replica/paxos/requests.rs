@@ -252,10 +252,14 @@ impl<S: Storage> Replica<S> {
         Ok(outbid)
     }
 
-    /// Whether the key's record is above a proposal's base.
+    /// Whether the key's record is above a proposal's base. It fails if that record is an orphan.
     fn is_superseded(&self, key: &Key, bid: Bid) -> Result<bool, Damaged> {
-        Ok(self.acceptor.open.bound(key).is_none_or(|bound| bound > bid.base)
-            && self.records.version(key)? > bid.base)
+        let is_superseded = self.acceptor.open.bound(key).is_none_or(|bound| bound > bid.base)
+            && self.records.version(key)? > bid.base;
+        if is_superseded {
+            self.check_no_orphan(key)?;
+        }
+        Ok(is_superseded)
     }
 
     /// Puts back the ciphertexts that `batch` leaves out, from the proposals that it accepted.
@@ -331,7 +335,8 @@ impl<S: Storage> Replica<S> {
         }
         if held(self) == before {
             self.acceptor.open.listed_by(&instance, peer);
-        } else {
+        } else if self.records.version(&key)? <= base {
+            // Any room but the ordinary one says that the record is no higher, and an orphan may be.
             self.acceptor.open.move_to(&instance, Room::Merged(peer));
         }
         Ok(Merged::Taken)
@@ -339,7 +344,8 @@ impl<S: Storage> Replica<S> {
 
     /// Keeps a verified proposal from a merge. Showing one is always safe.
     pub(crate) fn keep_proposal(&mut self, proposal: Proposal) -> Result<(), Damaged> {
-        let is_superseded = self.records.version(&proposal.key)? > proposal.bid.base;
+        let is_superseded = self.records.version(&proposal.key)? > proposal.bid.base
+            && !self.holds_orphan(&proposal.key)?;
         self.keep_in(Room::Ordinary, proposal, is_superseded);
         self.stage_proposals();
         Ok(())
@@ -374,7 +380,9 @@ impl<S: Storage> Replica<S> {
             (true, true) => self.acceptor.open.insert_logged(proposal, Room::Ordinary, 0),
             (true, false) => self.acceptor.open.insert(proposal, Room::Ordinary, 0),
         }
-        if let Some(Some(record)) = Damaged::tolerate(self.records.storage.record(&key))? {
+        if let Some(Some(record)) = Damaged::tolerate(self.records.storage.record(&key))?
+            && self.verifier.writer(&record.writer()).is_some()
+        {
             self.acceptor.supersede(self.now.steady, key, &record.stamp());
         }
         self.stage_proposals();

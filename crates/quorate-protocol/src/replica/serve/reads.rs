@@ -98,6 +98,7 @@ impl<S: Storage> Replica<S> {
             self.hasten_repair();
             return self.confirm_write_back(session, request, key, stamp);
         }
+        self.check_informed()?;
         if self.lacks_room_for(&record.writer()) {
             return Err(Refusal::TooManyWriters.into());
         }

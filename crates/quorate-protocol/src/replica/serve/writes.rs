@@ -99,6 +99,10 @@ impl<S: Storage> Replica<S> {
             return Err(Denial::Violation.into());
         }
         self.check_takes(request, items)?;
+        self.check_informed()?;
+        if request == COPY {
+            self.check_informed_of_sources()?;
+        }
         let account = Account { session, namespace: writer.namespace };
         self.check_write_budget(account)?;
 
@@ -146,7 +150,10 @@ impl<S: Storage> Replica<S> {
 
     /// Whether it holds `stamp` or higher once everything staged is durable.
     fn will_hold(&mut self, account: Account, key: &Key, stamp: &Stamp) -> bool {
-        matches!(self.metered(account, |replica| Ok(replica.is_highest(key, stamp)?)), Ok(false))
+        let holds = |replica: &mut Self| {
+            Ok(!replica.is_highest(key, stamp)? && !replica.holds_orphan(key)?)
+        };
+        matches!(self.metered(account, holds), Ok(true))
     }
 
     fn check_and_stage(&mut self, batches: Vec<Unchecked>) {
@@ -225,6 +232,8 @@ impl<S: Storage> Replica<S> {
                 || self.is_highest(&batch.key(index), stamp)?
             {
                 higher.push(Held::Batched(BatchEntry { batch: batch.clone(), index }));
+            } else {
+                self.check_no_orphan(&batch.key(index))?;
             }
         }
         self.staging.records(self.now.steady, batch.writer.namespace, higher);

@@ -11,7 +11,7 @@ use super::feed::MAX_FACTS;
 use super::intake::GRACE;
 use super::peers::{Follower, Pass, Step};
 use crate::fact::{Fact, Topic};
-use crate::incarnation::Standing;
+use crate::incarnation::{Condition, Standing};
 use crate::map::NodeId;
 use crate::offence::Offence;
 use crate::replica::paxos::requests::Merged;
@@ -61,6 +61,7 @@ impl<S: Storage> Replica<S> {
     fn note_skipped_fact(&mut self, follower: &mut Follower) {
         if std::mem::take(&mut self.followers.skipped.has_just_skipped_fact) {
             self.followers.skipped.lacks_facts = true;
+            follower.lacks_facts = true;
             follower.skip();
         }
     }
@@ -82,15 +83,20 @@ impl<S: Storage> Replica<S> {
         self.tell(follower, make(self.followers.clock));
     }
 
-    pub(crate) fn peer_connected(&mut self, follower: &mut Follower) {
+    /// Begins a new session to `peer`.
+    pub(super) fn greet(&mut self, peer: NodeId) {
         // What was meant for the last session must not go before this one's hello.
-        let is_stale =
-            |output: &Output| matches!(output, Output::Send(to, _) if *to == follower.peer);
+        let is_stale = |output: &Output| matches!(output, Output::Send(to, _) if *to == peer);
         self.sessions.outputs.retain(|output| !is_stale(output));
+        let hello = Request::Hello { credential: None, epoch: self.state.map.epoch() };
+        self.sessions.outputs.push(Output::Send(peer, hello));
+    }
+
+    pub(crate) fn peer_connected(&mut self, follower: &mut Follower) {
+        self.greet(follower.peer);
         follower.connected = true;
         (follower.standing, follower.postponed) = (None, None);
         follower.abandon(0);
-        self.tell(follower, Request::Hello { credential: None, epoch: self.state.map.epoch() });
     }
 
     pub(crate) fn peer_reply(
@@ -237,6 +243,9 @@ impl<S: Storage> Replica<S> {
                     return Ok(true);
                 }
                 follower.facts_listed = follower.facts_offered;
+                follower.has_listed |=
+                    follower.pass.is_some_and(|pass| pass.condition == Condition::Voting);
+                follower.lacks_facts &= follower.has_skipped;
                 if self.should_recall(follower) {
                     self.recall_from(follower, None);
                 } else {
@@ -245,6 +254,9 @@ impl<S: Storage> Replica<S> {
             }
             (Step::Recalling { after }, Reply::Superseded { proposals, gaps, .. }) => {
                 return self.recalled(follower, after, proposals, gaps);
+            }
+            (Step::Pulling, Reply::Page { page, .. }) if follower.rewinds_for(&page) => {
+                follower.abandon(self.now.steady + BARREN_GAP);
             }
             (Step::Pulling, Reply::Page { page, .. }) if page.lists_records() => {
                 follower.brief = false;
@@ -307,6 +319,10 @@ impl<S: Storage> Replica<S> {
         match std::mem::replace(&mut follower.step, Step::Idle) {
             Step::Expecting(page) => self.review_receipts(follower, page, false),
             Step::Taking(intake) => self.take_in(follower, intake)?,
+            // A revocation must not wait for the end of a long feed.
+            Step::Pulling if !self.is_merging() && follower.has_facts_to_list() => {
+                self.list(follower, None);
+            }
             Step::Pulling => self.pull(follower),
             _ => self.begin_pass(follower),
         }
@@ -345,7 +361,8 @@ impl<S: Storage> Replica<S> {
         follower.pass = Some(Pass {
             began: self.followers.clock,
             condition: standing.condition,
-            is_merge: self.is_merging(),
+            // Ceilings and proposals are listed before the decree that admits their signers.
+            is_merge: self.is_merging() && !follower.lacks_facts,
             has_refetched: self.mending.discarded().is_empty(),
         });
         let retries = self.followers.skipped.retries();
@@ -355,7 +372,7 @@ impl<S: Storage> Replica<S> {
                 (follower.ahead, follower.brief) = (None, false);
             }
         }
-        if self.is_merging() || follower.facts_listed != follower.facts_offered {
+        if self.is_merging() || follower.has_facts_to_list() {
             self.list(follower, None);
         } else {
             self.pull(follower);
@@ -408,11 +425,13 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn turn_page(&mut self, follower: &mut Follower, page: &Page) {
         let now = self.now.steady;
         let has_moved = follower.cursor() != page.next;
-        let must_return = || follower.has_skipped || self.is_rotating();
+        let must_return = || follower.has_skipped || follower.has_passed_over || self.is_rotating();
         follower.ahead = follower.ahead.filter(|_| must_return()).and(Some(page.next));
-        if follower.ahead.is_none() && follower.bookmark.cursor != page.next {
-            follower.bookmark.cursor = page.next;
-            self.staging.note(now, Name::Cursor(follower.peer).set(&follower.bookmark));
+        let bookmark = &mut follower.bookmark;
+        let whole = if page.remaining == 0 { page.next } else { bookmark.whole };
+        if follower.ahead.is_none() && (bookmark.cursor, bookmark.whole) != (page.next, whole) {
+            (bookmark.cursor, bookmark.whole) = (page.next, whole);
+            self.staging.note(now, Name::Bookmark(follower.peer).set(bookmark));
         }
         follower.facts_offered = Some(page.facts);
         if page.remaining > 0 {

@@ -49,6 +49,7 @@ type Lack = (Key, Fingerprint, Option<Fingerprint>);
 enum Staged {
     Taken,
     Outranked,
+    UnderOrphan,
     NoRoom,
 }
 
@@ -366,8 +367,8 @@ impl<S: Storage> Replica<S> {
     /// Stages a slice of the records that have arrived.
     ///
     /// It passes over a record whose signer it does not admit. An honest peer sends its decree and
-    /// the signer's credential first, so that never befalls a saved record of a namespace whose owner
-    /// and writers keep to the protocol.
+    /// the signer's credential first, and has nothing saved beneath an [orphan](super::orphans). So
+    /// that loses no saved record of a namespace whose owner and writers keep to the protocol.
     fn stage_arrived(
         &mut self,
         follower: &mut Follower,
@@ -402,10 +403,13 @@ impl<S: Storage> Replica<S> {
                     // A peer that lists old records costs little.
                     Some(Staged::Outranked) if is_as_listed => intake.rest += MISLISTED / 8,
                     Some(Staged::Outranked) => intake.rest += MISLISTED,
+                    Some(Staged::UnderOrphan) => follower.pass_over(),
                     Some(Staged::NoRoom) => follower.skip(),
                     // It may be higher than the unreadable record.
                     None => follower.skip(),
                 }
+            } else {
+                follower.pass_over();
             }
         }
         if news > 0 {
@@ -423,7 +427,11 @@ impl<S: Storage> Replica<S> {
         let key = hashed.record.key;
         let is_first = outranks_disk && self.staging.stamp(&key).is_none();
         if !is_first && !self.is_highest(&key, &hashed.stamp)? {
-            return Ok(Staged::Outranked);
+            if !self.holds_orphan(&key)? {
+                return Ok(Staged::Outranked);
+            } else if !self.may_replace_orphans() {
+                return Ok(Staged::UnderOrphan);
+            }
         }
         if !self.has_room_for_fetched(&hashed)? {
             self.followers.skipped.for_space.insert(key.namespace);

@@ -93,8 +93,14 @@ pub(crate) struct Follower {
     /// How far its lasting facts went when it gave its last page, and how far they have been listed.
     pub(crate) facts_offered: Option<Cursor>,
     pub(crate) facts_listed: Option<Cursor>,
+    /// Whether it has listed the peer's facts, while that voted, since this replica started.
+    pub(crate) has_listed: bool,
     /// Whether its bookmark stays before a record that there was no room for.
     pub(crate) has_skipped: bool,
+    /// Whether it stays before a record that could not be checked, or that an orphan outranked.
+    pub(crate) has_passed_over: bool,
+    /// Whether there was no room for one of the peer's lasting facts, and it has not listed all since.
+    pub(crate) lacks_facts: bool,
     /// [`Skipped::retries`], when it last began a pass.
     pub(crate) retries: u64,
     pub(crate) lies: u64,
@@ -125,7 +131,10 @@ impl Follower {
             brief: false,
             facts_offered: None,
             facts_listed: None,
+            has_listed: false,
             has_skipped: false,
+            has_passed_over: false,
+            lacks_facts: false,
             retries: 0,
             lies: 0,
             last_offence: None,
@@ -150,9 +159,34 @@ impl Follower {
         self.has_skipped = true;
     }
 
+    /// Leaves the bookmark before the page in hand, so that the next merge looks at it again.
+    pub(crate) fn pass_over(&mut self) {
+        self.ahead.get_or_insert(self.bookmark.cursor);
+        self.has_passed_over = true;
+    }
+
+    /// Whether the peer may have lasting facts that it has not listed.
+    pub(crate) fn has_facts_to_list(&self) -> bool {
+        let is_voter = self.pass.is_some_and(|pass| pass.condition == Condition::Voting);
+        self.facts_listed != self.facts_offered || (is_voter && !self.has_listed)
+    }
+
     /// Where its next page starts.
     pub(crate) fn cursor(&self) -> Cursor {
         self.ahead.unwrap_or(self.bookmark.cursor)
+    }
+
+    /// Notes which of the peer's processes gave a page. One that has started since may have been rolled
+    /// back, so the follower returns to the end of its last whole pass. Returns whether it had to.
+    pub(crate) fn rewinds_for(&mut self, page: &Page) -> bool {
+        let is_new_run = self.bookmark.run != page.facts.issuer;
+        self.bookmark.run = page.facts.issuer;
+        let rewinds = is_new_run && self.cursor() != self.bookmark.whole;
+        if rewinds {
+            self.bookmark.cursor = self.bookmark.whole;
+            (self.ahead, self.brief) = (self.ahead.and(Some(self.bookmark.whole)), false);
+        }
+        rewinds
     }
 
     pub(crate) fn disconnected(&mut self) {
@@ -197,6 +231,8 @@ pub(crate) struct Followers {
     pub(crate) vouched: bool,
     /// Whether the operator has let it merge from what is left, in this wait.
     pub(crate) salvaging: bool,
+    /// Whether it has heard of the [revocations](super::revocations) from before it started.
+    pub(crate) is_informed: bool,
 }
 
 impl Followers {
@@ -220,6 +256,7 @@ impl Followers {
             skipped: Skipped::default(),
             vouched: false,
             salvaging: false,
+            is_informed: false,
         }
     }
 
@@ -252,7 +289,7 @@ impl Followers {
         self.skipped.retry_now();
         for follower in self.each.values_mut().flatten() {
             (follower.fenced, follower.finished, follower.gaps) = (None, None, None);
-            (follower.ahead, follower.brief) = (None, false);
+            (follower.ahead, follower.brief, follower.has_passed_over) = (None, false, false);
             follower.abandon(0);
         }
     }
@@ -293,7 +330,7 @@ impl<S: Storage> Replica<S> {
             bookmarks.extend(follower.map(|follower| (peer, follower.bookmark)));
         }
         for (&peer, node) in map.nodes.iter().filter(|(peer, _)| wanted.contains(peer)) {
-            let start = || Bookmark { cursor: Cursor::default(), slots: self.kept.clone() };
+            let start = || Bookmark::new(self.kept.clone());
             let place = each.entry(peer).or_default();
             if place.as_ref().is_none_or(|follower| !follower.node.is_reached_like(node)) {
                 let bookmark = place.take().map(|old| old.bookmark).or(bookmarks.remove(&peer));
@@ -304,13 +341,15 @@ impl<S: Storage> Replica<S> {
             if let Some(Follower { bookmark, .. }) =
                 place.as_mut().filter(|f| f.bookmark.slots != self.kept)
             {
-                let cursor = Some(bookmark.cursor).filter(|_| bookmark.slots.covers(&self.kept));
-                *bookmark = Bookmark { cursor: cursor.unwrap_or_default(), ..start() };
-                self.staging.note(now, Name::Cursor(peer).set(bookmark));
+                *bookmark = match bookmark.slots.covers(&self.kept) {
+                    true => Bookmark { slots: self.kept.clone(), ..*bookmark },
+                    false => start(),
+                };
+                self.staging.note(now, Name::Bookmark(peer).set(bookmark));
             }
         }
         for peer in std::mem::take(bookmarks).into_keys() {
-            self.staging.note(now, Name::Cursor(peer).delete());
+            self.staging.note(now, Name::Bookmark(peer).delete());
         }
     }
 }

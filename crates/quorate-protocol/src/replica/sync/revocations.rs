@@ -1,0 +1,38 @@
+//! After a start, a replica takes no record from a client until it has heard of the revocations that it
+//! missed. Repair would spread a revoked writer's record from it to the whole group.
+//!
+//! A revocation is on 2f+1 members, so f+1 honest ones have it. If this replica is not among them, any 2f
+//! of its peers include one. That many vote whenever its own vote is of use. A replica that does not vote
+//! may have lost its own copy, or may never have been a member, and so needs 2f+1.
+
+use crate::map::NodeId;
+use crate::replica::Replica;
+use crate::storage::Storage;
+use crate::wire::Refusal;
+
+impl<S: Storage> Replica<S> {
+    /// Whether it has listed the facts of `needed` of `members` while they voted.
+    fn has_listed(&self, members: &[NodeId], needed: usize) -> bool {
+        let is_listed = |peer: &&NodeId| self.followers.get(**peer).is_some_and(|it| it.has_listed);
+        members.iter().filter(is_listed).count() >= needed
+    }
+
+    /// Refuses a client's record unless it has heard from enough peers since it started.
+    pub(crate) fn check_informed(&mut self) -> Result<(), Refusal> {
+        if !self.followers.is_informed {
+            let map = &self.state.map;
+            let own = self.state.me.and_then(|me| map.layout.group_with(me));
+            let needed = map.quorum() - usize::from(self.state.is_voting());
+            self.followers.is_informed =
+                own.is_some_and(|group| self.has_listed(map.layout.members(group), needed));
+        }
+        if self.followers.is_informed { Ok(()) } else { Err(Refusal::CatchingUp) }
+    }
+
+    /// A copy may be of slots that it has yet to merge, whose old owners alone may have a revocation.
+    pub(crate) fn check_informed_of_sources(&self) -> Result<(), Refusal> {
+        let quorum = self.state.map.quorum();
+        let has_all = self.sources.iter().all(|members| self.has_listed(members, quorum));
+        if has_all { Ok(()) } else { Err(Refusal::CatchingUp) }
+    }
+}

@@ -1,0 +1,167 @@
+//! Groups whose disks are restored from copies, by the procedure in docs/operations.md and without it.
+
+use std::fs;
+use std::time::Duration;
+
+use quorate::dev::NodeEntry;
+use quorate::operator::Home;
+use quorate_client::admin::Admin;
+use quorate_client::{Certificate, Client};
+use quorate_protocol::storage::{Commit, Storage};
+
+use crate::changes::copy_directory;
+use crate::harness::{Background, Dev, empty, eventually, kill};
+
+const KEYS: usize = 40;
+const FIRST_MAP: &str = "cluster/operator/maps/000001.map";
+
+fn client(dev: &Dev) -> Client {
+    Client::open(dev.manifest().client_config).unwrap().with_timeout(Duration::from_secs(60))
+}
+
+fn put_all(dev: &Dev, value: &str) {
+    let client = client(dev);
+    (0..KEYS).for_each(|key| drop(client.put(format!("key{key}"), value).wait().unwrap()));
+}
+
+/// How many of the keys have this value.
+fn count(dev: &Dev, value: &str) -> usize {
+    let client = client(dev);
+    let get = |key| client.get(format!("key{key}")).wait().unwrap();
+    (0..KEYS).filter(|key| get(*key).as_deref() == Some(value.as_bytes())).count()
+}
+
+fn group(dev: &Dev, group: u16) -> Vec<NodeEntry> {
+    dev.manifest().nodes.into_iter().filter(|node| node.group == group).collect()
+}
+
+fn copy_disks(dev: &mut Dev) {
+    dev.stop();
+    for node in dev.manifest().nodes {
+        copy_directory(&node.data_dir, &node.data_dir.with_added_extension("copy"));
+    }
+    dev.resume("");
+}
+
+fn restore_disk(node: &NodeEntry) {
+    empty(&node.data_dir);
+    copy_directory(&node.data_dir.with_added_extension("copy"), &node.data_dir);
+    empty(&node.runtime_dir);
+}
+
+/// Starts a server with the first map as its `map_file`.
+fn start_with_first_map(dev: &Dev, node: &NodeEntry) -> Background {
+    let mut node = node.clone();
+    let path = node.command.last_mut().unwrap();
+    let config = fs::read_to_string(&path).unwrap();
+    assert!(config.contains("cluster.map"));
+    path.push_str(".first");
+    fs::write(path, config.replace("cluster.map", "maps/000001.map")).unwrap();
+    dev.restart(&node)
+}
+
+#[test]
+fn a_group_from_before_it_gained_keys_waits_for_salvage() {
+    let mut dev = Dev::start("--groups 2 --gateways 0");
+    put_all(&dev, "saved");
+    copy_disks(&mut dev);
+    let leaving = group(&dev, 1);
+    crate::changes::edit(&dev, |all| all.retain(|it| leaving.iter().all(|l| l.name != it.name)));
+    dev.run("cluster apply").ok();
+    eventually("dev.json shows it", || dev.manifest().nodes.len() == 4);
+
+    let nodes = group(&dev, 0);
+    nodes.iter().for_each(|node| kill(node.pid));
+    nodes.iter().for_each(restore_disk);
+    let _running: Vec<_> = nodes.iter().map(|node| dev.restart(node)).collect();
+    let asks_for_salvage = |node: &NodeEntry| {
+        let status = dev.status_of(&node.name);
+        assert_ne!(status["state"], "voting");
+        status["waits_for"].as_str().is_some_and(|wait| wait.contains("lost"))
+    };
+    eventually("it waits", || nodes.iter().all(asks_for_salvage));
+    eventually("it is salvaged", || dev.run("salvage --group 0 --accept-loss").code == 0);
+    assert!((1..KEYS).contains(&count(&dev, "saved")));
+}
+
+#[test]
+fn a_restored_group_hears_from_the_next_that_it_gave_keys_away() {
+    let mut dev = Dev::start("--gateways 0");
+    copy_disks(&mut dev);
+    dev.run("dev grow --dir cluster").ok();
+    let nodes = group(&dev, 0);
+    nodes.iter().for_each(|node| kill(node.pid));
+    nodes.iter().for_each(restore_disk);
+    let _running: Vec<_> = nodes.iter().map(|node| start_with_first_map(&dev, node)).collect();
+
+    let key = Home::new(dev.path("cluster/operator")).read_key().unwrap();
+    eventually("they have the newest map", || {
+        let map = quorate_files::read_map(&dev.path(FIRST_MAP)).unwrap();
+        let statuses = Admin::as_operator(map, &key).unwrap().statuses(Duration::from_secs(1));
+        statuses.values().flatten().filter(|status| status.standing.epoch == 4).count() >= 4
+    });
+}
+
+#[test]
+fn the_manuals_procedure_brings_back_every_key_of_copies_from_before_a_change() {
+    let mut dev = Dev::start("--gateways 0");
+    put_all(&dev, "copied");
+    copy_disks(&mut dev);
+    dev.run("dev grow --dir cluster").ok();
+    put_all(&dev, "later");
+    dev.stop();
+
+    let (old, new) = (group(&dev, 0), group(&dev, 1));
+    old.iter().for_each(restore_disk);
+    let running: Vec<_> = old.iter().map(|node| start_with_first_map(&dev, node)).collect();
+    let config = format!(
+        "map_file = {FIRST_MAP:?}\nmap_cache_file = \"/dev/null\"\ntimeout_ms = 60000\n\
+         credential_file = \"cluster/client/dev.credential\"\n"
+    );
+    fs::write(dev.path("first.toml"), config).unwrap();
+    dev.run("backup-key key").ok();
+    dev.run("--config first.toml backup rescued --recipient key.pub").ok();
+    drop(running);
+
+    new.iter().for_each(|node| empty(&node.data_dir));
+    let _running: Vec<_> = old.iter().chain(&new).map(|node| dev.restart(node)).collect();
+    eventually("it is salvaged", || {
+        dev.run("salvage --group 1 --accept-loss");
+        dev.run("cluster status --strict").code == 0
+    });
+    assert!(count(&dev, "copied") < KEYS);
+    dev.run("restore rescued --identity key --overwrite").ok();
+    assert_eq!(count(&dev, "copied"), KEYS);
+}
+
+fn put_as_a_new_writer(dev: &Dev) -> Certificate {
+    dev.run("namespace issue new.credential --owner cluster/client/dev.owner --role writer").ok();
+    let config = "map_file = 'cluster/operator/cluster.map'\ncredential_file = 'new.credential'";
+    fs::write(dev.path("new.toml"), config).unwrap();
+    let client = Client::open(dev.path("new.toml")).unwrap().with_timeout(Duration::from_secs(60));
+    client.put("key", "later").wait().unwrap()
+}
+
+/// Only one server is left with a new writer's put, and it has lost its notes, as damage may leave it.
+#[test]
+fn a_saved_write_outlives_a_record_whose_credential_is_lost() {
+    let mut dev = Dev::start("--gateways 0");
+    let saved = client(&dev).put("key", "saved").wait().unwrap();
+    copy_disks(&mut dev);
+    let later = put_as_a_new_writer(&dev);
+    dev.stop();
+    let open = |node: &NodeEntry| quorate_store::open(&node.data_dir, Default::default()).unwrap();
+    let held = |node: &NodeEntry| open(node).reader.record(&saved.key).unwrap().map(|r| r.stamp());
+    let mut nodes = dev.manifest().nodes;
+    let damaged = nodes.remove(nodes.iter().position(|it| held(it) == Some(later.stamp)).unwrap());
+    nodes.iter().for_each(restore_disk);
+    let mut store = open(&damaged);
+    let notes = store.reader.notes().unwrap().into_iter().map(|(name, _)| (name, None)).collect();
+    store.writer.commit(&Commit { notes, ..Commit::default() }, || Ok(())).unwrap();
+    drop(store);
+
+    dev.resume("");
+    eventually("all vote", || dev.run("cluster status --strict").code == 0);
+    dev.stop();
+    assert_eq!(held(&damaged), Some(saved.stamp));
+}
