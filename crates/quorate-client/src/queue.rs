@@ -82,8 +82,29 @@ impl Queue {
         name: &[u8],
         mut function: impl FnMut(&mut Option<Content>) + Send + 'static,
     ) {
+        self.update_or_rewrite(tag, deadline, name, move |content| {
+            function(content);
+            false
+        });
+    }
+
+    /// Like [`update`](Self::update). If `function` returns true, the content is written even if it
+    /// has not changed, which ends earlier updates as [`settle`](Self::settle) does.
+    pub fn update_or_rewrite(
+        &mut self,
+        tag: u64,
+        deadline: Instant,
+        name: &[u8],
+        mut function: impl FnMut(&mut Option<Content>) -> bool + Send + 'static,
+    ) {
         let own_name = Name::from_slice(name);
-        let (update, veto) = vetoable(move |found| change_content(&own_name, found, &mut function));
+        let (update, veto) = vetoable(move |found| {
+            let mut must_write = false;
+            let changed = change_content(&own_name, found, |it| must_write = function(it))?;
+            let same =
+                || found.map_or_else(|| Envelope::plain(&own_name, None).encode(), Vec::from);
+            Ok(changed.or_else(|| must_write.then(same)))
+        });
         self.note((tag, Finish::previous(name, Some(veto))), deadline, name, None, || update);
     }
 

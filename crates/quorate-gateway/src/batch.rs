@@ -14,6 +14,8 @@ pub(crate) type Actions = SmallVec<[(Action, bool); 1]>;
 /// their replies fit, and reserves that room before anything is written.
 pub(crate) struct Batch {
     actions: Actions,
+    /// Whether it writes even if it changes nothing.
+    pub(crate) must_write: bool,
     applied: Mutex<Applied>,
 }
 
@@ -23,9 +25,10 @@ struct Applied {
 }
 
 impl Batch {
-    pub(crate) fn new(actions: Actions, account: &Account) -> Self {
+    pub(crate) fn new(actions: Actions, must_write: bool, account: &Account) -> Self {
         Self {
             actions,
+            must_write,
             applied: Mutex::new(Applied { actions: 0, replies: account.reservation() }),
         }
     }

@@ -11,6 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::abandoned::AbandonedWrites;
 use crate::admission::Strangers;
 use crate::budget::{Account, Budget};
 use crate::deadlines::{Arrival, Deadlines};
@@ -44,6 +45,7 @@ pub(crate) struct Shared<S> {
     pub(crate) password: Option<Password>,
     pub(crate) budget: Arc<Budget>,
     pub(crate) in_flight: Arc<InFlight>,
+    pub(crate) abandoned: Arc<AbandonedWrites>,
     pub(crate) strangers: Strangers,
     pub(crate) metrics: Metrics,
     /// Once cancelled, connections answer the commands that they have taken, and close.
@@ -67,13 +69,14 @@ pub(crate) async fn serve<S: Store>(
     let Accepted { id, heartbeat, delay } = accepted;
     let deadlines = Deadlines::new(shared.timeout, Instant::now() - delay);
     let window = Window::new(shared.in_flight.clone(), shared.timeout);
-    let lanes = Lanes::new(shared.store.clone(), deadlines, window);
+    let lanes = Lanes::new(shared.store.clone(), deadlines, window, shared.abandoned.clone());
     let mut connection = Connection {
         socket: &mut socket,
         id,
         shared,
         heartbeat,
         delay,
+        paused_before: None,
         account: Account::new(shared.budget.clone()),
         session: Session::new(id, shared.password.clone()),
         is_stranger: true,
@@ -84,11 +87,12 @@ pub(crate) async fn serve<S: Store>(
         stall: Stall::default(),
     };
     let stopping = shared.stopping.child_token();
-    let mut stopping = pin!(stopping.cancelled());
+    let (mut stopping, mut is_stopping) = (pin!(stopping.cancelled()), false);
     // The runtime's own fairness would cut a burst of results short, and its write in pieces.
     tokio::task::unconstrained(std::future::poll_fn(|cx| {
-        if !connection.session.ended && stopping.as_mut().poll(cx).is_ready() {
-            connection.session.ended = true;
+        if !is_stopping && stopping.as_mut().poll(cx).is_ready() {
+            (is_stopping, connection.session.ended) = (true, true);
+            connection.pipeline.lanes.deadlines.stop_renewing(Instant::now());
         }
         connection.poll(cx)
     }))
@@ -110,6 +114,8 @@ struct Connection<'a, T, S: Store> {
     heartbeat: Arc<Heartbeat>,
     /// The longest pause of the thread that the next request is known to have waited through.
     delay: Duration,
+    /// How long the thread had been paused in all at the last poll, if that left work undone.
+    paused_before: Option<Duration>,
     account: Account,
     session: Session,
     /// Whether it has never logged in.
@@ -136,8 +142,11 @@ enum Intake {
 impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
     fn poll(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         let now = Instant::now();
-        let pause = self.heartbeat.delay(now);
+        let (delay, paused) = self.heartbeat.delay_and_total(now);
+        let pause =
+            delay.max(self.paused_before.map_or(delay, |before| paused.saturating_sub(before)));
         let arrival = Arrival { read: now, earliest: now - pause.max(self.delay) };
+        self.pipeline.lanes.deadlines.woke(arrival);
         let mut intake = self.take_requests(cx, arrival)?;
         let made_room = self.run(cx, arrival)?;
         let (sent, mid_request) = (self.output.is_sent(), !self.parser.is_between_requests());
@@ -155,6 +164,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         if intake != Intake::Drained {
             self.pipeline.lanes.deadlines.left_unread();
         }
+        self.paused_before =
+            (intake != Intake::Drained || !self.pipeline.is_empty()).then_some(paused);
         match intake {
             Intake::Ended if sent && self.pipeline.is_empty() => return Poll::Ready(Ok(())),
             Intake::Drained => self.pipeline.drained(arrival, sent, mid_request),
@@ -255,7 +266,10 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             }
             reads += 1;
             match self.input.poll_fill(cx, &mut self.socket, &self.parser)? {
-                Poll::Ready(0) => self.session.ended = true,
+                Poll::Ready(0) => {
+                    self.session.ended = true;
+                    self.pipeline.lanes.abandon();
+                }
                 Poll::Ready(bytes) => self.peer_moved(bytes),
                 Poll::Pending => return Ok(Intake::Drained),
             }

@@ -5,7 +5,9 @@
 //! peer still never waits a timeout in silence. The
 //! exception ends with the first command that times out: in an outage, all that was sent is answered.
 //!
-//! There is no exception for go-redis's pipelines of writes, which have one timeout in all.
+//! There is no exception for go-redis's pipelines of writes, which have one timeout in all. Nor is there
+//! for a write whose sender may have given up and saved a newer value: one that waited through a long
+//! pause of the gateway, or that came on a shared connection, whose callers each have their own timeout.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -26,6 +28,10 @@ pub(crate) struct Arrival {
 /// What a connection has been sent since it last had nothing to answer.
 #[derive(Default)]
 struct Burst {
+    began: Option<Instant>,
+    /// When it was seen to have been sent whole. A pipeline comes at once, so what follows is other
+    /// callers' commands.
+    whole_since: Option<Instant>,
     /// When it became more than the connection takes at once.
     long_since: Option<Instant>,
     has_writes: bool,
@@ -45,6 +51,17 @@ pub(crate) struct Deadlines {
     /// Whether input has been left unread since then.
     has_unread: bool,
     lateness: Lateness,
+    pause: Option<Pause>,
+    /// No reply after this renews a timeout.
+    stopping_since: Option<Instant>,
+}
+
+/// The last pause of the thread that was long enough to use up a timeout.
+#[derive(Clone, Copy)]
+struct Pause {
+    began: Instant,
+    /// Input that is read before this time may have waited through it. Absent until the socket is empty.
+    lasts_until: Option<Instant>,
 }
 
 /// Whether the input is likely to have waited behind a step that timed out.
@@ -67,6 +84,8 @@ impl Deadlines {
             drained: now,
             has_unread: false,
             lateness: Lateness::OnTime,
+            pause: None,
+            stopping_since: None,
         }
     }
 
@@ -114,11 +133,24 @@ impl Deadlines {
         self.burst = Burst::default();
     }
 
+    /// Call it before input is parsed or a step is started.
+    pub(crate) fn woke(&mut self, at: Arrival) {
+        if at.earliest + self.timeout <= at.read + self.margin() {
+            self.pause = Some(Pause { began: at.earliest, lasts_until: None });
+        }
+    }
+
+    /// Has every command answered within one timeout from now.
+    pub(crate) fn stop_renewing(&mut self, now: Instant) {
+        self.stopping_since = Some(now);
+    }
+
     /// When the timeout of a command that has just been parsed begins.
     pub(crate) fn arrived(&mut self, arrival: Arrival, is_read: bool, is_blind: bool) -> Instant {
         if matches!(self.lateness, Lateness::Until(end) if end <= arrival.read) {
             self.caught_up(arrival);
         }
+        self.burst.began.get_or_insert(arrival.read);
         self.burst.has_writes |= !is_read;
         self.burst.has_updates |= !is_read && !is_blind;
         let start = match self.lateness {
@@ -127,13 +159,24 @@ impl Deadlines {
             Lateness::OnTime => arrival.earliest,
             Lateness::Late | Lateness::Until(_) => self.drained,
         };
+        let waited = |pause: &Pause| pause.lasts_until.is_none_or(|end| arrival.read < end);
+        let pause = self.pause.filter(|pause| !is_read && waited(pause));
+        let start = pause.map_or(start, |pause| pause.began.min(start));
         self.burst.long_since.filter(|_| self.is_timed_whole()).map_or(start, |at| at.min(start))
     }
 
     pub(crate) fn of(&self, id: StepId, step: &Step) -> Instant {
         let is_held_back = self.held_back.contains(&id) && !self.is_timed_whole();
-        let start = if is_held_back { step.arrived.max(self.replied) } else { step.arrived };
+        let is_renewed = is_held_back && !(step.may_write && self.may_be_given_up(step.arrived));
+        let replied = self.stopping_since.map_or(self.replied, |since| since.min(self.replied));
+        let start = if is_renewed { step.arrived.max(replied) } else { step.arrived };
         start + self.timeout
+    }
+
+    /// Whether the sender of a command may stop waiting for it, even while replies keep coming.
+    fn may_be_given_up(&self, arrived: Instant) -> bool {
+        self.pause.is_some_and(|pause| arrived <= pause.began)
+            || !self.is_long() && self.burst.whole_since.is_some_and(|since| since < arrived)
     }
 
     /// The least time that an operation is started with, since a hurried write is likely to end as
@@ -152,6 +195,18 @@ impl Deadlines {
 
     /// Notes that the socket is empty.
     pub(crate) fn drained(&mut self, at: Arrival, mid_request: bool) {
+        let margin = self.margin();
+        if !mid_request && self.burst.began.is_some_and(|began| began + margin <= at.read) {
+            self.burst.whole_since.get_or_insert(at.read);
+        }
+        if let Some(pause) = self.pause.as_mut().filter(|_| !mid_request) {
+            // If the socket was full, more of that input may still be in the sender's buffer.
+            pause.lasts_until.get_or_insert(if self.has_unread {
+                at.read + margin
+            } else {
+                at.read
+            });
+        }
         match self.lateness {
             Lateness::Late if self.has_unread => {
                 self.lateness = Lateness::Until(at.read + self.margin())

@@ -23,13 +23,19 @@ struct State {
     /// The pause that the thread is catching up on, if any.
     pause: Duration,
     beats_since_pause: u32,
+    /// All pauses before the last beat.
+    total: Duration,
 }
 
 impl Heartbeat {
     /// Starts watching the one thread of `runtime`.
     pub(crate) fn start(runtime: &Handle) -> Arc<Self> {
-        let state =
-            State { last_beat: Instant::now(), pause: Duration::ZERO, beats_since_pause: 0 };
+        let state = State {
+            last_beat: Instant::now(),
+            pause: Duration::ZERO,
+            beats_since_pause: 0,
+            total: Duration::ZERO,
+        };
         let heartbeat = Arc::new(Self(Mutex::new(state)));
         runtime.spawn(heartbeat.clone().beat());
         heartbeat
@@ -37,8 +43,13 @@ impl Heartbeat {
 
     /// How long input that is read now may have waited for the thread.
     pub(crate) fn delay(&self, now: Instant) -> Duration {
+        self.delay_and_total(now).0
+    }
+
+    /// The same, and how long the thread has been paused in all.
+    pub(crate) fn delay_and_total(&self, now: Instant) -> (Duration, Duration) {
         let state = self.state();
-        state.pause.max(state.gap(now))
+        (state.pause.max(state.gap(now)), state.total + state.gap(now))
     }
 
     async fn beat(self: Arc<Self>) {
@@ -49,6 +60,7 @@ impl Heartbeat {
             let beats = if is_behind { CATCH_UP_BEATS.end() } else { CATCH_UP_BEATS.start() };
             state.beats_since_pause += 1;
             let gap = state.gap(now);
+            state.total += gap;
             if gap > state.pause || state.beats_since_pause >= *beats {
                 (state.pause, state.beats_since_pause) = (gap, 0);
             }

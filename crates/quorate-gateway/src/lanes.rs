@@ -3,6 +3,9 @@
 //! A key's steps form a lane, which has one operation in flight at most. The steps that wait behind it have all been sent and
 //! none has been answered, so they may take effect at one instant, and go as one operation.
 
+mod closing;
+mod mends;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::task::Context;
@@ -13,6 +16,8 @@ use foldhash::{HashMap, HashSet};
 use quorate_client::{Provenance, may_be_torn};
 use tokio::time::Instant;
 
+use self::mends::Riders;
+use crate::abandoned::AbandonedWrites;
 use crate::action::{Action, Cell, Method, Value};
 use crate::alarm::Alarm;
 use crate::batch::Batch;
@@ -30,6 +35,7 @@ const OVERDUE: &str = "the timeout passed before the replicas answered";
 pub(crate) const NO_ROOM: &str = "the gateway has no memory left for the reply";
 /// An operation's tag is its first step's id times this, plus its method.
 const METHODS: u64 = Method::ALL.len() as u64;
+const MAX_UNSETTLED: usize = 4096;
 
 pub(crate) struct Lanes<S: Store> {
     store: S,
@@ -39,6 +45,12 @@ pub(crate) struct Lanes<S: Store> {
     pub(crate) steps: Steps,
     pub(crate) deadlines: Deadlines,
     window: Window,
+    abandoned: Arc<AbandonedWrites>,
+    /// The first steps of the lanes that wait for an abandoned write.
+    waiting: Vec<StepId>,
+    /// The lanes with a write of unknown outcome that nothing has ended since. Their next update
+    /// writes even if it changes nothing, which does. Once it is full, every update does so.
+    unsettled: HashSet<u64>,
     /// The first step of each lane that has nothing in flight, in order.
     idle: VecDeque<StepId>,
     /// The lanes with a write that may yet take effect, and the last step that failed for it. A later
@@ -59,11 +71,19 @@ struct Join {
     end: StepId,
     /// How many of its steps have yet to be first in their lanes.
     missing: usize,
+    /// The later reads that a mend serves too.
+    riders: Riders,
 }
 
 impl<S: Store> Lanes<S> {
-    pub(crate) fn new(store: S, deadlines: Deadlines, window: Window) -> Self {
-        let (queue, ended, steps, idle, fences, no_room_before, joins, alarm) = Default::default();
+    pub(crate) fn new(
+        store: S,
+        deadlines: Deadlines,
+        window: Window,
+        abandoned: Arc<AbandonedWrites>,
+    ) -> Self {
+        let (queue, ended, steps, waiting, unsettled, idle, fences, no_room_before, joins, alarm) =
+            Default::default();
         Self {
             store,
             queue,
@@ -71,6 +91,9 @@ impl<S: Store> Lanes<S> {
             steps,
             deadlines,
             window,
+            abandoned,
+            waiting,
+            unsettled,
             idle,
             fences,
             no_room_before,
@@ -87,12 +110,14 @@ impl<S: Store> Lanes<S> {
         if self.steps.push(Step {
             key,
             lane,
+            may_write: !action.is_read(),
             action,
             arrived,
             next: None,
             state,
             is_fenced,
             provenance: None,
+            abandoned: None,
         }) {
             self.idle.push_back(id);
         }
@@ -105,7 +130,11 @@ impl<S: Store> Lanes<S> {
         keys.resize(keys.len().max(1), Bytes::new());
         keys.iter().for_each(|key| self.push(key, Action::Join, arrived));
         let (may_write, end, missing) = (call.may_write(), self.steps.ids().end, keys.len());
-        self.joins.insert(first, Join { call: Some(call), may_write, end, missing });
+        (first..end).for_each(|id| self.steps[id].may_write = may_write);
+        self.joins.insert(
+            first,
+            Join { call: Some(call), may_write, end, missing, riders: Riders::default() },
+        );
         missing
     }
 
@@ -139,7 +168,7 @@ impl<S: Store> Lanes<S> {
                     }
                     self.resume(Some(id));
                 }
-                (Some(_), Ok(Done::Reply(reply))) => self.end_call(id, Ok(reply)),
+                (Some(_), Ok(Done::Reply(reply))) => self.end_with_riders(id, reply, account),
                 (Some(run), Err(failure)) => self.fail(id, run, failure, now),
                 (None, _) => {}
             }
@@ -152,6 +181,7 @@ impl<S: Store> Lanes<S> {
     /// oldest command, and the peer is ready for its reply.
     pub(crate) fn start(&mut self, account: &Account, oldest_end: StepId) {
         self.window.synchronize();
+        std::mem::take(&mut self.waiting).into_iter().for_each(|id| self.resume(Some(id)));
         if self.idle.is_empty() {
             return;
         }
@@ -159,8 +189,11 @@ impl<S: Store> Lanes<S> {
         let hurried = began + self.deadlines.margin();
         let (room, mut wake) = (account.room(false), None::<Instant>);
         while let Some(mut id) = self.idle.pop_front() {
-            if matches!(self.steps[id].action, Action::Join) {
-                let Some(first) = self.join(id, hurried) else { continue };
+            if self.must_wait(id, began, hurried) {
+                self.waiting.push(id);
+                continue;
+            } else if matches!(self.steps[id].action, Action::Join) {
+                let Some(first) = self.join(id, hurried, room) else { continue };
                 id = first;
             } else if let Some(cause) = self.obstacle(id, hurried) {
                 if cause == EXPIRED {
@@ -190,20 +223,24 @@ impl<S: Store> Lanes<S> {
     }
 
     /// Notes that a call's step is first in its lane. Returns the call's first step if it should start.
-    fn join(&mut self, id: StepId, hurried: Instant) -> Option<StepId> {
+    fn join(&mut self, id: StepId, hurried: Instant, room: usize) -> Option<StepId> {
         let (&first, join) = self.joins.range_mut(..=id).next_back().expect("it has a call");
         join.missing = join.missing.saturating_sub(1);
         if join.missing > 0 {
             return None;
         }
-        if let Some(Call::Mend(keys)) = &join.call {
+        if let Some(Call::Mend(keys)) = &join.call
+            && join.riders.is_empty()
+        {
             let gets = first - keys.len() as StepId..first;
-            if !may_be_torn(gets.filter_map(|get| self.steps[get].provenance)) {
+            let is_torn = may_be_torn(gets.filter_map(|get| self.steps[get].provenance));
+            if !self.take_riders(first, hurried, room) && !is_torn {
                 self.end_call(first, Ok(Reply::Null));
                 return None;
             }
         }
-        let Some(cause) = (first..join.end).find_map(|id| self.obstacle(id, hurried)) else {
+        let Some(cause) = (first..self.joins[&first].end).find_map(|id| self.obstacle(id, hurried))
+        else {
             return Some(first);
         };
         if cause == EXPIRED {
@@ -235,6 +272,9 @@ impl<S: Store> Lanes<S> {
     /// Fences a lane after a write of unknown outcome, which served its steps from `first` to `last`.
     fn fence(&mut self, first: StepId, last: StepId) {
         self.fences.insert(self.steps[first].lane, last);
+        if self.unsettled.len() < MAX_UNSETTLED {
+            self.unsettled.insert(self.steps[first].lane);
+        }
         let mut next = self.steps[last].next;
         while let Some(id) = next {
             self.steps[id].is_fenced = true;
@@ -275,11 +315,13 @@ impl<S: Store> Lanes<S> {
             (last, size) = (rider, size.max(step.action.size()));
             deadline = deadline.min(self.deadlines.of(rider, step));
         }
+        let must_write =
+            self.unsettled.len() == MAX_UNSETTLED || self.unsettled.contains(&first.lane);
         let mut batch = None;
         let mut make_batch = || {
             let served = self.steps.lane(id).take_while(|(served, _)| *served <= last);
             let actions = served.map(|(id, step)| (step.action.clone(), id < oldest_end));
-            batch.insert(Arc::new(Batch::new(actions.collect(), account))).clone()
+            batch.insert(Arc::new(Batch::new(actions.collect(), must_write, account))).clone()
         };
         let operation = match method {
             Method::Get => Operation::Get,
@@ -309,6 +351,9 @@ impl<S: Store> Lanes<S> {
         account: &mut Account,
     ) {
         self.window.saw(found.as_ref().map_or(0, |value| value.bytes.len()));
+        if !matches!(run.method, Method::Get) && self.unsettled.len() < MAX_UNSETTLED {
+            self.unsettled.remove(&self.steps[first].lane);
+        }
         let mut applied = run.batch.map(|batch| 0..batch.conclude(account));
         let (mut cell, mut next) = (Cell::new(found), Some(first));
         while let Some(id) = next.filter(|id| *id <= run.last) {

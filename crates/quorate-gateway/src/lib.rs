@@ -14,6 +14,7 @@
 //! | Operations in flight | `window` |
 //! | The time to answer | `deadlines`, and `heartbeat` for a thread that was paused |
 
+mod abandoned;
 mod action;
 mod admission;
 mod alarm;

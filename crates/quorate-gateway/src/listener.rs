@@ -2,12 +2,17 @@
 
 use std::fs::{self, Permissions};
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use nix::libc::{TIOCOUTQ, c_int};
+use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::net::sockopt;
+use tokio::io::{copy, sink};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixSocket, UnixStream};
+use tokio::time::timeout;
 use tokio_util::either::Either;
 
 use crate::Listen;
@@ -15,6 +20,7 @@ use crate::Listen;
 /// Pools open thousands of connections at once.
 const BACKLOG: u32 = 4096;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+const DELIVERY_CHECK: Duration = Duration::from_millis(50);
 /// A peer whose machine has vanished is found within 90 s, and its connection's place is freed.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(60);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
@@ -92,6 +98,28 @@ pub(crate) fn has_input(stream: &Stream) -> bool {
         Either::Right(unix) => rustix::io::ioctl_fionread(unix),
     };
     waiting != Ok(0)
+}
+
+/// Discards input until the peer has all that was sent, or has closed. Input that reaches a closed
+/// socket resets it, which destroys the replies that are still on their way.
+pub(crate) async fn await_delivery(stream: &mut Stream) -> io::Result<()> {
+    while has_undelivered_output(stream)? {
+        if let Ok(ended) = timeout(DELIVERY_CHECK, copy(stream, &mut sink())).await {
+            return ended.map(drop);
+        }
+    }
+    Ok(())
+}
+
+#[expect(unsafe_code, reason = "no library wraps SIOCOUTQ")]
+fn has_undelivered_output(stream: &Stream) -> io::Result<bool> {
+    let socket = match stream {
+        Either::Left(tcp) => tcp.as_fd(),
+        Either::Right(unix) => unix.as_fd(),
+    };
+    // SAFETY: on a socket this request is SIOCOUTQ, which only writes one int.
+    let bytes = unsafe { ioctl(socket, Getter::<{ TIOCOUTQ as Opcode }, c_int>::new()) }?;
+    Ok(bytes > 0)
 }
 
 /// Takes a stream from its runtime. The function that it returns gives it to the one that calls that.

@@ -26,8 +26,8 @@ use crate::budget::Budget;
 use crate::clients::{Clients, Current};
 use crate::connection::{self, Accepted, Shared};
 use crate::forward::{Agent, Origin};
-use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES, STOCK_TIMEOUT};
-use crate::listener::{Listener, Stream, detach, has_input};
+use crate::limits::{DEFAULT_TIMEOUT, PATIENCE, SHARED_BYTES, STOCK_TIMEOUT};
+use crate::listener::{Listener, Stream, await_delivery, detach, has_input};
 use crate::metrics::Metrics;
 use crate::probe::{Probe, Readings};
 use crate::security::{Security, Tls};
@@ -86,6 +86,7 @@ async fn serve(
         timeout: limit,
         password: security.password,
         in_flight: Arc::default(),
+        abandoned: Arc::default(),
         strangers: Strangers::default(),
         budget: Budget::new(SHARED_BYTES),
         metrics: Metrics::new(&mut registry),
@@ -128,7 +129,7 @@ async fn serve(
     tracing::info!(connections = connections.len(), "finishing the commands in flight");
     shared.stopping.cancel();
     connections.close();
-    // A command may wait for a running operation, then for the reads ahead of it, then for its own.
+    // Every command is answered within one timeout and an eighth. The rest is for the replies' way.
     let grace = config.options().timeout.saturating_mul(3).saturating_add(Duration::from_secs(1));
     tokio::select! {
         _ = timeout(grace, connections.wait()) => {}
@@ -205,15 +206,19 @@ async fn accept(
 }
 
 async fn converse(
-    stream: Stream,
+    mut stream: Stream,
     tls: Option<TlsAcceptor>,
     accepted: Accepted,
     shared: &Shared<Origin>,
 ) -> io::Result<()> {
-    let Some(tls) = tls else { return connection::serve(stream, accepted, shared).await };
-    let handshake = Box::pin(timeout(TLS_HANDSHAKE, tls.accept(stream)));
-    match shared.stopping.run_until_cancelled(handshake).await {
-        Some(stream) => connection::serve(Box::new(stream??), accepted, shared).await,
-        None => Ok(()),
+    if let Some(tls) = tls {
+        let handshake = Box::pin(timeout(TLS_HANDSHAKE, tls.accept(&mut stream)));
+        let Some(secured) = shared.stopping.run_until_cancelled(handshake).await else {
+            return Ok(());
+        };
+        connection::serve(Box::new(secured??), accepted, shared).await?;
+    } else {
+        connection::serve(&mut stream, accepted, shared).await?;
     }
+    timeout(PATIENCE, await_delivery(&mut stream)).await?
 }

@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use quorate_client::Provenance;
 use tokio::time::Instant;
 
+use crate::abandoned::AbandonedWrite;
 use crate::action::{Action, Method};
 use crate::batch::Batch;
 use crate::resp::Reply;
@@ -26,6 +27,8 @@ pub(crate) struct Step {
     pub(crate) lane: u64,
     pub(crate) action: Action,
     pub(crate) arrived: Instant,
+    /// Whether its action or its call may change the key.
+    pub(crate) may_write: bool,
     /// The step behind it in its lane.
     pub(crate) next: Option<StepId>,
     pub(crate) state: State,
@@ -33,6 +36,8 @@ pub(crate) struct Step {
     pub(crate) is_fenced: bool,
     /// That of the value that it read.
     pub(crate) provenance: Option<Provenance>,
+    /// Present in an unanswered write of a connection that has ended.
+    pub(crate) abandoned: Option<AbandonedWrite>,
 }
 
 pub(crate) enum State {
@@ -126,7 +131,7 @@ impl Steps {
     pub(crate) fn end(&mut self, id: StepId, outcome: Outcome) -> Option<StepId> {
         self.reply_bytes += size(&outcome);
         let step = &mut self[id];
-        step.state = State::Ended(outcome);
+        (step.state, step.abandoned) = (State::Ended(outcome), None);
         step.next
     }
 

@@ -130,8 +130,9 @@ impl Queue for ClientQueues {
             Operation::Update(batch) => {
                 let apply = move |content: &mut Option<Content>| {
                     *content = batch.apply(content.take().map(convert)).value.map(convert);
+                    batch.must_write
                 };
-                return queue.update(tag, deadline.into(), key, apply);
+                return queue.update_or_rewrite(tag, deadline.into(), key, apply);
             }
             Operation::Clock => {
                 let times = client().with_timeout(deadline - Instant::now()).times(key);

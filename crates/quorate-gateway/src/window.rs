@@ -124,6 +124,10 @@ impl Window {
         }
     }
 
+    pub(crate) fn running(&self) -> usize {
+        self.running
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.running == 0
     }

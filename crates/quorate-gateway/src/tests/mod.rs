@@ -2,7 +2,9 @@
 
 mod commands;
 mod deadlines;
+mod given_up;
 mod limits;
+mod mends;
 mod ordering;
 
 use std::collections::{HashMap, VecDeque};
@@ -135,6 +137,7 @@ impl Queue for Calls {
             Operation::Get => "get",
             Operation::Settle => "settle",
             Operation::Overwrite(_) => "overwrite",
+            Operation::Update(ref batch) if batch.must_write => "rewrite",
             Operation::Update(_) => "update",
             Operation::Clock => "clock",
             Operation::Call(..) => "call",
@@ -160,6 +163,12 @@ impl Queue for Calls {
                             .zip(contents.into_iter().map(|it| it.map(convert))),
                     );
                     return Done::Reply(reply);
+                }
+                Operation::Call(Call::Mend(keys), _) => {
+                    let read = |key| {
+                        Reply::optional(values.get(key).cloned().flatten().map(|it| it.bytes))
+                    };
+                    return Done::Reply(Reply::Array(keys.iter().map(read).collect()));
                 }
                 Operation::Call(..) => unimplemented!("only a cluster has versions and marks"),
             }
@@ -188,6 +197,7 @@ impl Gateway {
             timeout: DEFAULT_TIMEOUT,
             password: None,
             in_flight: Arc::default(),
+            abandoned: Arc::default(),
             strangers: Default::default(),
             budget: Budget::new(SHARED_BYTES),
             metrics: Metrics::new(&mut Default::default()),

@@ -102,8 +102,10 @@ async fn join(
     let inbound = pump(from_near, to_far, state.clone(), inbound);
     let outbound = pump(from_far, to_near, state.clone(), outbound);
     tokio::select! {
-        ended = async { tokio::try_join!(inbound, outbound) } => ended.map(drop),
+        // A cut that heals just after a reset must not let through what it held.
+        biased;
         _ = state.wait_for(|state| state.resets != resets) => Ok(()),
+        ended = async { tokio::try_join!(inbound, outbound) } => ended.map(drop),
     }
 }
 

@@ -1,6 +1,8 @@
 //! The gateway as a process, in front of real replicas.
 
 mod forwarding;
+mod given_up;
+mod stopping;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -112,6 +114,21 @@ impl Gateway {
     fn await_status(&self, path: &str, status: &str) {
         eventually(path, || self.get(path).starts_with(&format!("HTTP/1.1 {status}")));
     }
+}
+
+/// A gateway with the credential in the file `NAME.credential`. Its timeout is so long that no command
+/// or link runs out of time.
+fn patient_gateway(dev: &Dev, name: &str, flags: &str) -> Gateway {
+    let config = ClientConfig::load(&dev.path("cluster/client/client.toml")).unwrap();
+    fs::copy(&config.credential_file, dev.path(&format!("{name}.credential"))).unwrap();
+    let text = format!(
+        "map_file = {:?}\ncredential_file = '{name}.credential'\ntimeout_ms = 3000000",
+        config.map_file
+    );
+    fs::write(dev.path(&format!("{name}.toml")), text).unwrap();
+    let line =
+        format!("--config {name}.toml gateway --listen 127.0.0.1:0 --metrics 127.0.0.1:0 {flags}");
+    Gateway::run(dev, &format!("{name}.log"), &mut command(dev.dir(), &line))
 }
 
 fn logged_address(dev: &Dev, log: &str, event: &str) -> Option<SocketAddr> {

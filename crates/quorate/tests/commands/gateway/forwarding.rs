@@ -2,11 +2,10 @@
 
 use std::fs;
 
-use quorate_client::ClientConfig;
 use rustix::process::Signal;
 
-use super::{Gateway, Peer, logged_address};
-use crate::harness::{Dev, command, eventually, signal};
+use super::{Gateway, Peer, logged_address, patient_gateway};
+use crate::harness::{Dev, eventually, signal};
 
 /// A gateway that takes others' gets, and one that forwards all of its own to it.
 fn agent_and_origin(dev: &Dev) -> (Gateway, Gateway) {
@@ -59,37 +58,21 @@ fn a_frozen_agent_fails_no_command() {
     let mut peer = Peer::connect(origin.address);
     assert_eq!(peer.ask("SET a first"), "+OK");
     agent.freeze();
-    assert_eq!([peer.ask("GET a\nSET b older"), peer.reply()], ["first", "+OK"]);
-    assert_eq!(peer.ask("SET b newer"), "+OK");
-
+    let replies = [peer.ask("GET a\nSET b older"), peer.reply(), peer.ask("SET b newer")];
     signal(agent.process.0.id(), Signal::CONT);
+    assert_eq!(replies, ["first", "+OK", "+OK"]);
     origin.await_metric("peers 1");
     assert_eq!(peer.ask("GET b"), "newer");
-}
-
-/// A gateway with the credential in the file `NAME.credential`. Its timeout is so long that it gives
-/// up no link for silence.
-fn with_own_credential(dev: &Dev, name: &str, flags: &str) -> Gateway {
-    let config = ClientConfig::load(&dev.path("cluster/client/client.toml")).unwrap();
-    fs::copy(&config.credential_file, dev.path(&format!("{name}.credential"))).unwrap();
-    let text = format!(
-        "map_file = {:?}\ncredential_file = '{name}.credential'\ntimeout_ms = 3000000",
-        config.map_file
-    );
-    fs::write(dev.path(&format!("{name}.toml")), text).unwrap();
-    let line =
-        format!("--config {name}.toml gateway --listen 127.0.0.1:0 --metrics 127.0.0.1:0 {flags}");
-    Gateway::run(dev, &format!("{name}.log"), &mut command(dev.dir(), &line))
 }
 
 #[test]
 fn a_link_carries_nothing_once_either_end_has_a_new_credential() {
     for renewed in ["agent", "origin"] {
         let dev = Dev::start("--gateways 0");
-        let agent = with_own_credential(&dev, "agent", "--peer-listen 127.0.0.1:0");
+        let agent = patient_gateway(&dev, "agent", "--peer-listen 127.0.0.1:0");
         agent.await_status("/readyz", "200");
         let address = logged_address(&dev, "agent.log", "serving peers").unwrap();
-        let origin = with_own_credential(&dev, "origin", &format!("--peers {address}"));
+        let origin = patient_gateway(&dev, "origin", &format!("--peers {address}"));
         origin.await_metric("peers 1");
         let mut peer = Peer::connect(origin.address);
         assert_eq!([peer.ask("SET k secret"), peer.ask("GET k")], ["+OK", "secret"]);

@@ -1,0 +1,96 @@
+//! Writes whose senders may have given up, and must not take effect after what those did next.
+
+use std::time::Duration;
+
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, advance, sleep};
+
+use super::{Fate, Gateway, each};
+use crate::limits::DEFAULT_TIMEOUT;
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_waited_through_a_pause_is_refused_behind_any_number_of_reads() {
+    for reads in [1000, 6000] {
+        let gateway = Gateway::new();
+        let mut peer = gateway.connect();
+        peer.ask("PING").await;
+        gateway.state().usual_fate = Some(Fate::After(65));
+        // Nothing yields to the gateway before the clock jumps.
+        peer.send(each("GET", reads) + "SET k old\n").await;
+        advance(Duration::from_secs(4)).await;
+        let replies = peer.first_lines(reads + 1).await;
+        assert!(replies[reads].starts_with("-NOTAPPLIED"), "{} behind {reads}", replies[reads]);
+        sleep(DEFAULT_TIMEOUT).await;
+        assert_eq!(peer.ask("GET k|SET k new").await, "$-1|+OK|");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_on_a_shared_connection_that_falls_behind_has_one_timeout() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(50));
+    let mut peer = gateway.connect();
+    for _ in 0..100 {
+        peer.send("MSET k 1 j 1\n").await;
+        sleep(Duration::from_millis(10)).await;
+    }
+    peer.send("SET k old\n").await;
+    sleep(DEFAULT_TIMEOUT * 9 / 8).await;
+    let mut other = gateway.connect();
+    assert_eq!(other.ask("SET k new").await, "+OK|");
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(other.ask("GET k").await, "$3|new|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_of_a_closed_connection_comes_before_a_later_settle_or_overwrite() {
+    for (remedy, replies) in
+        [("SETTLE k", "$3|old|$3|old|"), ("ERASE k", "+OK|$-1|"), ("SET k new", "+OK|$3|new|")]
+    {
+        let gateway = Gateway::new();
+        gateway.script([Fate::After(100), Fate::After(100)]);
+        let (mut closed, mut peer) = (gateway.connect(), gateway.connect());
+        closed.send("SET k old EX 100\n").await;
+        closed.stream.shutdown().await.unwrap();
+        sleep(Duration::from_millis(1)).await;
+        assert_eq!(peer.ask(remedy).await + &peer.ask("GET k").await, replies);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_of_a_failed_connection_comes_before_a_later_settle() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::After(100)]);
+    let mut failed = gateway.connect();
+    failed.send("SET k old\n").await;
+    sleep(Duration::from_millis(1)).await;
+    failed.task.abort();
+    assert_eq!(gateway.connect().ask("SETTLE k").await, "$3|old|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_update_after_an_unknown_write_of_its_key_always_writes() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::Stalled]);
+    peer.send("SETNX lock held\n").await;
+    assert!(peer.first_lines(1).await[0].starts_with("-UNKNOWN"));
+    sleep(DEFAULT_TIMEOUT).await;
+    assert_eq!(peer.ask("DEL lock").await + &peer.ask("DEL lock").await, ":0|:0|");
+    assert_eq!(gateway.started(), ["update", "rewrite", "update"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shutdown_answers_a_slowed_pipeline_within_one_timeout() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(100));
+    let mut peer = gateway.connect();
+    peer.send("MSET a 1 b 1\n".repeat(400)).await;
+    sleep(Duration::from_secs(3)).await;
+    gateway.0.stopping.cancel();
+    let (stopped, replies) = (Instant::now(), peer.first_lines(400).await);
+    assert!(stopped.elapsed() <= DEFAULT_TIMEOUT * 9 / 8, "{:?}", stopped.elapsed());
+    let saved = replies.iter().take_while(|reply| *reply == "+OK").count();
+    assert_eq!(gateway.started().len(), saved);
+    assert!(replies[saved..].iter().all(|reply| reply.starts_with("-NOTAPPLIED")));
+}

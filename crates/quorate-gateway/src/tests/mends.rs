@@ -1,0 +1,44 @@
+//! `MGET`s that have a key in common.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use super::{Fate, Gateway};
+
+#[tokio::test(start_paused = true)]
+async fn a_shared_connection_keeps_up_with_mgets_of_a_common_key() {
+    for more in ["", "GET common\n", "EXISTS common\n"] {
+        let gateway = Gateway::new();
+        let mut peer = gateway.connect();
+        peer.ask("SET common c").await;
+        gateway.fill(600, 1);
+        gateway.state().usual_fate = Some(Fate::After(20));
+        for user in 0..600 {
+            peer.send(format!("MGET common {user}\n{more}")).await;
+            sleep(Duration::from_millis(5)).await;
+        }
+        let (sent, own) =
+            (Instant::now(), gateway.connect().ask(&format!("MGET common 0\n{more}")).await);
+        let began = sent.elapsed();
+        assert!(peer.replies().await == own.repeat(600));
+        assert!(sent.elapsed() < 2 * began, "the replies took {:?}", sent.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_read_rides_on_a_mend_past_a_write_of_one_of_its_keys() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    peer.ask("MSET a 1 b 1 c 1").await;
+    let replies = peer.ask("MGET a b|MGET a c|INCR c|MGET a c|GET a|TTL a").await;
+    assert_eq!(replies, "*2|$1|1|$1|1|*2|$1|1|$1|1|:2|*2|$1|1|$1|2|$1|1|:-1|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_riders_of_a_mend_that_fails_read_for_themselves() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::After(5), Fate::After(5), Fate::After(1), Fate::NotApplied]);
+    let replies = gateway.connect().ask("MGET a b|MGET a c").await;
+    assert_eq!(replies, "-NOTAPPLIED no  quorum|*2|$-1|$-1|");
+}
