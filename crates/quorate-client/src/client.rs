@@ -13,7 +13,7 @@ use quorate_protocol::composite::{self, Purpose, Runtime, Spawner};
 use quorate_protocol::envelope::{self, Envelope, Space};
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
-use quorate_protocol::rotation::Decree;
+use quorate_protocol::rotation::{Decree, Disks};
 use quorate_protocol::time::{Micros, Now};
 
 use crate::config::{ClientConfig, Options};
@@ -76,7 +76,7 @@ pub struct Client {
 struct Shared {
     access: Access,
     options: Options,
-    assumes_restored: bool,
+    disks: Disks,
     namer: Namer,
     link: Link,
     doubts: Arc<Doubts>,
@@ -97,7 +97,7 @@ impl Client {
 
     /// Like [`Client::open`], with no files.
     pub fn new(map: Map, access: &Access, options: Options) -> Result<Self, OpenError> {
-        Self::knowing(map, access, options, None, false)
+        Self::knowing(map, access, options, None, Disks::Unknown)
     }
 
     pub(crate) fn knowing(
@@ -105,7 +105,7 @@ impl Client {
         access: &Access,
         options: Options,
         decree: Option<&Decree>,
-        assumes_restored: bool,
+        disks: Disks,
     ) -> Result<Self, OpenError> {
         access.check(&map.cluster)?;
         let namespace = access.credential.holder().namespace;
@@ -119,15 +119,9 @@ impl Client {
         let shared = Shared {
             access: access.clone(),
             options: options.clone(),
-            assumes_restored,
+            disks,
             namer: Namer::new(&access.secrets),
-            link: driver::spawn(
-                map,
-                access,
-                (options, jobs, doubts.clone()),
-                decree,
-                assumes_restored,
-            )?,
+            link: driver::spawn(map, access, (options, jobs, doubts.clone()), decree, disks)?,
             doubts,
             spawner,
         };
@@ -137,9 +131,9 @@ impl Client {
     /// A client like it, with a thread and sessions of its own.
     pub(crate) fn sibling(&self) -> Result<Self, OpenError> {
         let (options, decree) = (self.shared.options.clone(), self.rotation());
-        let restored = self.shared.assumes_restored;
+        let disks = self.shared.disks;
         let Self { shared, .. } =
-            Self::knowing(self.map(), self.access(), options, decree.as_ref(), restored)?;
+            Self::knowing(self.map(), self.access(), options, decree.as_ref(), disks)?;
         Ok(Self { shared, ..*self })
     }
 

@@ -25,6 +25,7 @@ use quorate_protocol::fact::{Fact, Topic};
 use quorate_protocol::map::{Map, SLOTS};
 use quorate_protocol::record::Id;
 pub use quorate_protocol::rotation::Decree;
+use quorate_protocol::rotation::Disks;
 use quorate_protocol::wire::{Reply, Request};
 
 pub use self::decrees::DecreeError;
@@ -48,6 +49,11 @@ pub enum RotationError {
     Overtaken,
     #[error("{0} has been revoked, so it is not given the data key")]
     Revoked(PublicKey),
+    #[error(
+        "2f+1 servers hold a key's record from before the last completed rotation, so it may be \
+         the last copy of a saved write, and nothing was discarded"
+    )]
+    MayBeSaved,
 }
 
 fn first_id(slot: usize) -> Id {
@@ -60,6 +66,8 @@ pub struct Rotator {
     client: Client,
     owner: Owner,
     options: Options,
+    /// What its client assumes.
+    disks: Disks,
 }
 
 impl Rotator {
@@ -71,8 +79,8 @@ impl Rotator {
         decree: Option<&Decree>,
     ) -> Result<Self, OpenError> {
         let access = owner.grant(owner.key.clone(), Role::Writer, None);
-        let client = Client::knowing(map, &access, options.clone(), decree, false)?;
-        Ok(Self { client, owner: owner.clone(), options })
+        let client = Client::knowing(map, &access, options.clone(), decree, Disks::Unknown)?;
+        Ok(Self { client, owner: owner.clone(), options, disks: Disks::Unknown })
     }
 
     /// Puts a decree into effect. Returns the latest, which another copy of the owner's file may
@@ -83,13 +91,18 @@ impl Rotator {
     }
 
     /// Lets it carry the records that the last completed rotation left behind, until it next
-    /// delivers a decree. Call it only if the disks were restored from before that rotation. If they
-    /// were not, it may carry a record that a dropped writer signed afterwards.
+    /// delivers a decree. Call it only if the disks were restored or salvaged from before that
+    /// rotation. If they were not, it may carry a record that a dropped writer signed afterwards.
     pub fn assume_restored(&mut self) -> Result<(), OpenError> {
-        let (client, decree) = (&self.client, self.client.rotation());
-        let options = self.options.clone();
-        self.client = Client::knowing(self.map(), client.access(), options, decree.as_ref(), true)?;
+        *self = self.assuming(Disks::Restored)?;
         Ok(())
+    }
+
+    fn assuming(&self, disks: Disks) -> Result<Self, OpenError> {
+        let (access, decree) = (self.client.access(), self.client.rotation());
+        let (owner, options) = (self.owner.clone(), self.options.clone());
+        let client = Client::knowing(self.map(), access, options.clone(), decree.as_ref(), disks)?;
+        Ok(Self { client, owner, options, disks })
     }
 
     fn admin(&self) -> Result<Admin, OpenError> {

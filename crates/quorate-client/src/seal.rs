@@ -81,12 +81,11 @@ impl Cipher for Sealer {
         NONCE + TAG
     }
 
-    fn rekey(&mut self, generation: u32, share: &[u8]) {
+    fn rekey(&mut self, generations: [u32; 2], share: &[u8]) {
         let Some(keys) = share::open(share, &self.holder) else { return };
-        for (generation, key) in [generation.saturating_sub(1), generation].into_iter().zip(&*keys)
-        {
-            if generation > self.generation() {
-                self.keys.push((generation, Xaes::new(key)));
+        for (generation, key) in generations.into_iter().zip(&*keys) {
+            if let Err(at) = self.keys.binary_search_by_key(&generation, |known| known.0) {
+                self.keys.insert(at, (generation, Xaes::new(key)));
             }
         }
     }

@@ -74,7 +74,7 @@ fn a_credential_stolen_during_a_rotation_does_not_keep_it_from_ending() {
     survive(|cluster, thief, kept| {
         let mut rotation = Rotation::open(cluster);
         rotation.begin(&[kept, thief.key.public()]);
-        plant_rubbish(cluster, thief, Id([1; 16]), 2);
+        plant_rubbish(cluster, thief, Id([1; 16]), rotation.decree.as_ref().unwrap().generation);
         rotation.finish();
         rotation.begin(&[kept]);
         rotation.finish();

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-pub use self::checkpoint::{Carried, Checkpoint, Ticket, reached_by};
+pub use self::checkpoint::{Carried, Checkpoint, Disks, Ticket, reached_by};
 use crate::credential::Admission;
 use crate::crypto::{Cluster, PublicKey, Signed, Statement};
 use crate::record::{Id, Namespace, Version};
@@ -20,11 +20,18 @@ use crate::record::{Id, Namespace, Version};
 /// The generation of a namespace that has never been rotated. Any of its writers may sign in it.
 pub const FIRST_GENERATION: u32 = 1;
 
+/// A generation's number is the Unix time at which it began, so that it never repeats, even if a
+/// restore has erased every trace of the last. Releases up to 0.2.0 counted from 1, far below this.
+pub const FIRST_DATED_GENERATION: u32 = 1 << 30;
+
 /// The most members that a rotation lists.
 pub const MAX_MEMBERS: usize = 4096;
 
 /// The longest [`Member::share`].
 const MAX_SHARE: usize = 256;
+
+/// How many zeros begin the key of a [`Member::link`].
+const LINK_PREFIX: usize = 28;
 
 /// A credential's part in a rotation.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,12 +44,27 @@ pub struct Member {
     pub share: Bytes,
 }
 
+impl Member {
+    /// The entry that names the generation which `generation` follows. Without one, that is the number
+    /// before it. It is no credential. Its key holds `generation`, since release 0.2.0 would copy it
+    /// into the next rotation.
+    pub fn link(generation: u32, previous: u32) -> Self {
+        let mut key = PublicKey([0; 32]);
+        key.0[LINK_PREFIX..].copy_from_slice(&generation.to_be_bytes());
+        Self { key, generation: previous, share: Bytes::new() }
+    }
+
+    fn is_link(&self) -> bool {
+        self.key.0[..LINK_PREFIX] == [0; LINK_PREFIX]
+    }
+}
+
 /// An owner's statement of which data key is in use, and who has it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Rotation {
     /// The namespace.
     pub namespace: Namespace,
-    /// The generation of new records. Every key was carried into the one before it.
+    /// The generation of new records. Every key was carried into [`Rotation::previous`].
     pub generation: u32,
     /// Whether every key has been carried into this one.
     pub complete: bool,
@@ -71,10 +93,37 @@ impl Rotation {
         self.members.get(index)
     }
 
+    /// The members that are credentials.
+    pub fn credentials(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| !member.is_link())
+    }
+
+    /// The generation that this one follows.
+    pub fn previous(&self) -> u32 {
+        let before = self.generation.saturating_sub(1);
+        let link = self.member(&Member::link(self.generation, before).key);
+        link.map_or(before, |link| link.generation.min(before))
+    }
+
+    /// Whether the signature of `key` counts in a generation after the first.
+    pub fn permits(&self, key: &PublicKey, generation: u32) -> bool {
+        // Only a rotation that a restore has erased can have had such a number.
+        let is_skipped = generation < self.generation && generation > self.previous();
+        match self.member(key) {
+            Some(member) => generation <= member.generation && !is_skipped,
+            // A restore can bring back the records of members that were taken off the list, as release
+            // 0.1.0 did after one more rotation. They are void, so only the owner's repair uses them.
+            None => {
+                generation < self.previous()
+                    && (generation < FIRST_DATED_GENERATION || self.members.len() >= MAX_MEMBERS)
+            }
+        }
+    }
+
     /// What it makes of each generation.
     pub fn generations(&self) -> Generations {
-        let oldest = self.generation.saturating_sub(u32::from(!self.complete));
-        Generations { current: self.generation, oldest }
+        let (current, previous) = (self.generation, self.previous());
+        Generations { current, previous, oldest: if self.complete { current } else { previous } }
     }
 }
 
@@ -112,6 +161,7 @@ impl std::ops::Deref for Decree {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Generations {
     current: u32,
+    previous: u32,
     oldest: u32,
 }
 
@@ -130,6 +180,11 @@ impl Generations {
     /// The generation of new records.
     pub fn current(&self) -> u32 {
         self.current.max(FIRST_GENERATION)
+    }
+
+    /// The generation from which keys are carried into the current one.
+    pub fn previous(&self) -> u32 {
+        self.previous
     }
 
     /// The oldest generation that is not void.

@@ -153,8 +153,8 @@ impl Verifier {
     /// that the owner has not begun, or a thief could outrank it in advance.
     pub(crate) fn permits(&self, writer: &Holder, version: &Version) -> bool {
         version.generation <= FIRST_GENERATION
-            || (self.rotation(&writer.namespace).and_then(|decree| decree.member(&writer.key)))
-                .is_some_and(|member| version.generation <= member.generation)
+            || (self.rotation(&writer.namespace))
+                .is_some_and(|decree| decree.permits(&writer.key, version.generation))
     }
 
     /// Whether `writer` may sign under `ids`. A register has one record, so it is no place for data.

@@ -69,7 +69,7 @@ pub(crate) fn read(owner_file: &Path, owner: &Owner) -> anyhow::Result<BTreeMap<
         rotate::last_decree(owner_file).filter(|d| d.namespace == owner.namespace())
     {
         entries.values_mut().for_each(|entry| entry.lacks_data_key = true);
-        for member in &decree.members {
+        for member in decree.credentials() {
             entries.entry(member.key).or_default().lacks_data_key = false;
         }
     }

@@ -12,6 +12,7 @@ use quorate_client::rotation::{Decree, RotationError, Rotator};
 use quorate_client::{Options, Reason};
 use quorate_files::Cause;
 use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::time::{Now, SECOND};
 
 use crate::bulk::Progress;
 use crate::cli::Global;
@@ -25,20 +26,20 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 
 const QUESTION: &str = "\
 the servers hold records from before the last completed rotation, and can't tell whether their \
-disks were restored from before it. If they were, run this again with --disks-restored, which \
-carries those records: one may be a dropped writer's. If they were not, run it with \
---disks-not-restored, which discards them: after a restore, that would lose their keys";
+disks were restored from before it, or their group was salvaged from a server that had missed it. \
+If either happened, run this again with --disks-restored, which carries those records: one may be a \
+dropped writer's. If neither did, run it with --disks-not-restored, which discards them";
 
 /// What the owner knows and the servers can't: whether a restore has undone the last rotation.
 #[derive(Clone, Copy, Debug, clap::Args)]
 #[group(multiple = false)]
 pub(crate) struct Answer {
-    /// Affirm that a group's disks were restored from before the last completed rotation, and carry
-    /// its keys again. This may carry a record that a dropped writer has signed since
+    /// Affirm that a group's disks were restored or salvaged from before the last completed rotation,
+    /// and carry its keys again. This may carry a record that a dropped writer has signed since
     #[arg(long)]
     disks_restored: bool,
-    /// Affirm that they were not, and discard the records which that rotation left behind. If they
-    /// were, every key that the restore took back reads as absent for good
+    /// Affirm that they were not, and discard the records which that rotation left behind. It
+    /// refuses if 2f+1 servers hold one, as they do after a restore
     #[arg(long)]
     disks_not_restored: bool,
 }
@@ -187,12 +188,21 @@ pub(crate) fn rotate(
 ) -> anyhow::Result<()> {
     let owner = Owner::load(&target.owner)?;
     let keep = target.holders(&owner, keep)?;
+    if !keep.is_empty() {
+        // The time names the generation, so no two commands in a row may begin one in the same second.
+        std::thread::sleep(Duration::from_micros(SECOND - Now::read().wall % SECOND));
+    }
     let mut session = Session::open(owner, &keep, target, global)?;
     if answer.disks_restored {
         session.rotator.assume_restored()?;
     }
     if let Some(last) = session.decree.as_ref().filter(|_| answer.disks_not_restored) {
-        session.rotator.reissue_checkpoint(last)?;
+        match session.rotator.reissue_checkpoint(last) {
+            Err(saved @ RotationError::MayBeSaved) => {
+                bail!("{saved}; to keep such records, run this again with --disks-restored")
+            }
+            reissued => reissued?,
+        }
         if last.complete && keep.is_empty() {
             let generation = last.generation;
             return Ok(say(format_args!("the rotation to generation {generation} stands"))?);
@@ -212,10 +222,9 @@ pub(crate) fn rotate(
             session.finish()?;
             is_all
         }
-        Some(last) if !session.rotator.has_carried(last)? => {
+        Some(last) if answer.disks_restored || !session.rotator.has_carried(last)? => {
             note(format_args!(
-                "the servers do not all show the rotation to generation {} as carried out; \
-                 going through the keys again",
+                "the rotation to generation {} may have been undone; going through the keys again",
                 last.generation
             ));
             session.finish()?;

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use quorate_protocol::fact::Fact;
 use quorate_protocol::map::{SLOTS, SlotSet};
-use quorate_protocol::rotation::{Carried, Decree, FIRST_GENERATION, Ticket, reached_by};
+use quorate_protocol::rotation::{Carried, Decree, Disks, FIRST_GENERATION, Ticket, reached_by};
 use quorate_protocol::wire::{Reply, Request};
 
 use super::{RotationError, Rotator};
 use crate::admin::Admin;
-use crate::{Error, ScanPosition};
+use crate::{Cause, Error, Reason, ScanPosition};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// How long replicas get to take a report. Those that must hear it from their peers need a second.
@@ -83,13 +83,21 @@ impl Rotator {
     }
 
     /// Tells the replicas that the last completed rotation still stands, so that the records which it
-    /// left behind count as absent. Call it only if no disks were restored from before that rotation.
-    /// If they were, every key that the restore took back is lost.
+    /// left behind count as absent. Call it only if no disks were restored or salvaged from before
+    /// that rotation. It goes through the keys first, and refuses if any looks as if they were.
     pub fn reissue_checkpoint(&self, decree: &Decree) -> Result<(), RotationError> {
         let generation = decree.generations().oldest();
         if generation > FIRST_GENERATION {
             let mut reporter = Reporter { generation, ..self.reporter(decree)? };
-            let tickets = reporter.survey(self.options.timeout)?.tickets;
+            let Survey { tickets, carried } = reporter.survey(self.options.timeout)?;
+            let start = ScanPosition::default().part(|slot| !carried.contains(slot));
+            let mut keys = self.assuming(Disks::NotRestored)?.carry(start);
+            while let Some(key) = keys.wait_next() {
+                key.map_err(|error| match error.reason() {
+                    Reason::Protocol(Cause::Restored(_)) => RotationError::MayBeSaved,
+                    _ => error.into(),
+                })?;
+            }
             reporter.report(SlotSet::from_fn(|_| true), &tickets, LAST_REPORT_GRACE)?;
         }
         Ok(())
@@ -108,7 +116,8 @@ impl Rotator {
     }
 
     /// Carries every key into the generation of `decree`, which has been delivered. It resumes from
-    /// the replicas' checkpoints. For each key, `progress` gets the share of the keyspace that is done.
+    /// the replicas' checkpoints, unless it [assumes a restore](Rotator::assume_restored), after which
+    /// those may be false. For each key, `progress` gets the share of the keyspace that is done.
     pub fn carry_all(
         &self,
         decree: &Decree,
@@ -121,6 +130,8 @@ impl Rotator {
         };
         'listing: loop {
             let Survey { tickets, carried } = reporter.survey(self.options.timeout)?;
+            let is_believed = self.disks != Disks::Restored;
+            let carried = SlotSet::from_fn(|slot| is_believed && carried.contains(slot));
             let start = ScanPosition::default().part(|slot| !carried.contains(slot));
             let (mut done, mut carry) = (start.progress(), self.carry(start));
             let (mut reported, mut failed_keys) = (Instant::now(), 0);

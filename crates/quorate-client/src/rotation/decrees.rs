@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use quorate_protocol::crypto::{PublicKey, Signed};
 use quorate_protocol::rotation::{Decree, FIRST_GENERATION, MAX_MEMBERS, Member, Rotation};
+use quorate_protocol::time::{Now, SECOND};
 
 use crate::keys::Owner;
 use crate::share::{self, DataKeys};
@@ -14,7 +15,7 @@ use crate::share::{self, DataKeys};
 pub enum DecreeError {
     #[error("{0} is not a valid public key")]
     BadKey(PublicKey),
-    #[error("a rotation can list at most {MAX_MEMBERS} credentials, counting those it drops")]
+    #[error("a rotation can list at most {} credentials, counting those it drops", MAX_MEMBERS - 1)]
     TooMany,
     #[error("the last rotation is not complete")]
     Unfinished,
@@ -32,7 +33,7 @@ impl Owner {
     /// Signs `rotation`, having given the data key to each of its generation's members that lacks it.
     pub(super) fn sign(&self, mut rotation: Rotation) -> Result<Decree, DecreeError> {
         let generation = rotation.generation;
-        let keys = DataKeys::new([self.data_key(generation - 1), self.data_key(generation)]);
+        let keys = DataKeys::new([self.data_key(rotation.previous()), self.data_key(generation)]);
         let lacks_key = |m: &&mut Member| m.generation == generation && m.share.is_empty();
         for Member { key, share, .. } in rotation.members.iter_mut().filter(lacks_key) {
             *share = share::seal(&keys, key).ok_or(DecreeError::BadKey(*key))?;
@@ -43,14 +44,14 @@ impl Owner {
 
     /// Signs `rotation` under the next serial, with the current data key given to `holders`.
     fn decree(&self, mut rotation: Rotation, holders: &[PublicKey]) -> Result<Decree, DecreeError> {
-        let generation = rotation.generation;
+        let (generation, previous) = (rotation.generation, rotation.previous());
         let joining = holders.iter().map(|&key| Member { key, generation, share: "".into() });
         let members = rotation.members.drain(..).chain(joining).map(|m| (m.key, m));
         let mut members = Vec::from_iter(BTreeMap::from_iter(members).into_values());
         // Those that earlier rotations dropped stay while there is room, since a restore of the
         // disks can bring their records back.
         members.sort_by_key(|member| std::cmp::Reverse(member.generation));
-        if members.get(MAX_MEMBERS).is_some_and(|member| member.generation >= generation - 1) {
+        if members.get(MAX_MEMBERS).is_some_and(|member| member.generation >= previous) {
             return Err(DecreeError::TooMany);
         }
         members.truncate(MAX_MEMBERS);
@@ -59,6 +60,9 @@ impl Owner {
     }
 
     /// Begins the generation after `last`, which only the owner and `keep` can read and write.
+    ///
+    /// Its number is the Unix time, if that is later than the last. So it has a data key of its own,
+    /// and outranks every rotation of an earlier second, even one that a restore has erased.
     pub fn begin_rotation(
         &self,
         last: Option<&Decree>,
@@ -68,11 +72,13 @@ impl Owner {
             return Err(DecreeError::Unfinished);
         }
         let previous = last.map_or(FIRST_GENERATION, |last| last.generation);
+        let now = u32::try_from(Now::read().wall / SECOND).unwrap_or(0);
+        let (namespace, generation) = (self.namespace(), now.max(previous + 1));
         // What those left behind have signed stays valid until it has been carried over.
-        let members = (last.iter().flat_map(|last| &last.members))
-            .map(|member| Member { share: Default::default(), ..*member })
-            .collect();
-        let (namespace, generation) = (self.namespace(), previous + 1);
+        let earlier = (last.iter().flat_map(|last| last.credentials()))
+            .map(|member| Member { share: Default::default(), ..*member });
+        let mut members = Vec::from_iter(earlier.chain([Member::link(generation, previous)]));
+        members.sort_by_key(|member| member.key);
         let rotation = Rotation { namespace, generation, complete: false, serial: 0, members };
         self.decree(rotation, &[keep, &[self.key.public()]].concat())
     }

@@ -20,7 +20,9 @@ use quorate_protocol::map::NodeId;
 use quorate_protocol::proposal::Ceiling;
 use quorate_protocol::record::{Proof, Record, Stamp, Version};
 use quorate_protocol::replica::Machine;
-use quorate_protocol::rotation::{Decree, FIRST_GENERATION, Member, Rotation};
+use quorate_protocol::rotation::{
+    Decree, Disks, FIRST_DATED_GENERATION, FIRST_GENERATION, Member, Rotation,
+};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{Micros, SECOND};
 use rand::{RngExt, SeedableRng};
@@ -182,13 +184,19 @@ impl World {
         self.rotator.as_mut().expect("the run rotates")
     }
 
+    /// Seeds skip numbers, as an owner does. Directed schedules count, as earlier releases did.
+    fn generation_after(&self, last: u32) -> u32 {
+        if self.plan.directed { last + 1 } else { last.max(FIRST_DATED_GENERATION) + 10 }
+    }
+
     /// Signs the next decree, for every user.
     fn decree(&mut self, complete: bool) -> Decree {
         let last = self.rotator().decree.as_ref().map_or(FIRST_GENERATION, |d| d.generation);
-        let generation = last + u32::from(!complete);
-        self.rotator().carries.previous.entry(generation).or_insert(last);
+        let generation = if complete { last } else { self.generation_after(last) };
+        let previous = *self.rotator().carries.previous.entry(generation).or_insert(last);
         let member = |key: &SecretKey| Member { key: key.public(), generation, share: "".into() };
         let mut members: Vec<Member> = self.users.iter().map(|user| member(&user.key)).collect();
+        members.extend((previous + 1 < generation).then(|| Member::link(generation, previous)));
         members.sort_by_key(|member| member.key);
         let namespace = self.keys[0].namespace;
         let rotation = Rotation { namespace, generation, complete, serial: 0, members };
@@ -259,7 +267,7 @@ impl World {
         let Some(client) = &mut self.users[OWNER].client else { return };
         assert!(client.learn_rotation(&decree));
         if repairs {
-            client.assume_restored();
+            client.assume(Disks::Restored);
         }
         self.poll_soon(Host::User(OWNER));
         // Scans that only read follow one another with hardly a pause, so the owner can't wait for them.
@@ -336,7 +344,9 @@ impl World {
             return;
         }
         let (key, value) = (self.keys[index], self.oracle.tick() * CALLS);
-        let generation = self.env.one_of([1, 1, 1, 2, 3, u32::MAX]);
+        let second = self.generation_after(FIRST_GENERATION);
+        let generation =
+            self.env.one_of([1, 1, 1, second, self.generation_after(second), u32::MAX]);
         let lead = self.env.one_of([0, 1 << 40]);
         let counter = self.clock(Host::Operator).wall + lead;
         let version = Version { generation, counter, tag: self.env.rng.random(), step: 0 };

@@ -60,7 +60,7 @@ impl Cipher for Transparent {
         self.generation
     }
 
-    fn rekey(&mut self, generation: u32, _: &[u8]) {
+    fn rekey(&mut self, [_, generation]: [u32; 2], _: &[u8]) {
         self.generation = generation;
     }
 

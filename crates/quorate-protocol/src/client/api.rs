@@ -33,9 +33,9 @@ pub trait Cipher {
     /// Decrypts, or returns `None` if it can't.
     fn open(&mut self, key: &Key, version: &Version, ciphertext: &[u8]) -> Option<Vec<u8>>;
 
-    /// Takes this client's share of a rotation. If the share opens, it has the keys of `generation`
-    /// and the one before, and new records use `generation`.
-    fn rekey(&mut self, _generation: u32, _share: &[u8]) {}
+    /// Takes this client's share of a rotation. If the share opens, it has the keys of the previous
+    /// and the current generation, and new records use the current one.
+    fn rekey(&mut self, _generations: [u32; 2], _share: &[u8]) {}
 }
 
 /// Maps the current plaintext, if any, to a new one, or to `None` to write nothing. It may be

@@ -18,7 +18,7 @@ use crate::fact::Fact;
 use crate::map::{GroupId, NodeId};
 use crate::proposal::Ballot;
 use crate::record::{Id, Key, Stamp, Version};
-use crate::rotation::Generations;
+use crate::rotation::{Disks, Generations};
 use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
 use crate::wire::{Refusal, Request};
@@ -33,8 +33,8 @@ pub(crate) struct Context<C> {
     pub(crate) verifier: Verifier,
     /// From the rotation that the verifier knows.
     pub(crate) generations: Generations,
-    /// See [`Client::assume_restored`](super::Client::assume_restored).
-    pub(super) assumes_restored: bool,
+    /// See [`Client::assume`](super::Client::assume).
+    pub(super) disks: Disks,
     /// When each key's updates stop waiting for a function, earliest first.
     pub(crate) alarms: VecDeque<(Micros, Id)>,
     /// Gets that can't end until their keys are carried over.

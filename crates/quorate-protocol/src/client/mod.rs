@@ -97,7 +97,7 @@ impl<C: Cipher> Client<C> {
             cipher,
             verifier: Verifier::new(map.cluster, seed),
             generations: Default::default(),
-            assumes_restored: false,
+            disks: Default::default(),
             alarms: Default::default(),
             uncarried: Vec::new(),
             lost_puts: Vec::new(),

@@ -61,6 +61,19 @@ pub fn reached_by<'a>(
     each.len().checked_sub(count).and_then(|at| each.get(at).copied()).unwrap_or(FIRST_GENERATION)
 }
 
+/// What the operator says of the disks, where the replicas can't tell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Disks {
+    /// Nothing has been said, so the checkpoints decide.
+    #[default]
+    Unknown,
+    /// Some were restored or salvaged from before the last completed rotation. The records that this
+    /// brought back are carried again.
+    Restored,
+    /// None were. A void record counts as absent, unless 2f+1 members hold one. Then the call fails.
+    NotRestored,
+}
+
 /// Names a stretch of a replica's life in which neither its disk nor its slots were exchanged.
 pub type Ticket = u64;
 

@@ -64,7 +64,13 @@ impl Responses {
     pub(crate) fn drop_void(&mut self, evidence: &mut impl Evidence) {
         for index in 0..self.candidates.len() {
             if let Some(stamp) = self.stamp(index).filter(|stamp| self.is_void(stamp))
-                && evidence.verdict(&self.key.id, &stamp.version) == Verdict::Carried
+                && match evidence.verdict(&self.key.id, &stamp.version) {
+                    Verdict::Carried => true,
+                    Verdict::Disputed => {
+                        evidence.faults().include_honest(self.at_most(&Stamp::ABSENT))
+                    }
+                    Verdict::Undone | Verdict::Open => false,
+                }
             {
                 let Candidate { contents, unchecked, checked, .. } = &mut self.candidates[index];
                 (*contents, *checked) = (Some((Stamp::ABSENT, Bytes::new())), None);
@@ -80,9 +86,13 @@ impl Responses {
     pub(crate) fn is_in_doubt(&self, evidence: &mut impl Evidence, stamp: &Stamp) -> bool {
         let reaches = |other: &Stamp| self.is_void(other) && other >= stamp;
         let holders = || self.members(|index| self.stamp(index).is_some_and(reaches));
+        let has_void = |index| self.stamp(index).is_some_and(|held| self.is_void(held));
         self.is_void(stamp)
-            && (evidence.verdict(&self.key.id, &stamp.version) != Verdict::Undone
-                || !evidence.faults().include_honest(holders()))
+            && (match evidence.verdict(&self.key.id, &stamp.version) {
+                Verdict::Undone => false,
+                Verdict::Disputed => !evidence.faults().is_quorum(self.members(has_void)),
+                Verdict::Carried | Verdict::Open => true,
+            } || !evidence.faults().include_honest(holders()))
     }
 
     fn candidate(&mut self, fingerprint: Option<Fingerprint>) -> usize {

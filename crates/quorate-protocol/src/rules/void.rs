@@ -5,6 +5,7 @@
 //! So a client counts the members' checkpoints.
 
 use super::quorum::Faults;
+use crate::rotation::Disks;
 
 /// What became of the keys that were in some void generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,6 +16,20 @@ pub(crate) enum Verdict {
     Undone,
     /// More members must be heard.
     Open,
+    /// The checkpoints or the operator say that they were carried, and either may be wrong. The key is
+    /// absent if f+1 members hold nothing. If 2f+1 hold a void record, it was probably saved.
+    Disputed,
+}
+
+impl Verdict {
+    /// What the owner's client makes of it. Earlier releases left false checkpoints on restored disks,
+    /// and an operator may not know what a salvage has undone.
+    pub(crate) fn given(self, disks: Disks) -> Self {
+        match (self, disks) {
+            (Self::Carried, Disks::Restored) | (_, Disks::NotRestored) => Self::Disputed,
+            _ => self,
+        }
+    }
 }
 
 /// Judges a record of `generation`. Each claim is a member, and the generation into which its

@@ -175,3 +175,35 @@ fn a_burst_of_reports_sends_each_session_few_replies() {
     };
     assert!(checkpoint.covers(&SlotSet::from_fn(|slot| slot < 500), 2));
 }
+
+/// Release 0.1.0 took a dropped member off its decrees, and a restore can bring its records back.
+#[test]
+fn a_merge_takes_a_restored_record_whose_writer_is_no_longer_listed() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let callers = [1, 2, 3].map(|member| writer.call(&mut group, member));
+    for caller in callers {
+        group.send(caller, decree(&group, &writer, 0, &[writer.key.public()]));
+    }
+    group.run(5 * MILLISECOND);
+    let (namespace, members) = (writer.namespace, Vec::new());
+    let later = Rotation { namespace, generation: 4, complete: true, serial: 0, members };
+    let later = Signed::new(&group.map.cluster, &key(101), later);
+    let later = Decree(Arc::new((writer.credential.admission.clone(), later)));
+    let lagging = writer.call(&mut group, 0);
+    group.send(lagging, Request::Learn(Fact::Rotation(later)));
+    for caller in callers {
+        let version = Version { generation: 2, counter: 1, tag: 0, step: 0 };
+        let item = Item { id: id(1), version, bid: None, ciphertext: "old".into() };
+        group.send(caller, writer.write(item));
+    }
+    group.run(SECOND);
+    let holds = |group: &Group, member: usize| {
+        group.disks[member].record(&Key { namespace, id: id(1) }).unwrap().is_some()
+    };
+    assert_eq!([0, 1].map(|member| holds(&group, member)), [false, true]);
+
+    group.reboot(0);
+    group.run(10 * SECOND);
+    assert!(group.is_voting(0) && holds(&group, 0));
+}

@@ -6,6 +6,7 @@ use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use quorate_client::rotation::Decree;
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 use tempfile::TempDir;
@@ -162,8 +163,9 @@ impl Site {
         self.expected.insert(serde_json::json!({"key": key, "value": "new"}).to_string());
     }
 
-    /// Everything that users do next, once the servers have their new addresses.
-    fn carry_on(&mut self, next_generation: u32) {
+    /// Everything that users do next, once the servers have their new addresses. The data is in
+    /// `generation`.
+    fn carry_on(&mut self, generation: u32) {
         self.wait_until_healthy();
         self.check_data();
         self.check_certificates();
@@ -182,7 +184,10 @@ impl Site {
         self.run(&format!("namespace rotate {OWNER}")).fails(2, "no rotation is under way");
         let keep = "--keep writer.credential reader.credential";
         let rotated = self.run(&format!("namespace rotate {OWNER} {keep}")).ok();
-        assert!(rotated.contains(&format!("generation {next_generation}")), "{rotated}");
+        let record = self.path("shop.owner.rotation");
+        let decree: Decree = quorate_files::read_public(&record, "rotation").unwrap();
+        assert!(rotated.contains(&format!("generation {};", decree.generation)), "{rotated}");
+        assert_eq!(decree.previous(), generation);
         self.put("after-rotation");
 
         self.restart(true);
@@ -214,38 +219,38 @@ fn entries(export: &str) -> BTreeSet<String> {
 
 /// The servers can't reach each other until the next map, which `apply` signs only once they vote.
 /// So each must have proved its disk by its marker.
-fn upgrade_in_place(archive: &str, next_generation: u32) {
+fn upgrade_in_place(archive: &str, generation: u32) {
     let mut site = Site::unpack(archive);
     site.keep_markers();
     site.start();
     site.run("cluster apply --timeout 60s").ok();
-    site.carry_on(next_generation);
+    site.carry_on(generation);
 }
 
-fn upgrade_with_a_reboot(archive: &str, next_generation: u32) {
+fn upgrade_with_a_reboot(archive: &str, generation: u32) {
     let mut site = Site::unpack(archive);
     site.server_dirs().iter().for_each(|dir| empty(&dir.join("run")));
     site.start();
     site.run("cluster apply --timeout 60s --assume-newest").ok();
-    site.carry_on(next_generation);
+    site.carry_on(generation);
 }
 
 #[test]
 fn a_rotated_group_with_a_replaced_server_upgrades_in_place() {
-    upgrade_in_place("2c4042e/rotated.tar.gz", 3);
+    upgrade_in_place("2c4042e/rotated.tar.gz", 2);
 }
 
 #[test]
 fn a_rotated_group_with_a_replaced_server_upgrades_with_a_reboot() {
-    upgrade_with_a_reboot("2c4042e/rotated.tar.gz", 3);
+    upgrade_with_a_reboot("2c4042e/rotated.tar.gz", 2);
 }
 
 #[test]
 fn a_group_with_open_proposals_upgrades_in_place() {
-    upgrade_in_place("2c4042e/open-proposals.tar.gz", 2);
+    upgrade_in_place("2c4042e/open-proposals.tar.gz", 1);
 }
 
 #[test]
 fn a_group_with_open_proposals_upgrades_with_a_reboot() {
-    upgrade_with_a_reboot("2c4042e/open-proposals.tar.gz", 2);
+    upgrade_with_a_reboot("2c4042e/open-proposals.tar.gz", 1);
 }

@@ -1,6 +1,7 @@
 //! Rotating a namespace's data key.
 
 mod carries;
+mod forgotten;
 mod owners;
 mod restores;
 
@@ -13,7 +14,7 @@ use quorate_client::keys::Owner;
 use quorate_client::rotation::Rotator;
 use quorate_client::{Cause, Change, Client, Error, Options, Reason};
 
-use crate::harness::{Background, Dev, eventually};
+use crate::harness::{Background, Dev, Ran, eventually};
 
 const OWNER: &str = "--owner cluster/client/dev.owner";
 const KEYS: usize = 6000;
@@ -44,8 +45,22 @@ fn number(value: Option<&[u8]>) -> u64 {
     value.map_or(0, |value| u64::from_le_bytes(value.try_into().unwrap()))
 }
 
-fn left_behind(generation: u32) -> Error {
-    Error::NotApplied(Reason::Protocol(Cause::LeftBehind(generation)))
+/// The generation of the latest decree that the servers have.
+fn generation(dev: &Dev) -> u32 {
+    rotator(dev).1.sync().unwrap().unwrap().generation
+}
+
+fn left_behind(dev: &Dev) -> Error {
+    Error::NotApplied(Reason::Protocol(Cause::LeftBehind(generation(dev))))
+}
+
+/// Checks that a command began one generation after `last`, and named it. Returns that generation.
+#[track_caller]
+fn follows(dev: &Dev, ran: Ran, last: u32) -> u32 {
+    let (said, decree) = (ran.ok(), rotator(dev).1.sync().unwrap().unwrap());
+    assert!(said.starts_with(&format!("rotated to generation {};", decree.generation)), "{said}");
+    assert_eq!(decree.previous(), last);
+    decree.generation
 }
 
 /// Increments a shared counter and overwrites a key of its own until told to stop. Returns how many
@@ -96,15 +111,15 @@ fn a_rotation_survives_writes_and_a_kill_and_locks_out_the_thief() {
             let running = Background::start(&mut dev.command(&line), &dev.path("rotate.log"));
             eventually("the old key is closed", || thief.put("x", "y").wait().is_err());
             running.kill();
-            assert_eq!(thief.put("x", "z").wait(), Err(left_behind(2)));
+            assert_eq!(thief.put("x", "z").wait(), Err(left_behind(&dev)));
             check(&reader);
 
             let resumed = dev.run(&format!("namespace rotate {OWNER}"));
-            assert!(resumed.ok().starts_with("rotated to generation 2"));
             assert!(resumed.stderr.contains("resuming"));
-            assert_eq!(thief.get("key0").wait(), Err(left_behind(2)));
+            let second = follows(&dev, resumed, 1);
+            assert_eq!(thief.get("key0").wait(), Err(left_behind(&dev)));
             dev.run(&format!("namespace revoke {thief_key} {OWNER}")).ok();
-            assert!(dev.run(&line).ok().starts_with("rotated to generation 3"));
+            follows(&dev, dev.run(&line), second);
         });
         let rotated = rotate.join();
         stop.store(true, Ordering::Relaxed);
@@ -134,7 +149,7 @@ fn a_later_credential_needs_a_share_and_a_lost_ledger_does_no_harm() {
     dev.run(&format!("namespace rotate {OWNER} --keep kept")).ok();
 
     let (_, late) = issue(&dev, "late", "writer");
-    assert_eq!(late.get("k").wait(), Err(left_behind(2)));
+    assert_eq!(late.get("k").wait(), Err(left_behind(&dev)));
     dev.run("--config late.toml put k after").fails(2, "was not given it");
     fs::remove_file(dev.path("cluster/client/dev.owner.rotation")).unwrap();
     dev.run(&format!("namespace share late {OWNER}")).ok();
@@ -144,9 +159,8 @@ fn a_later_credential_needs_a_share_and_a_lost_ledger_does_no_harm() {
     dev.stop();
     dev.resume("");
     assert_eq!(dev.run("--config kept.toml get k").ok(), "after");
-    assert!(
-        dev.run(&format!("namespace rotate {OWNER} --keep kept")).ok().contains("generation 3")
-    );
+    let second = generation(&dev);
+    follows(&dev, dev.run(&format!("namespace rotate {OWNER} --keep kept")), second);
     assert_eq!(dev.run("--config kept.toml get k").ok(), "after");
     dev.run("--config late.toml get k").fails(2, "was not given it");
 }

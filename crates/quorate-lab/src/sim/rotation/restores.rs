@@ -2,11 +2,14 @@
 //! every disk has undone.
 
 use quorate_protocol::batch::{Batch, Item};
+use quorate_protocol::crypto::encode;
 use quorate_protocol::record::Record;
-use quorate_protocol::rotation::FIRST_GENERATION;
+use quorate_protocol::rotation::{Checkpoint, Disks, FIRST_GENERATION};
+use quorate_protocol::storage::Storage;
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::Request;
 
+use super::leftovers::start_in_first_generation;
 use super::{OWNER, Rotator, Stage};
 use crate::sim::env::{Host, Task};
 use crate::sim::thief::Claim;
@@ -150,7 +153,7 @@ pub fn forged_after_the_end(world: &mut World, over_saved_records: bool) {
     world.rotator().left = 1;
     world.rotate_until(Rotator::is_done);
     world.restore_all(snapshots);
-    world.users[OWNER].client.iter_mut().for_each(|client| client.assume_restored());
+    world.users[OWNER].client.iter_mut().for_each(|client| client.assume(Disks::Restored));
     for key in 0..world.keys.len() {
         world.forge_old(key);
         world.talk(OWNER, &[0, 1, LIAR]);
@@ -241,4 +244,28 @@ pub fn restored_under_a_carry(world: &mut World, batches: u64) {
     world.rotator().begin(Stage::Surveying);
     world.env.after(0, Task::Rotate);
     world.rotate_until(Rotator::is_done);
+}
+
+/// Each server in turn goes back to before a rotation, as soon as the last has the checkpoint again.
+pub fn restored_in_turn(world: &mut World) {
+    world.plan.replica.page_records = 1;
+    world.kill(ALL);
+    start_in_first_generation(world);
+    (0..16).for_each(|_| _ = world.add_key());
+    (0..world.keys.len()).for_each(|key| world.perform(1, Kind::Put, key, ALL));
+    let snapshots = [0, 1, 2, 3].map(|server| world.snapshot(server));
+    world.enter_thief(1);
+    world.rotator().forges = false;
+    world.env.after(0, Task::Rotate);
+    world.rotate_until(Rotator::is_done);
+    world.pause();
+
+    let checkpoint = encode(&Checkpoint::from_fn(|_| FIRST_GENERATION + 1));
+    for (server, snapshot) in snapshots.into_iter().enumerate() {
+        world.replace_disk(server, Some(snapshot));
+        world.run_until(SECOND, |world| {
+            let notes = world.servers[&server].store.notes().unwrap_or_default();
+            notes.iter().any(|(_, note)| *note == checkpoint)
+        });
+    }
 }

@@ -46,9 +46,7 @@ impl Stranded {
     pub(crate) fn beside(&self, base: &Stamp, generations: Generations) -> Fate {
         let own = &self.stamp.version;
         match own.cmp(&base.version) {
-            _ if own.generation.saturating_add(1) < generations.origin().generation => {
-                Fate::Unknown
-            }
+            _ if own.generation != generations.previous() => Fate::Unknown,
             Ordering::Greater => Fate::Covered,
             Ordering::Equal if self.stamp == *base => Fate::Covered,
             Ordering::Equal => Fate::Lost,
@@ -58,12 +56,16 @@ impl Stranded {
     }
 
     /// Its fate once the key has `base` in a later generation, by another's doing.
-    pub(crate) fn after(&self, base: &Version) -> Fate {
+    pub(crate) fn after(&self, base: &Version, generations: Generations) -> Fate {
         let own = &self.stamp.version;
         // With no put since, the tag is still the counter of the record that was carried.
         let carried = (base.counter == 0).then_some(base.tag.cmp(&own.counter));
         match carried {
-            _ if own.generation.checked_add(1) != Some(base.generation) => Fate::Unknown,
+            _ if (own.generation, base.generation)
+                != (generations.previous(), generations.current()) =>
+            {
+                Fate::Unknown
+            }
             Some(Ordering::Less) => Fate::Lost,
             None | Some(Ordering::Greater) if self.is_put() => Fate::Covered,
             _ => Fate::Unknown,
@@ -142,7 +144,7 @@ impl<C: Cipher> Client<C> {
             cx.ballots.start_afresh();
         }
         if let Some(member) = decree.member(&holder.key) {
-            cx.cipher.rekey(decree.generation, &member.share);
+            cx.cipher.rekey([decree.previous(), decree.generation], &member.share);
         }
         cx.links.connected().into_iter().for_each(|node| cx.offer_rotation(node));
 

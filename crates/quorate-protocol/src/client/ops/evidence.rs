@@ -82,6 +82,6 @@ impl<C: Cipher> Evidence for OfGroup<'_, C> {
                 Some((member, link.session.as_ref()?.checkpoint.as_ref()?.generation(slot(id))))
             })
             .collect();
-        void::verdict(self.faults(), &claims, version.generation)
+        void::verdict(self.faults(), &claims, version.generation).given(self.cx.disks)
     }
 }

@@ -2,7 +2,9 @@
 //!
 //! A slot advances on the owner's word, if this replica's life has been unbroken since before the
 //! owner listed the slot's keys. It also advances on the word of f+1 members of a group that keeps
-//! the slot, which is how rebuilt replicas and new owners come by it.
+//! the slot, which is how rebuilt replicas and new owners come by it. A member's word counts only
+//! once its records have been taken in too. Otherwise a checkpoint could outlive every disk that has
+//! the carried records, and void the old ones on disks that are restored.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,7 +30,10 @@ struct Own {
 /// What peers have said of a namespace.
 #[derive(Default)]
 struct Survey {
+    /// Those of peers whose records it has.
     claims: BTreeMap<NodeId, Checkpoint>,
+    /// The answers in the passes of `asked`, until those end.
+    pending: BTreeMap<NodeId, Checkpoint>,
     /// The pass in which each peer was last asked.
     asked: BTreeMap<NodeId, u64>,
     awaited: BTreeSet<NodeId>,
@@ -154,6 +159,7 @@ impl<S: Storage> Replica<S> {
         let (peer, Some(pass)) = (follower.peer, follower.pass) else { return };
         for (&namespace, survey) in &mut self.checkpoints.surveys {
             if survey.asked.insert(peer, pass.began) != Some(pass.began) {
+                survey.pending.remove(&peer);
                 survey.awaited.insert(peer);
                 let request = Request::Checkpoint { namespace, carried: None };
                 self.sessions.outputs.push(Output::Send(peer, request));
@@ -168,10 +174,30 @@ impl<S: Storage> Replica<S> {
         claim: Checkpoint,
     ) {
         let Some(survey) = self.checkpoints.surveys.get_mut(&namespace) else { return };
-        if !survey.awaited.remove(&peer) || survey.claims.get(&peer) == Some(&claim) {
+        if !survey.awaited.remove(&peer) {
             return;
         }
-        survey.claims.insert(peer, claim);
+        survey.pending.insert(peer, claim);
+    }
+
+    /// Counts what a peer claimed in a pass that has just reached the end of its feed.
+    pub(in crate::replica) fn count_checkpoint_claims(&mut self, follower: &Follower) {
+        let (peer, Some(pass)) = (follower.peer, follower.pass) else { return };
+        let mut changed = Vec::new();
+        for (&namespace, survey) in &mut self.checkpoints.surveys {
+            if let Some(claim) = survey.pending.remove(&peer)
+                && survey.asked.get(&peer) == Some(&pass.began)
+                && !follower.has_skipped
+                && survey.claims.insert(peer, claim.clone()) != Some(claim)
+            {
+                changed.push(namespace);
+            }
+        }
+        changed.into_iter().for_each(|namespace| self.adopt_claims(namespace));
+    }
+
+    fn adopt_claims(&mut self, namespace: Namespace) {
+        let Some(survey) = self.checkpoints.surveys.get(&namespace) else { return };
         let (map, claims) = (self.state.map.clone(), survey.claims.clone());
         self.advance_checkpoint(namespace, |slot| {
             let reached = map.layouts().map(|layout| {
@@ -189,11 +215,11 @@ impl<S: Storage> Replica<S> {
             && own.is_some_and(|own| own.staged.generation(slot(&key.id)) > version.generation)
     }
 
-    /// Whether every record of the namespace's first generation is void, in all the slots that it keeps.
-    pub(in crate::replica) fn has_voided_first_generation(&self, namespace: &Namespace) -> bool {
+    /// Whether a rotation has been completed, and the last such stands in all the slots that it keeps.
+    pub(in crate::replica) fn has_voided_old_generations(&self, namespace: &Namespace) -> bool {
         let own = self.checkpoints.own.get(namespace);
-        self.verifier.generations(namespace).oldest() > FIRST_GENERATION
-            && own.is_some_and(|own| own.staged.covers(&self.kept, FIRST_GENERATION + 1))
+        let oldest = self.verifier.generations(namespace).oldest();
+        oldest > FIRST_GENERATION && own.is_some_and(|own| own.staged.covers(&self.kept, oldest))
     }
 
     /// Whether a merge may still need old records of some namespace.

@@ -94,7 +94,7 @@ impl<S: Storage> Replica<S> {
     fn is_obsolete(&self, writer: &Holder) -> bool {
         let decree = self.verifier.rotation(&writer.namespace);
         decree.is_some_and(|decree| decree.member(&writer.key).is_none())
-            && self.has_voided_first_generation(&writer.namespace)
+            && self.has_voided_old_generations(&writer.namespace)
     }
 
     /// Such a namespace keeps even obsolete credentials, which let clients check what they are shown.

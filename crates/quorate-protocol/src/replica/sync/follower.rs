@@ -445,6 +445,7 @@ impl<S: Storage> Replica<S> {
             (follower.step, follower.wake) = (Step::Pulling, now + gap);
             return;
         }
+        self.count_checkpoint_claims(follower);
         // A merge that had no room for a record must go back for it.
         let pass = follower
             .pass

@@ -5,9 +5,9 @@ use std::sync::mpsc;
 use quorate_client::Change;
 use rustix::process::Signal;
 
-use super::restores::{copy, restore, with_each_disk};
+use super::restores::{bring_back, take_back};
 use super::{OWNER, issue, rotator};
-use crate::harness::{Dev, empty, eventually, kill, signal};
+use crate::harness::{Dev, signal};
 
 /// Begins a rotation that keeps `key`, and carries nothing.
 fn begin_rotation(dev: &Dev, key: &str) {
@@ -26,28 +26,10 @@ fn a_carry_that_lost_does_not_come_back_in_the_next_rotation() {
     drop(client);
 
     // One server gets a disk with a later put, once the others have closed that put's generation.
-    with_each_disk(&mut dev, copy);
-    kill(dev.manifest().nodes[3].pid);
-    dev.run("--config kept.toml put balance unsaved").ok();
-    let (holder, later) = (dev.manifest().nodes[0].name.clone(), dev.path("later"));
-    with_each_disk(&mut dev, |node| {
-        if node.name == holder {
-            std::fs::rename(&node.data_dir, &later).unwrap();
-            std::fs::create_dir(&node.data_dir).unwrap();
-        }
-        restore(node);
-    });
-    // Now no incarnation that the later disk knows is news.
-    with_each_disk(&mut dev, |_| {});
+    take_back(&mut dev, "--config kept.toml put balance unsaved");
     begin_rotation(&dev, &key);
     let nodes = dev.manifest().nodes;
-    kill(nodes[0].pid);
-    dev.run("--config kept.toml get other").exits(1);
-    std::fs::remove_dir_all(&nodes[0].data_dir).unwrap();
-    std::fs::rename(&later, &nodes[0].data_dir).unwrap();
-    empty(&nodes[0].runtime_dir);
-    let holder = dev.restart(&nodes[0]);
-    eventually("the holder votes", || dev.status_of(&nodes[0].name)["state"] == "voting");
+    let holder = bring_back(&dev, &nodes[0]);
 
     // A comparison finds that put, and is held just before it proposes to carry it.
     signal(nodes[3].pid, Signal::STOP);

@@ -4,7 +4,7 @@
 use std::fs;
 use std::thread;
 
-use super::{OWNER, issue, left_behind};
+use super::{OWNER, follows, generation, issue, left_behind};
 use crate::harness::{Dev, run};
 
 const RECORD: &str = "cluster/client/dev.owner.rotation";
@@ -46,9 +46,10 @@ fn a_rotation_record_that_is_older_cut_short_or_foreign_misleads_nobody() {
     rotate("kept").ok();
 
     fs::write(dev.path(RECORD), &older).unwrap();
-    assert!(rotate("kept").ok().contains("generation 4"));
+    let third = generation(&dev);
+    let fourth = follows(&dev, rotate("kept"), third);
     fs::write(dev.path(RECORD), &older[..older.len() / 2]).unwrap();
-    assert!(rotate("kept").ok().contains("generation 5"));
+    follows(&dev, rotate("kept"), fourth);
     assert_eq!(kept.get("k").wait(), Ok(Some(b"value".into())));
     assert!(dropped.put("k", "other").wait().is_err());
 
@@ -66,9 +67,7 @@ fn a_revoked_credential_is_not_given_the_data_key() {
     dev.run("namespace revoke thief --owner copy.owner").ok();
     let refusal = format!("{thief} has been revoked");
     dev.run(&format!("namespace rotate {OWNER} --keep kept thief")).fails(2, &refusal);
-    assert!(
-        dev.run(&format!("namespace rotate {OWNER} --keep kept")).ok().contains("generation 2")
-    );
+    follows(&dev, dev.run(&format!("namespace rotate {OWNER} --keep kept")), 1);
     dev.run(&format!("namespace share thief {OWNER}")).fails(2, &refusal);
 }
 
@@ -116,6 +115,6 @@ fn the_manuals_commands_lock_out_a_stolen_credential() {
     assert_eq!(reports.get("k").wait(), Ok(Some(b"value".into())));
     assert!(stolen.get("k").wait().is_err());
     for name in ["k", "never written"] {
-        assert_eq!(forgotten.get(name).wait(), Err(left_behind(2)));
+        assert_eq!(forgotten.get(name).wait(), Err(left_behind(&dev)));
     }
 }

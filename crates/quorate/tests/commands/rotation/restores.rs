@@ -7,8 +7,8 @@ use quorate::dev::NodeEntry;
 use quorate_client::{Change, Client};
 use rustix::process::Signal;
 
-use super::{OWNER, issue};
-use crate::harness::{Background, Dev, empty, eventually, signal};
+use super::{OWNER, issue, open, rotator};
+use crate::harness::{Background, Dev, empty, eventually, kill, signal};
 
 const KEEP: &str = "--keep kept cluster/client/dev.credential";
 const CAUSE: &str = "restored from before";
@@ -54,6 +54,39 @@ pub(super) fn copy(node: &NodeEntry) {
 pub(super) fn restore(node: &NodeEntry) {
     fs::remove_dir_all(&node.data_dir).unwrap();
     fs::rename(node.data_dir.with_added_extension("copy"), &node.data_dir).unwrap();
+}
+
+/// Runs a write that the first three servers store, and takes it back by restoring every disk. The
+/// disks that have it are set aside.
+pub(super) fn take_back(dev: &mut Dev, write: &str) {
+    with_each_disk(dev, copy);
+    kill(dev.manifest().nodes[3].pid);
+    dev.run(write).ok();
+    with_each_disk(dev, |node| {
+        fs::rename(&node.data_dir, node.data_dir.with_added_extension("later")).unwrap();
+        fs::create_dir(&node.data_dir).unwrap();
+        restore(node);
+    });
+    // Now no incarnation that those disks know is news.
+    with_each_disk(dev, |_| {});
+}
+
+/// Reboots a server after `change`, and waits until it votes.
+fn reboot(dev: &Dev, node: &NodeEntry, change: impl FnOnce()) -> Background {
+    kill(node.pid);
+    change();
+    empty(&node.runtime_dir);
+    let server = dev.restart(node);
+    eventually("the server votes", || dev.status_of(&node.name)["state"] == "voting");
+    server
+}
+
+/// Starts a server on the disk that [`take_back`] set aside.
+pub(super) fn bring_back(dev: &Dev, node: &NodeEntry) -> Background {
+    reboot(dev, node, || {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        fs::rename(node.data_dir.with_added_extension("later"), &node.data_dir).unwrap();
+    })
 }
 
 #[test]
@@ -174,17 +207,48 @@ fn a_rotation_that_outlives_a_restore_overwrites_no_later_write() {
     assert_eq!(values.filter(|value| value.as_deref() != Some(b"later")).count(), 0);
 }
 
-/// To the servers this looks like lost checkpoints, beside a record that was never saved.
+/// Each server in turn gets a checkpoint from peers that never had the key.
 #[test]
-fn the_owner_can_say_that_no_disks_were_restored() {
+fn the_owner_repairs_a_restore_that_the_checkpoints_deny() {
     let mut dev = Dev::start("");
-    let ((_, gateway), (_, thief)) = (issue(&dev, "kept", "writer"), issue(&dev, "old", "writer"));
-    thief.put("stolen", "stolen").wait().unwrap();
-    drop(thief);
+    issue(&dev, "kept", "writer");
+    take_back(&mut dev, "--config kept.toml put key saved");
+    dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
+    let nodes = dev.manifest().nodes;
+    let _servers = Vec::from_iter(nodes.iter().map(|node| bring_back(&dev, node)));
+
+    dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
+    assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
+}
+
+#[test]
+fn the_owners_word_discards_no_record_that_a_quorum_holds() {
+    let mut dev = Dev::start("");
+    let (_, gateway) = issue(&dev, "kept", "writer");
+    let names = fill(&gateway, 10);
     with_each_disk(&mut dev, copy);
     dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
     with_each_disk(&mut dev, restore);
 
+    dev.run(&format!("namespace rotate {OWNER} --disks-not-restored")).fails(2, "last copy");
+    dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
+    assert_eq!(unreadable(&gateway, &names), 0);
+}
+
+/// No server has the checkpoint, and two have a record that was never saved.
+#[test]
+fn the_owner_can_say_that_no_disks_were_restored() {
+    let mut dev = Dev::start("");
+    let [(key, _), _] = ["kept", "old"].map(|name| issue(&dev, name, "writer"));
+    take_back(&mut dev, "--config old.toml put stolen stolen");
+    let (owner, mut rotator) = rotator(&dev);
+    let begun = owner.begin_rotation(None, &[key.parse().unwrap()]).unwrap();
+    rotator.deliver(&owner.complete_rotation(&begun).unwrap()).unwrap();
+    let nodes = dev.manifest().nodes;
+    // A server takes a closed generation's records only while it merges.
+    let _holders = [bring_back(&dev, &nodes[0]), reboot(&dev, &nodes[1], || {})];
+
+    let gateway = open(&dev, "kept");
     dev.run(&format!("namespace rotate {OWNER}")).fails(2, "--disks-not-restored");
     assert_eq!(unreadable(&gateway, &["stolen".into()]), 1);
     let names = fill(&gateway, 10);

@@ -7,6 +7,7 @@ use crate::client::context::Context;
 use crate::client::jobs::{Completion, JobId};
 use crate::client::ops::carry::{Fate, Stranded};
 use crate::client::{Cause, Cipher};
+use crate::rotation::Disks;
 use crate::rules::proposer::Base;
 
 impl Updates {
@@ -48,7 +49,7 @@ impl Updates {
     /// Such a record outranks every old one, which is right only while the old generation stays
     /// closed. A restore opens it again, and no session outlives a restore.
     pub(super) fn only_carries(&self, cx: &Context<impl Cipher>) -> bool {
-        (cx.generations.is_under_way() || cx.assumes_restored)
+        (cx.generations.is_under_way() || cx.disks == Disks::Restored)
             && (self.own.is_none() || self.batched.iter().all(|update| !update.wrote))
     }
 
@@ -86,7 +87,7 @@ impl Updates {
     ) -> Option<Next> {
         let (generations, instance) = (cx.generations, base.instance);
         if !generations.is_old(&base.stamp.version) {
-            if !self.settle(cx, |stranded| stranded.after(&base.stamp.version)) {
+            if !self.settle(cx, |stranded| stranded.after(&base.stamp.version, generations)) {
                 return None;
             }
             // The base stands in for those puts, and storing it again gets them a certificate.
