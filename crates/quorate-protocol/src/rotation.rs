@@ -197,6 +197,12 @@ impl Generations {
         self.oldest < self.current
     }
 
+    /// Whether the version carries a key over for a rotation that has since been completed. Unless it
+    /// is saved, it holds a value that the owner found no reason to keep, and which may be a thief's.
+    pub fn is_late_carry(&self, version: &Version) -> bool {
+        is_carried(version) && version.generation == self.oldest && !self.is_under_way()
+    }
+
     /// The base of a key's first update in the current generation.
     pub fn origin(&self) -> Version {
         Version { generation: self.current, ..Version::ABSENT }

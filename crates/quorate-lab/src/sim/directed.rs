@@ -90,6 +90,8 @@ pub const SCHEDULES: &[Schedule] = &[
         "adopted-loser-meets-a-rotation",
         super::rotation::adopters::adopted_loser_meets_a_rotation,
     ),
+    on_four("carry-offered-after-the-end", carries::abandoned_until_after_the_end),
+    on_four("void-put-outlives-a-rotation", carries::unknown_put_outlives_its_rotation),
     on_four("lost-carry-meets-a-rotation", carries::loser_meets_the_next_rotation),
     on_four("put-with-a-slow-clock", put_with_a_slow_clock),
     on_four("room-comes-back", room_comes_back),

@@ -5,6 +5,7 @@
 //! signs in a later generation.
 
 pub mod adopters;
+mod ambush;
 pub mod carries;
 mod checkpoints;
 mod left_behind;
@@ -17,16 +18,17 @@ use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::{SecretKey, Signed, encode};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::map::NodeId;
-use quorate_protocol::proposal::Ceiling;
+use quorate_protocol::proposal::{Ceiling, Proposal};
 use quorate_protocol::record::{Proof, Record, Stamp, Version};
-use quorate_protocol::replica::Machine;
+use quorate_protocol::replica::{Machine, logged_proposals};
 use quorate_protocol::rotation::{
-    Decree, Disks, FIRST_DATED_GENERATION, FIRST_GENERATION, Member, Rotation,
+    Decree, Disks, FIRST_DATED_GENERATION, FIRST_GENERATION, Member, Rotation, is_carried,
 };
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{Micros, SECOND};
 use rand::{RngExt, SeedableRng};
 
+use self::ambush::Ambushes;
 use self::checkpoints::Reports;
 use self::left_behind::Carries;
 use super::env::{Host, Task};
@@ -58,6 +60,7 @@ pub struct Rotator {
     revocation: Option<Fact>,
     pub reports: Reports,
     carries: Carries,
+    ambushes: Ambushes,
     /// The servers that the owner never hears from.
     unreachable: Vec<usize>,
     /// Whether a restore has undone a carry that the owner has yet to repeat.
@@ -120,6 +123,9 @@ impl World {
     pub fn storm_with_rotations(&mut self) {
         let rotations = self.env.one_of([1, 1, 2]);
         self.enter_thief(rotations);
+        if self.env.chance(0.25) {
+            (self.rotator().left, self.rotator().ambushes) = (2, self.plan_ambushes());
+        }
         self.storm();
     }
 
@@ -167,6 +173,7 @@ impl World {
             revocation,
             reports: Reports::default(),
             carries: Carries::default(),
+            ambushes: Ambushes::default(),
             unreachable: Vec::new(),
             is_undone: false,
             reissues: false,
@@ -225,12 +232,16 @@ impl World {
         (honest.len() == needed).then_some(honest)
     }
 
-    /// The keys that closed quorums hold. `Err` names a key whose group has no such quorum yet.
+    /// The keys that closed quorums hold, or have accepted a carry of. `Err` names a key whose group
+    /// has no such quorum yet.
     fn list(&mut self, decree: &Decree) -> Result<Vec<usize>, usize> {
         let mut listed = Vec::new();
         for key in 0..self.keys.len() {
             let holds = |world: &Self, index: &usize| {
-                world.servers[index].store.image.borrow().stamp(&world.keys[key]) > Stamp::ABSENT
+                let (store, key) = (&world.servers[index].store, world.keys[key]);
+                let carries = |open: &Proposal| open.key == key && is_carried(&open.version);
+                store.image.borrow().stamp(&key) > Stamp::ABSENT
+                    || logged_proposals(store).is_ok_and(|open| open.iter().any(carries))
             };
             if self.closed_quorum(key, decree).ok_or(key)?.iter().any(|index| holds(self, index)) {
                 listed.push(key);
@@ -333,6 +344,7 @@ impl World {
                     rotator.forgeries.borrow_mut().ceiling = Some(ceiling);
                     rotator.stage = Stage::Idle;
                     rotator.locked_out.get_or_insert(now);
+                    rotator.carries.ended.entry(decree.generation).or_insert(now);
                 }
             },
         }

@@ -271,7 +271,10 @@ impl World {
                     .for_each(|t| self.judge_testimony(node, request, t));
             }
             Packet::Reply(Reply::Abandoned(_)) if self.abandoners.offers_are_lost => return,
-            Packet::Reply(reply) => Event::Reply(node, reply),
+            Packet::Reply(reply) => {
+                self.note_shown_carries(node, &reply);
+                Event::Reply(node, reply)
+            }
             Packet::Close | Packet::Request(_) => Event::Disconnected(node, "closed".into()),
         };
         let now = self.clock(Host::User(index));
@@ -317,12 +320,13 @@ impl World {
                     if let Some(turn) = turn {
                         *turn = self.env.up_to(4 * self.plan.weather.latency) as u32;
                     }
+                    self.maybe_ambush(index, &request);
                     if !self.abandoners.lets_pass(index, node, &request) {
                         continue;
                     }
                     self.note_hidden_keys(&request);
                     self.observe_request(&request);
-                    self.judge_carries(&request);
+                    self.judge_carries(index, &request);
                     self.maybe_set_trap(host, &request);
                     self.network.send(&mut self.env, host, node, request);
                 }
@@ -412,16 +416,8 @@ impl World {
             let detail = format!("operation {} found the settled write {token}", entry.start);
             self.oracle.fail(Check::Settled, detail);
         }
-        // A put that a completed rotation made void may live on in a proposal to carry it over.
-        let client = self.users[entry.client as usize].client.as_ref();
-        let oldest = client.and_then(Client::rotation).map(|decree| decree.generations().oldest());
-        if oldest <= Some(FIRST_GENERATION)
-            || success.found.is_some()
-            || success.certificate.is_some()
-        {
-            let settled = self.oracle.unknowns.settle(entry, kind, &found);
-            self.env.add("operation: settled an unknown write", settled);
-        }
+        let settled = self.oracle.unknowns.settle(entry, kind, &found);
+        self.env.add("operation: settled an unknown write", settled);
     }
 
     fn fall_short(&mut self, host: Host, running: Running, failure: Failure) {

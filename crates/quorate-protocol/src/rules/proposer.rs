@@ -138,10 +138,17 @@ impl Promises {
         })
     }
 
-    /// The valid proposal on `base` with the highest ballot. Whoever shows a forged one is dropped.
-    fn highest_on(&mut self, evidence: &mut impl Evidence, base: Version) -> Option<Proposal> {
+    /// The valid proposal on `base` with the highest ballot, of members other than `excluded`. Whoever
+    /// shows a forged one is dropped.
+    fn highest_on(
+        &mut self,
+        evidence: &mut impl Evidence,
+        base: Version,
+        excluded: &[usize],
+    ) -> Option<Proposal> {
         loop {
-            let shown = self.shown().flat_map(|(member, proposals, _)| {
+            let shown = self.shown().filter(|(member, ..)| !excluded.contains(member));
+            let shown = shown.flat_map(|(member, proposals, _)| {
                 proposals.iter().filter(|p| p.bid.base == base).map(move |p| (member, p))
             });
             let (member, highest) = shown.max_by_key(|(_, proposal)| proposal.bid.ballot)?;
@@ -203,6 +210,20 @@ impl Promises {
         later.is_some_and(|later| later.version > candidate.stamp.version)
     }
 
+    /// The members whose promises are left out so that an absent key stays absent: those that show a
+    /// [late carry](Generations::is_late_carry), if the others can make a quorum. Paxos may go by any
+    /// quorum. If f+1 show one, it may have been chosen and must be finished.
+    fn late_carriers(&self, evidence: &mut impl Evidence) -> Vec<usize> {
+        let is_late = |p: &&Proposal| self.records.generations.is_late_carry(&p.version);
+        let carries =
+            self.shown().filter_map(|(member, all, _)| Some((member, all.iter().find(is_late)?)));
+        let carries = Vec::from_iter(carries);
+        let faults = evidence.faults();
+        let signed = carries.iter().filter(|(member, carry)| evidence.is_proposed(*member, carry));
+        let may_be_chosen = faults.include_honest(signed.map(|(member, _)| *member));
+        carries.into_iter().map(|(member, _)| member).filter(|_| !may_be_chosen).collect()
+    }
+
     /// Checks the proposals on `candidate`. Without the members that forged one, it may be no base.
     pub(crate) fn confirm(
         &mut self,
@@ -210,11 +231,15 @@ impl Promises {
         Candidate { stamp, index, is_proposal }: Candidate,
     ) -> Option<Base> {
         let instance = stamp.version.max(self.records.generations.origin());
-        let unfinished = self.highest_on(evidence, instance).map(|p| (p.version, p.ciphertext));
+        let excluded =
+            if stamp == Stamp::ABSENT { self.late_carriers(evidence) } else { Vec::new() };
+        let unfinished = self.highest_on(evidence, instance, &excluded);
+        let unfinished = unfinished.map(|proposal| (proposal.version, proposal.ciphertext));
         let is_saved = evidence.faults().is_quorum(self.records.at_least(&stamp));
         let ciphertext = self.records.ciphertext(index);
         let base = Base { stamp, ciphertext, instance, is_saved, is_proposal, unfinished };
-        evidence.faults().is_quorum(self.at_most(&stamp)).then_some(base)
+        let counted = self.at_most(&stamp).filter(|member| !excluded.contains(member));
+        evidence.faults().is_quorum(counted).then_some(base)
     }
 
     /// Seeing no proposal, or a rival's, does not mean that the pursuer lost. Only the exact
@@ -247,7 +272,7 @@ impl Promises {
             return None;
         }
         let later =
-            self.highest_on(evidence, pursuit.base).filter(|p| p.bid.ballot > pursuit.since);
+            self.highest_on(evidence, pursuit.base, &[]).filter(|p| p.bid.ballot > pursuit.since);
         let open = Pursued::Open(later.map(|proposal| (proposal.version, proposal.ciphertext)));
         faults.is_quorum(self.promisers()).then_some(open)
     }

@@ -7,7 +7,7 @@ use quorate_protocol::credential::Grant;
 use quorate_protocol::crypto::{PublicKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::map::SlotSet;
-use quorate_protocol::proposal::{Ballot, Ceiling, OldCeiling};
+use quorate_protocol::proposal::{Ballot, Bid, Ceiling, OldCeiling};
 use quorate_protocol::record::{Key, Version};
 use quorate_protocol::rotation::{Carried, Decree, Member, Rotation};
 use quorate_protocol::storage::Storage;
@@ -206,4 +206,25 @@ fn a_merge_takes_a_restored_record_whose_writer_is_no_longer_listed() {
     group.reboot(0);
     group.run(10 * SECOND);
     assert!(group.is_voting(0) && holds(&group, 0));
+}
+
+#[test]
+fn a_rotation_lists_a_key_whose_carry_was_accepted_and_never_stored() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let caller = writer.call(&mut group, 0);
+    group.send(caller, decree(&group, &writer, 0, &[writer.key.public()]));
+    group.run(5 * MILLISECOND);
+    let (namespace, signer) = (writer.namespace, writer.key.public());
+    prepare(&mut group, &writer, Ceiling { namespace, signer, generation: 2, time: 10 }, 10);
+    let base = Version { generation: 2, ..Version::ABSENT };
+    let bid = Some(Bid { base, ballot: Ballot { time: 10, proposer: 0 } });
+    let version = Version { tag: 7, step: 1, ..base };
+    group.send(caller, writer.write(Item { id: id(1), version, bid, ciphertext: "old".into() }));
+    group.run(5 * MILLISECOND);
+
+    let (slots, cursor) = (SlotSet::from_fn(|_| true), Default::default());
+    group.send(caller, Request::List { request: 9, slots, cursor, with_fingerprints: false });
+    let listed = group.replies(caller).into_iter().find(|reply| reply.request() == Some(9));
+    assert!(matches!(&listed, Some(Reply::Listed { ids, .. }) if ids[..] == [id(1)]), "{listed:?}");
 }

@@ -71,7 +71,7 @@ impl World {
         user
     }
 
-    fn offer_to(&mut self, user: usize, member: usize, proposal: Proposal) {
+    pub fn offer_to(&mut self, user: usize, member: usize, proposal: Proposal) {
         let signer = self.users.iter().find(|user| user.key.public() == proposal.proof.signer);
         let credential = Box::new(signer.expect("a user signed it").credential.clone());
         let now = self.clock(Host::User(user));

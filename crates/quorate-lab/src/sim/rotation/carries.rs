@@ -4,6 +4,8 @@ use quorate_protocol::time::SECOND;
 
 use super::leftovers::{close_generation, start_in_first_generation};
 use super::{OWNER, Rotator};
+use crate::history::Action;
+use crate::sim::directed::put_in_doubt;
 use crate::sim::env::Task;
 use crate::sim::user::Kind::{Carry, Get, Put, Update};
 use crate::sim::world::World;
@@ -51,4 +53,50 @@ pub fn loser_meets_the_next_rotation(world: &mut World) {
     world.rotator().begin(super::Stage::Surveying);
     world.start_user(1);
     world.env.after(SECOND, Task::Rotate);
+}
+
+/// The key is otherwise absent. The proposal reaches only the holder, which offers it after the end.
+pub fn abandoned_until_after_the_end(world: &mut World) {
+    start_in_first_generation(world);
+    propose_an_unsaved_put(world);
+    world.exchange(CARRIER, &[HOLDER]);
+    world.stop_user(CARRIER);
+    world.abandoners.offers_are_lost = true;
+    complete_without_the_holder(world);
+
+    world.rotator().unreachable.clear();
+    let adopter = 3;
+    world.offer_to(adopter, HOLDER, world.proposal_at(HOLDER, 0));
+    world.pause();
+    world.perform(adopter, Get, 0, ALL);
+    let found = world.oracle.history.last().map(|entry| entry.action);
+    world.expect(found == Some(Action::Get { found: None }), "the key has appeared");
+    [1, CARRIER].into_iter().for_each(|user| world.start_user(user));
+}
+
+/// The put's own client finds the key absent after the end. Then two servers show the proposal, so
+/// that an update could not pass over it.
+pub fn unknown_put_outlives_its_rotation(world: &mut World) {
+    start_in_first_generation(world);
+    put_in_doubt(world, 1);
+    world.talk(1, &[]);
+    world.talk(1, &[HOLDER]);
+    world.talk(1, &[]);
+    ALL.iter().for_each(|&server| world.server(server).full_until = 0);
+    close_generation(world);
+    world.rotator().forges = false;
+    world.abandoners.offers_are_lost = true;
+    world.begin(CARRIER, Carry, 0);
+    world.exchange_until_signed(CARRIER, 1, &[0, 1, HOLDER]);
+    world.exchange(CARRIER, &[HOLDER]);
+    world.stop_user(CARRIER);
+    complete_without_the_holder(world);
+    world.perform(1, Carry, 0, OTHERS);
+
+    // A merge gives the proposal to a second server.
+    world.rotator().unreachable.clear();
+    world.reboot(0, 0);
+    world.pause();
+    world.perform(3, Update, 0, &[0, 1, HOLDER]);
+    world.start_user(CARRIER);
 }

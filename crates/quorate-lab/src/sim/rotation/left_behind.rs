@@ -6,9 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_protocol::batch::Item;
-use quorate_protocol::record::Stamp;
+use quorate_protocol::client::Client;
+use quorate_protocol::map::NodeId;
+use quorate_protocol::proposal::Ballot;
+use quorate_protocol::record::{Id, Stamp};
 use quorate_protocol::rotation::{FIRST_GENERATION, is_carried};
-use quorate_protocol::wire::Request;
+use quorate_protocol::wire::{Reply, Request};
 
 use crate::history::Value;
 use crate::sim::oracle::Check;
@@ -25,16 +28,33 @@ pub struct Carries {
     present: BTreeSet<(Value, u32)>,
     /// The value of each ciphertext that was proposed, for a store that leaves it out.
     proposed: BTreeMap<Stamp, Value>,
+    /// When the rotation into each generation ended, on the history's clock.
+    pub ended: BTreeMap<u32, u64>,
+    /// The ballots under which each value was proposed.
+    ballots: BTreeSet<(Value, Ballot)>,
+    /// The servers that have shown a proposal to carry each key into each generation.
+    shown: BTreeMap<(Id, u32), BTreeSet<NodeId>>,
 }
 
 impl World {
-    /// Sees what a client sends in a run that rotates.
-    pub fn judge_carries(&mut self, request: &Request) {
+    /// Sees what a client is sent.
+    pub fn note_shown_carries(&mut self, node: NodeId, reply: &Reply) {
+        if let (Some(rotator), Reply::Promised { proposals, .. }) = (&mut self.rotator, reply) {
+            for proposal in proposals.iter().filter(|proposal| is_carried(&proposal.version)) {
+                let carry = (proposal.key.id, proposal.version.generation);
+                rotator.carries.shown.entry(carry).or_default().insert(node);
+            }
+        }
+    }
+
+    /// Sees what a client sends. No value may skip a generation. And once a rotation has ended, only
+    /// an operation that was running may propose a carry, unless f+1 servers show one.
+    pub fn judge_carries(&mut self, user: usize, request: &Request) {
         let (Some(rotator), Request::Write { batch, .. }) = (&mut self.rotator, request) else {
             return;
         };
         let carries = &mut rotator.carries;
-        for (Item { version, bid, ciphertext, .. }, stamp) in batch.items.iter().zip(batch.stamps())
+        for (Item { id, version, bid, ciphertext }, stamp) in batch.items.iter().zip(batch.stamps())
         {
             let sent = (!ciphertext.is_empty()).then(|| lineage(exposed(ciphertext)).pop());
             let Some(value) = sent.flatten().or(carries.proposed.get(&stamp).copied()) else {
@@ -52,6 +72,18 @@ impl World {
             if carried_from.is_some_and(has_skipped) && !rotator.is_undone {
                 let detail =
                     format!("value {value} was left behind, and is carried as {version:?}");
+                self.oracle.fail(Check::Settled, detail);
+            }
+
+            let user = &self.users[user];
+            let known = user.client.as_ref().and_then(Client::rotation);
+            let is_late = carried_from.is_some()
+                && known.is_some_and(|known| known.complete)
+                && carries.ended.get(&generation).is_some_and(|&at| at < user.oldest_running());
+            let is_new = bid.is_some_and(|bid| carries.ballots.insert((value, bid.ballot)));
+            let shown = carries.shown.get(&(*id, generation)).map_or(0, BTreeSet::len);
+            if is_late && is_new && shown <= self.plan.faults.into() && !rotator.is_undone {
+                let detail = format!("value {value} is carried after its rotation has ended");
                 self.oracle.fail(Check::Settled, detail);
             }
         }

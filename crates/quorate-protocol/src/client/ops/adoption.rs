@@ -4,11 +4,15 @@
 //! and stores whatever is chosen there. A liar may offer any proposal that was ever signed, so an
 //! offer proves nothing. Adoptions run apart from the client's own updates, and never hold those up.
 //!
+//! A proposal to carry a key over is not pursued once its rotation is complete. Its instance is ended
+//! with a delete, unless the proposal may have been chosen.
+//!
 //! Several members often offer one instance, and each offer needs a try with that member's reserve.
 //! Those adoptions take turns, since a client's rival proposers would only outbid each other.
 
 use std::collections::BTreeMap;
 
+use super::carry::deleted;
 use super::prepare::Prepared;
 use super::proposer::{Attempt, Proposer};
 use crate::batch::Item;
@@ -17,9 +21,9 @@ use crate::client::jobs::Completion;
 use crate::client::{Cipher, Client};
 use crate::credential::Role;
 use crate::map::NodeId;
-use crate::proposal::{Bid, Proposal, Reserve, first_bytes};
-use crate::record::Id;
-use crate::rules::proposer::{Pursued, Successor};
+use crate::proposal::{Ballot, Bid, Proposal, Reserve, first_bytes};
+use crate::record::{Id, Stamp};
+use crate::rules::proposer::{Base, Pursued, Successor};
 use crate::time::{Micros, SECOND};
 use crate::wire::Pursuit;
 
@@ -49,8 +53,33 @@ impl Adoption {
     fn prepare(&mut self, cx: &mut Context<impl Cipher>, above: Micros) -> Next {
         // Replicas must say if they have forgotten any proposal since this one was signed.
         let Bid { base, ballot } = self.offered.bid;
-        let pursuit = Pursuit { base, since: ballot };
-        self.proposer.prepare(cx, above, Some(pursuit)).map_or(Next::Done, Next::Prepare)
+        let is_late = cx.generations.is_late_carry(&self.offered.version);
+        let pursuit = (!is_late).then_some(Pursuit { base, since: ballot });
+        self.proposer.prepare(cx, above, pursuit).map_or(Next::Done, Next::Prepare)
+    }
+
+    /// Ends the instance of a late carry, given what the key holds.
+    fn end_late_carry(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        base: Base,
+        ballot: Ballot,
+    ) -> Next {
+        let Proposal { key, bid, version, ciphertext, .. } = &self.offered;
+        if base.instance != bid.base {
+            self.proposer.release(cx);
+            return self.send(cx, None, (base.stamp.version, base.ciphertext));
+        }
+        // A value that can't be read gives no name for a delete. The next rotation drops its proposal.
+        let delete = || {
+            (base.stamp == Stamp::ABSENT).then_some(())?;
+            let deleted = deleted(&cx.cipher.open(key, version, ciphertext)?)?;
+            let version = bid.base.successor(version.generation)?;
+            Some((version, cx.cipher.seal(key, &version, &deleted)))
+        };
+        let Some(successor) = base.unfinished.or_else(delete) else { return Next::Done };
+        self.proposer.promised();
+        self.send(cx, Some(Bid { base: base.instance, ballot }), successor)
     }
 
     /// Sends a successor to be accepted under `bid`, or with none to be stored.
@@ -69,6 +98,11 @@ impl Adoption {
                 self.proposer.promised();
                 self.send(cx, Some(Bid { base, ballot }), later.unwrap_or(offered))
             }
+            (
+                Completion::Prepared(Prepared::Base(base, _) | Prepared::Undecryptable(base)),
+                Some(ballot),
+                _,
+            ) => self.end_late_carry(cx, *base, ballot),
             // Only a liar may hold the record that it was shown, and then repair would not spread it.
             (Completion::Prepared(Prepared::Pursued(Pursued::Found(stamp, ciphertext))), ..) => {
                 self.proposer.release(cx);
@@ -286,11 +320,15 @@ impl<C: Cipher> Client<C> {
     }
 
     /// Gives up the adoptions of a generation that has closed. Only a proposal's own proposer may
-    /// carry it into the next: it may have lost, and its update may have run again.
+    /// carry it into the next: it may have lost, and its update may have run again. It also gives
+    /// up the carries of a rotation that has ended, until they are offered again.
     pub(crate) fn close_adoptions(&mut self) {
         let generations = self.cx.generations;
+        let is_over = |offered: &Proposal| {
+            generations.is_old(&offered.version) || generations.is_late_carry(&offered.version)
+        };
         for offerer in self.adoptions.offerers.values_mut() {
-            offerer.give_up(&mut self.cx, |offered| generations.is_old(&offered.version));
+            offerer.give_up(&mut self.cx, is_over);
         }
     }
 }

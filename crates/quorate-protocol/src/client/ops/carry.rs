@@ -12,6 +12,7 @@ use crate::client::context::Context;
 use crate::client::jobs::{Completion, JobId};
 use crate::client::policy::dispatch::Work;
 use crate::client::{Cause, Cipher, Client, Output};
+use crate::envelope::Envelope;
 use crate::fact::Fact;
 use crate::map::NodeId;
 use crate::offence::Offence;
@@ -73,6 +74,12 @@ impl Stranded {
     }
 }
 
+/// The plaintext that deletes the key which `plaintext` is of, if that can be read.
+pub(crate) fn deleted(plaintext: &[u8]) -> Option<Vec<u8>> {
+    let Envelope { space, name, .. } = Envelope::decode(plaintext)?;
+    Some(Envelope { space, ..Envelope::plain(name, None) }.encode())
+}
+
 impl<C: Cipher> Context<C> {
     pub(crate) fn rotation(&self) -> Option<&Decree> {
         self.verifier.rotation(&self.credential.holder().namespace)
@@ -98,11 +105,16 @@ impl<C: Cipher> Context<C> {
         }
     }
 
-    /// Its own put of `id` whose outcome is unknown, if that is of a closed generation.
+    /// Its own put of `id` whose outcome is unknown, if that is of a closed generation. One that
+    /// has become void gives a delete, which ends any proposal that another client made to carry it.
     pub(crate) fn stranded_in_doubt(&mut self, id: Id) -> Option<Stranded> {
         let put = self.in_doubt.get(&id).filter(|put| self.generations.is_old(&put.version))?;
         let Item { version, ciphertext, .. } = put.clone();
-        self.strand(id, (version, &ciphertext), true).ok()
+        let mut put = self.strand(id, (version, &ciphertext), true).ok()?;
+        if self.generations.is_void(&version) {
+            put.plaintext = deleted(&put.plaintext)?;
+        }
+        Some(put)
     }
 
     pub(crate) fn strand(

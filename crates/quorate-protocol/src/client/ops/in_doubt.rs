@@ -116,7 +116,8 @@ impl<C: Cipher> Context<C> {
         let Item { id, version, .. } = put.item;
         let is_void = self.generations.is_void(&version);
         self.links.outputs.push(Output::InDoubt(id, !is_void));
-        if is_void {
+        // A proposal to carry it may outlive its rotation, though not the next.
+        if is_void && version.generation < self.generations.previous() {
             return;
         }
         // A closed generation's put can't be sent again, but an update of its key carries it over.

@@ -13,6 +13,7 @@ use crate::map::{SlotSet, slot};
 use crate::record::{Fingerprint, Id, Namespace};
 use crate::replica::session::round_robin::RoundRobin;
 use crate::replica::{Outcome, Replica, SessionId};
+use crate::rotation::is_carried;
 use crate::storage::Storage;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Cursor, FRAME_BUDGET, Refusal, Reply, RequestId};
@@ -134,6 +135,19 @@ impl<S: Storage> Replica<S> {
             }
         }
         asked.pages += 1;
-        Ok(page.next < page.end || self.mending.has_any_of(&namespace))
+        let has_more = page.next < page.end || self.mending.has_any_of(&namespace);
+        if !has_more && asked.fingerprints.is_none() {
+            asked.ids.extend(self.carries(&namespace).filter(|id| asked.slots.contains(slot(id))));
+        }
+        Ok(has_more)
+    }
+
+    /// The keys that a rotation under way may have carried, though no record shows it. The owner must
+    /// settle those, or one could appear after the rotation has ended.
+    fn carries(&self, namespace: &Namespace) -> impl Iterator<Item = Id> {
+        let is_rotating = self.verifier.generations(namespace).is_under_way();
+        (is_rotating.then(|| self.acceptor.open.all()).into_iter().flatten())
+            .filter(|open| open.key().namespace == *namespace && is_carried(&open.contents().0))
+            .map(|open| open.key().id)
     }
 }

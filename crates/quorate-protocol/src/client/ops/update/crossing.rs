@@ -98,7 +98,10 @@ impl Updates {
             return Some(self.send(cx, Some(instance), unfinished));
         }
         let has_covered = self.settle(cx, |stranded| stranded.beside(&base.stamp, generations));
-        let in_doubt = cx.stranded_in_doubt(self.id);
+        // A void put's delete is needed only if nothing else ends the instance.
+        let is_empty = !has_covered && plaintext.is_none();
+        let in_doubt = (cx.stranded_in_doubt(self.id))
+            .filter(|put| is_empty || !generations.is_void(&put.stamp.version));
         let stranded = self.batched.iter().filter_map(|update| update.stranded.as_deref());
         let (highest, plaintext) =
             (stranded.chain(&in_doubt).map(|own| (own.stamp, &own.plaintext)))
