@@ -36,6 +36,8 @@ struct Contents {
     rules: BTreeMap<Namespace, Retain>,
     space: Option<Space>,
     unreadable: BTreeMap<Key, Fingerprint>,
+    /// Whether those records gave errors, and not bad checksums.
+    has_read_errors: bool,
     is_stalled: bool,
     waits: usize,
     bytes_read: usize,
@@ -139,6 +141,16 @@ impl Memory {
         self.0.borrow_mut().unreadable.insert(key, fingerprint);
     }
 
+    /// The same, but by an error of the disk, which lasts until [`Memory::recover`].
+    pub fn fail_reads(&self, key: Key) {
+        self.damage(key);
+        self.0.borrow_mut().has_read_errors = true;
+    }
+
+    pub fn recover(&self) {
+        self.0.borrow_mut().unreadable.clear();
+    }
+
     fn check_readable(&self, key: &Key) -> Result<(), Damaged> {
         let is_unreadable = self.0.borrow().unreadable.contains_key(key);
         if is_unreadable { Err(Damaged::Record(*key)) } else { Ok(()) }
@@ -179,6 +191,10 @@ impl Storage for Memory {
 
     fn unreadable(&self) -> Vec<(Key, Fingerprint)> {
         self.0.borrow().unreadable.clone().into_iter().collect()
+    }
+
+    fn may_be_intact(&self, _: &Key) -> bool {
+        self.0.borrow().has_read_errors
     }
 
     fn is_surely_below(&self, _: &Key, _: Height) -> bool {

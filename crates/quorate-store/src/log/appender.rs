@@ -185,11 +185,18 @@ impl Appender {
         self.segment_bytes.max(8 * self.checkpoint_bytes).min(LONGEST_SEGMENT)
     }
 
+    /// The bytes of current records at which it is due in any case, so that compaction can move them.
+    fn records_limit(&self) -> u64 {
+        self.segment_bytes.max(4 * self.checkpoint_bytes)
+    }
+
     /// Whether the next frame should go in a new segment. That can wait while the disk has no room
     /// for a long checkpoint, since the frame may be what shortens it.
     fn should_roll(&self, claim: Claim) -> bool {
         let length = self.active.length();
-        let is_due = length >= self.limit() || self.active.count() >= MAX_SEGMENT_RECORDS;
+        let is_due = length >= self.limit()
+            || self.active.live_bytes() >= self.records_limit()
+            || self.active.count() >= MAX_SEGMENT_RECORDS;
         let is_long = 8 * self.checkpoint_bytes > self.segment_bytes;
         length >= LONGEST_SEGMENT
             || (is_due && (!is_long || self.room.can_spare(claim, self.checkpoint_bytes)))
@@ -272,9 +279,10 @@ impl Appender {
             .unwrap_or(self.limit())
     }
 
-    /// How many bytes of checkpoints it takes, at the least, to write this many `records`.
-    pub fn checkpoints_for(&self, records: u64) -> u64 {
-        self.checkpoint_bytes * records / MAX_SEGMENT_RECORDS as u64
+    /// How many bytes of checkpoints it takes, at the least, to write this many `records` of `bytes`.
+    pub fn checkpoints_for(&self, records: u64, bytes: u64) -> u64 {
+        let by_count = self.checkpoint_bytes * records / MAX_SEGMENT_RECORDS as u64;
+        by_count.max(self.checkpoint_bytes * bytes / self.records_limit())
     }
 
     /// Whether a retired file of this size would do for the next segment.

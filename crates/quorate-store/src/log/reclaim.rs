@@ -127,8 +127,10 @@ fn pressure(state: &State, appender: &Appender) -> Pressure {
 
 fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appender) -> bool {
     let (live, all) = (segment.live_size(), segment.totals.lock().sizes);
-    let cost =
-        || segment.live_bytes() + appender.checkpoints_for(segment.count() as u64 * live / all);
+    let cost = || {
+        segment.live_bytes()
+            + appender.checkpoints_for(segment.count() as u64 * live / all, segment.live_bytes())
+    };
     // A store that is only opened stays as it is. Moved records may grow, so they need room.
     let may_migrate = appender.commit_bytes > 0 && pressure < Pressure::Low;
     live == 0

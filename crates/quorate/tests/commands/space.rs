@@ -1,5 +1,7 @@
 //! Quotas, eviction, and disks that fill.
 
+mod full_disks;
+
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;

@@ -111,13 +111,26 @@ pub(crate) struct Updates {
     proposer: Proposer,
     /// The links' era when its last prepare ended.
     prepared_in: u64,
+    /// A get has failed to confirm that the batched updates write nothing.
+    is_unconfirmed: bool,
 }
 
 impl Updates {
     pub(crate) fn new(id: Id, admission: Admission) -> Self {
         let (queue, batched) = (Vec::new(), Vec::new());
         let (own, carried, held, proposer) = (None, None, None, Proposer::new(id));
-        Self { id, admission, queue, batched, own, carried, held, proposer, prepared_in: 0 }
+        Self {
+            id,
+            admission,
+            queue,
+            batched,
+            own,
+            carried,
+            held,
+            proposer,
+            prepared_in: 0,
+            is_unconfirmed: false,
+        }
     }
 
     pub(crate) fn push(&mut self, job: JobId, function: Function) {
@@ -169,7 +182,7 @@ impl Updates {
         (self.carried, self.held) = (None, None);
         self.batched.retain(|update| cx.jobs.is_open(update.job));
         if self.batched.is_empty() {
-            self.own = None;
+            (self.own, self.is_unconfirmed) = (None, false);
         }
         if self.own.is_none() {
             self.batched.append(&mut self.queue);
@@ -184,6 +197,12 @@ impl Updates {
             Ok(attempt) => Next::Prepare(attempt),
             Err(cause) => self.fail(cx, cause),
         }
+    }
+
+    /// Begins again after a get that did not find what the last prepare found.
+    fn prepare_unconfirmed(&mut self, cx: &mut Context<impl Cipher>) -> Next {
+        self.is_unconfirmed = true;
+        self.prepare(cx, 0)
     }
 
     /// The client's put in doubt, which must be saved before the updates read the key.
@@ -383,6 +402,10 @@ impl Updates {
             (None, _) if is_saved => self.succeed(cx, None),
             // A comparison that fails is a read, and must leave its value saved like one.
             (None, _) if is_proposal => self.store_again(cx, base, record),
+            // A liar may show its record to prepares alone, and then no get would ever find it.
+            (None, _) if self.is_unconfirmed && !cx.generations.is_old(&stamp.version) => {
+                self.store_again(cx, base, record)
+            }
             (None, _) => {
                 self.proposer.release(cx);
                 Next::Read(self.proposer.begin_step(cx))
@@ -393,7 +416,8 @@ impl Updates {
     }
 
     /// A proposal that found no room would leave its outcome unknown, so none is signed that grows a
-    /// record in a full namespace.
+    /// record in a full namespace. A register's one record may, within the overdraft, or a full disk
+    /// would keep a thief in.
     fn check_growth(
         &self,
         cx: &mut Context<impl Cipher>,
@@ -401,7 +425,8 @@ impl Updates {
         plaintext: &[u8],
     ) -> Result<(), Cause> {
         let length = plaintext.len() + cx.cipher.overhead();
-        if !ciphertext.is_empty() && size(length) <= size(ciphertext.len()) {
+        let grows = ciphertext.is_empty() || size(length) > size(ciphertext.len());
+        if !grows || cx.credential.is_for_register() {
             return Ok(());
         }
         cx.check_room(cx.group_of(&self.id), |_, link| link.session.as_ref()?.shortage)
@@ -473,10 +498,10 @@ impl Updates {
             Completion::Read(plaintext, version) => {
                 match self.only_read(cx, (plaintext, version)) {
                     true => self.succeed(cx, None),
-                    false => self.prepare(cx, 0),
+                    false => self.prepare_unconfirmed(cx),
                 }
             }
-            Completion::Uncarried => self.prepare(cx, 0),
+            Completion::Uncarried => self.prepare_unconfirmed(cx),
             Completion::Failed(cause) => self.fail(cx, cause),
         }
     }

@@ -83,13 +83,25 @@ pub(crate) struct OpenProposals {
     /// The sum of [`Holdings::shared`].
     shared: usize,
     last_serial: Serial,
+    /// A lower limit on each namespace's, for a disk that has little room.
+    pub(crate) disk_limit: usize,
 }
 
 impl OpenProposals {
     pub(crate) fn new(limits: Limits, seed: u64) -> Self {
         let (entries, (batches, notes, holdings)) =
             (KeyTable::new(hasher(seed)), Default::default());
-        Self { limits, entries, batches, notes, holdings, bytes: 0, shared: 0, last_serial: 0 }
+        Self {
+            limits,
+            entries,
+            batches,
+            notes,
+            holdings,
+            bytes: 0,
+            shared: 0,
+            last_serial: 0,
+            disk_limit: usize::MAX,
+        }
     }
 
     pub(crate) fn bytes_of(&self, namespace: &Namespace) -> usize {
@@ -208,13 +220,14 @@ impl OpenProposals {
     /// Whether a proposal of this weight fits in its namespace's room.
     pub(crate) fn has_room(&self, namespace: &Namespace, weight: usize) -> bool {
         let held = self.bytes_of(namespace);
-        held < self.limits.open_proposal_bytes && self.fits_in_total(held + weight)
+        held < self.limits.open_proposal_bytes.min(self.disk_limit)
+            && self.fits_in_total(held + weight)
     }
 
     /// Whether a proposal of this weight may be accepted without a reserve. A restart or a merge can
     /// leave a namespace far over its room, and a few updates need not wait for all that to drain.
     pub(crate) fn may_accept(&self, namespace: &Namespace, weight: usize) -> bool {
-        let few = self.limits.offer_bytes.min(self.limits.open_proposal_bytes);
+        let few = self.limits.offer_bytes.min(self.limits.open_proposal_bytes).min(self.disk_limit);
         self.has_room(namespace, weight) || {
             let accepted = self.bytes_in(namespace, Room::Accepted) + weight;
             accepted < few && self.fits_in_total(accepted)

@@ -17,6 +17,8 @@ const RETRY_GAP: Micros = 30 * SECOND;
 const MERGE_RETRY_GAP: Micros = SECOND;
 /// How many writers of its own speed may share the disk's last free space.
 const RIVALS: u64 = 32;
+/// A namespace's open proposals may take one part in this many of the free space, or else of the reserve.
+const PROPOSALS_SHARE: u64 = 16;
 /// With this much free, whatever puts are on their way will fit.
 const PLENTY: u64 = 4 << 30;
 
@@ -109,6 +111,14 @@ impl<S: Storage> Replica<S> {
             || self.admit_record(key, length, source).is_ok())
     }
 
+    /// Every new segment of the store repeats the open proposals, and compaction can't free them. So as
+    /// the disk fills, a namespace may have only a few at a time.
+    fn limit_proposals(&mut self) {
+        let Room { free, reserve_size, .. } = self.room();
+        self.acceptor.open.disk_limit =
+            (free.max(reserve_size) / PROPOSALS_SHARE).try_into().unwrap_or(usize::MAX);
+    }
+
     /// Finds room for all of a batch. Records that it need not store need none.
     pub(crate) fn admit_batch(
         &mut self,
@@ -116,6 +126,7 @@ impl<S: Storage> Replica<S> {
         items: &[Item],
         stamps: &[Stamp],
     ) -> Outcome {
+        self.limit_proposals();
         let mut occupancy = self.occupancy(namespace);
         let bytes = items.iter().map(|item| size(item.ciphertext.len())).sum();
         self.check_pace(bytes)?;
@@ -125,13 +136,20 @@ impl<S: Storage> Replica<S> {
         }
         for (item, stamp) in items.iter().zip(stamps) {
             let (key, length) = (Key { namespace, id: item.id }, item.ciphertext.len());
-            let change = match (item.bid, self.change(&key, length)) {
+            let is_proposed = self.acceptor.open.of_key(&key).any(|open| open.stamp() == *stamp);
+            let is_over_quota = occupancy.shortage(size(length)) == Some(Refusal::OverQuota);
+            let (change, source) = match (item.bid, self.change(&key, length)) {
                 (None, _) if !self.is_highest(&key, stamp)? => continue,
+                // It takes the place of its proposal, which nothing else can free.
+                (None, change) if is_proposed && (change != Change::Grows || !is_over_quota) => {
+                    (Change::Halves, Source::Write)
+                }
+                (Some(_), _) if is_proposed => (Change::Replaces, Source::WriteBack),
                 // A proposal frees nothing, and can be made again and again.
-                (Some(_), Change::Halves) => Change::Replaces,
-                (_, change) => change,
+                (Some(_), Change::Halves) => (Change::Replaces, Source::Write),
+                (_, change) => (change, Source::Write),
             };
-            self.draw(&occupancy, (change, Source::Write, size(length)))?;
+            self.draw(&occupancy, (change, source, size(length)))?;
             occupancy.used += size(length);
             occupancy.room = occupancy.room.after(size(length));
         }
@@ -153,6 +171,7 @@ impl<S: Storage> Replica<S> {
 
     /// Renews overdrafts, and has repair go back for what there is room for now.
     pub(crate) fn review_space(&mut self) {
+        self.limit_proposals();
         self.expected = Expected::default();
         let mut overdrafts = std::mem::take(&mut self.overdrafts);
         let namespaces = self.records.storage.usages().len();

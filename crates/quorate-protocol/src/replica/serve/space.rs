@@ -9,7 +9,9 @@
 //! |---|---|
 //! | Grows its key | Within the overdraft: a quarter for writes, half for repair, all for write-backs |
 //! | Does not | While half the reserve is left. After that, as much again as the overdraft |
-//! | Halves its key, as deletes of large values do, or comes in a merge | While an eighth of the reserve is left |
+//! | Halves its key, as deletes of large values do, closes its open proposal, or comes in a merge | While an eighth of the reserve is left |
+//!
+//! A proposal that is open already may be accepted again within all of the overdraft, so that it can be finished.
 //!
 //! Credentials, revocations and decrees have an overdraft of their own, half as large, so that a thief
 //! can't use up the room to revoke it. The last sixteenth of the reserve is the replica's own, so that fences, revocations and evictions go on.

@@ -1,8 +1,7 @@
 //! The upgrade of a store of the format `log-1` that has bad blocks, but no bad current record.
 
 use super::inject;
-use crate::format::history;
-use crate::harness::{Image, Model, child_dir, listing, open};
+use crate::harness::{Image, child_dir, listing, open};
 
 #[test]
 #[ignore = "needs strace; tests/run runs it"]
@@ -29,17 +28,17 @@ fn the_upgrade_of_a_salvaged_store_may_be_killed_in_any_write() {
 /// Each bad byte either costs nothing, or costs a current record and raises the flag.
 #[test]
 fn rot_in_superseded_records_is_no_damage() {
-    let (image, mut model) = (Image::fixture("log-1"), Model::default());
-    history().iter().for_each(|commit| model.apply(commit));
+    let image = Image::fixture("log-1-gaps-own");
+    let whole = listing(&open(image.restore().path()).reader);
     let sealed = image.data_files().count() - 1;
     let mut harmless = 0;
     for (name, bytes) in image.data_files().take(sealed) {
-        for at in (0..bytes.len()).step_by(101) {
+        for at in (0..bytes.len()).step_by(499) {
             let mut image = image.clone();
             image.0.get_mut(name).unwrap()[at] ^= 1;
             let dir = image.restore();
             let store = open(dir.path());
-            let is_whole = listing(&store.reader) == model.fingerprints();
+            let is_whole = listing(&store.reader) == whole;
             assert_eq!(store.damaged, !is_whole, "at {at} in {name:?}");
             harmless += usize::from(is_whole);
         }

@@ -1,0 +1,46 @@
+//! Records that the disk can't read for a while.
+
+use quorate_protocol::batch::Item;
+use quorate_protocol::record::{Key, Version};
+use quorate_protocol::storage::Storage;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+
+use crate::group::{Group, id};
+
+/// A group in which only `holders` have a record, which none of them can read.
+fn with_failing_reads(holders: &[usize]) -> (Group, Key) {
+    let mut group = Group::new();
+    let (writer, version) =
+        (group.writer(1), Version { generation: 1, counter: 1, tag: 0, step: 0 });
+    let key = Key { namespace: writer.namespace, id: id(0) };
+    let callers = Vec::from_iter(holders.iter().map(|&member| writer.call(&mut group, member)));
+    for caller in callers {
+        group.send(
+            caller,
+            writer.write(Item { id: key.id, version, bid: None, ciphertext: "v".into() }),
+        );
+    }
+    group.run(2 * MILLISECOND);
+    holders.iter().for_each(|&member| group.disks[member].fail_reads(key));
+    (group, key)
+}
+
+#[test]
+fn a_record_that_no_holder_can_read_is_not_given_up() {
+    let (mut group, key) = with_failing_reads(&[0, 1, 2]);
+    group.run(70 * SECOND);
+    assert!((0..4).all(|member| group.is_voting(member)));
+    group.disks.iter().for_each(|disk| disk.recover());
+    group.run(3 * SECOND);
+    assert!(group.disks.iter().all(|disk| disk.record(&key).unwrap().is_some()));
+}
+
+#[test]
+fn a_record_that_all_peers_lack_is_given_up_only_after_a_long_wait() {
+    let (mut group, key) = with_failing_reads(&[0]);
+    group.run(25 * SECOND);
+    assert!(group.disks[0].record(&key).is_err());
+    group.run(10 * SECOND);
+    assert_eq!(group.disks[0].record(&key), Ok(None));
+    assert!(group.is_voting(0));
+}

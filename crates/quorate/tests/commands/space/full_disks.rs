@@ -1,0 +1,50 @@
+//! What must go on when another program has taken all the free space of every server.
+
+use std::fs::File;
+use std::io;
+
+use quorate_client::Change;
+
+use super::{open, put_all, tenant, with_own_mounts, with_small_disks};
+use crate::harness::{Dev, eventually};
+
+fn fill_disks(dev: &Dev) {
+    for node in &dev.manifest().nodes {
+        let mut ballast = File::create(node.data_dir.join("ballast")).unwrap();
+        io::copy(&mut io::repeat(1), &mut ballast).unwrap_err();
+        eventually("it knows", || dev.status_of(&node.name)["state"] == "disk_full");
+    }
+}
+
+#[test]
+fn updates_of_a_large_value_stop_no_other_namespace() {
+    with_own_mounts(|| {
+        let dev = with_small_disks(4, 32);
+        dev.run("put mine v").ok();
+        let (_, client) = tenant(&dev);
+        client.put("large", vec![0; 1_000_000]).wait().unwrap();
+        fill_disks(&dev);
+        for turn in 1..=12 {
+            // While compaction makes room, an update may be refused.
+            let update =
+                || client.update("large", move |_| Change::Set(vec![turn; 1_000_000])).wait();
+            eventually("the update is saved", || update().is_ok());
+        }
+        eventually("a delete is saved", || dev.run("del mine").code == 0);
+    });
+}
+
+#[test]
+fn a_first_rotation_ends() {
+    with_own_mounts(|| {
+        let dev = with_small_disks(4, 32);
+        put_all(&tenant(&dev).1, 0..40).unwrap();
+        fill_disks(&dev);
+        let owner = "--owner tenant.owner --map cluster/operator/cluster.map";
+        // If compaction falls behind for long, the command stops, and the next one resumes.
+        let rotate = format!("namespace rotate {owner} --keep tenant.cred");
+        eventually("the rotation ends", || dev.run(&rotate).code == 0);
+        let client = open(&dev, "tenant.toml");
+        assert!((0..40).all(|key| client.get(format!("k{key}")).wait().unwrap().is_some()));
+    });
+}
