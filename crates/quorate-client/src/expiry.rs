@@ -1,6 +1,6 @@
 //! The calls that set and show a key's deadline. No call returns a key that has expired.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::client::{Operation, Success, Times};
@@ -36,8 +36,9 @@ impl Client {
         value: impl AsRef<[u8]>,
         lifetime: Duration,
     ) -> Result<Certificate, Error> {
-        let deadline = Some(self.deadline_after(&name, lifetime).await?);
-        self.put_content(name, Content { deadline, ..Content::string(value) }).await
+        let (client, deadline) = self.deadline_after(name.as_ref(), lifetime).await?;
+        let deadline = Some(deadline());
+        client.put_content(name, Content { deadline, ..Content::string(value) }).await
     }
 
     /// Has the key expire after `lifetime`, or never. Returns false if it is absent. Unlike other
@@ -47,23 +48,36 @@ impl Client {
         name: impl AsRef<[u8]>,
         lifetime: Option<Duration>,
     ) -> Result<bool, Error> {
-        let deadline = match lifetime {
-            Some(lifetime) => Some(self.deadline_after(&name, lifetime).await?),
-            None => None,
+        let (client, deadline) = match lifetime {
+            Some(lifetime) => {
+                let (client, deadline) = self.deadline_after(name.as_ref(), lifetime).await?;
+                (client, Some(deadline))
+            }
+            None => (self.clone(), None),
         };
         let set = move |content: &mut Option<Content>| {
+            let deadline = deadline.as_ref().map(|deadline| deadline());
             content.iter_mut().for_each(|content| content.deadline = deadline);
         };
-        Ok(self.update_content(name, set).await?.previous.is_some())
+        Ok(client.update_content(name, set).await?.previous.is_some())
     }
 
+    /// Reads the clocks. Returns a client with what is left of the timeout, and a function that gives
+    /// the end of a `lifetime` that begins when it is called.
     async fn deadline_after(
         &self,
-        name: impl AsRef<[u8]>,
-        time: Duration,
-    ) -> Result<Micros, Error> {
-        let time = time.as_micros().try_into().unwrap_or(Micros::MAX);
-        Ok(self.times(name).await?.later.saturating_add(time))
+        name: &[u8],
+        lifetime: Duration,
+    ) -> Result<(Self, impl Fn() -> Micros + Send + use<>), Error> {
+        let (began, asked) = (Instant::now(), Now::read());
+        let times = self.times(name).await?;
+        let answered = Instant::now();
+        let later = times.advanced(asked, Now::read()).later;
+        let deadline = move || {
+            let time = lifetime.saturating_add(answered.elapsed()).as_micros();
+            later.saturating_add(time.try_into().unwrap_or(Micros::MAX))
+        };
+        Ok((self.with_less_time(began.elapsed()), deadline))
     }
 
     /// The time by this machine's clock, and by those of the key's group. It fails if they differ by

@@ -19,10 +19,9 @@ pub(crate) enum Action {
     Exists,
     Length,
     Type,
-    /// Replies with the key's deadline less `origin`, in units of this many milliseconds. An absent
-    /// `origin` stands for the time, until that is known.
+    /// Replies with the key's deadline or the time left until it, in units of this many milliseconds.
     Deadline {
-        origin: Option<Micros>,
+        is_relative: bool,
         unit: u16,
     },
     /// Reads the value, after making sure that no earlier update can still change it.
@@ -86,11 +85,33 @@ impl Method {
     pub(crate) fn is_repeatable(self) -> bool {
         matches!(self, Self::Get | Self::Settle | Self::Clock)
     }
+
+    /// Whether an `operation` that serves the steps before one that needs this can serve it too.
+    pub(crate) fn can_ride_on(self, operation: Self) -> bool {
+        match (self, operation) {
+            // What follows a call or a settle may run much later, and reads the time then.
+            (Self::Call | Self::Settle, Self::Clock) => false,
+            (_, Self::Clock) => true,
+            (Self::Clock | Self::Call, _) | (_, Self::Call) => false,
+            (Self::Get, _) | (Self::Settle, Self::Settle) => true,
+            // Reads go without the writes behind them, since those may then need no consensus.
+            (Self::Settle, _) | (_, Self::Get | Self::Settle) => false,
+            // A blind write must be saved even if it changes nothing, or the old value is unreadable.
+            (Self::Overwrite, Self::Update) => false,
+            (Self::Overwrite | Self::Update, _) => true,
+        }
+    }
 }
 
 /// A key's value as a run of actions goes by.
 pub(crate) struct Cell {
     pub(crate) value: Option<Value>,
+    /// Whether a write has succeeded, even one that left the value as it was.
+    pub(crate) is_written: bool,
+    /// Whether a write has failed because the value would have been too long.
+    pub(crate) has_overflowed: bool,
+    /// The instant at which the actions take effect, if one of them needs it.
+    times: Option<Times>,
 }
 
 impl Action {
@@ -118,24 +139,13 @@ impl Action {
     pub(crate) fn needs_time(&self) -> bool {
         match self {
             Self::Write { expiry, .. } | Self::Expire { expiry, .. } => expiry.needs_time(),
-            _ => matches!(self, Self::Deadline { origin: None, .. }),
+            _ => matches!(self, Self::Deadline { is_relative: true, .. }),
         }
     }
 
-    pub(crate) fn set_time(&mut self, times: Times) {
-        match self {
-            Self::Write { expiry, .. } | Self::Expire { expiry, .. } => expiry.fix(times),
-            Self::Deadline { origin, .. } => {
-                _ = origin.get_or_insert(times.later.next_multiple_of(MILLISECOND))
-            }
-            _ => {}
-        }
-    }
-
-    /// The cheapest operation that it needs next.
+    /// The cheapest operation that serves it, once it has the time.
     pub(crate) fn method(&self) -> Method {
         match self {
-            _ if self.needs_time() => Method::Clock,
             _ if self.is_read() => Method::Get,
             Self::Settle => Method::Settle,
             Self::Join => Method::Call,
@@ -148,25 +158,11 @@ impl Action {
     pub(crate) fn is_blind(&self) -> bool {
         matches!(self, Self::Write { condition: Condition::Always, answer: Answer::Status, expiry, .. } if *expiry != Expiry::Keep)
     }
-
-    /// Whether an operation that serves the actions before this one can serve it too.
-    pub(crate) fn can_ride_on(&self, method: Method) -> bool {
-        match (self.method(), method) {
-            (_, Method::Clock) => true,
-            (Method::Clock | Method::Call, _) | (_, Method::Call) => false,
-            (Method::Get, _) | (Method::Settle, Method::Settle) => true,
-            // Reads go without the writes behind them, since those may then need no consensus.
-            (Method::Settle, _) | (_, Method::Get | Method::Settle) => false,
-            // A blind write must be saved even if it changes nothing, or the old value is unreadable.
-            (Method::Overwrite, Method::Update) => false,
-            (Method::Overwrite | Method::Update, _) => true,
-        }
-    }
 }
 
 impl Cell {
-    pub(crate) fn new(value: Option<Value>) -> Self {
-        Self { value }
+    pub(crate) fn new(value: Option<Value>, times: Option<Times>) -> Self {
+        Self { value, is_written: false, has_overflowed: false, times }
     }
 
     /// The length of the value that `action` would reply with.
@@ -181,7 +177,7 @@ impl Cell {
             Action::Exists => Reply::Integer(self.value.is_some().into()),
             Action::Length => Reply::Integer(self.bytes().map_or(0, Bytes::len) as i64),
             Action::Type => Reply::Status(if self.value.is_some() { "string" } else { "none" }),
-            Action::Deadline { origin, unit } => Reply::Integer(match deadline {
+            Action::Deadline { is_relative, unit } => Reply::Integer(match deadline {
                 None => {
                     if self.value.is_some() {
                         -1
@@ -190,7 +186,9 @@ impl Cell {
                     }
                 }
                 Some(deadline) => {
-                    let millis = deadline.saturating_sub(origin.unwrap_or(0)) / MILLISECOND;
+                    let now = self.times.filter(|_| *is_relative).map(|times| times.later);
+                    let origin = now.map_or(0, |now| now.next_multiple_of(MILLISECOND));
+                    let millis = deadline.saturating_sub(origin) / MILLISECOND;
                     (millis as i64 + i64::from(unit / 2)) / i64::from(*unit)
                 }
             }),
@@ -204,7 +202,8 @@ impl Cell {
                 self.write_if(holds, value.clone(), *expiry, *answer)
             }
             Action::Expire { expiry, guard, answer } => {
-                let holds = self.value.is_some() && guard.allows(deadline, expiry.after(deadline));
+                let (new, _) = expiry.after(deadline, self.times);
+                let holds = self.value.is_some() && guard.allows(deadline, new);
                 self.write_if(holds, self.bytes().cloned(), *expiry, *answer)
             }
             Action::Add(amount) => {
@@ -215,12 +214,13 @@ impl Cell {
                     return Reply::error("increment or decrement would overflow");
                 };
                 let bytes = Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes());
-                self.value = Some(Value { deadline, ..Value::string(bytes) });
+                self.store(Some(bytes), deadline);
                 Reply::Integer(sum)
             }
             Action::Append(more) => {
                 let length = self.bytes().map_or(0, Bytes::len) + more.len();
                 if length > MAX_VALUE {
+                    self.has_overflowed = true;
                     return Reply::error(
                         "string exceeds maximum allowed size (proto-max-bulk-len)",
                     );
@@ -228,7 +228,7 @@ impl Cell {
                 let mut bytes =
                     self.value.take().map_or_else(BytesMut::new, |old| old.bytes.into());
                 bytes.extend_from_slice(more);
-                self.value = Some(Value { deadline, ..Value::string(bytes.freeze()) });
+                self.store(Some(bytes.freeze()), deadline);
                 Reply::Integer(length as i64)
             }
             Action::Join => unreachable!("a call is not applied to one key"),
@@ -237,6 +237,11 @@ impl Cell {
 
     fn bytes(&self) -> Option<&Bytes> {
         self.value.as_ref().map(|value| &value.bytes)
+    }
+
+    fn store(&mut self, bytes: Option<Bytes>, deadline: Option<Micros>) {
+        self.value = bytes.map(|bytes| Value { deadline, ..Value::string(bytes) });
+        self.is_written = true;
     }
 
     fn write_if(
@@ -253,9 +258,9 @@ impl Cell {
             Answer::Previous => Reply::optional(self.bytes().cloned()),
         };
         if holds {
-            let deadline = expiry.after(self.value.as_ref().and_then(|old| old.deadline));
-            let bytes = bytes.filter(|_| !matches!(expiry, Expiry::Passed(_)));
-            self.value = bytes.map(|bytes| Value { deadline, ..Value::string(bytes) });
+            let old = self.value.as_ref().and_then(|old| old.deadline);
+            let (deadline, has_passed) = expiry.after(old, self.times);
+            self.store(bytes.filter(|_| !has_passed), deadline);
         }
         reply
     }

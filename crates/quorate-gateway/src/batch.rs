@@ -2,10 +2,12 @@
 
 use std::sync::{Mutex, MutexGuard};
 
+use quorate_protocol::client::Times;
 use smallvec::SmallVec;
 
 use crate::action::{Action, Cell, Value};
 use crate::budget::{Account, Reservation};
+use crate::reading::Reading;
 
 /// Each action, and whether it belongs to the connection's oldest command.
 pub(crate) type Actions = SmallVec<[(Action, bool); 1]>;
@@ -16,20 +18,32 @@ pub(crate) struct Batch {
     actions: Actions,
     /// Whether it writes even if it changes nothing.
     pub(crate) must_write: bool,
+    reading: Option<Reading>,
     applied: Mutex<Applied>,
 }
 
 struct Applied {
     actions: usize,
+    times: Option<Times>,
     replies: Reservation,
 }
 
 impl Batch {
-    pub(crate) fn new(actions: Actions, must_write: bool, account: &Account) -> Self {
+    pub(crate) fn new(
+        actions: Actions,
+        must_write: bool,
+        reading: Option<Reading>,
+        account: &Account,
+    ) -> Self {
         Self {
             actions,
             must_write,
-            applied: Mutex::new(Applied { actions: 0, replies: account.reservation() }),
+            reading,
+            applied: Mutex::new(Applied {
+                actions: 0,
+                times: None,
+                replies: account.reservation(),
+            }),
         }
     }
 
@@ -40,8 +54,9 @@ impl Batch {
 
     /// What the actions that fit make of `found`. Only the last call counts.
     pub(crate) fn apply(&self, found: Option<Value>) -> Cell {
-        let mut cell = Cell::new(found);
-        let Applied { actions, replies } = &mut *self.applied();
+        let Applied { actions, times, replies } = &mut *self.applied();
+        *times = self.reading.as_ref().map(Reading::now);
+        let mut cell = Cell::new(found, *times);
         replies.clear();
         *actions = 0;
         for (action, is_oldest) in &self.actions {
@@ -54,11 +69,11 @@ impl Batch {
         cell
     }
 
-    /// Gives the reserved room to `account`, and returns how many actions were applied.
-    pub(crate) fn conclude(&self, account: &mut Account) -> usize {
+    /// Gives the reserved room to `account`, and returns how many actions were applied, and when.
+    pub(crate) fn conclude(&self, account: &mut Account) -> (usize, Option<Times>) {
         let mut applied = self.applied();
         account.adopt(&mut applied.replies);
-        applied.actions
+        (applied.actions, applied.times)
     }
 
     fn applied(&self) -> MutexGuard<'_, Applied> {

@@ -7,15 +7,19 @@ use tokio::time::Instant;
 
 use crate::budget::Reservation;
 use crate::lanes::NO_ROOM;
+use crate::reading::Reading;
 use crate::resp::Reply;
 use crate::steps::Outcome;
 use crate::store::Failure;
 use crate::transaction::{Transaction, Watched};
 
+/// Null would say that a key has been written, and a client that watches nothing would miss it.
+const FAILED_WATCH: &str = "EXECABORT Transaction discarded because an earlier WATCH failed.";
+
 pub(crate) enum Call {
     Transact(Box<Transaction>),
     Watch(Vec<(Bytes, Watched)>),
-    /// Follows the gets of an `MGET`, and reads the keys again if those may show half of a transaction.
+    /// Follows the gets of an `MGET` or `EXISTS`, and reads the keys again if those may show half of a transaction.
     Mend(Vec<Bytes>),
     Resolve(TransactionId),
 }
@@ -54,9 +58,11 @@ impl Call {
         };
         let reply = match self {
             Self::Transact(mut transaction) => {
-                let Some(keys) = transaction.declare() else { return Ok(Reply::NullArray) };
+                let Some(keys) = transaction.declare() else {
+                    return Ok(Reply::Error(FAILED_WATCH.into()));
+                };
                 if let Some(key) = transaction.timed_key() {
-                    transaction.set_time(client().times(key).await?);
+                    transaction.set_time(Reading::take(client(), key.clone()).await?);
                 }
                 if keys.is_empty() {
                     transaction.run(&mut [], fits)

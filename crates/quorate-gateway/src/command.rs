@@ -40,6 +40,11 @@ pub(crate) enum Gather {
 }
 
 impl Gather {
+    /// Whether the command's gets of these keys could show half of a transaction.
+    pub(crate) fn may_tear(self, keys: &[Bytes]) -> bool {
+        matches!(self, Self::List | Self::Count) && keys.len() > 1
+    }
+
     pub(crate) fn combine(self, mut replies: Vec<Reply>) -> Reply {
         match self {
             Self::Only => replies.swap_remove(0),
@@ -99,10 +104,10 @@ pub(crate) static COMMANDS: [Command; 50] = {
         command("expireat", -3, Key(|rest| expiry::expire(rest, Unit::UnixSeconds, "expireat"))),
         command("pexpireat", -3, Key(|rest| expiry::expire(rest, Unit::UnixMillis, "pexpireat"))),
         command("persist", 2, Key(|_| Ok(expiry::PERSIST))),
-        command("ttl", 2, Key(|_| Ok(Action::Deadline { origin: None, unit: 1000 }))),
-        command("pttl", 2, Key(|_| Ok(Action::Deadline { origin: None, unit: 1 }))),
-        command("expiretime", 2, Key(|_| Ok(Action::Deadline { origin: Some(0), unit: 1000 }))),
-        command("pexpiretime", 2, Key(|_| Ok(Action::Deadline { origin: Some(0), unit: 1 }))),
+        command("ttl", 2, Key(|_| Ok(Action::Deadline { is_relative: true, unit: 1000 }))),
+        command("pttl", 2, Key(|_| Ok(Action::Deadline { is_relative: true, unit: 1 }))),
+        command("expiretime", 2, Key(|_| Ok(Action::Deadline { is_relative: false, unit: 1000 }))),
+        command("pexpiretime", 2, Key(|_| Ok(Action::Deadline { is_relative: false, unit: 1 }))),
         command(
             "delifeq",
             3,

@@ -9,15 +9,15 @@ use crate::action::{Action, Answer};
 use crate::command::is;
 use crate::resp::{Reply, integer};
 
-/// What a write does to its key's deadline. The first two are in milliseconds, and become one of the
-/// next two once the time is known.
+/// In milliseconds since the Unix epoch. A record's deadline can be only a little later.
+const YEAR_500_000: i64 = (500_000 - 1970) * 31_556_952_000;
+
+/// What a write does to its key's deadline. Times are in milliseconds. A lifetime counts from the
+/// moment at which the write is applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Expiry {
     After(i64),
     At(i64),
-    Deadline(Micros),
-    /// The deadline has passed already, so the write deletes the key.
-    Passed(Micros),
     Never,
     Keep,
 }
@@ -45,30 +45,25 @@ impl Expiry {
         matches!(self, Self::After(_) | Self::At(_))
     }
 
-    pub(crate) fn fix(&mut self, times: Times) {
+    /// The deadline that follows `old`, and whether it has passed, so that the write deletes the key.
+    pub(crate) fn after(self, old: Option<Micros>, times: Option<Times>) -> (Option<Micros>, bool) {
         let micros = |millis: i64| (millis.max(0) as Micros).saturating_mul(MILLISECOND);
-        let (deadline, is_past) = match *self {
-            Self::After(millis) => {
-                let now = times.later.div_ceil(MILLISECOND) as i64;
-                (micros(now.saturating_add(millis)), millis <= 0)
-            }
-            Self::At(millis) => (micros(millis), times.has_passed(micros(millis))),
-            _ => return,
-        };
-        *self = if is_past { Self::Passed(deadline) } else { Self::Deadline(deadline) };
-    }
-
-    /// The deadline that follows `old`.
-    pub(crate) fn after(self, old: Option<Micros>) -> Option<Micros> {
+        let times = || times.expect("the time is read before an action that needs it");
         match self {
-            Self::Deadline(deadline) | Self::Passed(deadline) => Some(deadline),
-            Self::Never => None,
-            Self::Keep => old,
-            Self::After(_) | Self::At(_) => {
-                unreachable!("an action is given the time before it runs")
+            Self::After(millis) => {
+                let now = times().later.div_ceil(MILLISECOND) as i64;
+                (Some(micros(now.saturating_add(millis))), millis <= 0)
             }
+            Self::At(millis) => (Some(micros(millis)), times().has_passed(micros(millis))),
+            Self::Never => (None, false),
+            Self::Keep => (old, false),
         }
     }
+}
+
+/// The reply to a deadline that Redis would take, and that a record can't hold.
+pub(crate) fn too_distant() -> Reply {
+    Reply::error("invalid expire time: a deadline must be before the year 500,000")
 }
 
 impl Guard {
@@ -97,15 +92,16 @@ impl Unit {
     fn parse(self, word: &[u8], least: i64, command: &str) -> Result<Expiry, Reply> {
         let number = integer(word).ok_or_else(Reply::not_an_integer)?;
         let scale = if matches!(self, Self::Seconds | Self::UnixSeconds) { 1000 } else { 1 };
-        let fits =
-            |millis: &i64| millis.checked_add((Now::read().wall / MILLISECOND) as i64).is_some();
         let millis = number.checked_mul(scale).filter(|_| number >= least);
-        let expiry = match self {
-            Self::Seconds | Self::Millis => millis.filter(fits).map(Expiry::After),
-            Self::UnixSeconds | Self::UnixMillis => millis.map(Expiry::At),
+        let (origin, expiry): (_, fn(i64) -> Expiry) = match self {
+            Self::Seconds | Self::Millis => (Now::read().wall / MILLISECOND, Expiry::After),
+            Self::UnixSeconds | Self::UnixMillis => (0, Expiry::At),
         };
-        expiry
-            .ok_or_else(|| Reply::error(format_args!("invalid expire time in '{command}' command")))
+        match millis.and_then(|millis| Some((millis, millis.checked_add(origin as i64)?))) {
+            Some((millis, ..YEAR_500_000)) => Ok(expiry(millis)),
+            Some(_) => Err(too_distant()),
+            None => Err(Reply::error(format_args!("invalid expire time in '{command}' command"))),
+        }
     }
 
     pub(crate) fn positive(self, word: &[u8], command: &str) -> Result<Expiry, Reply> {

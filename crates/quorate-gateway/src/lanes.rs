@@ -113,6 +113,7 @@ impl<S: Store> Lanes<S> {
             may_write: !action.is_read(),
             action,
             arrived,
+            reading: None,
             next: None,
             state,
             is_fenced,
@@ -160,10 +161,10 @@ impl<S: Store> Lanes<S> {
                 (Some(run), Ok(Done::Value(value, provenance))) => {
                     self.succeed(id, run, (value, provenance), account)
                 }
-                (Some(run), Ok(Done::Times(times))) => {
-                    let mut next = Some(id);
+                (Some(run), Ok(Done::Reading(reading))) => {
+                    let (reading, mut next) = (Arc::new(reading), Some(id));
                     while let Some(timed) = next.filter(|timed| *timed <= run.last) {
-                        self.steps[timed].action.set_time(times);
+                        self.steps[timed].reading = Some(reading.clone());
                         next = self.steps[timed].next;
                     }
                     self.resume(Some(id));
@@ -206,7 +207,7 @@ impl<S: Store> Lanes<S> {
             let step = &self.steps[id];
             let room =
                 if step.action.returns_value() && id >= oldest_end { room } else { usize::MAX };
-            let verdict = self.window.judge(step.action.method(), room, self.deadlines.is_long());
+            let verdict = self.window.judge(step.method(), room, self.deadlines.is_long());
             if verdict != Verdict::Open {
                 if verdict == Verdict::Full || self.deadlines.may_take_long() {
                     self.deadlines.hold_back(self.steps.ids().end);
@@ -304,11 +305,14 @@ impl<S: Store> Lanes<S> {
         (began, hurried): (Instant, Instant),
     ) -> Instant {
         let first = &self.steps[id];
-        let method = first.action.method();
+        let (method, reading) = (first.method(), first.reading.as_deref().copied());
         let (mut last, mut deadline, mut size) =
             (id, self.deadlines.of(id, first), first.action.size());
         for (rider, step) in self.steps.lane(id).skip(1) {
-            let can_ride = step.key == first.key && step.action.can_ride_on(method);
+            // A step that came after the reading could find a key whose deadline has passed since.
+            let shares_reading = step.reading.is_some() == reading.is_some();
+            let can_ride =
+                step.key == first.key && shares_reading && step.method().can_ride_on(method);
             if !can_ride || self.obstacle(rider, hurried).is_some() {
                 break;
             }
@@ -321,7 +325,9 @@ impl<S: Store> Lanes<S> {
         let mut make_batch = || {
             let served = self.steps.lane(id).take_while(|(served, _)| *served <= last);
             let actions = served.map(|(id, step)| (step.action.clone(), id < oldest_end));
-            batch.insert(Arc::new(Batch::new(actions.collect(), must_write, account))).clone()
+            batch
+                .insert(Arc::new(Batch::new(actions.collect(), must_write, reading, account)))
+                .clone()
         };
         let operation = match method {
             Method::Get => Operation::Get,
@@ -354,8 +360,11 @@ impl<S: Store> Lanes<S> {
         if !matches!(run.method, Method::Get) && self.unsettled.len() < MAX_UNSETTLED {
             self.unsettled.remove(&self.steps[first].lane);
         }
-        let mut applied = run.batch.map(|batch| 0..batch.conclude(account));
-        let (mut cell, mut next) = (Cell::new(found), Some(first));
+        let (mut applied, times) = match run.batch.map(|batch| batch.conclude(account)) {
+            Some((actions, times)) => (Some(0..actions), times),
+            None => (None, self.steps[first].reading.as_ref().map(|reading| reading.now())),
+        };
+        let (mut cell, mut next) = (Cell::new(found, times), Some(first));
         while let Some(id) = next.filter(|id| *id <= run.last) {
             let (action, is_oldest) = (&self.steps[id].action, id < run.oldest_end);
             let fits = match &mut applied {

@@ -39,6 +39,7 @@ mod metrics;
 mod output;
 mod pipeline;
 mod probe;
+mod reading;
 mod reload;
 mod resp;
 mod security;

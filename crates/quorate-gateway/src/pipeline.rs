@@ -112,7 +112,7 @@ impl<S: Store> Pipeline<S> {
         }
         let Plan { command, mut work } = plan;
         let mut more = match &work {
-            Ok(Work::Each { keys, gather: Gather::List, .. }) if keys.len() > 1 => {
+            Ok(Work::Each { keys, gather, .. }) if gather.may_tear(keys) => {
                 2 * keys.len() * OVERHEAD
             }
             Ok(Work::Each { keys, .. }) => keys.len() * OVERHEAD,
@@ -127,7 +127,7 @@ impl<S: Store> Pipeline<S> {
                 let arrived =
                     self.lanes.deadlines.arrived(arrival, action.is_read(), action.is_blind());
                 keys.iter().for_each(|key| self.lanes.push(key, action.clone(), arrived));
-                let may_tear = matches!(gather, Gather::List) && keys.len() > 1;
+                let may_tear = gather.may_tear(keys);
                 let mend = may_tear.then(|| self.lanes.push_call(Call::Mend(keys.into()), arrived));
                 Shape { gather, own: keys.len(), all: keys.len() + mend.unwrap_or(0) }
             }
@@ -218,6 +218,9 @@ impl<S: Store> Pipeline<S> {
         match (worst, gather) {
             (None, Gather::List) if matches!(replies.get(own), Some(Reply::Array(_))) => {
                 Ok(replies.swap_remove(own))
+            }
+            (None, Gather::Count) if let Some(Reply::Array(values)) = replies.get(own) => {
+                Ok(Reply::Integer(values.iter().filter(|it| **it != Reply::Null).count() as i64))
             }
             (None, _) => {
                 replies.truncate(own);

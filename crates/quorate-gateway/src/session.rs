@@ -8,6 +8,7 @@ use crate::action::Action;
 use crate::call::Call;
 use crate::command::{self, COMMANDS, Command, Gather, Handler, Work, check_keys, is};
 use crate::describe::{REDIS_VERSION, unknown_subcommand};
+use crate::expiry::too_distant;
 use crate::library::Library;
 use crate::resp::{Protocol, Reply, integer, quote};
 use crate::security::Password;
@@ -182,6 +183,7 @@ impl Session {
     }
 
     /// Adds a command to the transaction. As in Redis, a bad argument fails only its own command.
+    /// One that only Quorate refuses spoils the transaction, since its sender expects it to run.
     fn queue(&mut self, command: &Command, arguments: &[Bytes]) -> Result<(), Reply> {
         let not_allowed = || {
             Reply::error(format_args!(
@@ -191,6 +193,12 @@ impl Session {
         };
         self.check_intent()?;
         self.transaction.check_size()?;
+        match command.handler {
+            Handler::Key(_) => check_keys(&arguments[..1])?,
+            Handler::Keys(..) => check_keys(arguments)?,
+            Handler::Pairs(_) => check_keys(arguments.iter().step_by(2))?,
+            Handler::Session(_) | Handler::Local(_) => {}
+        }
         match &command.handler {
             Handler::Local(_) if command.name == "unwatch" => self.transaction.add_reply(Reply::OK),
             Handler::Local(_) | Handler::Session(_) if !matches!(command.name, "ping" | "echo") => {
@@ -211,6 +219,7 @@ impl Session {
                 Ok(Work::Each { keys, action, gather }) => {
                     self.transaction.add(keys, action, gather)
                 }
+                Err(reply) if reply == too_distant() => return Err(reply),
                 Err(reply) => self.transaction.add_reply(reply),
             },
         }

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::abandoned::AbandonedWrite;
 use crate::action::{Action, Method};
 use crate::batch::Batch;
+use crate::reading::Reading;
 use crate::resp::Reply;
 use crate::store::Failure;
 
@@ -29,6 +30,8 @@ pub(crate) struct Step {
     pub(crate) arrived: Instant,
     /// Whether its action or its call may change the key.
     pub(crate) may_write: bool,
+    /// The clocks, if they were read for it or for a step just before it, after both had arrived.
+    pub(crate) reading: Option<Arc<Reading>>,
     /// The step behind it in its lane.
     pub(crate) next: Option<StepId>,
     pub(crate) state: State,
@@ -38,6 +41,14 @@ pub(crate) struct Step {
     pub(crate) provenance: Option<Provenance>,
     /// Present in an unanswered write of a connection that has ended.
     pub(crate) abandoned: Option<AbandonedWrite>,
+}
+
+impl Step {
+    /// The operation that it needs next.
+    pub(crate) fn method(&self) -> Method {
+        let lacks_time = self.action.needs_time() && self.reading.is_none();
+        if lacks_time { Method::Clock } else { self.action.method() }
+    }
 }
 
 pub(crate) enum State {

@@ -10,7 +10,6 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use quorate_client::{Client, Content, Error, Provenance};
-use quorate_protocol::client::Times;
 use tokio::time::Instant;
 
 use crate::action::{Value, convert};
@@ -18,6 +17,7 @@ use crate::batch::Batch;
 use crate::budget::Reservation;
 use crate::call::Call;
 use crate::clients::Current;
+use crate::reading::Reading;
 use crate::resp::Reply;
 
 const RESOLVE: &str = "; to learn the outcome, send QUORATE.RESOLVE";
@@ -27,7 +27,7 @@ pub(crate) type Found = Result<Done, Failure>;
 pub(crate) enum Done {
     /// The value that an operation found.
     Value(Option<Value>, Option<Provenance>),
-    Times(Times),
+    Reading(Reading),
     /// The reply to a call.
     Reply(Reply),
 }
@@ -129,14 +129,16 @@ impl Queue for ClientQueues {
             }
             Operation::Update(batch) => {
                 let apply = move |content: &mut Option<Content>| {
-                    *content = batch.apply(content.take().map(convert)).value.map(convert);
-                    batch.must_write
+                    let cell = batch.apply(content.take().map(convert));
+                    *content = cell.value.map(convert);
+                    // Only a new version tells a watcher that the key has been written.
+                    batch.must_write || cell.is_written
                 };
                 return queue.update_or_rewrite(tag, deadline.into(), key, apply);
             }
             Operation::Clock => {
-                let times = client().with_timeout(deadline - Instant::now()).times(key);
-                times.map_ok(Done::Times).err_into().boxed()
+                let client = client().with_timeout(deadline - Instant::now());
+                Reading::take(client, key.clone()).map_ok(Done::Reading).err_into().boxed()
             }
             Operation::Call(call, room) => {
                 call.run(client(), deadline, room).map_ok(Done::Reply).boxed()

@@ -4,12 +4,13 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use quorate_client::{Content, Declared, MAX_TRANSACTION_KEYS, Version};
-use quorate_protocol::client::Times;
+use quorate_client::{Content, Declared, MAX_TRANSACTION_KEYS, MAX_VALUE, Version};
 
 use crate::action::{Action, Cell, Value, convert};
 use crate::command::Gather;
+use crate::reading::Reading;
 use crate::resp::Reply;
+use crate::store::Failure;
 
 /// The most that a transaction's requests may take, with [`OVERHEAD`] for each command and key.
 const MAX_BYTES: usize = 4 << 20;
@@ -24,6 +25,7 @@ pub(crate) struct Transaction {
     places: HashMap<Bytes, usize>,
     commands: Vec<Command>,
     bytes: usize,
+    reading: Option<Reading>,
     /// Whether it is one command, whose reply is not put in an array.
     pub(crate) is_bare: bool,
 }
@@ -101,12 +103,8 @@ impl Transaction {
         })
     }
 
-    pub(crate) fn set_time(&mut self, times: Times) {
-        for command in &mut self.commands {
-            if let Command::Each(_, action, _) = command {
-                action.set_time(times);
-            }
-        }
+    pub(crate) fn set_time(&mut self, reading: Reading) {
+        self.reading = Some(reading);
     }
 
     /// Its keys, or `None` if a `WATCH` of one has failed.
@@ -128,9 +126,15 @@ impl Transaction {
         contents: &mut [Option<Content>],
         fits: impl FnOnce(usize) -> bool,
     ) -> Option<Reply> {
+        let times = self.reading.as_ref().map(Reading::now);
         let mut cells: Vec<_> =
-            contents.iter().map(|it| Cell::new(it.clone().map(convert))).collect();
+            contents.iter().map(|it| Cell::new(it.clone().map(convert), times)).collect();
         let replies = self.commands.iter().map(|command| command.run(&mut cells)).collect();
+        // Redis has no such limit, so a program that is right there expects no command to fail for it.
+        if cells.iter().any(|cell| cell.has_overflowed) {
+            let cause = format!("the transaction would make a value longer than {MAX_VALUE} bytes");
+            return Some(Failure::not_applied(&cause).into_reply());
+        }
         let reply = if self.is_bare { Gather::Only } else { Gather::List }.combine(replies);
         fits(reply.size()).then(|| {
             for (content, cell) in contents.iter_mut().zip(cells) {

@@ -152,7 +152,8 @@ impl<S: Store> Lanes<S> {
                     } else {
                         None
                     };
-                    let reply = Cell::new(bytes.map(Value::string)).apply(&self.steps[get].action);
+                    let reply =
+                        Cell::new(bytes.map(Value::string), None).apply(&self.steps[get].action);
                     let next = self.steps.end(get, Ok(reply));
                     self.resume(next);
                 }

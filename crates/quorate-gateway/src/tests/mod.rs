@@ -3,9 +3,11 @@
 mod commands;
 mod deadlines;
 mod given_up;
+mod lifetimes;
 mod limits;
 mod mends;
 mod ordering;
+mod transactions;
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -29,6 +31,7 @@ use crate::connection::{self, Accepted, Shared};
 use crate::heartbeat::Heartbeat;
 use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
 use crate::metrics::Metrics;
+use crate::reading::Reading;
 use crate::resp::{Protocol, Reply};
 use crate::store::{Done, Failure, Found, Operation, Queue, Store};
 
@@ -64,6 +67,10 @@ type Values = HashMap<Bytes, Option<Value>>;
 
 /// The time that the store always gives.
 const TIMES: Times = Times { earlier: 1_000_000_000, later: 1_001_000_000 };
+
+fn reading() -> Reading {
+    Reading { times: TIMES, at: Instant::now() }
+}
 
 #[derive(Default)]
 struct State {
@@ -150,9 +157,9 @@ impl Queue for Calls {
                 Operation::Update(batch) => {
                     _ = values.insert(key, batch.apply(found.clone()).value)
                 }
-                Operation::Clock => return Done::Times(TIMES),
+                Operation::Clock => return Done::Reading(reading()),
                 Operation::Call(Call::Transact(mut transaction), _) => {
-                    transaction.set_time(TIMES);
+                    transaction.set_time(reading());
                     let read = |key| values.get(key).cloned().flatten().map(convert);
                     let mut contents: Vec<_> = transaction.keys().map(read).collect();
                     let reply = transaction.run(&mut contents, |_| true).unwrap();

@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 
 use super::quorum::Faults;
-use crate::time::{Micros, SECOND};
+use crate::time::{Micros, Now, SECOND};
 
 /// How far a client's clock may be from the replicas'.
 pub const CLOCK_TOLERANCE: Micros = 2 * SECOND;
@@ -24,6 +24,14 @@ impl Times {
     /// Whether a key with this deadline has expired.
     pub fn has_passed(&self, deadline: Micros) -> bool {
         deadline <= self.earlier
+    }
+
+    /// Brings `later` up to date, for times that were asked for at `asked` and have come by `now`.
+    /// If the replicas are still ahead of this machine, their clocks may have been read at once.
+    #[must_use]
+    pub fn advanced(self, asked: Now, now: Now) -> Self {
+        let elapsed = now.steady.saturating_sub(asked.steady);
+        Self { later: if self.later > now.wall { self.later + elapsed } else { now.wall }, ..self }
     }
 }
 
@@ -46,6 +54,15 @@ pub(crate) fn times(
     let times = Times { earlier: own.min(replicas), later: own.max(replicas) };
     let gap = times.later - times.earlier;
     Some(if gap <= CLOCK_TOLERANCE { Ok(times) } else { Err(gap) })
+}
+
+#[test]
+fn the_later_time_catches_up_with_a_slow_answer() {
+    let (asked, now) = (Now { steady: 0, wall: 100 }, Now { steady: 30, wall: 130 });
+    for (later, expected) in [(100, 130), (120, 130), (150, 180)] {
+        let advanced = Times { earlier: 100, later }.advanced(asked, now);
+        assert_eq!(advanced, Times { earlier: 100, later: expected });
+    }
 }
 
 #[test]

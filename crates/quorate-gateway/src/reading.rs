@@ -1,0 +1,30 @@
+//! A reading of the clocks, for commands that take effect some time after it.
+
+use bytes::Bytes;
+use quorate_client::{Client, Error};
+use quorate_protocol::client::Times;
+use quorate_protocol::time::{Micros, Now};
+use tokio::time::Instant;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Reading {
+    pub(crate) times: Times,
+    /// When `times.later` was the time.
+    pub(crate) at: Instant,
+}
+
+impl Reading {
+    /// Reads this machine's clock, and those of the key's group.
+    pub(crate) async fn take(client: Client, key: Bytes) -> Result<Self, Error> {
+        let asked = Now::read();
+        let times = client.times(key).await?;
+        let at = Instant::now();
+        Ok(Self { times: times.advanced(asked, Now::read()), at })
+    }
+
+    /// The times for a command that takes effect now. Only the later one moves on, since this
+    /// machine's clock alone must not expire a key.
+    pub(crate) fn now(&self) -> Times {
+        Times { later: self.times.later + self.at.elapsed().as_micros() as Micros, ..self.times }
+    }
+}

@@ -1,0 +1,57 @@
+//! Commands that take effect some time after the clocks were read. The store's later time is 1,001 seconds.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::{Fate, Gateway};
+
+#[tokio::test(start_paused = true)]
+async fn a_lifetime_counts_from_when_its_write_is_applied() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    for (command, reply) in [("SET k v PX 100", "+OK"), ("PEXPIRE k 100", ":1")] {
+        gateway.script([Fate::After(1), Fate::After(700)]);
+        let replies = peer.ask(&format!("{command}|PTTL k")).await;
+        assert_eq!(replies, format!("{reply}|:100|"));
+        assert_eq!(peer.ask("PEXPIRETIME k").await, ":1001800|");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_time_left_counts_from_when_the_key_was_read() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    peer.ask("SET k v PXAT 1002000").await;
+    gateway.script([Fate::After(1), Fate::After(700)]);
+    assert_eq!(peer.ask("PTTL k").await, ":300|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_reading_of_the_clocks_serves_a_command_behind_a_call() {
+    let gateway = Gateway::new();
+    gateway.connect().ask("SET k 1 EX 9|MSET k 2 j 2|EXPIRE k 9").await;
+    assert_eq!(gateway.started(), ["clock", "overwrite", "call", "clock", "update"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_read_rides_on_a_deadline_that_was_judged_before_it_arrived() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::After(500)]);
+    peer.send("SET k v PXAT 1000100\n").await;
+    sleep(Duration::from_millis(400)).await;
+    peer.ask("GET k").await;
+    assert_eq!(gateway.started(), ["clock", "overwrite", "get"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deadline_that_no_record_can_hold_is_refused() {
+    let mut peer = Gateway::new().connect();
+    let replies = peer.ask("SET k v EXAT 15000000000000|EXPIRETIME k").await;
+    assert_eq!(replies, "+OK|:15000000000000|");
+    for command in ["EXPIREAT k", "EXPIRE k", "SET k v EX", "GETEX k EXAT"] {
+        let reply = peer.ask(&format!("{command} 1800000000000000")).await;
+        assert!(reply.starts_with("-ERR invalid expire time"), "{command} gave {reply}");
+    }
+}
