@@ -55,7 +55,7 @@ impl Directory {
         let files = Files(handle);
 
         let mut names = files.names().map_err(io)?;
-        names.retain(|name| !IGNORED.contains(&name.as_str()));
+        names.retain(|name| !IGNORED.contains(&name.as_str()) && !name.ends_with(rescue::KEPT));
         names.sort();
         let mut segments = Vec::from_iter(names.iter().filter_map(|name| Name::parse(name)));
         segments.sort();

@@ -1,4 +1,4 @@
-//! Gets a store past sectors that the disk can't read, and destroys no byte in doing so.
+//! Gets a store past sectors that the disk can't read, and destroys no record in doing so.
 //!
 //! A file with such a sector is replaced by a copy that has zeros in its place, which the open then
 //! salvages like any other damage. The file itself is kept, since the error may yet pass.
@@ -7,8 +7,10 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
+use quorate_protocol::record::MAX_CIPHERTEXT;
 use quorate_protocol::storage::Damaged;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::io::retry_on_intr;
 
 use crate::directory::FLAGGED;
 use crate::files::Files;
@@ -16,12 +18,16 @@ use crate::name::{DRAFT, Name, RESERVE, SPARE};
 
 const PAGE: usize = 4096;
 /// How often a page must fail before it is given up.
-const TRIES: usize = 3;
+const TRIES: usize = 8;
+/// A value of the greatest size, with its proof.
+const LONGEST_BLOCK: u64 = (MAX_CIPHERTEXT + PAGE) as u64;
+/// Ends the name of a file that is kept.
+pub const KEPT: &str = ".unread";
 
 /// Keeps the file `name` under a second name, which the store neither reads nor removes.
 pub fn keep(files: &Files, name: &str) -> io::Result<()> {
     // A copy that replaces the file has its name, and may have to be kept too.
-    let kept = format!("{name}.{}.unread", files.stat(name)?.st_ino);
+    let kept = format!("{name}.{}{KEPT}", files.stat(name)?.st_ino);
     match files.link(name, &kept) {
         Ok(()) => {
             tracing::warn!(file = kept, "keeping a file that the disk could not read in full")
@@ -37,37 +43,67 @@ pub fn run(files: &Files, format_file: &str, segments: &[Name]) -> io::Result<()
     let segments = segments.iter().map(Name::to_string);
     // The format file comes first, since it must take the flag before a segment changes.
     let names = Vec::from_iter([format_file.to_owned()].into_iter().chain(segments));
+    check_disk(files, &names)?;
+    let mut surveyed = Vec::new();
     for name in &names {
-        let file = files.open(name)?;
-        let mut bytes = vec![0; file.metadata()?.len() as usize];
-        if file.read_exact_at(&mut bytes, 0).is_ok() {
-            continue;
+        surveyed.push((name, read(files, name)?.1));
+    }
+    for (name, bad) in surveyed.into_iter().filter(|(_, bad)| !bad.is_empty()) {
+        let (bytes, still_bad) = read(files, name)?;
+        if still_bad != bad {
+            return Err(erratic(name));
         }
         check_disk(files, &names)?;
-        let pages = (0..).step_by(PAGE).zip(bytes.chunks_mut(PAGE));
-        let bad = pages.map(|(at, page)| read_page(&file, at, page)).filter(|read| !read).count();
-        if bad == 0 {
-            continue;
-        }
-        check_disk(files, &names)?;
-        tracing::warn!(file = name, pages = bad, "the store is damaged: it has bad sectors");
+        tracing::warn!(file = name, pages = bad.len(), "the store is damaged: it has bad sectors");
         // The copy of the format file starts with a zero, which is a raised flag already.
         if name != format_file {
             let flag = files.open(format_file)?;
             flag.write_all_at(FLAGGED, 0).and_then(|()| flag.sync_data())?;
         }
+        let original = files.open(name)?;
         replace(files, name, &bytes)?;
+        // The newest segment has no summary, so it loses the whole commit that a bad page is in.
+        if Some(name) != names.last() && files.free_bytes()? < 2 * bytes.len() as u64 {
+            trim(&original, &bad, bytes.len() as u64)?;
+        }
     }
     Ok(())
 }
 
-/// Fills `page` from `offset`, or else with zeros. Returns whether it was read.
-fn read_page(file: &File, offset: u64, page: &mut [u8]) -> bool {
-    let is_read = (0..TRIES).any(|_| file.read_exact_at(page, offset).is_ok());
-    if !is_read {
-        page.fill(0);
+/// A bad sector fails every time. Errors that come and go are the path's, and every byte is in place.
+fn erratic(name: &str) -> io::Error {
+    io::Error::other(Damaged::Unread(format!("reads of {name} fail now and then")))
+}
+
+/// The file's bytes, with zeros for the pages that can't be read, and the offsets of those.
+fn read(files: &Files, name: &str) -> io::Result<(Vec<u8>, Vec<u64>)> {
+    let file = files.open(name)?;
+    let (mut bytes, mut bad) = (vec![0; file.metadata()?.len() as usize], Vec::new());
+    if file.read_exact_at(&mut bytes, 0).is_ok() {
+        return Ok((bytes, bad));
     }
-    is_read
+    for (offset, page) in (0..).step_by(PAGE).zip(bytes.chunks_mut(PAGE)) {
+        match (0..TRIES).position(|_| file.read_exact_at(page, offset).is_ok()) {
+            Some(0) => {}
+            Some(_) => return Err(erratic(name)),
+            None => {
+                page.fill(0);
+                bad.push(offset);
+            }
+        }
+    }
+    if bad.is_empty() { Err(erratic(name)) } else { Ok((bytes, bad)) }
+}
+
+/// Frees a kept file's space, apart from that of the blocks that its `bad` pages may be in.
+fn trim(file: &File, bad: &[u64], length: u64) -> io::Result<()> {
+    let starts = [0].into_iter().chain(bad.iter().map(|page| page + PAGE as u64 + LONGEST_BLOCK));
+    let ends = bad.iter().map(|page| page.saturating_sub(LONGEST_BLOCK)).chain([length]);
+    for (start, end) in starts.zip(ends).filter(|(start, end)| start < end) {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        retry_on_intr(|| fallocate(file, flags, start, end - start))?;
+    }
+    Ok(())
 }
 
 /// Fails if the disk can't read the start of most of these files. That is no bad sector but an outage,

@@ -192,6 +192,33 @@ fn a_hostile_namespace_leaves_the_reserve_to_the_others() {
     assert_eq!(write(&mut group, &hostile, 0, item(0, 1000, TOMBSTONE)), Ok(()));
 }
 
+/// The first update of a key that [`store`] wrote: its proposal, and the record that closes that.
+fn update(key: usize) -> (Item, Item) {
+    let base = item(key, 1, VALUE).version;
+    let record = Item { version: base.successor(1).unwrap(), ..item(key, 0, VALUE) };
+    let bid = Some(Bid { base, ballot: Ballot { time: 1, proposer: 0 } });
+    (Item { bid, ..record.clone() }, record)
+}
+
+#[test]
+fn a_full_disk_keeps_few_proposals_and_takes_their_records_past_the_overdraft() {
+    let mut group = group();
+    let writer = group.writer(1);
+    store(&mut group, &writer, 0..4, 0..30);
+    group.run(2 * SECOND);
+    let notes = group.disks[0].note_bytes();
+    group.disks[0].set_space(FULL);
+    (0..30).for_each(|key| _ = write(&mut group, &writer, 0, update(key).0));
+    let kept = group.disks[0].note_bytes() - notes;
+    assert!((VALUE..RESERVE as usize / 16 + 2 * VALUE).contains(&kept), "{kept}");
+
+    group.disks[0].set_space(Space { reserve_left: RESERVE * 2 / 5, ..FULL });
+    let overwrite = |counter| write(&mut group, &writer, 0, item(29, counter, VALUE));
+    assert!((2..30).map(overwrite).any(|written| written == Err(Refusal::DiskFull)));
+    assert_eq!(write(&mut group, &writer, 0, update(0).0), Ok(()));
+    assert_eq!(write(&mut group, &writer, 0, update(0).1), Ok(()));
+}
+
 #[test]
 fn an_owners_revocations_leave_the_reserve_to_the_others() {
     let mut group = group();

@@ -139,6 +139,8 @@ fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appende
         || segment.dropped.load(Acquire) * DROPPED_SHARE >= all
         || (pressure >= Pressure::Due && cost() * 100 <= segment.length() * MAX_LIVE_PERCENT)
         || (pressure >= Pressure::Low && live * 100 <= all * MAX_LIVE_PERCENT_WHEN_LOW)
+        // Its garbage may be notes.
+        || (pressure >= Pressure::Full && cost() * 100 <= segment.length() * MAX_LIVE_PERCENT_WHEN_LOW)
         || (pressure >= Pressure::Full && live * 100 <= all * MAX_LIVE_PERCENT_WHEN_FULL)
         || (pressure == Pressure::Critical && live < all)
 }

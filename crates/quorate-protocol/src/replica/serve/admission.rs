@@ -145,6 +145,9 @@ impl<S: Storage> Replica<S> {
                     (Change::Halves, Source::Write)
                 }
                 (Some(_), _) if is_proposed => (Change::Replaces, Source::WriteBack),
+                (Some(_), _) if !occupancy.room.can_finish(size(length)) => {
+                    return Err(Refusal::DiskFull.into());
+                }
                 // A proposal frees nothing, and can be made again and again.
                 (Some(_), Change::Halves) => (Change::Replaces, Source::Write),
                 (_, change) => (change, Source::Write),

@@ -72,6 +72,11 @@ impl Room {
         bytes <= self.free || self.reserve_left >= self.reserve_size / part + bytes
     }
 
+    /// Whether a proposal of `bytes` would leave room for the record that closes it.
+    pub(crate) fn can_finish(self, bytes: u64) -> bool {
+        self.after(bytes).keeps(8, bytes)
+    }
+
     /// What is left once `bytes` more are written.
     pub(crate) fn after(self, bytes: u64) -> Self {
         let reserve_left = self.reserve_left.saturating_sub(bytes.saturating_sub(self.free));
@@ -124,7 +129,7 @@ impl Overdrafts {
         let Some(shortage) = occupancy.shortage(bytes) else { return Ok(()) };
         let Room { free, reserve_size, .. } = occupancy.room;
         let (is_on_reserve, keeps) = (bytes > free, |part| occupancy.room.keeps(part, bytes));
-        if keeps(2) {
+        if keeps(2) || occupancy.room.reserve_left >= reserve_size / 2 {
             self.replaced.clear();
         }
         let is_unmetered = source == Source::Merge || change == Change::Halves;

@@ -109,22 +109,20 @@ fn the_file_of_a_discarded_record_is_kept() {
 
 #[test]
 #[ignore = "needs strace; tests/run runs it"]
-fn a_rescue_loses_only_the_bad_sector_and_keeps_its_file() {
+fn a_rescue_loses_only_the_bad_file_and_keeps_it() {
     if let Some(dir) = child_dir() {
         return quorate_store::rescue(dir, options()).unwrap();
     }
     let (image, model) = filled();
     let (dir, name) = (image.restore(), first_segment(&image));
-    // The whole file fails, the test of the disk does, and then each try of the first page.
-    let fault = "pread64:error=EIO:when=1..5";
-    assert_eq!(inject(dir.path(), Some(&dir.path().join(name)), fault), (true, 5));
+    assert!(matches!(inject(dir.path(), [dir.path().join(name)], READS_FAIL), (true, 1..)));
     let store = open(dir.path());
     assert!(store.damaged);
     assert_eq!(kept(dir.path()), [image.0[name].clone()]);
     let records = model.records.values();
     let lost =
         records.filter(|&record| store.reader.record(&record.key) != Ok(Some(record.clone())));
-    assert!((1..=20).contains(&lost.count()));
+    assert!((1..=30).contains(&lost.count()));
 }
 
 #[test]
@@ -139,4 +137,33 @@ fn a_rescue_changes_nothing_while_the_whole_disk_fails() {
     let paths = Vec::from_iter(image.0.keys().map(|name| dir.path().join(name)));
     assert!(matches!(inject(dir.path(), &paths, READS_FAIL), (true, 1..)));
     assert!(Image::of(dir.path()).0 == image.0);
+}
+
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
+fn a_rescue_of_the_format_file_loses_no_record() {
+    if let Some(dir) = child_dir() {
+        // strace goes by the path, so it fails the read of the copy too.
+        return drop(quorate_store::rescue(dir, options()));
+    }
+    let (image, model) = filled();
+    let dir = image.restore();
+    inject(dir.path(), [dir.path().join(image.format_file())], READS_FAIL);
+    let store = open(dir.path());
+    assert!(store.damaged);
+    model.check(&store.reader);
+}
+
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
+fn a_rescue_changes_nothing_if_errors_come_and_go() {
+    if let Some(dir) = child_dir() {
+        return drop(quorate_store::rescue(dir, options()));
+    }
+    let image = filled().0;
+    for errors in ["2+2", "1..5", "2..10", "1..12"] {
+        let (dir, fault) = (image.restore(), format!("pread64:error=EIO:when={errors}"));
+        inject(dir.path(), [dir.path().join(first_segment(&image))], &fault);
+        assert!(Image::of(dir.path()).0 == image.0, "{fault}");
+    }
 }
