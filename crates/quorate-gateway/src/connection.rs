@@ -149,6 +149,9 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         self.pipeline.lanes.deadlines.woke(arrival);
         let mut intake = self.take_requests(cx, arrival)?;
         let made_room = self.run(cx, arrival)?;
+        if self.pipeline.is_cut() {
+            (self.session.ended, intake) = (true, Intake::Ended);
+        }
         let (sent, mid_request) = (self.output.is_sent(), !self.parser.is_between_requests());
         let must_read_ahead = !sent || self.pipeline.lanes.deadlines.must_read_ahead();
         if intake == Intake::Full && self.is_full() && must_read_ahead {

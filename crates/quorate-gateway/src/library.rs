@@ -1,7 +1,11 @@
-//! The client libraries that put one timeout on a whole pipeline, and then send all of it again.
+//! The client libraries that need care: some put one timeout on a whole pipeline and then send all of
+//! it again, and some drop the error of a failed `EXEC`.
 //!
-//! Nothing in a stream of commands shows where a pipeline ends, or how long its sender waits. But
-//! these libraries give their names with `CLIENT SETINFO` as they connect.
+//! Nothing in a stream of commands shows that. But most libraries give their names with
+//! `CLIENT SETINFO` as they connect.
+
+use crate::resp::{Protocol, Reply};
+use crate::store::Failure;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Library {
@@ -11,6 +15,9 @@ pub(crate) enum Library {
     RedisPy,
     /// It has given no name, and writes commands in lower case, as every version of go-redis does.
     MaybeGoRedis,
+    /// It shows an error of `EXEC` only if that is the reply to a queued command.
+    RedisRs,
+    /// It may be phpredis, which gives no name, and takes any error of `EXEC` for a failed `WATCH`.
     #[default]
     Unnamed,
     Other,
@@ -23,8 +30,28 @@ impl Library {
             Self::GoRedis
         } else if name.starts_with(b"redis-py") || name.starts_with(b"valkey-py") {
             Self::RedisPy
+        } else if name.starts_with(b"redis-rs") {
+            Self::RedisRs
+        } else if name.starts_with(b"phpredis") {
+            Self::Unnamed
         } else {
             Self::Other
+        }
+    }
+
+    /// The reply to an `EXEC` of so many `commands` that has failed, or `None` if only closing the
+    /// connection can tell this library. An array of errors would do for phpredis, but other callers
+    /// with no name take any array for a commit.
+    pub(crate) fn failed_exec(
+        self,
+        protocol: Protocol,
+        commands: usize,
+        failure: Failure,
+    ) -> Option<Reply> {
+        match (self, protocol) {
+            (Self::Unnamed, Protocol::Resp2) if failure.outcome_unknown => None,
+            (Self::RedisRs, _) => Some(Reply::Array(vec![failure.into_reply(); commands.max(1)])),
+            _ => Some(failure.into_reply()),
         }
     }
 }

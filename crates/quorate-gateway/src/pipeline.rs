@@ -32,12 +32,16 @@ pub(crate) struct Pipeline<S: Store> {
     request_bytes: usize,
     /// While it refuses commands: how many refusals follow `slots`. A count takes no memory.
     refusals: Option<u64>,
+    /// Whether a reply was left out. So are all later ones, and the connection closes.
+    is_cut: bool,
 }
 
 struct Slot {
     command: Option<usize>,
     /// The reply, or how to make it.
     reply: Result<Shape, Reply>,
+    /// For an `EXEC`, how many commands were queued.
+    queued: Option<usize>,
     protocol: Protocol,
     bytes: usize,
     began: Instant,
@@ -53,7 +57,7 @@ struct Shape {
 
 impl<S: Store> Pipeline<S> {
     pub(crate) fn new(lanes: Lanes<S>) -> Self {
-        Self { lanes, slots: VecDeque::new(), request_bytes: 0, refusals: None }
+        Self { lanes, slots: VecDeque::new(), request_bytes: 0, refusals: None, is_cut: false }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -89,6 +93,10 @@ impl<S: Store> Pipeline<S> {
         self.refusals = None;
     }
 
+    pub(crate) fn is_cut(&self) -> bool {
+        self.is_cut
+    }
+
     pub(crate) fn is_refusing(&self) -> bool {
         self.refusals.is_some()
     }
@@ -122,6 +130,10 @@ impl<S: Store> Pipeline<S> {
         if more > room {
             (work, more) = (Err(Failure::not_applied(NO_ROOM).into_reply()), 0);
         }
+        let queued = match &work {
+            Ok(Work::Call(Call::Transact(transaction))) => transaction.queued(),
+            _ => None,
+        };
         let reply = work.map(|work| match work {
             Work::Each { keys, action, gather } => {
                 let arrived =
@@ -138,7 +150,7 @@ impl<S: Store> Pipeline<S> {
         });
         let bytes = size + more + OVERHEAD;
         self.request_bytes += bytes;
-        self.slots.push_back(Slot { command, reply, protocol, bytes, began: arrival.read });
+        self.slots.push_back(Slot { command, reply, queued, protocol, bytes, began: arrival.read });
     }
 
     /// Starts what can start. The oldest command gets more room than the others only if the peer
@@ -174,7 +186,16 @@ impl<S: Store> Pipeline<S> {
                 Err(reply) => Ok(reply),
             };
             metrics.record(slot.command, &outcome, now.read - slot.began);
-            output.push(outcome.unwrap_or_else(Failure::into_reply), slot.protocol);
+            let reply = match (outcome, slot.queued) {
+                (Err(failure), Some(commands)) => {
+                    self.lanes.deadlines.library.failed_exec(slot.protocol, commands, failure)
+                }
+                (outcome, _) => Some(outcome.unwrap_or_else(Failure::into_reply)),
+            };
+            match reply.filter(|_| !self.is_cut) {
+                Some(reply) => output.push(reply, slot.protocol),
+                None => (self.is_cut, self.refusals) = (true, None),
+            }
         }
         while let Some(refusals @ 1..) = &mut self.refusals
             && self.slots.is_empty()

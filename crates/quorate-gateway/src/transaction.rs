@@ -48,6 +48,11 @@ impl Transaction {
         self.bytes
     }
 
+    /// How many commands were queued, if it is an `EXEC`.
+    pub(crate) fn queued(&self) -> Option<usize> {
+        (!self.is_bare).then_some(self.commands.len())
+    }
+
     pub(crate) fn check_size(&self) -> Result<(), Reply> {
         if self.keys.len() <= MAX_TRANSACTION_KEYS && self.bytes <= MAX_BYTES {
             return Ok(());

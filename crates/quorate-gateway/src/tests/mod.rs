@@ -2,6 +2,7 @@
 
 mod commands;
 mod deadlines;
+mod failed_exec;
 mod given_up;
 mod lifetimes;
 mod limits;

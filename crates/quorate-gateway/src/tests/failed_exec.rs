@@ -1,0 +1,57 @@
+//! How each library is told that its EXEC has failed.
+
+use super::*;
+
+const PAYMENT: &str = "MULTI|DECR a|INCR b|EXEC";
+const QUEUED: &str = "+OK|+QUEUED|+QUEUED|";
+
+/// What follows the replies to the queued commands, after `hello` has been answered.
+async fn failed_exec(hello: &str, fate: Fate) -> (String, Peer) {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    peer.ask(hello).await;
+    gateway.script([fate]);
+    let replies = peer.ask(&format!("{PAYMENT}|PING")).await;
+    (replies.strip_prefix(QUEUED).unwrap().into(), peer)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_may_be_phpredis_loses_its_connection_at_an_unknown_exec() {
+    for hello in ["PING", "CLIENT SETINFO LIB-NAME phpredis"] {
+        let (replies, peer) = failed_exec(hello, Fate::Unknown).await;
+        assert_eq!(replies, "");
+        peer.closed().await.unwrap();
+        assert_eq!(failed_exec(hello, Fate::NotApplied).await.0, "-NOTAPPLIED no  quorum|+PONG|");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_closed_only_once_its_later_commands_have_ended() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::Unknown, Fate::After(500)]);
+    peer.send(format!("{PAYMENT}|INCR c|").replace('|', "\r\n")).await;
+    let mut replies = Vec::new();
+    timeout(Duration::from_secs(60), peer.stream.read_to_end(&mut replies)).await.unwrap().unwrap();
+    assert_eq!(gateway.state().in_flight, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn redis_rs_gets_the_error_for_each_command() {
+    for (fate, code) in [(Fate::Unknown, "-UNKNOWN "), (Fate::NotApplied, "-NOTAPPLIED ")] {
+        let (replies, _) = failed_exec("CLIENT SETINFO LIB-NAME redis-rs", fate).await;
+        let lines = Vec::from_iter(replies.split_terminator('|'));
+        assert!(
+            matches!(lines[..], ["*2", a, b, "+PONG"] if a == b && a.starts_with(code)),
+            "{replies}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_callers_get_one_error() {
+    for hello in ["CLIENT SETINFO LIB-NAME ioredis", "HELLO 3", "ping"] {
+        let (replies, _) = failed_exec(hello, Fate::Unknown).await;
+        assert!(replies.starts_with("-UNKNOWN ") && replies.ends_with("|+PONG|"), "{replies}");
+    }
+}
