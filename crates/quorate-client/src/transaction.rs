@@ -114,7 +114,8 @@ impl Client {
     }
 
     /// Looks for transactions that crashed clients have left, and finishes or aborts those that an
-    /// earlier call also found. Gateways do so once a second. It does nothing for a reader.
+    /// earlier call also found, before it returns. Gateways do so once a second.
+    /// It does nothing for a reader.
     pub fn sweep(&self) -> Running<()> {
         Running(self.spawner().sweep(self.deadline()).boxed())
     }

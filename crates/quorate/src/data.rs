@@ -133,7 +133,8 @@ impl Command {
             }
             Self::Expire { key, time, never: _ } => {
                 let found = block_on(client.expire(names::parse(&key), time))?;
-                return conclude(found, json!({ "found": found }), "saved", global);
+                let report = conclude(found, json!({ "found": found }), "saved", global);
+                return if found { Ok(after_saving(report.map(drop))) } else { report };
             }
             Self::Ttl { key } => return show_ttl(&client, &names::parse(&key), global),
             Self::Put { target, new, ttl } => {
@@ -164,15 +165,15 @@ impl Command {
                 }
             }
         };
-        // From here on, a failure must not read as "nothing was written".
-        Ok(report_saved(&client, &target, &certificate, global).map_or_else(
-            |error| {
-                note(format_args!("error: the write is saved, but: {error:#}"));
-                Exit::OutcomeUnknown
-            },
-            |()| Exit::Success,
-        ))
+        Ok(after_saving(report_saved(&client, &target, &certificate, global)))
     }
+}
+
+/// A failure to report a saved write must not read as "nothing was written".
+fn after_saving(report: anyhow::Result<()>) -> Exit {
+    let Err(error) = report else { return Exit::Success };
+    note(format_args!("error: the write is saved, but: {error:#}"));
+    Exit::OutcomeUnknown
 }
 
 fn show(value: Option<Vec<u8>>, raw: bool, global: &Global) -> anyhow::Result<Exit> {

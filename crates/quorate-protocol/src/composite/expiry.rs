@@ -3,13 +3,68 @@
 //! Expiry is a write. A writer that finds a deadline passed deletes that version, and only then takes
 //! the key for absent, so no slower clock can bring it back. A reader can't, and its answer is not final.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use super::executor::Handle;
+use super::resolve::Seen;
 use super::transaction::intent;
 use crate::client::{Operation, Success, Times};
-use crate::envelope::{self, Envelope};
+use crate::envelope::{self, Content, Envelope, Nonce, Space};
 use crate::error::Error;
-use crate::record::Id;
+use crate::record::{Id, Version};
 use crate::time::{Micros, Now};
+
+/// A bit of a version's step. It tells a reader's "absent" from the record that has expired.
+const EXPIRED: u64 = 1 << 61;
+
+/// What a read shows of a transaction's keys that may expire together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Life {
+    /// No transaction wrote the key, or it has no deadline.
+    Unaffected,
+    /// The key is absent, and may have expired.
+    Ended,
+    Until(Micros),
+}
+
+impl Life {
+    pub(super) fn new<B>(mark: Option<Nonce>, content: Option<&Content<B>>) -> Self {
+        match (mark, content) {
+            (None, _) => Self::Unaffected,
+            (_, None) => Self::Ended,
+            (_, Some(content)) => content.deadline.map_or(Self::Unaffected, Self::Until),
+        }
+    }
+
+    pub(super) fn of(seen: &Seen) -> Self {
+        Self::new(seen.mark, seen.content.as_ref())
+    }
+
+    pub(super) fn deadline(self) -> Option<Micros> {
+        if let Self::Until(deadline) = self { Some(deadline) } else { None }
+    }
+}
+
+/// Checks reads of several keys, each of which has judged its deadline by times of its own. If one key
+/// is absent and another may have expired with it, this gives the times that show so.
+///
+/// Whoever found the first key expired did so before these times, and its earlier time was not ahead
+/// of their later one. So only a deadline that the later time has reached can be the same.
+pub(super) async fn partly_expired<'a>(
+    handle: &Handle,
+    keys: impl Iterator<Item = (&'a Vec<u8>, Life)> + Clone,
+) -> Result<Option<Times>, Error> {
+    let soonest = keys.clone().filter_map(|(name, life)| Some((life.deadline()?, name))).min();
+    let has_ended = keys.into_iter().any(|(_, life)| life == Life::Ended);
+    let Some((deadline, name)) = soonest.filter(|_| has_ended) else { return Ok(None) };
+    let times = times(handle, handle.id(Space::User, name), handle.now()).await?;
+    Ok((deadline <= times.later).then_some(times))
+}
+
+/// Waits until every deadline that the later of `times` has reached has passed by the earlier too.
+pub(super) async fn catch_up(handle: &Handle, times: Times) -> Result<(), Error> {
+    handle.pause(times.later - times.earlier).await
+}
 
 pub(super) fn deadline_of(found: Option<&[u8]>) -> Option<Micros> {
     envelope::unless_plain(found?)?.content?.deadline
@@ -66,6 +121,7 @@ pub(super) async fn read_through(
         read = intent::read_through(handle, key, handle.start(key, Operation::Get).await?).await?;
         if !handle.may_write() && has_expired(read.found.as_deref(), times) {
             read.found = read.found.as_deref().and_then(tombstone);
+            read.version = read.version.map(|it| Version { step: it.step | EXPIRED, ..it });
         }
     }
     Ok(read)

@@ -14,7 +14,7 @@ use super::{MAX_TRANSACTION_BYTES, recovery};
 use crate::certificate::Certificate;
 use crate::client::{Cause, Operation, Success};
 use crate::composite::executor::{Handle, all};
-use crate::composite::expiry;
+use crate::composite::expiry::{self, Life};
 use crate::composite::resolve::{self, Seen};
 use crate::envelope::{Content, Envelope, Space, TransactionId};
 use crate::error::{Error, ErrorKind, Reason};
@@ -92,7 +92,8 @@ fn size(content: &Option<Content>) -> usize {
 }
 
 impl Attempt {
-    fn new(handle: &Handle, members: Vec<Member>) -> Self {
+    fn new(handle: &Handle, mut members: Vec<Member>) -> Self {
+        members.sort_by_key(|member| member.turn);
         let mut keys = BTreeMap::new();
         for claim in members.iter().flat_map(|member| &member.claims) {
             let new = || Key { claim: claim.clone(), may_hold: false.into(), certificate: None };
@@ -151,7 +152,8 @@ impl Attempt {
         all(self.keys.values_mut().map(|key| read(&mut key.claim))).await.map(drop)
     }
 
-    /// Gives up if a key has expired, since that counts as absent only once its delete is saved.
+    /// Gives up if a key has expired, since that counts as absent only once its delete is saved. It
+    /// also does if a key may have expired with another that is absent.
     async fn check_deadlines(&mut self, began: Now) -> Result<(), Halt> {
         let mut times = None;
         for Key { claim, .. } in self.keys.values() {
@@ -164,7 +166,12 @@ impl Attempt {
                 self.expired.push(claim.name.clone());
             }
         }
-        if self.expired.is_empty() { Ok(()) } else { Err(Halt::Conflict) }
+        let claims = self.keys.values().map(|key| &key.claim);
+        let lives = claims.filter_map(|claim| Some((&claim.name, Life::of(claim.seen.as_ref()?))));
+        if self.expired.is_empty() && expiry::partly_expired(&self.handle, lives).await?.is_none() {
+            return Ok(());
+        }
+        Err(Halt::Conflict)
     }
 
     /// Places an intent. It does so at most once, so a lock of unknown outcome ends the attempt.
@@ -395,7 +402,8 @@ impl Attempt {
                 }
                 // One member's key may be to blame, so each tries again by itself.
                 (Err(Halt::Failed(error)), _)
-                    if is_merged && error.kind() == ErrorKind::BadRecord =>
+                    if is_merged
+                        && matches!(error.kind(), ErrorKind::BadRecord | ErrorKind::Clock) =>
                 {
                     member.is_alone = true;
                     None
@@ -425,10 +433,18 @@ impl Attempt {
                 recovery::finish(handle, &entry, is_reported).await;
             }
             Err(Halt::Unknown(_)) => handle.spawn(recovery::recover(handle.clone(), id)),
-            // Only its owner could commit it, so it needs no abort.
             _ => {
-                let held = self.keys.values().filter(|key| key.may_hold.get());
-                if recovery::clean_all(handle, id, held.map(|key| key.claim.id), None).await {
+                let held = || self.keys.values().filter(|key| key.may_hold.get());
+                let is_clean =
+                    recovery::clean_all(handle, id, held().map(|key| key.claim.id), None).await;
+                // A lock that was cut short may be an open proposal. A cleanup that finds no intent
+                // writes nothing, and so does not end it.
+                let was_cut_short = matches!(result, Err(Halt::Failed(_)))
+                    || handle.now().steady >= handle.deadline;
+                if !is_clean || was_cut_short && held().any(|key| key.certificate.is_none()) {
+                    _ = recovery::abort(&recovery::in_background(handle), id).await;
+                } else {
+                    // Only its owner could commit it, so it needs no abort.
                     status::drop_entry(handle, id);
                 }
             }

@@ -74,11 +74,14 @@ impl<'a> Wait<'a> {
         self.handle.now().steady - self.began
     }
 
-    /// Pauses before the next look. Once the transaction's patience has passed, a writer aborts it.
-    async fn go_on(&self) -> Result<(), Error> {
+    /// Pauses before the next look. A writer aborts the transaction once that seems abandoned.
+    async fn go_on(&self, has_entry: bool) -> Result<(), Error> {
         let patience = self.id.patience();
         self.handle.pause((self.so_far() / 8).clamp(patience / 2048, patience / 8)).await?;
-        if self.handle.may_write() && self.so_far() >= patience {
+        let (wait, now) = ((self.began, has_entry), self.handle.now());
+        if self.handle.may_write()
+            && self.handle.with(|it| it.statuses.seems_abandoned(self.id, wait, now))
+        {
             match recovery::abort(self.handle, self.id).await {
                 Err(error) if !error.is_conflict() => return Err(error.into_not_applied()),
                 _ => {}
@@ -108,7 +111,7 @@ pub(in crate::composite) async fn read_through(
         {
             return Ok(unlocked(key, read, entry.writes.as_ref()));
         }
-        wait.go_on().await?;
+        wait.go_on(true).await?;
     }
 }
 
@@ -162,7 +165,7 @@ pub(super) async fn after_decision<E: From<Error>>(
             break None;
         }
         keep_waiting(entry, wait.so_far())?;
-        wait.go_on().await?;
+        wait.go_on(entry.is_some()).await?;
     };
     let success = handle.start(key, update()).await?;
     if let Some(cleanup) = cleanup.filter(|_| intent_of(&success) == Some(id))

@@ -9,8 +9,8 @@ use futures_channel::{mpsc, oneshot};
 use futures_util::future::{self, Either, select};
 use futures_util::{FutureExt, StreamExt};
 
-use super::scheduler::{self, Claim, Ending, Function, Seniority};
-use super::snapshot::{OPTIMISTIC_PASSES, agree, back_off, get_all};
+use super::scheduler::{self, Claim, Ending, Function, Seniority, Turn};
+use super::snapshot::{OPTIMISTIC_PASSES, agree, back_off, expire_alike, get_all};
 use super::{Committed, Declared, check_names, intent};
 use crate::client::Operation;
 use crate::composite::executor::{Handle, Spawned, Spawner, all};
@@ -117,10 +117,11 @@ impl Transaction {
             if passes > OPTIMISTIC_PASSES {
                 back_off(&handle, passes).await?;
             }
-            get_all(&handle, &own).await
+            let again = get_all(&handle, &own).await?;
+            Ok((expire_alike(&handle, &own, &again).await?, again))
         });
-        let again = again.await?;
-        let is_snapshot = agree(self.seen().map(|(_, seen)| seen), &again);
+        let (are_alike, again) = again.await?;
+        let is_snapshot = are_alike && agree(self.seen().map(|(_, seen)| seen), &again);
         self.known = names.into_iter().zip(again).collect();
         Ok(is_snapshot)
     }
@@ -155,7 +156,7 @@ impl Transaction {
                     run.iter().zip(seen).map(|((_, new), old)| new.clone().unwrap_or(old.content));
                 future::ready(Ok(Some(contents.collect()))).boxed_local()
             });
-            scheduler::submit(&handle, claims, function, seniority).await
+            scheduler::submit(&handle, claims, (function, Turn::InOrder), seniority).await
         })
     }
 

@@ -27,7 +27,7 @@ use futures_util::{FutureExt, future};
 
 pub use self::interactive::Transaction;
 pub use self::multi_get::{Provenance, may_be_torn};
-use self::scheduler::{Claim, Ending, Function, Scheduler, Seniority};
+use self::scheduler::{Claim, Ending, Function, Scheduler, Seniority, Turn};
 use self::status::Statuses;
 use super::executor::{Handle, Spawned, Spawner};
 use super::resolve::Seen;
@@ -157,7 +157,9 @@ async fn declared<T: 'static>(
     let certificates = if keys.iter().any(|key| key.may_write) {
         let function: Function = Box::new(move |seen| future::ready(run(seen)).boxed_local());
         let claims = keys.into_iter().map(|key| Claim::new(&handle, key, None)).collect();
-        match scheduler::submit(&handle, claims, function, Seniority::default()).await? {
+        match scheduler::submit(&handle, claims, (function, Turn::InOrder), Seniority::default())
+            .await?
+        {
             Ending::Committed(certificates) => certificates,
             Ending::Changed | Ending::Withdrawn(_) => return Ok(None),
         }

@@ -3,12 +3,15 @@
 //! A key is read again whenever another shows a different mark that had not been seen before the
 //! key's get began. A rotation may drop a deleted key with its mark, so the same goes for a later
 //! generation. Keys that no transaction has written need no second get.
+//!
+//! Expiry keeps a key's mark. So a key is also read again if it may have expired with one that is absent.
 
 use std::collections::BTreeSet;
 
 use super::snapshot::{OPTIMISTIC_PASSES, back_off, get_all, read_locked};
 use crate::client::Success;
 use crate::composite::executor::Handle;
+use crate::composite::expiry::{self, Life};
 use crate::composite::resolve::Seen;
 use crate::envelope::{self, Nonce};
 use crate::error::Error;
@@ -24,26 +27,31 @@ const MAX_LOCKED: usize = 8192;
 pub struct Provenance {
     mark: Option<Nonce>,
     generation: u32,
+    life: Life,
 }
 
 impl Provenance {
     /// That of a get's result.
     pub fn of(Success { found, version, .. }: &Success) -> Self {
-        Self::new(
-            found.as_deref().and_then(envelope::unless_plain).and_then(|it| it.mark),
-            *version,
-        )
+        let envelope = found.as_deref().and_then(envelope::unless_plain);
+        let (mark, content) = envelope.map_or((None, None), |it| (it.mark, it.content));
+        Self::new(mark, *version, Life::new(mark, content.as_ref()))
     }
 
-    fn new(mark: Option<Nonce>, version: Option<Version>) -> Self {
-        Self { mark, generation: version.unwrap_or_default().generation.max(FIRST_GENERATION) }
+    fn new(mark: Option<Nonce>, version: Option<Version>, life: Life) -> Self {
+        let generation = version.unwrap_or_default().generation.max(FIRST_GENERATION);
+        Self { mark, generation, life }
     }
 }
 
 /// Whether gets with these results need [mending](crate::composite::Spawner::mend_torn_reads).
 pub fn may_be_torn(results: impl IntoIterator<Item = Provenance>) -> bool {
-    let mut results = results.into_iter();
-    results.next().is_some_and(|first| results.any(|other| other != first))
+    let (mut first, mut has_ended, mut may_end) = (None, false, false);
+    results.into_iter().any(|Provenance { mark, generation, life }| {
+        has_ended |= life == Life::Ended;
+        may_end |= life.deadline().is_some();
+        *first.get_or_insert((mark, generation)) != (mark, generation) || has_ended && may_end
+    })
 }
 
 struct Key {
@@ -65,6 +73,8 @@ pub(super) async fn mend(
         |(name, provenance)| Key { name, provenance, seen: None, is_stale: false, is_hot: false };
     let mut keys = Vec::from_iter(reads.into_iter().map(key));
     let (mut marks, mut generation, mut were_locked) = (BTreeSet::new(), 0, false);
+    // The check for expiry, until a new mark or generation has keys read again.
+    let mut checked = None;
     for pass in 0.. {
         let shown = keys.iter().filter_map(|key| key.provenance.mark);
         let new_marks = BTreeSet::from_iter(shown.filter(|&mark| marks.insert(mark)));
@@ -76,8 +86,21 @@ pub(super) async fn mend(
             key.is_hot |= pass > 0 && own.is_some();
         }
         generation = generation.max(latest);
-        if !keys.iter().any(|key| key.is_stale) {
-            break;
+        if keys.iter().any(|key| key.is_stale) {
+            checked = None;
+        } else {
+            if checked.is_none() {
+                let lives = keys.iter().map(|key| (&key.name, key.provenance.life));
+                checked = expiry::partly_expired(&handle, lives).await?;
+            }
+            let Some(times) = checked else { break };
+            for key in &mut keys {
+                key.is_stale = key.provenance.life.deadline().is_some_and(|it| it <= times.later);
+            }
+            if !keys.iter().any(|key| key.is_stale) {
+                break;
+            }
+            expiry::catch_up(&handle, times).await?;
         }
 
         let hot = || keys.iter().filter(|key| key.is_hot);
@@ -96,7 +119,7 @@ pub(super) async fn mend(
                 false => get_all(&handle, &names).await?,
             };
             for (key, seen) in window.iter_mut().zip(results) {
-                key.provenance = Provenance::new(seen.mark, seen.version);
+                key.provenance = Provenance::new(seen.mark, seen.version, Life::of(&seen));
                 (key.seen, key.is_stale) = (Some(seen), false);
             }
         }

@@ -2,11 +2,12 @@
 
 use std::task::Poll;
 
-use futures_util::future::join_all;
+use futures_channel::oneshot;
+use futures_util::future::{join_all, select};
 
 use super::intent::clean;
 use super::status::{self, Entry, Writes};
-use crate::client::Operation;
+use crate::client::{Cause, Operation};
 use crate::composite::executor::Handle;
 use crate::crypto::encode;
 use crate::envelope::{Envelope, Space, TransactionId};
@@ -75,9 +76,28 @@ pub(super) async fn resolve(handle: &Handle, id: TransactionId) -> Result<bool, 
     Ok(abort(handle, id).await?.is_some() || has_receipt(handle, id).await?)
 }
 
-/// Reading a record is what starts the recovery of its stale entries.
+/// Recovers the stale entries of every record, and succeeds only once they are gone.
 pub(super) async fn sweep(handle: &Handle) -> Result<(), Error> {
     let numbers = (0..=u8::MAX).filter(|_| handle.may_write());
-    let reads = join_all(numbers.map(async |number| status::read(handle, number).await.map(drop)));
-    reads.await.into_iter().collect()
+    let sweeps = join_all(numbers.map(|number| sweep_record(handle, number)));
+    sweeps.await.into_iter().collect::<Result<(), _>>().map_err(Error::into_not_applied)
+}
+
+async fn sweep_record(handle: &Handle, number: u8) -> Result<(), Error> {
+    let stale = status::read_stale(handle, number).await?;
+    if stale.is_empty() {
+        return Ok(());
+    }
+    // They go on after the sweep's deadline.
+    let recoveries = join_all(stale.iter().map(|&id| recover(handle.clone(), id)));
+    let (sender, ended) = oneshot::channel();
+    handle.spawn(async move { _ = sender.send(recoveries.await) });
+    select(ended, handle.sleep_until(handle.deadline)).await;
+    status::drop_finished(handle, number).await?;
+    let status = status::read(handle, number).await?;
+    if stale.iter().any(|&id| status.entry(id).is_some()) {
+        Err(Cause::Locked.into())
+    } else {
+        Ok(())
+    }
 }

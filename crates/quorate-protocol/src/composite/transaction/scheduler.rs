@@ -75,9 +75,18 @@ pub(super) struct Progress {
     pub(super) committing: Option<TransactionId>,
 }
 
+/// When a member's function runs, among those of its attempt.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Turn {
+    /// Before any has written. All members share one mark, which must never stand for some of them.
+    First,
+    InOrder,
+}
+
 pub(super) struct Member {
     pub(super) claims: Vec<Claim>,
     pub(super) function: Function,
+    pub(super) turn: Turn,
     pub(super) deadline: Micros,
     pub(super) seniority: Seniority,
     /// Whether it must have an attempt to itself.
@@ -164,7 +173,7 @@ impl Scheduler {
 pub(super) async fn submit(
     handle: &Handle,
     claims: Vec<Claim>,
-    function: Function,
+    (function, turn): (Function, Turn),
     mut seniority: Seniority,
 ) -> Result<Ending, Error> {
     if seniority.birth == 0 {
@@ -177,6 +186,7 @@ pub(super) async fn submit(
     let member = Member {
         claims,
         function,
+        turn,
         deadline,
         seniority,
         is_alone,

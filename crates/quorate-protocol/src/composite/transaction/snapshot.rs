@@ -7,8 +7,9 @@ use std::rc::Rc;
 use futures_util::{FutureExt, future};
 
 use super::Declared;
-use super::scheduler::{self, Claim, Seniority};
+use super::scheduler::{self, Claim, Seniority, Turn};
 use crate::composite::executor::{Handle, all};
+use crate::composite::expiry::{self, Life};
 use crate::composite::resolve::{self, Seen};
 use crate::error::Error;
 
@@ -23,6 +24,18 @@ pub(super) async fn get_all(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Se
 /// contents would not show that, since a transfer may have been made and reversed.
 pub(super) fn agree<'a>(first: impl IntoIterator<Item = &'a Seen>, second: &[Seen]) -> bool {
     first.into_iter().zip(second).all(|(first, second)| first.version == second.version)
+}
+
+/// Whether keys that expire together are all present or all absent. If not, it waits for the rest.
+pub(super) async fn expire_alike(
+    handle: &Handle,
+    names: &[Vec<u8>],
+    seen: &[Seen],
+) -> Result<bool, Error> {
+    match expiry::partly_expired(handle, names.iter().zip(seen.iter().map(Life::of))).await? {
+        Some(times) => expiry::catch_up(handle, times).await.map(|()| false),
+        None => Ok(true),
+    }
 }
 
 /// Waits a little longer before each pass, for a reader that can do nothing else about writers.
@@ -42,7 +55,7 @@ pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<S
             last = get_all(handle, names).await?;
         }
         let earlier = std::mem::replace(&mut last, get_all(handle, names).await?);
-        if agree(&earlier, &last) {
+        if agree(&earlier, &last) && expire_alike(handle, names, &last).await? {
             break;
         }
         passes += 1;
@@ -63,7 +76,8 @@ pub(super) async fn read_locked(handle: &Handle, names: &[Vec<u8>]) -> Result<Ve
         own.set(seen);
         future::ready(Ok(Some(contents))).boxed_local()
     };
-    scheduler::submit(handle, claims, Box::new(function), Seniority::default()).await?;
+    scheduler::submit(handle, claims, (Box::new(function), Turn::First), Seniority::default())
+        .await?;
     distinct.values_mut().zip(last.take()).for_each(|(place, seen)| *place = seen);
     Ok(names.iter().map(|name| distinct[name].clone()).collect())
 }

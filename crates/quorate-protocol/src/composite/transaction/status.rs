@@ -18,7 +18,7 @@ use crate::crypto::encode;
 use crate::envelope::{Content, Envelope, Nonce, Space, TransactionId};
 use crate::error::Error;
 use crate::record::{Id, MAX_VALUE, Version};
-use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::time::{MILLISECOND, Micros, Now, SECOND};
 
 /// How many records one client spreads its transactions over. Past that they share updates.
 const SPREAD: u8 = 16;
@@ -108,6 +108,9 @@ pub(super) struct Statuses {
     /// The first of the records that it uses.
     home: u8,
     records: BTreeMap<u8, Known>,
+    /// When it began to wait for each transaction that has kept it long, and when it last forgot some.
+    waits: BTreeMap<Nonce, Micros>,
+    pruned: Micros,
     least_patience: Micros,
     /// The smoothed time of one round.
     pub(super) round: Micros,
@@ -126,7 +129,8 @@ struct Known {
 
 impl Statuses {
     pub(super) fn new(home: u8, least_patience: Micros) -> Self {
-        Self { home, records: BTreeMap::new(), least_patience, round: 0 }
+        let (records, waits, pruned, round) = Default::default();
+        Self { home, records, waits, pruned, least_patience, round }
     }
 
     fn of(&mut self, number: u8) -> &mut Known {
@@ -140,6 +144,29 @@ impl Statuses {
     pub(super) fn time_round(&mut self, sample: Micros) {
         let sample = sample.min(LONGEST_ROUND);
         self.round = if self.round == 0 { sample } else { (3 * self.round + sample) / 4 };
+    }
+
+    /// Whether to abort a transaction for which a call has waited since `began`.
+    ///
+    /// Its patience may be longer than a call's timeout, so it counts from the client's first wait. No
+    /// sweep finds a transaction that has no entry, and a client may live for one call. So such a
+    /// transaction gets only the least patience, once its age has passed the longest.
+    pub(super) fn seems_abandoned(
+        &mut self,
+        id: TransactionId,
+        (began, has_entry): (Micros, bool),
+        now: Now,
+    ) -> bool {
+        if now.steady - self.pruned > ANCIENT {
+            self.waits.retain(|_, since| *since > self.pruned);
+            self.pruned = now.steady;
+        }
+        if now.steady - began >= self.least_patience / 16 {
+            self.waits.entry(id.nonce).or_insert(began);
+        }
+        let waited = now.steady - self.waits.get(&id.nonce).map_or(began, |it| began.min(*it));
+        let is_old = !has_entry && now.wall.abs_diff(id.birth) > LONGEST_PATIENCE;
+        waited >= id.patience() || is_old && waited >= self.least_patience
     }
 
     /// Leaves records that are full or unreadable.
@@ -202,8 +229,26 @@ pub(super) async fn read(handle: &Handle, number: u8) -> Result<Status, Error> {
     observe(handle, number, success.found.as_deref())
 }
 
-/// Notes a record's abort count, and starts to recover the entries that have stayed in it too long.
+/// Reads a record, and leaves its stale entries for the caller to recover.
+pub(super) async fn read_stale(handle: &Handle, number: u8) -> Result<Vec<TransactionId>, Error> {
+    let success = handle.start(id_of(handle, number), Operation::Get).await?;
+    Ok(note(handle, number, success.found.as_deref())?.1)
+}
+
+/// Notes a record, and starts to recover its stale entries.
 fn observe(handle: &Handle, number: u8, found: Option<&[u8]>) -> Result<Status, Error> {
+    let (status, stale) = note(handle, number, found)?;
+    stale.into_iter().for_each(|id| handle.spawn(recovery::recover(handle.clone(), id)));
+    Ok(status)
+}
+
+/// Notes a record's abort count. Gives the record, and the entries that have stayed in it too long.
+fn note(
+    handle: &Handle,
+    number: u8,
+    found: Option<&[u8]>,
+) -> Result<(Status, Vec<TransactionId>), Error> {
+    let mut stale = Vec::new();
     let (status, now) = (Status::decode(number, found)?, handle.now());
     handle.with(|it| {
         let known = it.statuses.of(number);
@@ -214,13 +259,13 @@ fn observe(handle: &Handle, number: u8, found: Option<&[u8]>) -> Result<Status, 
             let is_ancient = now.wall.saturating_sub(id.birth) > ANCIENT + limit;
             let is_stale = since.map_or(is_ancient, |since| now.steady - since >= limit);
             if is_stale && !known.running.contains(&id.nonce) {
-                handle.spawn(recovery::recover(handle.clone(), id));
+                stale.push(id);
                 since = None;
             }
             known.sightings.insert(id.nonce, since.unwrap_or(now.steady));
         }
     });
-    Ok(status)
+    Ok((status, stale))
 }
 
 /// How an update of a status record ended.
@@ -278,11 +323,15 @@ pub(super) fn drop_entry(handle: &Handle, id: TransactionId) {
         handle.clone().spawn(async move {
             handle.sleep_until(handle.now().steady + delay).await;
             if handle.with(|it| it.statuses.of(id.status).finished.contains(&id.nonce)) {
-                let handle = recovery::in_background(&handle);
-                _ = update(&handle, (id.status, false), |_| Poll::Ready(false)).await;
+                _ = drop_finished(&recovery::in_background(&handle), id.status).await;
             }
         });
     }
+}
+
+/// Drops the client's finished entries of a record now.
+pub(super) async fn drop_finished(handle: &Handle, number: u8) -> Result<(), Error> {
+    update(handle, (number, false), |_| Poll::Ready(false)).await.map(drop)
 }
 
 #[test]

@@ -1,0 +1,5 @@
+//! The real rules for transactions, over atomic keys, in schedules that each test writes out.
+
+mod locks;
+mod reads;
+mod world;

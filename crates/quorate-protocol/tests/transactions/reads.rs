@@ -1,0 +1,110 @@
+//! No read of several keys shows half of a transaction.
+
+use quorate_protocol::client::Operation;
+use quorate_protocol::composite::{Declared, PATIENCE, Provenance, Seen, Spawner, may_be_torn};
+use quorate_protocol::envelope::{Content, Space};
+use quorate_protocol::time::{MILLISECOND, SECOND};
+
+use crate::world::{Fate, World, id, names};
+
+fn first_reads(world: &World, keys: &str) -> Vec<(Vec<u8>, Provenance)> {
+    let read = |name: Vec<u8>| (name.clone(), Provenance::of(&world.read(id(Space::User, &name))));
+    names(keys).into_iter().map(read).collect()
+}
+
+fn number(content: &Option<Content>) -> i64 {
+    content.as_ref().map_or(0, |it| i64::from_le_bytes(it.bytes[..].try_into().unwrap()))
+}
+
+fn transfer(world: &World, client: &Spawner, keys: &str) {
+    let keys =
+        names(keys).into_iter().map(|name| Declared { name, may_write: true, required: None });
+    drop(client.transact_declared(world.time + 60 * SECOND, keys.collect(), |contents| {
+        for (content, amount) in contents.iter_mut().zip([-2, 1, 1]) {
+            *content = Some(Content::string((number(content) + amount).to_le_bytes().to_vec()));
+        }
+    }));
+}
+
+/// Each customer pays once, so its key is not among the hot ones that the mend locks.
+#[test]
+fn a_mend_that_is_merged_with_transfers_sees_all_of_them_or_none() {
+    let customers = Vec::from_iter((0..400).map(|customer| customer.to_string()));
+    for start in 20..40 {
+        let mut world = World::new();
+        let (client, mut mend) = (world.client(true, PATIENCE), None);
+        for (turn, customer) in customers.iter().enumerate() {
+            transfer(&world, &client, &format!("{customer} shop tax"));
+            world.pass(MILLISECOND);
+            if turn == start {
+                let reads = first_reads(&world, &format!("{} shop tax", customers.join(" ")));
+                mend = Some(client.mend_torn_reads(world.time + 60 * SECOND, reads));
+            }
+        }
+        let seen = world.wait(mend.unwrap()).unwrap();
+        let sum: i64 = seen.iter().map(|seen| number(&seen.as_ref().unwrap().content)).sum();
+        assert_eq!(sum, 0, "for a mend that began after transfer {start}");
+    }
+}
+
+/// Of one transaction's keys, a client with a right clock has deleted `a`. By the earlier time of
+/// the client that this gives, `b` has not expired yet.
+fn partly_expired(may_write: bool) -> (World, Spawner) {
+    let mut world = World::new();
+    let writer = world.client(true, PATIENCE);
+    world.wait(world.set(&writer, "a b", (1, Some(world.time + SECOND)))).unwrap();
+    world.pass(SECOND);
+    assert_eq!(world.wait(writer.snapshot(world.deadline(), names("a"))).unwrap()[0].content, None);
+    world.lag = 300 * MILLISECOND;
+    let client = world.client(may_write, PATIENCE);
+    (world, client)
+}
+
+#[test]
+fn a_multi_get_shows_keys_that_expire_together_alike() {
+    for may_write in [false, true] {
+        let (mut world, client) = partly_expired(may_write);
+        let reads = first_reads(&world, "a b");
+        assert!(may_be_torn(reads.iter().map(|(_, provenance)| *provenance)));
+        let later = world.wait(client.mend_torn_reads(world.deadline(), reads)).unwrap();
+        assert!(matches!(later[..], [None, Some(Seen { content: None, .. })]), "{later:?}");
+    }
+}
+
+#[test]
+fn snapshots_and_transactions_show_keys_that_expire_together_alike() {
+    for may_write in [false, true] {
+        let (mut world, client) = partly_expired(may_write);
+        let seen = world.wait(client.snapshot(world.deadline(), names("a b"))).unwrap();
+        assert!(seen.iter().all(|seen| seen.content.is_none()));
+
+        let (mut world, client) = partly_expired(may_write);
+        let read = client
+            .transact((world.deadline(), may_write), async |tx| tx.get_many(["a", "b"]).await);
+        assert_eq!(world.wait(read).unwrap().value, [None, None]);
+    }
+    let (mut world, client) = partly_expired(true);
+    let keys =
+        names("a b").into_iter().map(|name| Declared { name, may_write: true, required: None });
+    let read = client.transact_declared(world.deadline(), keys.collect(), |all| all.to_vec());
+    assert_eq!(world.wait(read).unwrap().unwrap().value, [None, None]);
+}
+
+#[test]
+fn a_key_that_expires_fails_a_readers_watch() {
+    let mut world = World::new();
+    let (writer, reader) = (world.client(true, PATIENCE), world.client(false, PATIENCE));
+    world.wait(world.set(&writer, "lease", (1, Some(world.time + 2 * SECOND)))).unwrap();
+    world.pass(SECOND);
+    world.fate = Box::new(|_, operation| match operation {
+        Operation::Get | Operation::Clock(_) => Fate::Runs,
+        _ => unreachable!("a reader writes nothing"),
+    });
+    let required = Some(world.wait(reader.watch(world.deadline(), "lease".into())).unwrap());
+    for has_expired in [false, true] {
+        let keys = vec![Declared { name: "lease".into(), may_write: false, required }];
+        let committed = world.wait(reader.transact_declared(world.deadline(), keys, |_| ()));
+        assert_eq!(committed.unwrap().is_none(), has_expired);
+        world.pass(2 * SECOND);
+    }
+}

@@ -1,0 +1,195 @@
+//! Executors whose operations take effect at once, unless a test holds them back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::Poll;
+
+use futures_util::FutureExt;
+use quorate_protocol::certificate::Certificate;
+use quorate_protocol::client::{Cause, Failure, Operation, Output, Success, Times, Token};
+use quorate_protocol::composite::{Committed, Declared, Executor, Setup, Spawned, Spawner};
+use quorate_protocol::envelope::{Content, Envelope, Space};
+use quorate_protocol::record::{Id, Key, Namespace, Stamp, Version};
+use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
+
+/// What becomes of an operation in a round.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Runs,
+    Waits,
+    /// It fails as unknown, and is kept for [`World::adopt`].
+    Dangles,
+    /// The client's clock is too far off to give times.
+    Skewed,
+}
+
+type Schedule = Box<dyn FnMut(Id, &Operation) -> Fate>;
+
+pub struct World {
+    pub time: Micros,
+    /// How far the earlier time is behind.
+    pub lag: Micros,
+    pub fate: Schedule,
+    records: BTreeMap<Id, (Vec<u8>, u64)>,
+    clients: Vec<Option<Executor>>,
+    started: Vec<(usize, Token, Id, Operation)>,
+    dangling: Vec<(Id, Operation)>,
+}
+
+/// Only the first 15 bytes of a name count.
+pub fn id(space: Space, name: &[u8]) -> Id {
+    let mut id = [space as u8; 16];
+    id[1..].iter_mut().zip(name).for_each(|(place, byte)| *place = *byte);
+    Id(id)
+}
+
+pub fn is_status(id: Id) -> bool {
+    id.0[0] == Space::Status as u8
+}
+
+pub fn names(names: &str) -> Vec<Vec<u8>> {
+    names.split(' ').map(Vec::from).collect()
+}
+
+impl World {
+    pub fn new() -> Self {
+        let (records, clients, started, dangling) = Default::default();
+        let fate = Box::new(|_, _: &Operation| Fate::Runs);
+        Self { time: 1000 * SECOND, lag: 0, fate, records, clients, started, dangling }
+    }
+
+    pub fn client(&mut self, may_write: bool, patience: Micros) -> Spawner {
+        let ((spawner, jobs), seed) = (Spawner::new(), [self.clients.len() as u8; 32]);
+        let (namer, notify) = (Arc::new(id), Box::new(|| {}));
+        let setup = Setup { namer, may_write, seed, patience, notify, jobs };
+        self.clients.push(Some(Executor::new(setup)));
+        spawner
+    }
+
+    /// Ends every client, with all that it has under way, and heals the rest.
+    pub fn crash(&mut self) {
+        self.clients.fill_with(|| None);
+        self.started.clear();
+        self.heal();
+    }
+
+    pub fn heal(&mut self) {
+        self.fate = Box::new(|_, _| Fate::Runs);
+    }
+
+    /// A gateway's deadline for a call that begins now.
+    pub fn deadline(&self) -> Micros {
+        self.time + 1500 * MILLISECOND
+    }
+
+    /// Starts a transaction that gives each of `keys` this value and deadline.
+    pub fn set(
+        &self,
+        client: &Spawner,
+        keys: &str,
+        (value, deadline): (u8, Option<Micros>),
+    ) -> Spawned<Option<Committed<()>>> {
+        let declare = |name| Declared { name, may_write: true, required: None };
+        let content = Some(Content { deadline, ..Content::string(vec![value]) });
+        let keys = names(keys).into_iter().map(declare).collect();
+        client.transact_declared(self.deadline(), keys, move |all| all.fill(content.clone()))
+    }
+
+    /// The key's record as it is.
+    pub fn read(&self, id: Id) -> Success {
+        let record = self.records.get(&id);
+        let version = Version { step: record.map_or(0, |it| it.1), ..Version::default() };
+        Success {
+            found: record.map(|it| it.0.clone()),
+            version: Some(version),
+            ..Success::default()
+        }
+    }
+
+    pub fn is_locked(&self, name: &str) -> bool {
+        let found = self.read(id(Space::User, name.as_bytes())).found;
+        found.is_some_and(|found| Envelope::decode(&found).unwrap().intent.is_some())
+    }
+
+    /// Lets the operations that dangle take effect.
+    pub fn adopt(&mut self) {
+        for (id, mut operation) in std::mem::take(&mut self.dangling) {
+            _ = self.apply(id, &mut operation);
+        }
+    }
+
+    pub fn wait<T>(&mut self, call: impl Future<Output = T>) -> T {
+        let (mut call, end) = (Box::pin(call), self.time + 60 * SECOND);
+        loop {
+            if let Some(result) = call.as_mut().now_or_never() {
+                return result;
+            }
+            assert!(self.time < end, "the call never ends");
+            self.round();
+        }
+    }
+
+    pub fn pass(&mut self, time: Micros) {
+        (0..time / MILLISECOND).for_each(|_| self.round());
+    }
+
+    fn round(&mut self) {
+        self.time += MILLISECOND;
+        let now = Now { steady: self.time, wall: self.time };
+        for (client, executor) in self.clients.iter_mut().enumerate() {
+            let Some(executor) = executor else { continue };
+            executor.run(now, |token, id, operation, _| match operation {
+                Operation::Admitted(operation) => {
+                    self.started.push((client, token, id, *operation))
+                }
+                operation => self.started.push((client, token, id, operation)),
+            });
+        }
+        for (client, token, id, mut operation) in std::mem::take(&mut self.started) {
+            let result = match (self.fate)(id, &operation) {
+                Fate::Runs if let Poll::Ready(success) = self.apply(id, &mut operation) => {
+                    Ok(success)
+                }
+                Fate::Runs | Fate::Waits => {
+                    self.started.push((client, token, id, operation));
+                    continue;
+                }
+                Fate::Dangles => {
+                    self.dangling.push((id, operation));
+                    let cause = Cause::Deadline { group: 0, unanswered: Vec::new() };
+                    Err(Failure { outcome_unknown: true, cause })
+                }
+                Fate::Skewed => {
+                    let cause = Cause::ClockSkew { group: 0, millis: 10_000 };
+                    Err(Failure { outcome_unknown: false, cause })
+                }
+            };
+            let executor = self.clients[client].as_mut().unwrap();
+            executor.sift(&mut vec![Output::Done(token, result)], |_| {});
+        }
+    }
+
+    fn apply(&mut self, id: Id, operation: &mut Operation) -> Poll<Success> {
+        let mut success = self.read(id);
+        let found = success.found.as_deref();
+        let written = match operation {
+            Operation::Put(plaintext) => Some(plaintext.clone()),
+            Operation::Update(function) => function(found),
+            Operation::Poll(function) => std::task::ready!(function(found)),
+            Operation::Clock(_) => {
+                let times = Times { earlier: self.time - self.lag, later: self.time };
+                success.times = Some(Box::new(times));
+                None
+            }
+            Operation::Get | Operation::Carry | Operation::Wake => None,
+            _ => unimplemented!("no test needs it"),
+        };
+        if let Some(plaintext) = written {
+            self.records.insert(id, (plaintext, success.version.unwrap().step + 1));
+            let (epoch, path, votes, map) = Default::default();
+            let (key, stamp) = (Key { namespace: Namespace([0; _]), id }, Stamp::ABSENT);
+            success.certificate = Some(Certificate { epoch, key, stamp, path, votes, map });
+        }
+        Poll::Ready(success)
+    }
+}
