@@ -228,3 +228,24 @@ fn a_rotation_lists_a_key_whose_carry_was_accepted_and_never_stored() {
     let listed = group.replies(caller).into_iter().find(|reply| reply.request() == Some(9));
     assert!(matches!(&listed, Some(Reply::Listed { ids, .. }) if ids[..] == [id(1)]), "{listed:?}");
 }
+
+/// Release 0.2.0 takes the number before a generation's for the one that is being closed.
+#[test]
+fn a_report_of_a_skipped_generation_voids_nothing() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let (namespace, members) = (writer.namespace, vec![Member::link(10, 1)]);
+    let rotation = Rotation { namespace, generation: 10, complete: false, serial: 0, members };
+    let rotation = Signed::new(&group.map.cluster, &key(101), rotation);
+    let decree = Decree(Arc::new((writer.credential.admission.clone(), rotation)));
+    let begin = vec![Request::Learn(Fact::Rotation(decree))];
+    let Some(Reply::Checkpoint { ticket, .. }) = overheard(&mut group, begin).pop() else {
+        panic!("it was told no checkpoint");
+    };
+    for (generation, is_taken) in [(9, false), (10, true)] {
+        let slots = SlotSet::from_fn(|_| true);
+        let carried = Some(Carried { generation, slots, tickets: vec![ticket] });
+        let heard = overheard(&mut group, vec![Request::Checkpoint { namespace, carried }]);
+        assert_eq!(!heard.is_empty(), is_taken, "{generation}");
+    }
+}

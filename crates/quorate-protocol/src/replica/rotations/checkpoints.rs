@@ -15,7 +15,7 @@ use crate::replica::log::staging::Waiter;
 use crate::replica::state::Name;
 use crate::replica::sync::peers::Follower;
 use crate::replica::{Output, Replica, SessionId};
-use crate::rotation::{Carried, Checkpoint, FIRST_GENERATION, Ticket, reached_by};
+use crate::rotation::{Carried, Checkpoint, Decree, FIRST_GENERATION, Ticket, reached_by};
 use crate::storage::Storage;
 use crate::wire::{Reply, Request};
 
@@ -141,7 +141,10 @@ impl<S: Storage> Replica<S> {
         Carried { generation, slots, tickets }: Carried,
     ) {
         let decree = self.verifier.rotation(&namespace);
-        if decree.is_some_and(|decree| decree.owner() == sender && decree.generation >= generation)
+        // Release 0.2.0 would report a skipped number, and so void the keys that are yet to be carried.
+        let is_known =
+            |decree: &Decree| [decree.previous(), decree.generation].contains(&generation);
+        if decree.is_some_and(|decree| decree.owner() == sender && is_known(decree))
             && tickets.contains(&self.ticket())
             && self.checkpoints.surveys.contains_key(&namespace)
             && self.check_room().is_ok()
