@@ -134,7 +134,8 @@ impl<S: Storage> Replica<S> {
         };
         replica.restore(notes.facts, notes.accepted)?;
         replica.restore_checkpoints(notes.checkpoints, disk.damaged);
-        if condition != Condition::Voting {
+        // One nonce of 0.1.0 in 256 reads as provisional, and would not convict an older disk.
+        if condition != Condition::Voting || replica.state.identity.is_provisional() {
             replica.reincarnate(number);
         }
         if !is_stored {

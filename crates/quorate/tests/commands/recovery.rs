@@ -1,6 +1,6 @@
 //! Status under faults, and the operator's overrides.
 
-use crate::harness::{Dev, empty, eventually, kill};
+use crate::harness::{Background, Dev, empty, eventually, kill};
 
 #[test]
 fn status_follows_failures() {
@@ -68,4 +68,18 @@ fn declaring_ends_a_lost_replicas_wait() {
     dev.run("declare node-1 --faulty node-0").ok();
     eventually("it votes", || dev.status_of("node-1")["state"] == "voting");
     assert_eq!(dev.run("get k").ok(), "v");
+}
+
+#[test]
+fn a_new_server_refuses_to_be_vouched_for() {
+    let dev = Dev::start("--gateways 0");
+    [dev.node("node-0").pid, dev.node("node-1").pid].into_iter().for_each(kill);
+    let mut replace = dev.command("dev replace node-0 --dir cluster");
+    let _replace = Background::start(&mut replace, &dev.path("replace.log"));
+    eventually("the newcomer waits", || {
+        let report = dev.run("status --json").json();
+        let mut nodes = report["nodes"].as_array().unwrap().iter();
+        nodes.any(|node| node["name"] == "node-4" && node["ticket"].is_string())
+    });
+    dev.run("vouch node-4 --only-copy").fails(2, "refused");
 }

@@ -36,6 +36,9 @@ impl<S: Storage> Replica<S> {
             self.sessions.allow_costly(session)?;
         }
         let Some(open) = self.sessions.get(session) else { return Ok(()) };
+        if open.grant.as_ref().is_some_and(|grant| grant.has_expired(self.now.wall)) {
+            return Err(Denial::Expired.into());
+        }
         let client = open.grant.as_ref().map(|grant| (grant.holder(), grant.role));
         match (open.epoch, request, client) {
             (None, Request::Hello { credential, epoch }, _) => {

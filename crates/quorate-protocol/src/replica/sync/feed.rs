@@ -59,6 +59,8 @@ impl<S: Storage> Replica<S> {
         since: Option<Cursor>,
     ) -> Outcome {
         self.check_incarnated()?;
+        let key = self.sessions.get(session).map(|open| open.key);
+        let is_peer = key.is_some_and(|key| self.state.map.node_with_key(&key).is_some());
         let after_proposal = match after {
             Some(Topic::Proposal(key, base)) => Some((key, base)),
             _ => None,
@@ -83,7 +85,12 @@ impl<S: Storage> Replica<S> {
             }
             is_page_over = ends_page;
             bytes += borsh::object_length(&fact).unwrap_or(FRAME_BUDGET);
-            if let Some(writer) = fact.signer() {
+            // A restricted namespace keeps only the revocations of its decree's members.
+            let revoked = match fact.topic() {
+                Topic::Revoked(holder) if is_peer => Some(holder),
+                _ => None,
+            };
+            if let Some(writer) = fact.signer().or(revoked) {
                 self.sessions.introduce(session, writer, &self.verifier);
             }
             facts.push(fact);

@@ -180,7 +180,8 @@ impl<S: Storage> Replica<S> {
     fn may_vouch(&self) -> bool {
         let (identity, established) = (&self.state.identity, self.state.established());
         // One that was swapped in has still to merge what its group has saved since the switch.
-        let is_newcomer = established.count() == 0 && self.state.is_adopting();
+        let is_newcomer =
+            established.count() == 0 && (self.state.is_adopting() || !self.state.may_have_voted());
         identity.condition == Condition::Unproven
             && identity.merged.covers(&established)
             && !is_newcomer

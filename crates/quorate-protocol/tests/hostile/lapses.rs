@@ -1,0 +1,71 @@
+//! Credentials and incarnations that must stop counting at once.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use quorate_protocol::credential::Grant;
+use quorate_protocol::crypto::Signed;
+use quorate_protocol::fact::Fact;
+use quorate_protocol::incarnation::Incarnation;
+use quorate_protocol::replica::Machine;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::{Denial, Reply};
+
+use crate::group::{Group, OPERATOR, key};
+use crate::passes::{held, put};
+use crate::revocations::revoke;
+use crate::rotations::decree;
+
+#[test]
+fn an_open_session_writes_nothing_once_its_credential_has_expired() {
+    let mut group = Group::new();
+    let mut writer = group.writer(1);
+    let expires = Some(group.now + 100 * MILLISECOND);
+    let grant = Grant { expires, ..writer.credential.grant.body };
+    writer.credential.grant = Signed::new(&group.map.cluster, &key(101), grant);
+    let caller = writer.call(&mut group, 0);
+    group.send(caller, writer.write(put(0, 1)));
+    group.run(101 * MILLISECOND);
+    group.send(caller, writer.write(put(0, 2)));
+    assert_eq!(group.replies(caller).last(), Some(&Reply::Denied(Denial::Expired)));
+    assert_eq!(held(&group, 0, 0), Some(1));
+}
+
+/// A restricted namespace keeps only the revocations of its decree's members.
+#[test]
+fn a_peer_is_sent_the_decree_before_a_revocation() {
+    let mut group = Group::new();
+    let (writer, revocations) = (group.writer(1), Rc::new(Cell::new(0)));
+    let (counted, mut has_decree) = (revocations.clone(), false);
+    group.script = Box::new(move |from, to, reply| {
+        match (from, to, reply) {
+            (0, 3, Reply::Rotation { .. }) => has_decree = true,
+            (0, 3, Reply::Facts { facts, .. }) => {
+                let count = facts.iter().filter(|fact| matches!(fact, Fact::Revoked(_))).count();
+                assert!(count == 0 || has_decree);
+                counted.update(|sum| sum + count);
+            }
+            _ => {}
+        }
+        MILLISECOND
+    });
+    let operator = group.call(0, key(OPERATOR).public(), None);
+    group.send(operator, decree(&group, &writer, 0, &[writer.key.public()]));
+    group.send(operator, revoke(&group, &writer));
+    group.run(2 * SECOND);
+    assert!(revocations.get() > 0);
+}
+
+/// One nonce of 0.1.0 in 256 does. Peers that show it would not convict an older disk.
+#[test]
+fn a_voter_replaces_an_incarnation_that_reads_as_provisional() {
+    let mut group = Group::new();
+    let own = |group: &Group| group.replicas[0].status().standing.incarnations[0].clone();
+    let body = Incarnation { nonce: u64::MAX, ..own(&group).body };
+    let old = Signed::new(&group.map.cluster, &group.key(0), body);
+    group.replace_incarnation(0, &own(&group), &old);
+    group.restart(0);
+    assert_eq!((group.is_voting(0), own(&group)), (true, old));
+    group.run(SECOND);
+    assert!(group.is_voting(0) && !own(&group).body.is_provisional());
+}
