@@ -18,6 +18,7 @@ mod nemesis;
 mod network;
 mod operator;
 mod oracle;
+mod orphans;
 mod plan;
 mod promises;
 mod rotation;

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use quorate_protocol::incarnation::Condition;
-use quorate_protocol::map::{GroupId, Phase};
+use quorate_protocol::map::{GroupId, NodeId, Phase};
 use quorate_protocol::quota::Terms;
 use quorate_protocol::record::Namespace;
 use quorate_protocol::time::{Micros, SECOND};
@@ -130,6 +130,8 @@ pub struct Nemesis {
     /// The host whose next answer springs the trap.
     trap: Option<Host>,
     traps_set: usize,
+    /// The one peer that each follower in a trap still hears, and its disk before its records moved.
+    sole_peers: BTreeMap<Host, (usize, usize)>,
     /// The servers that clients can't reach.
     shunned: Vec<Host>,
 }
@@ -296,6 +298,43 @@ impl World {
         }
     }
 
+    /// When a follower begins a feed, its other links stall and that feed's records move. When it asks
+    /// for a later page, the feed is rolled back.
+    pub fn maybe_trap_follower(&mut self, host: Host, peer: NodeId, request: &Request) {
+        let Request::Pull { cursor, .. } = request else { return };
+        if !self.nemesis.storming || self.plan.feed_traps == 0.0 {
+            return;
+        }
+        let (peer, latency) = (peer.0 as usize, self.plan.weather.latency);
+        let has_records = self.servers[&peer].store.image.borrow().keys().len() > 2;
+        match self.nemesis.sole_peers.get(&host) {
+            None if cursor.position == 0
+                && has_records
+                && self.env.chance(self.plan.feed_traps) =>
+            {
+                self.nemesis.sole_peers.insert(host, (peer, self.snapshot(peer)));
+                let until = self.env.now + self.env.between(60 * latency, self.plan.storm);
+                for other in self.hosts().into_iter().filter(|it| *it != Host::Server(peer)) {
+                    self.network.stall(other, host, until);
+                }
+                self.strike(Host::Server(peer), Fault::Compaction, 0);
+            }
+            Some(&(sole, before))
+                if sole == peer && cursor.position > 0 && self.env.chance(0.5) =>
+            {
+                self.nemesis.sole_peers.remove(&host);
+                if self.servers[&peer].fate == Fate::Serving
+                    && self.may_forget(peer, Amnesia::Hidden)
+                {
+                    self.restart_server(peer, latency);
+                    self.roll_back(peer, before);
+                    self.env.count("fault: feed rolled back under a follower");
+                }
+            }
+            _ => {}
+        }
+    }
+
     pub fn spring_trap(&mut self, asker: Host, answerer: Host) {
         use Fault::*;
         let faults = [Wipe, Wipe, Rollback, Rollback, BadBlock, Reboot, Kill, Restore, ClientCrash];
@@ -380,6 +419,7 @@ impl World {
                 self.roll_back(index, snapshot);
                 self.server(index).marker.take_if(|_| !keeps_marker);
             }
+            Fault::Damage if self.env.chance(0.3) && self.plant_orphan(index, duration) => {}
             Fault::Damage => {
                 let held = self.servers[&index].store.image.borrow().keys();
                 let Some(key) = self.env.pick(&held) else { return false };

@@ -268,7 +268,10 @@ impl World {
         };
         let (faulty, dead) = (those(Server::is_faulty), those(|s| s.fate == Fate::Dead));
         let is_outnumbered = wait.lost.iter().any(|id| self.servers[&(id.0 as usize)].liar);
-        let impatient = self.nemesis.storming && self.plan.impatient;
+        let is_switching = matches!(self.operator.map().phase, Phase::Switching { .. });
+        let impatient = self.nemesis.storming
+            && self.plan.impatient
+            && (self.plan.overrides_switches || !is_switching);
         let may_salvage = wait.needs_salvage && self.has_honest_copies(server.group);
         let remedy = match self.env.below(4) {
             3 if self.nemesis.over && may_salvage => Remedy::Salvage,
@@ -294,6 +297,9 @@ impl World {
             Remedy::Declare(_) => DECLARE,
             Remedy::Salvage => SALVAGE,
         };
+        if let Remedy::Declare(faulty) = &remedy {
+            self.note_declared(node.0 as usize, ticket, faulty);
+        }
         self.server(node.0 as usize).vouched |= request == VOUCH;
         let Operator { key, maps, orders, .. } = &mut self.operator;
         let body = Override { node, ticket, remedy };

@@ -2,6 +2,7 @@
 //! soon as some schedule could give a wrong answer, whether or not this one goes on to.
 
 mod ballots;
+mod passes;
 mod unknown;
 mod versions;
 
@@ -37,6 +38,8 @@ pub enum Check {
     Durable,
     /// A replica that ends a merge holds all that was saved before it began.
     Merged,
+    /// No follower is past a saved record of an honest peer that it has never been given.
+    Repaired,
     /// A listing has every key that was saved before it began.
     Listed,
     /// Only an update's last call takes effect, and nothing does that was "not applied".
@@ -88,6 +91,9 @@ pub struct Oracle {
     pub leads: ballots::Leads,
     pub versions: versions::Versions,
     pub unknowns: unknown::Unknowns,
+    pub passes: passes::Passes,
+    /// The record that nobody can check, if the run has one. It counts for nothing.
+    pub planted: Option<Stamp>,
     /// The keys on which a settle has begun.
     pub settling: BTreeSet<Key>,
     pub certificates: Vec<Certificate>,
@@ -105,6 +111,14 @@ pub struct Oracle {
 }
 
 impl Oracle {
+    pub fn is_saved(&self, key: &Key, stamp: &Stamp) -> bool {
+        self.saved.get(key) == Some(stamp)
+    }
+
+    fn is_planted(&self, stamp: &Stamp) -> bool {
+        self.planted == Some(*stamp)
+    }
+
     /// Keeps the first failure, which ends the run.
     pub fn fail(&mut self, check: Check, detail: String) {
         self.finding.get_or_insert(Finding { check, detail });
@@ -355,8 +369,9 @@ impl World {
         // A void record has been carried over, and the carried one was saved in its turn.
         let worth = |stamp| self.rotator.as_ref().map_or(stamp, |rotator| rotator.worth(stamp));
         let is_lacking = |(key, stamp): &(&Key, &Stamp)| {
+            let held = server.store.image.borrow().stamp(key);
             layout.members(layout.group_of(&key.id)).contains(&server.node)
-                && server.store.image.borrow().stamp(key) < worth(**stamp)
+                && (held < worth(**stamp) || self.oracle.is_planted(&held))
         };
         records.iter().filter(is_lacking).map(|(key, _)| (*key, epoch)).collect()
     }

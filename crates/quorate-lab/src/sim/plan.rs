@@ -44,6 +44,8 @@ pub struct Plan {
     pub strikes: usize,
     /// The chance that a request sets a trap: see [`super::nemesis`].
     pub traps: f64,
+    /// The chance that a new follower sets one.
+    pub feed_traps: f64,
     /// The chance of a crash at each step of a commit.
     pub commit_crashes: f64,
     /// Whether more than f disks of a group may be harmed at once, which may stop it for good.
@@ -51,6 +53,8 @@ pub struct Plan {
     pub map_changes: usize,
     /// Whether the operator overrides waits that would have ended by themselves.
     pub impatient: bool,
+    /// Whether it does so even while a change is switching.
+    pub overrides_switches: bool,
     /// Whether the operator lists removed servers again.
     pub careless: bool,
     /// Whether stores drop what they may at once.
@@ -72,12 +76,13 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Half of all runs are aimed at one part of the protocol.
+    /// Over half of all runs are aimed at one part of the protocol.
     pub fn draw(env: &mut Env, faults: Option<u8>) -> Self {
         let plan = Self::any(env, faults);
         let plan = match env.below(4) {
             0 => plan.for_recovery(env),
             1 => plan.for_duels(env),
+            2 if env.chance(0.25) => plan.for_newcomers(env),
             _ => plan,
         };
         let capacity = env.chance(0.15).then(|| Capacity::draw(env, plan.weather.latency));
@@ -117,6 +122,24 @@ impl Plan {
             map_changes: env.one_of([0, 0, 1, 2]),
             replica: replica::Tuning { pull_interval: 4 * storm, ..self.replica },
             ..self
+        }
+    }
+
+    /// New servers read feeds a record at a time from peers that are rolled back, and the operator
+    /// overrides their waits.
+    fn for_newcomers(self, env: &mut Env) -> Self {
+        let plan = self.for_recovery(env);
+        Self {
+            liars: env.one_of([0, 0, plan.liars]),
+            keys: 6,
+            operations: 28,
+            menu: vec![Fault::Death, Fault::Stall, Fault::Damage],
+            map_changes: 3,
+            impatient: true,
+            overrides_switches: false,
+            feed_traps: env.one_of([0.0, 1.0]),
+            replica: replica::Tuning { page_records: 1, ..plan.replica },
+            ..plan
         }
     }
 
@@ -181,10 +204,12 @@ impl Plan {
             menu,
             strikes: env.one_of([1, 4, 8, 16]) * f,
             traps: env.one_of([0.0, 0.02, 0.1, 0.3]),
+            feed_traps: 0.0,
             commit_crashes: env.one_of([0.0, 0.0, 0.0, 0.01, 0.03]),
             reckless: env.chance(0.15),
             map_changes: env.one_of([0, 0, 0, 0, 0, 0, 1, 1, 2, 3]),
             impatient: env.chance(0.2),
+            overrides_switches: true,
             careless: env.chance(0.5),
             eager_compaction: env.chance(0.6),
             late_reports: false,

@@ -270,6 +270,9 @@ impl World {
             }
             (Packet::Reply(reply), _) => Event::PeerReply(node, reply),
         };
+        if self.trial.is_none() {
+            self.observe_event(index, &event);
+        }
         self.tell_server(index, event);
     }
 
@@ -311,6 +314,7 @@ impl World {
     }
 
     fn note_standing(&mut self, index: usize, standing: Standing) {
+        self.check_adoption(index, &standing);
         let server = self.servers.get_mut(&index).expect("the server exists");
         if server.standing.as_ref() == Some(&standing) {
             return;
@@ -359,6 +363,7 @@ impl World {
             Output::Disconnect(node) => self.network.disconnect(&mut self.env, host, node),
             Output::Send(node, request) => {
                 self.maybe_set_trap(host, &request);
+                self.maybe_trap_follower(host, node, &request);
                 self.network.send(&mut self.env, host, node, request);
             }
             Output::Commit(commit, marker) => self.begin_commit(index, commit, marker),

@@ -23,6 +23,8 @@ fn seeds_pass_and_reach_the_rare_paths() {
         "crash: before the marker",
         "crash: before visible",
         "fault: client died after an accept",
+        "fault: credential lost for good",
+        "fault: feed rolled back under a follower",
         "fault: liar's twin",
         "lies: noticed",
         "listing: complete",

@@ -1,0 +1,116 @@
+//! Checks followers by the messages that they get. A record that one pass misses nearly always comes
+//! from another peer, and a merge from too few peers nearly always has everything, so the disks
+//! seldom show either.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorate_protocol::incarnation::Standing;
+use quorate_protocol::map::{Epoch, NodeId, slot};
+use quorate_protocol::record::{Key, Version};
+use quorate_protocol::replica::Event;
+use quorate_protocol::storage::Storage;
+use quorate_protocol::wire::{Cursor, Reply, Request};
+
+use super::Check;
+use crate::sim::env::Host;
+use crate::sim::network::Wire;
+use crate::sim::world::World;
+
+#[derive(Default)]
+pub struct Passes {
+    /// The highest version of each key that has reached each server, from anybody.
+    given: BTreeMap<(usize, Key), Version>,
+    /// The last cursor that was sent in each session.
+    cursors: BTreeMap<Wire, Cursor>,
+    /// The peers whose feeds each server has read to the end, in each epoch.
+    ended: BTreeMap<(usize, Epoch), BTreeSet<NodeId>>,
+    /// The peers that have been declared faulty to each server, in each epoch.
+    declared: BTreeMap<(usize, Epoch), BTreeSet<NodeId>>,
+}
+
+impl World {
+    fn epoch_of(&self, index: usize) -> Epoch {
+        self.servers[&index].standing.as_ref().map_or(0, |standing| standing.epoch)
+    }
+
+    /// Sees what reaches a server.
+    pub fn observe_event(&mut self, index: usize, event: &Event) {
+        let (namespace, epoch) = (self.keys[0].namespace, self.epoch_of(index));
+        let Passes { given, ended, .. } = &mut self.oracle.passes;
+        let mut give = |key, version: Version| {
+            let highest = given.entry((index, key)).or_insert(version);
+            *highest = version.max(*highest);
+        };
+        match event {
+            Event::Request(_, Request::Write { batch, .. }) => {
+                let records = batch.items.iter().filter(|item| item.bid.is_none());
+                records.for_each(|item| give(Key { namespace, id: item.id }, item.version));
+            }
+            Event::Request(_, Request::WriteBack { record, .. }) => {
+                give(record.key, record.version)
+            }
+            Event::PeerReply(_, Reply::Fetched { records, .. }) => {
+                records.iter().for_each(|record| give(record.key, record.version));
+            }
+            Event::PeerReply(peer, Reply::Page { page, .. }) if page.remaining == 0 => {
+                ended.entry((index, epoch)).or_default().insert(*peer);
+            }
+            Event::Request(wire, Request::Pull { cursor, .. }) => {
+                self.check_cursor(index, *wire, *cursor);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn note_declared(&mut self, index: usize, ticket: u64, faulty: &[NodeId]) {
+        if self.ticket(index) == ticket {
+            let epoch = self.epoch_of(index);
+            self.oracle.passes.declared.entry((index, epoch)).or_default().extend(faulty);
+        }
+    }
+
+    /// A server that has merged new slots has read 2f+1 feeds in this epoch, less those declared in it.
+    pub fn check_adoption(&mut self, index: usize, now: &Standing) {
+        let server = &self.servers[&index];
+        let was_adopting = (server.standing.as_ref())
+            .is_some_and(|was| was.adopting && was.is_voting() && was.epoch == now.epoch);
+        let count = |peers: &BTreeMap<_, BTreeSet<NodeId>>| {
+            peers.get(&(index, now.epoch)).map_or(0, BTreeSet::len)
+        };
+        let heard = count(&self.oracle.passes.ended) + count(&self.oracle.passes.declared);
+        if was_adopting && !now.adopting && !server.liar && heard < self.operator.map().quorum() {
+            self.oracle.fail(Check::Merged, format!("s{index} adopts slots from {heard} peers"));
+        }
+    }
+
+    /// A follower that moves its cursor has been given each saved record before it, or a higher one. A
+    /// rotation lets a store drop records that a rollback brings back, so it is left out.
+    fn check_cursor(&mut self, index: usize, wire: Wire, cursor: Cursor) {
+        let has_moved =
+            self.oracle.passes.cursors.insert(wire, cursor).is_some_and(|c| c != cursor);
+        let Some(Host::Server(follower)) = self.network.dialer(wire) else { return };
+        let (server, Some(other)) = (&self.servers[&index], self.servers.get(&follower)) else {
+            return;
+        };
+        let is_own = server.marker.is_some_and(|marker| marker.incarnation == cursor.issuer);
+        if !has_moved || !is_own || server.liar || other.liar || self.rotator.is_some() {
+            return;
+        }
+        let Ok(rest) = server.store.feed(cursor.position, usize::MAX) else { return };
+        let epoch = self.epoch_of(follower);
+        let Some(map) = self.operator.maps.iter().find(|map| map.epoch() == epoch) else { return };
+        let is_skipped = |key: &&Key| {
+            let stamp = server.store.image.borrow().stamp(key);
+            let given = self.oracle.passes.given.get(&(follower, **key));
+            given.unwrap_or(&Version::ABSENT) < &stamp.version
+                && other.store.image.borrow().stamp(key) < stamp
+                && self.oracle.saved.get(key).is_some_and(|saved| stamp <= *saved)
+                && !self.oracle.is_planted(&stamp)
+                && !rest.entries.iter().any(|(later, _)| later == *key)
+                && map.slots_kept_by(other.node).contains(slot(&key.id))
+        };
+        if let Some(key) = self.keys.iter().find(is_skipped) {
+            self.oracle.fail(Check::Repaired, format!("s{follower} is past s{index}'s {key:?}"));
+        }
+    }
+}

@@ -1,0 +1,49 @@
+# A merge passes over a record whose credential was lost
+
+## Found
+
+The journal had admitted it, and an independent tester, a model, showed it with one liar and one harmed disk at a time. A new writer's put reached one server, which then lost
+the credential to a flipped bit. A peer's later merge passed over that record, counted the server, and never got the saved write beneath it. The key read as absent.
+
+## Cause
+
+There were three.
+
+1. A replica whose commits fail answered a probe without having saved the writer's credential. So a record could exist whose credential had one copy. 0.1.0 did not wait for the credential at all.
+2. A record that nobody can check, now called an orphan, outranked the saved record that the damaged replica's own merge brought. It also superseded proposals, and earned votes for lower writes.
+3. A merge that had no room for a decree went back for it, met the ceiling and proposals first, passed over them, and counted the pass. This was a tester's lead, and the test below confirmed it.
+
+## Fix
+
+1. The probe is refused as a full disk. Every write was refused in that state anyway.
+2. A lost disk's first merge brings back every credential that a saved record needs. Any later merge replaces what is still an orphan with a peer's lower record. An orphan supersedes no proposal, and a write
+   or accept that only an orphan outranks is refused. Bookmarks stay before a record that was passed over, so the next merge looks at it again.
+3. A pass that goes back for a skipped fact is no merge. The next one is.
+
+| Rejected | Why |
+|---|---|
+| Not counting a peer that gives a record which can't be checked | An owner can have replicas drop a credential with one decree, and admit its holder again with the next. That would block every merge, for all namespaces, for ever |
+| Scanning a damaged store for orphans, and discarding them | The store discards only unreadable records, and not durably. Replacing a record is durable, and needs no scan |
+| Replacing an orphan while voting | A reader that knows the credential may have counted this replica as a holder |
+
+## What is left
+
+- A server that 0.2.0 left voting with an orphan over a saved write replaces it only in its next merge. Until then it is one copy short for that key.
+- A merge still passes over a proposal or ceiling whose signer its own decree does not admit. That takes an owner who has signed rival decrees for one generation. Keeping them would let a dropped writer and a liar
+  raise the ceiling, and not counting the peer would let that owner block all merges.
+- A replica that does not vote refuses to hand over an orphan. Two such replicas can stall each other's merge from every member. That was reasoned, not run.
+
+## Tests
+
+All of these failed before the fix: `a_probe_is_refused_while_its_writers_credential_cannot_be_saved`, `a_saved_record_replaces_an_orphan`, `an_orphan_supersedes_no_proposal`, `no_vote_rests_on_an_orphan`,
+`a_merge_that_had_no_room_for_a_decree_takes_the_proposals_that_it_admits`, and on real processes `a_saved_write_outlives_a_record_whose_credential_is_lost`. No test runs 0.1.0 itself: they
+build the store that it could leave.
+
+## Why the simulator missed it
+
+Its few writers' credentials reach every disk long before damage strikes, so each merge brought them back. And its checks took any higher stamp for a copy. Damage now sometimes leaves
+a record whose credential exists nowhere, and the checks count that as no copy. The mutant `orphan-stays` fails within the first few thousand seeds.
+
+## Cost
+
+A write that is outranked by an old record now reads that record, to see who signed it.

@@ -1,0 +1,38 @@
+# A group that is restored from before a change of groups loses keys in silence
+
+## Found
+
+Two independent testers, both models, restored whole groups from copies that were made before a group was added or removed. Half of the keys read as absent, though the copies
+had them, and `status` said healthy. A restored group with an old map also served keys that it had given away, and puts that it saved then vanished.
+
+## Cause
+
+A replica that jumped to a settled map saw that it had never merged its new slots, but counted only as unproven. So the members merged from each other and voted on nothing. And a replica heard
+of maps only from its own group and its callers.
+
+## Fix
+
+No change ends before each new owner has merged, so such a disk is an old copy. It now counts as lost, and more than f of them wait for `salvage`. A formatted disk with no map counts as lost too if its first map
+is late enough to have ended a change, since installing the current map would otherwise hide a copy that was made before the server's first start.
+
+Each replica now keeps a session to one member of the next group, and offers it its map. [The manual](../docs/operations.md#restoring-a-whole-group) has a procedure, with a way to rescue the keys that moved.
+
+| Rejected | Why |
+|---|---|
+| Lost whenever `merged` does not cover its slots | Every new cluster would need `salvage` |
+| Old owners keep the slots, and their keys, after a jump | Nobody fetches from them once the map is settled, and a server that was replaced while down would never erase its key |
+| Waiting for another group before voting | A group with the first map does not know that there is another. It can't tell its restore from a reboot of a cluster with one group |
+
+## What is left
+
+For that last reason, a group that is restored with an old `map_file` serves keys that it gave away until it hears a newer map. Other groups dial it at least twice a second. The
+procedure's third step closes the gap. Old owners still drop the moved keys from the restored disks, so the copies must be kept.
+
+## Cost
+
+One more session for each replica, if there are several groups. A founding server that first starts after three or more maps counts as a lost disk.
+
+## Tests
+
+`a_group_from_before_it_gained_keys_waits_for_salvage` and `a_restored_group_hears_from_the_next_that_it_gave_keys_away` run on real processes, and failed before the fix.
+`the_manuals_procedure_brings_back_every_key_of_copies_from_before_a_change` follows the manual.
