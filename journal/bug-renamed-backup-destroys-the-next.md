@@ -17,6 +17,8 @@ Before it writes its manifest, a backup also checks that each of its files is st
 
 Checking the path's inode before each write was rejected, since it leaves a window. Writing through `/proc/self/fd` would have put that path in every error.
 
+The first version still sorted ids in temporary files by path, so an independent tester of the fix, a model, saw a renamed backup of over 900,000 keys fail. Those files have no names to report, and now go through `/proc/self/fd`.
+
 An export has the same exposure only for its checkpoint. That holds a keyed hash of the partial file, so a foreign one makes the job start anew.
 
 ## Test

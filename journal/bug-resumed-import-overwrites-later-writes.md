@@ -26,10 +26,14 @@ A resumed run judges each key of that batch (`bulk/import/resume.rs`):
 | Holds the line's value, or is absent and the line's deadline has passed | Done |
 | Has the version that was noted | Nobody has written it, so it is put |
 | Holds some other value | Somebody wrote it. It is kept and counted, and its later lines are skipped |
-| Is absent, or holds the noted value under another version | It stops. A delete, an undone import, a settle and a rotation look alike |
+| Is absent or holds the noted value, and its version shows no put since | It expired, or was settled or rotated, before the import came to it. It is put |
+| Is absent or holds the noted value, after a put | It stops. An application's delete and an undone import look alike |
 
 It never starts anew by itself. `--keep-changes` answers the last row, and deleting the checkpoint puts every line. The limit of an hour is gone for imports, since all that the checkpoint claims is checked.
 A checkpoint of 0.2.0 does not say how far its run got, so it stops too.
+
+The first version of this fix took any change of version for a write. An independent tester of the fix, a model, let the old values expire, or rotated the data key, between two runs. The import then
+asked for `--keep-changes`, and left out up to 20,000 lines that nobody had written. A put always changes a version's counter, and one rotation keeps that counter as its tag, so the version does show whether the import's put landed.
 
 | Rejected | Why |
 |---|---|
@@ -40,7 +44,7 @@ A checkpoint of 0.2.0 does not say how far its run got, so it stops too.
 
 ## Tests
 
-The three `a_resumed_import_*` tests of `quorate/tests/commands/reruns.rs` run on real processes, and fail on 562c375. To end a run inside a batch with no race, one gives the first run a reader's credential, and makes its puts by hand.
+The four `a_resumed_import_*` tests of `quorate/tests/commands/reruns.rs` run on real processes, and fail on 562c375, but for the one on expiry and rotation, which fails on the first version. To end a run inside a batch with no race, one gives the first run a reader's credential, and makes its puts by hand.
 Three older tests and the careless operator expected a silent new start. They now expect the refusal, delete the checkpoint, and check what they checked before.
 
 ## Cost
@@ -56,5 +60,7 @@ That is 0.56 of the rate. Reads and puts do not overlap, and at most 2,048 reads
 An import now also waits for a key that a transaction has locked.
 
 ## What is left
+
+Two rotations between two runs hide the import's put of a key that had had no put in its generation. If an application also deleted that key or wrote its old value back, the line is put again.
 
 A killed run's own puts have an unknown outcome, like any client's. One that lands late can replace an update that was built on the older value.

@@ -10,6 +10,22 @@ use quorate_protocol::record;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Version(pub(crate) record::Version);
 
+impl Version {
+    /// Whether no put lies between `earlier` and this, but only updates and at most one rotation.
+    /// Two rotations hide a put of a key that, at `earlier`, had had none in its generation.
+    #[doc(hidden)]
+    pub fn has_no_put_since(&self, Self(earlier): &Self) -> bool {
+        let Self(now) = self;
+        match now.generation == earlier.generation {
+            true => (now.counter, now.tag) == (earlier.counter, earlier.tag),
+            false => {
+                now.counter == 0 && now.tag <= 1 && earlier.counter == 0
+                    || (now.counter, now.tag) == (0, earlier.counter)
+            }
+        }
+    }
+}
+
 /// What [`Client::get_versioned`](crate::Client::get_versioned) read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]

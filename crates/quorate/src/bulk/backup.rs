@@ -98,7 +98,8 @@ impl Backup {
         let mut inventory =
             Inventory::resume(directory, &mut checkpoint, access, key, base.as_ref())?;
 
-        let mut source = self.reading.start(client, inventory.tally.clone(), &self.directory)?;
+        let mut source =
+            self.reading.start(client, inventory.tally.clone(), &directory.lasting_path())?;
         let (mut ended, progress) = (None, Progress::new());
         let mut next_part = u32::try_from(inventory.parts.len())?;
         let mut save = |chunk: Chunk| {

@@ -3,6 +3,7 @@
 use std::ffi::CString;
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -35,6 +36,11 @@ impl Folder {
         let handle = File::open(path)?;
         handle.try_lock().with_context(|| format!("another backup is writing {path:?}"))?;
         Ok(Self { path: path.into(), handle })
+    }
+
+    /// A path that leads to it whatever it is called by then.
+    pub(super) fn lasting_path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.handle.as_raw_fd()).into()
     }
 
     /// The names of its whole files.
@@ -112,5 +118,19 @@ impl Folder {
             Err(Errno::NOENT) => Ok(()),
             unlinked => Ok(unlinked?),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn temporary_files_can_be_made_in_it_after_a_rename() {
+        let top = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(&top.path().join("current")).unwrap();
+        let scratch = folder.lasting_path();
+        std::fs::rename(&folder.path, top.path().join("previous")).unwrap();
+        tempfile::tempfile_in(scratch).unwrap();
     }
 }

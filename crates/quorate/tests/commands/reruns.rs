@@ -75,6 +75,23 @@ fn a_resumed_import_puts_only_the_begun_keys_that_nobody_has_written_since() {
     assert_eq!(values(&dev, keys), ["100", "100", "100", "25", "", "1"]);
 }
 
+#[test]
+fn a_resumed_import_puts_the_keys_that_only_expired_or_were_settled_or_rotated() {
+    let rotate =
+        "namespace rotate --owner cluster/client/dev.owner --keep cluster/client/dev.credential";
+    for meanwhile in ["expire k 1ms", "settle k", rotate] {
+        let dev = Dev::start("--gateways 0");
+        write_lines(&dev, &[("k", "new")], "");
+        dev.run("put k old").ok();
+        dev.run(&format!("{} import in", reader(&dev))).fails(2, "a write failed");
+        dev.run(meanwhile).ok();
+        let has_expired = || dev.run("get k").code == 1;
+        eventually("it has expired", || !meanwhile.starts_with("expire") || has_expired());
+        dev.run("import in").ok();
+        assert_eq!(values(&dev, ["k"]), ["new"]);
+    }
+}
+
 /// Starts a backup to `b`, and pauses it before it has read a key.
 fn paused_backup(dev: &Dev, reader: &str) -> Background {
     dev.pids().into_iter().for_each(|pid| signal(pid, Signal::STOP));

@@ -125,10 +125,14 @@ pub(super) fn resume(
     for (index, compared) in compare(client, &batch.entries).enumerate() {
         let (entry, found) = compared?;
         let (id, before, now) = (client.id(&entry.name), &state.before[index], &now[index]);
+        let is_unexplained = found == Found::Absent || now.value == before.value;
+        // An expiry, a settle and a rotation change a version too, but none of them is a put.
+        let versions = now.version.zip(before.version);
+        let is_unput =
+            is_unexplained && versions.is_some_and(|(now, was)| now.has_no_put_since(&was));
         if found == Found::Same {
             changes.set(id, None)?;
-        } else if now != before {
-            let is_unexplained = found == Found::Absent || now.value == before.value;
+        } else if now != before && !is_unput {
             changes.set(id, Some(Change { line: batch.numbers[index], is_unexplained }))?;
         } else if !changes.contains(client, &entry.name) {
             unput.push(entry.clone());

@@ -1,0 +1,35 @@
+# An `EXEC` of unknown outcome read as one that had not run
+
+**Found by** two independent testers of Redis libraries, both models, on 562c375.
+
+## How it showed
+
+With two of four replicas paused, phpredis returned for an `UNKNOWN` exactly what it returns for a failed `WATCH`, with no exception and no last error. The usual loop paid again: 16 times for 24 such replies.
+redis-rs turned `UNKNOWN` and `NOTAPPLIED` alike into one type error, with no code and no id.
+
+## Cause
+
+The gateway answered `EXEC` with a bare error line. Redis does that only for a transaction that did not run, so libraries need not pass it on.
+
+## Fix
+
+No one reply suits every library, so `Library::failed_exec` chooses by the name that the caller gave.
+
+| Reply | Right for | Wrong for |
+|---|---|---|
+| A bare error | redis-py, ioredis and node-redis, which raise it | phpredis and redis-rs |
+| An array of errors, which both testers proposed | phpredis and redis-rs | ioredis, whose `exec()` then resolves. Also the hand-written clients of two testers' own loads, which take any array for a commit. That would trade one wrong answer for another |
+| Closing the connection | phpredis, and any hand-written client, since each must already treat that as unknown | redis-py, which reports a failed `WATCH`. It also loses the id |
+
+So redis-rs gets the array, and other named libraries keep the bare error. phpredis gives no name, and can't be told from a hand-written client. A caller with no name that speaks RESP2 in upper case therefore loses its connection,
+and only when the outcome is unknown. phpredis still takes `NOTAPPLIED` for a failed `WATCH`, which is true enough: it did not run.
+
+The connection closes only after its other commands have ended, or they could land after what the caller does next.
+
+## Tests
+
+`quorate-gateway/src/tests/failed_exec.rs` scripts the store's outcome. Three of its four tests fail without the fix, and the fourth pins the reply that stays. The real phpredis and redis-rs were run with the testers' scripts, and are not in CI for this.
+
+## Cost
+
+A caller with no name gets no id to resolve, and loses the replies that were pipelined behind that `EXEC`. One that resends after a lost connection may apply the transaction twice, as it would after a gateway's crash. No time is added.
