@@ -18,10 +18,7 @@ impl Version {
         let Self(now) = self;
         match now.generation == earlier.generation {
             true => (now.counter, now.tag) == (earlier.counter, earlier.tag),
-            false => {
-                now.counter == 0 && now.tag <= 1 && earlier.counter == 0
-                    || (now.counter, now.tag) == (0, earlier.counter)
-            }
+            false => (now.counter, now.tag.max(1)) == (0, earlier.counter.max(1)),
         }
     }
 }

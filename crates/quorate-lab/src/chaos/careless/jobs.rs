@@ -41,12 +41,12 @@ impl Operator<'_> {
         fs::remove_file(&checkpoint)?;
         self.kill_once(&import, || is_begun(&from, &contents))?;
         self.delete_some(&from, &contents)?;
-        let rerun = self.shell.run(&import)?;
-        if !rerun.succeeded {
-            rerun.expect_refusal("--keep-changes")?;
+        if checkpoint.exists() {
+            from.delete("key 0").wait()?;
+            self.shell.run(&import)?.expect_refusal("--keep-changes")?;
             fs::remove_file(&checkpoint)?;
-            self.shell.run(&import)?.expect_success()?;
         }
+        self.shell.run(&import)?.expect_success()?;
         expect_contents(&from, &contents, "import")?;
 
         self.shell.run(&format!("backup-key {source}.age"))?.expect_success()?;
