@@ -155,7 +155,7 @@ pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Opened, OpenError
     })
 }
 
-/// Gives up on the bad sectors of a closed store, so that it opens again, as [damaged](Opened::damaged).
+/// Gives up on the bad sectors of a closed store, so that it opens again, with what they held as damage.
 ///
 /// Each file with such a sector is replaced by a copy of what can be read, and is itself kept under a
 /// name that ends in `.unread`. This fails with [`OpenError::Unread`] if the whole disk is failing.

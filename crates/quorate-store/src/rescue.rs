@@ -1,7 +1,7 @@
 //! Gets a store past sectors that the disk can't read, and destroys no record in doing so.
 //!
-//! A file with such a sector is replaced by a copy that has zeros in its place, which the open then
-//! salvages like any other damage. The file itself is kept, since the error may yet pass.
+//! A file with such a sector is replaced by a copy that has zeros in its place, which the store then
+//! mends or salvages like any other damage. The file itself is kept, since the error may yet pass.
 
 use std::fs::File;
 use std::io;
@@ -38,10 +38,10 @@ pub fn keep(files: &Files, name: &str) -> io::Result<()> {
     files.sync()
 }
 
-/// Replaces each of the store's files that has a bad sector, and raises the damage flag if any has.
+/// Replaces each of the store's files that has a bad sector.
 pub fn run(files: &Files, format_file: &str, segments: &[Name]) -> io::Result<()> {
     let segments = segments.iter().map(Name::to_string);
-    // The format file comes first, since it must take the flag before a segment changes.
+    // The format file comes first, since it must take the flag before the newest segment changes.
     let names = Vec::from_iter([format_file.to_owned()].into_iter().chain(segments));
     check_disk(files, &names)?;
     let mut surveyed = Vec::new();
@@ -55,15 +55,17 @@ pub fn run(files: &Files, format_file: &str, segments: &[Name]) -> io::Result<()
         }
         check_disk(files, &names)?;
         tracing::warn!(file = name, pages = bad.len(), "the store is damaged: it has bad sectors");
-        // The copy of the format file starts with a zero, which is a raised flag already.
-        if name != format_file {
+        // Zeros in the newest segment could pass for a torn write. In a sealed one they fail a checksum,
+        // and in the format file they are a raised flag.
+        let is_newest = Some(name) == names.last() && name != format_file;
+        if is_newest {
             let flag = files.open(format_file)?;
             flag.write_all_at(FLAGGED, 0).and_then(|()| flag.sync_data())?;
         }
         let original = files.open(name)?;
         replace(files, name, &bytes)?;
         // The newest segment has no summary, so it loses the whole commit that a bad page is in.
-        if Some(name) != names.last() && files.free_bytes()? < 2 * bytes.len() as u64 {
+        if !is_newest && files.free_bytes()? < 2 * bytes.len() as u64 {
             trim(&original, &bad, bytes.len() as u64)?;
         }
     }

@@ -28,6 +28,8 @@ const MAX_LIVE_PERCENT: u64 = 80;
 const MAX_LIVE_PERCENT_WHEN_LOW: u64 = 95;
 /// The same, once commits are being refused.
 const MAX_LIVE_PERCENT_WHEN_FULL: u64 = 98;
+/// The same, of its whole length. The rest is then more than the headers of its frames.
+const MAX_LENGTH_PERCENT_WHEN_FULL: u64 = 90;
 /// A segment is always compacted once one part in this many of its records is dropped. With no such
 /// threshold, a namespace with a record in each segment could have the whole log rewritten at will.
 const DROPPED_SHARE: u64 = 32;
@@ -133,16 +135,25 @@ fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appende
     };
     // A store that is only opened stays as it is. Moved records may grow, so they need room.
     let may_migrate = appender.commit_bytes > 0 && pressure < Pressure::Low;
+    let has_garbage = (pressure >= Pressure::Low && live * 100 <= all * MAX_LIVE_PERCENT_WHEN_LOW)
+        || (pressure >= Pressure::Full && live * 100 <= all * MAX_LIVE_PERCENT_WHEN_FULL)
+        || (pressure == Pressure::Critical && live < all);
     live == 0
         || segment.has_bad_block.load(Acquire)
         || (segment.name.is_log1() && may_migrate)
         || segment.dropped.load(Acquire) * DROPPED_SHARE >= all
         || (pressure >= Pressure::Due && cost() * 100 <= segment.length() * MAX_LIVE_PERCENT)
-        || (pressure >= Pressure::Low && live * 100 <= all * MAX_LIVE_PERCENT_WHEN_LOW)
         // Its garbage may be notes.
-        || (pressure >= Pressure::Full && cost() * 100 <= segment.length() * MAX_LIVE_PERCENT_WHEN_LOW)
-        || (pressure >= Pressure::Full && live * 100 <= all * MAX_LIVE_PERCENT_WHEN_FULL)
-        || (pressure == Pressure::Critical && live < all)
+        || (pressure >= Pressure::Full && cost() * 100 <= segment.length() * MAX_LENGTH_PERCENT_WHEN_FULL)
+        // Beside long notes, the new checkpoints may take more than the garbage does.
+        || (has_garbage && cost() < segment.length())
+}
+
+/// The room that it takes to move a segment's records. The newest must be sealed first. Moving another
+/// may start a new segment too, but only if there is room to spare.
+fn room_to_move(segment: &Segment, is_newest: bool, appender: &Appender) -> u64 {
+    let records = segment.live_bytes();
+    records + records / 32 + if is_newest { appender.checkpoint_bytes } else { 0 }
 }
 
 /// The emptiest segment that is worth compacting. The newest is the last resort, and only for
@@ -164,7 +175,7 @@ fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
     let worthwhile = (sealed.iter())
         .filter(|segment| unreadable.get(&segment.place).is_none_or(|&n| n < segment.live_size()))
         .filter(|segment| is_worth_compacting(segment, pressure, appender))
-        .filter(|segment| appender.room.can_move(segment.live_bytes()));
+        .filter(|segment| appender.room.can_move(room_to_move(segment, false, appender)));
     let emptiest = worthwhile.min_by_key(|segment| {
         (
             !segment.has_bad_block.load(Acquire),
@@ -178,10 +189,9 @@ fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
     // Unless commits are about to stop, the gain must also be worth the checkpoint that it costs.
     let limit =
         if pressure == Pressure::Critical { appender.segment_bytes } else { appender.limit() };
-    let cost = appender.checkpoint_bytes + newest.live_bytes() + newest.live_bytes() / 16;
     let will_do = gain * DROPPED_SHARE >= limit
         && is_worth_compacting(newest, pressure, appender)
-        && appender.room.can_move(cost);
+        && appender.room.can_move(room_to_move(newest, true, appender));
     emptiest.or(will_do.then_some(newest)).cloned()
 }
 
@@ -199,8 +209,11 @@ impl Reclaimer<'_> {
         let victim = self.log.take_turn(|appender| {
             let victim = victim(self.state, appender);
             let newest = self.state.segments.read().order.last().map(|newest| newest.name);
+            let is_newest = |victim: &Segment| Some(victim.name) == newest;
+            let room = victim.as_ref().map_or(0, |v| room_to_move(v, is_newest(v), appender));
+            appender.room.pledge(room);
             match &victim {
-                Some(victim) if Some(victim.name) == newest => appender.seal(Claim::Compaction)?,
+                Some(victim) if is_newest(victim) => appender.seal(Claim::Compaction)?,
                 Some(_) => {}
                 None => appender.room.has_refused = false,
             }
@@ -356,7 +369,7 @@ impl Reclaimer<'_> {
             match files.remove(&name.to_string()).and_then(|()| files.sync()) {
                 Ok(()) => self.log.take_turn(|appender| {
                     appender.retired.retain(|other| *other != name);
-                    (appender.room.moved, appender.room.has_refused) = (0, false);
+                    appender.room.end_compaction();
                     appender.set_limits();
                 }),
                 Err(error) => result = Err(error),

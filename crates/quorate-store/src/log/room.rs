@@ -50,6 +50,8 @@ pub struct Room {
     for_compaction: u64,
     /// The part of that which the reserve has found room for. Essential commits must leave it.
     secured: u64,
+    /// What the compaction under way takes in all. Essential commits must leave that too.
+    pledged: u64,
     for_essentials: u64,
     /// What compaction has written since it last freed a segment. It needs that much less.
     pub moved: u64,
@@ -72,6 +74,7 @@ impl Room {
             usual_records: 0,
             most_records: 0,
             secured: 0,
+            pledged: 0,
             free: 0,
             has_refused: false,
             has_spare: false,
@@ -119,14 +122,30 @@ impl Room {
         _ = self.refill();
     }
 
-    /// Whether compaction has room to write `bytes`.
-    pub fn can_move(&self, bytes: u64) -> bool {
-        bytes <= self.free + self.held
+    /// Notes that compaction has freed a segment. If that gave back less than it took, as it can with a
+    /// long checkpoint, the loss is compaction's own.
+    pub fn end_compaction(&mut self) {
+        let left = self.held.saturating_sub(self.floor(Claim::Essential)).min(self.for_essentials);
+        (self.moved, self.pledged, self.has_refused) = (0, 0, false);
+        _ = self.refill();
+        self.secured = self.secured.min(self.held.saturating_sub(left).max(self.need(0, 0)));
     }
 
-    /// Whether `claim` can take `bytes`, and leave half of what it may take of the reserve.
+    /// Keeps room for compaction to write `bytes` more.
+    pub fn pledge(&mut self, bytes: u64) {
+        self.pledged = self.moved + bytes;
+    }
+
+    /// Whether compaction has room to write `bytes`. Other programs may take the free space meanwhile.
+    pub fn can_move(&self, bytes: u64) -> bool {
+        bytes <= self.held
+    }
+
+    /// Whether `claim` can take `bytes`, and leave half of what it may take of the reserve, besides what
+    /// is pledged.
     pub fn can_spare(&self, claim: Claim, bytes: u64) -> bool {
-        bytes <= self.free + self.held.saturating_sub(self.floor(claim)) / 2
+        let floor = self.floor(claim).max(self.pledged.saturating_sub(self.moved));
+        bytes <= self.free + self.held.saturating_sub(floor) / 2
     }
 
     fn target(&self) -> u64 {
@@ -142,7 +161,7 @@ impl Room {
     fn floor(&self, claim: Claim) -> u64 {
         let floor = match claim {
             Claim::Ordinary => self.target(),
-            Claim::Essential => self.secured,
+            Claim::Essential => self.secured.max(self.pledged),
             Claim::Compaction => 0,
         };
         floor.saturating_sub(self.moved)
@@ -189,7 +208,7 @@ impl Room {
     /// before compaction's grows.
     fn refill(&mut self) -> io::Result<()> {
         let grown = self.grow();
-        let left = (self.held + self.moved).saturating_sub(self.for_essentials);
+        let left = self.held.saturating_sub(self.for_essentials);
         self.secured = self.secured.max(left).min(self.for_compaction);
         grown
     }

@@ -253,8 +253,9 @@ fn essential_commits_leave_room_for_a_restart_and_for_compaction() {
 
         drop(store);
         fill(disk);
+        let image = Image::of(&dir);
         store = open_with_small_segments(&dir);
-        let (full, image) = (store.reader.stats().disk_bytes, Image::of(&dir));
+        let full = store.reader.stats().disk_bytes;
         let keep_only = Some(SlotSet::from_fn(|slot| slot % 8 != 0));
         model.commit(&mut store, &essential(Commit { keep_only, ..puts(&mut author, [], 0) }));
         // Moved records may fill the newest segment, until too little of it is dropped to matter.
