@@ -40,4 +40,5 @@ A connection that gets 4,096 keys behind before any write times out can't be tol
 crates/quorate/tests/commands/gateway/given_up.rs has both routes on real processes. The gateway's own tests `given_up` and `mends` have them in virtual time.
 
 A shared connection that falls a timeout behind now gets `NOTAPPLIED`, as does a loader that sends slowly but still faster than one key can take transactions.
-An `MGET` that takes riders is answered a round later.
+An `MGET` that takes riders is answered a round later. With 200 `MGET`s of ten keys in flight, a gateway answered 12,400 to 15,500 a second, where 0.2.0 answered 16,700 to 18,300
+(three alternating runs). The shared connection above now gets all 150 a second, and the slowest took 113 ms.

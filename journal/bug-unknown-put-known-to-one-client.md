@@ -17,6 +17,7 @@ All of a process's clients of one namespace list their puts in doubt in one tabl
 the put's client knew, and the old rules then apply. A client that ends leaves its puts to the others. While the table is empty, this costs an operation one atomic load.
 
 Giving every put to every client at once was rejected. Each would have sent all of them again, during the very overload that makes puts unknown.
+At first an adopter sent the put again at once. On a link that reset at each large record, that kept failing the very write for which it had adopted the put, so it now waits 5 s.
 Choosing the loader's client by key would have mended only the loader, and not against its caller's client.
 
 The two tests of a client in crates/quorate-lab/tests/cluster/unknown_writes.rs show it, against real replicas.

@@ -37,7 +37,22 @@ crates/quorate-client/tests/overwrite.rs has the unreadable record, the deadline
 
 ## What it cost
 
-A `SET` takes three rounds and two syncs, where it took two rounds and one, and it fetches the old value.
+A `SET` takes three rounds and two syncs, where it took two rounds and one, and it fetches the old value. These are three alternating runs of 1.5 s of
+`quorate-lab bench`, with f = 1 and one gateway, on one machine with 32 cores. Cells are operations a second.
+
+| Load | 0.2.0 | With the fix |
+|---|---|---|
+| One `SET` at a time | 655 to 664 | 392 to 410 |
+| 2,048 `SET`s in flight | 103,000 to 111,000 | 48,000 to 56,000 |
+| 5,000 connections that set one key | 51,000 to 55,000 | 46,000 to 57,000 |
+| The wallet mix | 162,000 to 178,000 | 97,000 to 132,000 |
+| 16 `SET`s of 1 MiB in flight | 174 to 186 | 69 to 91 |
+| 256 of those | 173 to 228, with 0 to 123 errors | 129 to 146, with 313 to 390 errors |
+| The library's puts, 2,048 in flight | 109,000 to 122,000 | 117,000 to 136,000 |
+| The library's puts of 1 MiB, 64 in flight | 200 to 227 | 192 to 203 |
+
+No other load had an error. In a namespace at its quota, `SET` and `ERASE` succeed unless they add or grow a record, as before. On four busy cores, `redis-cli --pipe` loaded 500,000 keys with no error, at 40,000 a second where it had been 101,000. The window of bytes does not
+cure an overload of large values with the replicas 250 ms away, where most writes still end as unknown.
 
 A `SET` now waits for a transaction that holds its key, and takes turns with other gateways' writes of it.
 

@@ -13,6 +13,7 @@ use quorate_protocol::client::{Client as Machine, Operation, Put};
 use quorate_protocol::crypto::Cluster;
 use quorate_protocol::record::{Id, Namespace, Version};
 use quorate_protocol::rotation::Decree;
+use quorate_protocol::time::Now;
 use slab::Slab;
 
 use crate::link::lock;
@@ -103,7 +104,7 @@ impl Sharer {
         // A client that learns of a rotation may call its updates' functions.
         drop(table);
         rotation.iter().for_each(|decree| _ = machine.learn_rotation(decree));
-        let is_adopted = machine.adopt_put(&put);
+        let is_adopted = machine.adopt_put(Now::read(), &put);
         if is_adopted {
             self.own.insert(id, put.version());
             let mut table = lock(&self.doubts.table);

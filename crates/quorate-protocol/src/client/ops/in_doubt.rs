@@ -21,7 +21,7 @@ use crate::credential::Role;
 use crate::map::GroupId;
 use crate::record::{Height, Id, Version};
 use crate::table::{Table, table};
-use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::time::{MILLISECOND, Micros, Now, SECOND};
 
 /// A batch that is refused is sent several times, so it is kept small.
 const BATCH_BYTES: usize = 256 << 10;
@@ -202,13 +202,16 @@ impl<C: Cipher> Client<C> {
         self.cx.in_doubt.puts.get(id)
     }
 
-    /// Takes on a put in doubt of another client of its namespace, from the next poll on. Returns
-    /// false if it could not finish that put.
-    pub fn adopt_put(&mut self, put: &Put) -> bool {
+    /// Takes on a put in doubt of another client of its namespace. Returns false if it could not
+    /// finish that put.
+    pub fn adopt_put(&mut self, now: Now, put: &Put) -> bool {
         let may_finish = self.cx.credential.grant.body.role == Role::Writer
             && self.cx.check_has_key().is_ok()
             && put.version().generation <= self.cx.cipher.generation();
         if may_finish {
+            // The write that it is adopted for usually ends the doubt, and should not compete with a resend.
+            let (group, due) = (self.cx.group_of(&put.item.id), now.steady + BATCH_TIMEOUT);
+            self.cx.in_doubt.backlogs.entry(group).or_insert(Backlog { due, ..Backlog::default() });
             self.cx.jobs.failed_puts.push(put.clone());
             self.cx.keep_failed_puts();
         }
