@@ -47,3 +47,11 @@ a record whose credential exists nowhere, and the checks count that as no copy. 
 ## Cost
 
 A write that is outranked by an old record now reads that record, to see who signed it.
+
+This fix was timed together with the four other fixes of catching up, by `quorate-lab bench --keys 10000 --duration 3` on four replicas and 32 AMD EPYC cores, in three alternating runs. The difference
+is within the spread.
+
+| Thousands a second | Before | After |
+|---|---|---|
+| Gets in `wallet.toml` | 139, 162, 153 | 163, 142, 159 |
+| Puts in `put-zipf.toml` | 115, 126, 110 | 118, 110, 108 |

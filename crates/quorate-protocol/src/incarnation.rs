@@ -14,12 +14,13 @@ pub struct Incarnation {
     pub node: NodeId,
     /// From 1. A higher one supersedes a lower one.
     pub number: u32,
-    /// Random, since a replica that lost its disk may try a number twice. Its top byte says whether
+    /// Random, since a replica that lost its disk may try a number twice. Its top bits say whether
     /// the incarnation is provisional.
     pub nonce: u64,
 }
 
-const PROVISIONAL: u64 = 0xff << 56;
+/// Long enough that no nonce of 0.1.0, which is wholly random, is likely to have it.
+const PROVISIONAL: u64 = 0xff_ffff << 40;
 
 impl Incarnation {
     pub(crate) fn new(node: NodeId, number: u32, random: u64, provisional: bool) -> Self {

@@ -134,8 +134,7 @@ impl<S: Storage> Replica<S> {
         };
         replica.restore(notes.facts, notes.accepted)?;
         replica.restore_checkpoints(notes.checkpoints, disk.damaged);
-        // One nonce of 0.1.0 in 256 reads as provisional, and would not convict an older disk.
-        if condition != Condition::Voting || replica.state.identity.is_provisional() {
+        if condition != Condition::Voting {
             replica.reincarnate(number);
         }
         if !is_stored {

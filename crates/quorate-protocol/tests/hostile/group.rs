@@ -365,22 +365,6 @@ impl Group {
         self.start_again(member, Disk { marker: Some(self.markers[&member]), damaged: false });
     }
 
-    /// Puts `new` in the place of `old` on a member's disk and in its marker.
-    pub fn replace_incarnation(
-        &mut self,
-        member: usize,
-        old: &Signed<Incarnation>,
-        new: &Signed<Incarnation>,
-    ) {
-        self.markers.entry(member).and_modify(|marker| marker.incarnation = new.body.nonce);
-        let [old, new] = [old, new].map(|signed| borsh::to_vec(signed).unwrap());
-        for note in self.disks[member].0.borrow_mut().notes.values_mut() {
-            if let Some(at) = note.windows(old.len()).position(|part| part == old) {
-                note[at..at + old.len()].copy_from_slice(&new);
-            }
-        }
-    }
-
     fn start_again(&mut self, member: usize, disk: Disk) {
         self.replicas[member] = self.start(member, disk);
         self.in_flight.retain(|_, (to, _)| *to != member);

@@ -6,13 +6,13 @@ use std::rc::Rc;
 use quorate_protocol::credential::Grant;
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
-use quorate_protocol::incarnation::Incarnation;
+use quorate_protocol::incarnation::{Condition, Incarnation};
 use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Denial, Reply};
+use quorate_protocol::wire::{Denial, Reply, Request};
 
 use crate::group::{Group, OPERATOR, key};
-use crate::passes::{held, put};
+use crate::passes::{NEVER, held, put};
 use crate::revocations::revoke;
 use crate::rotations::decree;
 
@@ -56,16 +56,15 @@ fn a_peer_is_sent_the_decree_before_a_revocation() {
     assert!(revocations.get() > 0);
 }
 
-/// One nonce of 0.1.0 in 256 does. Peers that show it would not convict an older disk.
+/// One nonce of 0.1.0 in 256 begins as a provisional one does.
 #[test]
-fn a_voter_replaces_an_incarnation_that_reads_as_provisional() {
+fn a_later_incarnation_with_a_random_nonce_convicts_an_old_disk() {
     let mut group = Group::new();
-    let own = |group: &Group| group.replicas[0].status().standing.incarnations[0].clone();
-    let body = Incarnation { nonce: u64::MAX, ..own(&group).body };
-    let old = Signed::new(&group.map.cluster, &group.key(0), body);
-    group.replace_incarnation(0, &own(&group), &old);
-    group.restart(0);
-    assert_eq!((group.is_voting(0), own(&group)), (true, old));
+    let body = Incarnation { node: group.node(0), number: 9, nonce: 0xff2b_f2ab_a52a_2bac };
+    let later = Signed::new(&group.map.cluster, &group.key(0), body);
+    group.script = Box::new(|_, _, _| NEVER);
+    let peer = group.call(0, group.key(1).public(), None);
+    group.send(peer, Request::Learn(Fact::Incarnation(later)));
     group.run(SECOND);
-    assert!(group.is_voting(0) && !own(&group).body.is_provisional());
+    assert_eq!(group.replicas[0].status().standing.condition, Condition::Lost);
 }
