@@ -1,13 +1,16 @@
 //! A lifetime counts from when its write takes effect, however long ago the clocks were read.
 
+use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
+use std::process::Command;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::LocalBoxFuture;
 use quorate_protocol::time::{Micros, Now};
 
-use crate::fixture::{Fixture, PATIENCE, names};
+use crate::fixture::{Fixture, PATIENCE, PROGRAMS, names};
 
 /// Sends inline commands, which `|` separates, and gives the first line of each reply.
 pub fn pipeline(mut stream: &TcpStream, commands: &str) -> Vec<String> {
@@ -15,6 +18,14 @@ pub fn pipeline(mut stream: &TcpStream, commands: &str) -> Vec<String> {
     stream.write_all((commands.replace('|', "\r\n") + "\r\n").as_bytes()).unwrap();
     let lines = BufReader::new(stream).lines().map(Result::unwrap);
     lines.take(commands.split('|').count()).collect()
+}
+
+/// Has a call ask for the time. It goes no further until it is polled again.
+fn begin<T>(cluster: &Fixture, call: &mut LocalBoxFuture<T>) {
+    let replicas = names(&cluster.nodes());
+    replicas.iter().for_each(|name| cluster.set_paused(name, true).unwrap());
+    assert!(call.now_or_never().is_none());
+    replicas.iter().for_each(|name| cluster.set_paused(name, false).unwrap());
 }
 
 #[test]
@@ -38,10 +49,7 @@ async fn a_call_that_is_held_up_after_it_asked_for_the_time_gives_the_whole_life
     let put = client.put_expiring("k", "v", hour).map(|it| drop(it.unwrap())).boxed_local();
     let expire = client.expire("k", Some(hour)).map(|it| assert!(it.unwrap())).boxed_local();
     for mut call in [put, expire] {
-        // The first poll asks for the time, and the call goes no further until the next.
-        names(&cluster.nodes()).iter().for_each(|name| cluster.set_paused(name, true).unwrap());
-        assert!(call.as_mut().now_or_never().is_none());
-        names(&cluster.nodes()).iter().for_each(|name| cluster.set_paused(name, false).unwrap());
+        begin(&cluster, &mut call);
         client.times("k").await.unwrap();
         std::thread::sleep(Duration::from_millis(50));
         let resumed = Now::read().wall;
@@ -49,4 +57,27 @@ async fn a_call_that_is_held_up_after_it_asked_for_the_time_gives_the_whole_life
         let deadline = client.get_content("k").await.unwrap().unwrap().deadline.unwrap();
         assert!(deadline >= resumed + hour.as_micros() as Micros);
     }
+}
+
+#[tokio::test]
+async fn reading_the_time_counts_toward_a_calls_timeout() {
+    let (cluster, timeout) = (Fixture::honest(1), Duration::from_millis(300));
+    let client = cluster.client();
+    client.put("k", "v").await.unwrap();
+    let hurried = client.with_timeout(timeout);
+    let mut expire = hurried.expire("k", Some(Duration::from_secs(3600))).boxed_local();
+    begin(&cluster, &mut expire);
+    std::thread::sleep(timeout);
+    assert!(!expire.await.unwrap_err().is_outcome_unknown());
+    assert_eq!(client.get_content("k").await.unwrap().unwrap().deadline, None);
+}
+
+#[test]
+fn the_expire_command_never_says_that_a_saved_deadline_was_not_written() {
+    let cluster = Fixture::honest(1);
+    cluster.client().put("k", "v").wait().unwrap();
+    let mut command = Command::new(&PROGRAMS.quorate);
+    command.arg("--config").arg(cluster.manifest().client_config).args(["expire", "k", "1h"]);
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    assert_eq!(command.stdout(full).output().unwrap().status.code(), Some(4));
 }

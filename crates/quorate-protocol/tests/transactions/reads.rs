@@ -30,17 +30,25 @@ fn transfer(world: &World, client: &Spawner, keys: &str) {
 #[test]
 fn a_mend_that_is_merged_with_transfers_sees_all_of_them_or_none() {
     let customers = Vec::from_iter((0..400).map(|customer| customer.to_string()));
-    for start in 20..40 {
+    for start in 80..100 {
         let mut world = World::new();
         let (client, mut mend) = (world.client(true, PATIENCE), None);
         for (turn, customer) in customers.iter().enumerate() {
+            // A slow key makes the first passes outlast an attempt, so that the mend has to lock. Slow
+            // cleanups then let it join the very next attempt, with transfers on both sides of it.
+            world.fate = Box::new(move |key, operation| match operation {
+                Operation::Update(_) if turn % 10 != 0 => Fate::Waits,
+                _ if key == id(Space::User, b"slow") && turn < 240 && turn % 40 != 0 => Fate::Waits,
+                _ => Fate::Runs,
+            });
             transfer(&world, &client, &format!("{customer} shop tax"));
             world.pass(MILLISECOND);
             if turn == start {
-                let reads = first_reads(&world, &format!("{} shop tax", customers.join(" ")));
+                let reads = first_reads(&world, &format!("{} shop tax slow", customers.join(" ")));
                 mend = Some(client.mend_torn_reads(world.time + 60 * SECOND, reads));
             }
         }
+        world.heal();
         let seen = world.wait(mend.unwrap()).unwrap();
         let sum: i64 = seen.iter().map(|seen| number(&seen.as_ref().unwrap().content)).sum();
         assert_eq!(sum, 0, "for a mend that began after transfer {start}");
