@@ -124,7 +124,8 @@ impl World {
         let rotations = self.env.one_of([1, 1, 2]);
         self.enter_thief(rotations);
         if self.env.chance(0.25) {
-            (self.rotator().left, self.rotator().ambushes) = (2, self.plan_ambushes());
+            let rotations = self.env.one_of([1, 2]);
+            (self.rotator().left, self.rotator().ambushes) = (rotations, self.plan_ambushes());
         }
         self.storm();
     }
@@ -264,7 +265,11 @@ impl World {
         if matches!(rotator.stage, Stage::Idle) && rotator.left > 0 {
             rotator.left -= 1;
             rotator.begin(Stage::Surveying);
+            self.set_ambush();
             self.decree(false);
+        }
+        if !self.nemesis.storming {
+            self.end_ambush();
         }
         let Some(decree) = self.rotator().decree.clone() else { return };
         let known = self.users[OWNER].client.as_ref().map(|client| client.map());
@@ -294,6 +299,7 @@ impl World {
                 if self.survey(&decree) {
                     let next = if reissues { Stage::Reporting(REPORTS) } else { Stage::Listing };
                     self.rotator().stage = next;
+                    self.spring_ambush();
                 }
             }
             Stage::Carrying(keys) if keys.is_empty() => {

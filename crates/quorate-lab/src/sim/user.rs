@@ -20,6 +20,7 @@ use rand::RngExt;
 use super::env::{Host, Task};
 use super::network::{Arrival, Packet};
 use super::oracle::Check;
+use super::rotation::OWNER;
 use super::values::{Transparent, lineage, number, plaintext};
 use super::world::World;
 use crate::history::{Action, Entry, Outcome, Value};
@@ -387,7 +388,8 @@ impl World {
         } else if running.kind == Kind::Get {
             self.oracle.fail(Check::Contract, format!("the get {token} has no version"));
         }
-        if let Some(rotator) = self.rotator.as_mut().filter(|_| running.kind == Kind::Carry) {
+        let is_owners_carry = running.kind == Kind::Carry && host == Host::User(OWNER);
+        if let Some(rotator) = self.rotator.as_mut().filter(|_| is_owners_carry) {
             rotator.carried(running.entry.key as usize);
         }
         let kind = running.kind;

@@ -5,9 +5,8 @@ use quorate_protocol::time::SECOND;
 use super::leftovers::{close_generation, start_in_first_generation};
 use super::{OWNER, Rotator};
 use crate::history::Action;
-use crate::sim::directed::put_in_doubt;
 use crate::sim::env::Task;
-use crate::sim::user::Kind::{Carry, Get, Put, Update};
+use crate::sim::user::Kind::{self, Carry, Get, Put, Update};
 use crate::sim::world::World;
 
 const ALL: &[usize] = &[0, 1, 2, 3];
@@ -34,6 +33,12 @@ fn complete_without_the_holder(world: &mut World) {
     world.talk(OWNER, OTHERS);
     world.env.after(0, Task::Rotate);
     world.rotate_until(Rotator::is_done);
+}
+
+fn find_absent(world: &mut World, user: usize, kind: Kind, servers: &[usize]) {
+    world.perform(user, kind, 0, servers);
+    let found = world.oracle.history.last().map(|entry| entry.action);
+    world.expect(found == Some(Action::Get { found: None }), "the key has appeared");
 }
 
 /// The proposal loses, the key is updated, and the carrier is next heard in another rotation.
@@ -68,9 +73,7 @@ pub fn abandoned_until_after_the_end(world: &mut World) {
     let adopter = 3;
     world.offer_to(adopter, HOLDER, world.proposal_at(HOLDER, 0));
     world.pause();
-    world.perform(adopter, Get, 0, ALL);
-    let found = world.oracle.history.last().map(|entry| entry.action);
-    world.expect(found == Some(Action::Get { found: None }), "the key has appeared");
+    find_absent(world, adopter, Get, ALL);
     [1, CARRIER].into_iter().for_each(|user| world.start_user(user));
 }
 
@@ -78,11 +81,11 @@ pub fn abandoned_until_after_the_end(world: &mut World) {
 /// that an update could not pass over it.
 pub fn unknown_put_outlives_its_rotation(world: &mut World) {
     start_in_first_generation(world);
-    put_in_doubt(world, 1);
-    world.talk(1, &[]);
-    world.talk(1, &[HOLDER]);
-    world.talk(1, &[]);
-    ALL.iter().for_each(|&server| world.server(server).full_until = 0);
+    world.part(HOLDER, OTHERS);
+    world.submit(1, 0, Put, SECOND / 10);
+    world.exchange_until_signed(1, 1, ALL);
+    world.exchange(1, &[HOLDER]);
+    world.pause();
     close_generation(world);
     world.rotator().forges = false;
     world.abandoners.offers_are_lost = true;
@@ -91,10 +94,11 @@ pub fn unknown_put_outlives_its_rotation(world: &mut World) {
     world.exchange(CARRIER, &[HOLDER]);
     world.stop_user(CARRIER);
     complete_without_the_holder(world);
-    world.perform(1, Carry, 0, OTHERS);
+    find_absent(world, 1, Carry, OTHERS);
 
     // A merge gives the proposal to a second server.
     world.rotator().unreachable.clear();
+    world.join(HOLDER, OTHERS);
     world.reboot(0, 0);
     world.pause();
     world.perform(3, Update, 0, &[0, 1, HOLDER]);

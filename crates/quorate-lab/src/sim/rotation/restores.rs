@@ -56,14 +56,21 @@ impl World {
         }
     }
 
-    /// Has the thief write one of its records to a server.
-    fn plant(&mut self, server: usize, Record { key, version, ciphertext, .. }: Record) {
+    /// Has the thief send one of its records to a server.
+    pub(super) fn send_stolen(&mut self, server: usize, record: Record) {
+        let Record { key, version, ciphertext, .. } = record;
         let (cluster, visitor) = (self.operator.map().cluster, self.oracle.tick());
         let Rotator { thief, credential, .. } = self.rotator();
         let item = Item { id: key.id, version, bid: None, ciphertext };
         let batch = Batch::sign(&cluster, thief, key.namespace, vec![item]).0.into();
         let (credential, write) = (credential.clone(), Request::Write { request: 1, batch });
         self.visit(server, (visitor, &credential), [write]);
+    }
+
+    /// The same, for a server that must store it.
+    fn plant(&mut self, server: usize, record: Record) {
+        let (key, version) = (record.key, record.version);
+        self.send_stolen(server, record);
         self.pause();
         let held = self.servers[&server].store.image.borrow().stamp(&key);
         self.expect(held.version == version, "the server did not store the thief's record");
