@@ -145,7 +145,7 @@ impl World {
         let may_be_lost =
             self.operator.maps.len() > 1 || self.servers.values().any(|server| server.ever_harmed);
         let Some(rotator) = self.rotator.as_mut().filter(|_| may_be_lost) else { return false };
-        if rotator.is_done() && !self.nemesis.storming {
+        if matches!(rotator.stage, Stage::Idle) && !self.nemesis.storming {
             self.env.after(0, Task::Rotate);
         }
         if !std::mem::replace(&mut rotator.reissues, true) {
