@@ -121,7 +121,7 @@ fn a_saved_record_replaces_an_orphan() {
 #[test]
 fn an_orphan_supersedes_no_proposal() {
     let (mut group, writer) = without_repair();
-    (0..3).for_each(|m| assert!(write(&mut group, &writer, m, accept(Version::ABSENT, 1))));
+    (1..4).for_each(|m| assert!(write(&mut group, &writer, m, accept(Version::ABSENT, 1))));
     orphan(&mut group);
     assert_eq!(logged_proposals(&group.disks[0]).unwrap().len(), 1);
     group.script = Box::new(|_, _, _| NEVER);
