@@ -19,6 +19,7 @@ mod checkup;
 mod forks;
 mod lock;
 mod quorums;
+mod sampler;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};

@@ -10,7 +10,7 @@ use quorate_files::{Cause, holds_secret, is_word};
 /// The arguments that are the user's data. Those may be anything, a secret file's text included.
 const DATA: [&str; 3] = ["value", "expect", "prefix"];
 /// The commands that take a key.
-const KEYED: [&str; 4] = ["get", "put", "del", "cas"];
+const KEYED: [&str; 7] = ["get", "put", "del", "cas", "settle", "ttl", "expire"];
 const HYPHEN: &str = "put -- before a key or value that starts with a hyphen";
 
 /// Exits with 2 on a mistake, and with 0 after printing help.

@@ -70,7 +70,8 @@ pub(crate) fn read(owner_file: &Path, owner: &Owner) -> anyhow::Result<BTreeMap<
     {
         entries.values_mut().for_each(|entry| entry.lacks_data_key = true);
         for member in decree.credentials() {
-            entries.entry(member.key).or_default().lacks_data_key = false;
+            entries.entry(member.key).or_default().lacks_data_key =
+                member.generation < decree.generation;
         }
     }
     Ok(entries)

@@ -9,12 +9,9 @@ use quorate_protocol::status::Status;
 use quorate_protocol::verifier::Verifier;
 use quorate_protocol::wire::{Answer, Reply, Request, RequestId, Want};
 use rand::RngExt;
-use rand::seq::IndexedRandom;
 
+use super::sampler::{SAMPLE, Sampler};
 use super::{Admin, Answers, Heard, Problem, RETRY, Step, status_in};
-
-/// The most keys that are read from one group.
-const SAMPLE: usize = 32;
 
 /// What [`Admin::checkup`] found.
 #[derive(Debug, Default)]
@@ -69,7 +66,7 @@ impl Admin {
             }
             let map = self.map.clone();
             let verifier = Verifier::new(map.cluster, rand::random());
-            let signers = Signers { map: &map, namespace, verifier, generation: 0 };
+            let signers = Signers { map: &map, namespace, verifier, oldest: 0 };
             let found = Checkup::default();
             let checkup = Exam { admin: self, map: &map, timeout, signers, found }.run();
             // Only the operator can make an epoch, so this ends.
@@ -85,8 +82,9 @@ struct Signers<'a> {
     map: &'a Map,
     namespace: Namespace,
     verifier: Verifier,
-    /// The data key's. Replicas don't pass on records of an older one, so they may differ on those.
-    generation: u32,
+    /// The oldest generation that counts. Records of an older one are void, so replicas may differ
+    /// on those.
+    oldest: u32,
 }
 
 impl Signers<'_> {
@@ -97,10 +95,10 @@ impl Signers<'_> {
             }
             Reply::Rotation { decree, .. }
                 if decree.namespace == self.namespace
-                    && decree.generation > self.generation
+                    && decree.generations().oldest() > self.oldest
                     && decree.is_valid(&self.map.cluster) =>
             {
-                self.generation = decree.generation;
+                self.oldest = decree.generations().oldest();
             }
             _ => {}
         }
@@ -174,25 +172,27 @@ impl Exam<'_> {
     /// Picks each group's keys from every member's listing, so that liars can't pick them all.
     fn choose_keys(&mut self) -> BTreeMap<GroupId, Vec<Id>> {
         let (layout, began) = (&self.map.layout, Instant::now());
-        let (mut asking, mut cursors) = (self.sound(), BTreeMap::new());
-        let mut listed = BTreeMap::<NodeId, Vec<Id>>::new();
+        let mut asking = self.sound();
+        let mut samplers: BTreeMap<_, _> =
+            asking.iter().map(|&node| (node, Sampler::default())).collect();
         while !asking.is_empty() && began.elapsed() < self.timeout / 2 {
             let list = |node, request| {
-                let (slots, cursor) =
-                    (layout.slots_of(node), cursors.get(&node).copied().unwrap_or_default());
+                let (slots, cursor) = (layout.slots_of(node), samplers[&node].cursor());
                 Request::List { request, slots, cursor, with_fingerprints: false }
             };
             for (node, (reply, _)) in self.round(std::mem::take(&mut asking), list) {
                 match reply {
-                    Reply::Listed { ids, next, more: true, .. } if ids.is_empty() => {
-                        asking.insert(node);
-                        cursors.insert(node, next);
+                    Reply::Listed { ids, next, more, .. } => {
+                        if samplers.entry(node).or_default().hear(&ids, next, more) {
+                            asking.insert(node);
+                        }
                     }
-                    Reply::Listed { ids, .. } => _ = listed.insert(node, spread(&ids)),
                     _ => self.blame(node, Fault::Invalid),
                 }
             }
         }
+        let listed: BTreeMap<_, _> =
+            samplers.into_iter().map(|(node, sampler)| (node, sampler.sample())).collect();
         let choose = |&group: &GroupId| {
             let lists = || layout.members(group).iter().filter_map(|node| listed.get(node));
             let offered = (0..SAMPLE).flat_map(|n| lists().filter_map(move |ids| ids.get(n)));
@@ -225,12 +225,13 @@ impl Exam<'_> {
                 let mut stamps: Vec<_> =
                     members.filter_map(|m| Some((shown.get(m)?.0, *m))).collect();
                 stamps.sort_unstable();
-                // An honest member holds this or better, so repair will take it to the others.
+                // An honest member holds this or better, so repair will take it to the others. During
+                // a rotation, a member that lacks an old record stays stale until the key is carried.
                 let Some(&(least, _)) = stamps.iter().rev().nth(self.map.faults()) else {
                     continue;
                 };
-                self.found.keys += usize::from(least > Stamp::ABSENT);
-                if least.version.generation >= self.signers.generation {
+                if least.version.generation >= self.signers.oldest {
+                    self.found.keys += usize::from(least > Stamp::ABSENT);
                     for &(_, node) in stamps.iter().filter(|(stamp, _)| *stamp < least) {
                         arrears.entry(node).or_default().push((id, least));
                     }
@@ -299,9 +300,9 @@ impl Exam<'_> {
             }
             let mut is_behind = false;
             for (node, (stamp, _)) in shown {
-                let generation = self.signers.generation;
+                let oldest = self.signers.oldest;
                 let is_paid = |(_, least): &mut (Id, Stamp)| {
-                    stamp >= *least || least.version.generation < generation
+                    stamp >= *least || least.version.generation < oldest
                 };
                 if arrears.entry(node).or_default().pop_if(is_paid).is_none() {
                     is_behind = true;
@@ -362,11 +363,4 @@ impl Exam<'_> {
             .for_each(|(node, why)| self.blame(node, Fault::Failed(why)));
         replies
     }
-}
-
-/// A sample of a listing: its latest writes, which a stale replica is likeliest to lack, in turn
-/// with keys taken at random.
-fn spread(ids: &[Id]) -> Vec<Id> {
-    let pairs = ids.iter().rev().zip(ids.sample(&mut rand::rng(), SAMPLE));
-    pairs.flat_map(|(latest, any)| [*latest, *any]).take(SAMPLE).collect()
 }

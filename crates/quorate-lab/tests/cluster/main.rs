@@ -14,6 +14,7 @@ mod privacy;
 mod recovery;
 mod resources;
 mod status;
+mod status_samples;
 mod store_files;
 mod transfers;
 mod unknown_writes;

@@ -6,7 +6,7 @@ use serde_json::Value;
 
 use crate::fixture::{Fixture, PROGRAMS, put_all};
 
-fn run(cluster: &Fixture, words: &[&str]) -> (i32, Value) {
+pub fn run(cluster: &Fixture, words: &[&str]) -> (i32, Value) {
     let mut command = Command::new(&PROGRAMS.quorate);
     command.arg("--json").arg("--config").arg(cluster.manifest().client_config);
     let output = command.args(words).output().unwrap();

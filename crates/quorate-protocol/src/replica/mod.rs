@@ -331,8 +331,11 @@ impl<S: Storage> Machine for Replica<S> {
     fn status(&self) -> Status {
         let is_catching_up =
             self.followers.schedule.behind || self.is_merging() || !self.has_copied();
+        let mut standing = self.sessions.standing().clone();
+        // The feeds show no lag for records that repair has skipped.
+        standing.behind |= !self.followers.skipped.for_space.is_empty();
         Status {
-            standing: self.sessions.standing().clone(),
+            standing,
             wait: self.wait(),
             feeds: self.followers.report(),
             copied: self.has_copied(),

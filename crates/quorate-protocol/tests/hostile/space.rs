@@ -138,11 +138,13 @@ fn neither_writes_nor_write_backs_nor_repair_take_a_namespace_far_past_its_quota
     assert!(group.disks[0].usage(&writer.namespace).bytes <= quota + OVERDRAFT + size(VALUE));
     assert!(record(&group, &neighbour, 0, 0).is_some(), "it holds up no other's repair");
     assert_eq!(lies(&group), 0);
+    assert!(group.replicas[0].status().standing.behind, "it reports what it lacks");
 
     // Repair goes back for the rest once there is room.
     order(&mut group, 0, 2, Terms::Unlimited);
     group.run(5 * SECOND);
     assert!((0..100).all(|key| record(&group, &writer, 0, key).is_some()));
+    assert!(!group.replicas[0].status().standing.behind);
 }
 
 #[test]

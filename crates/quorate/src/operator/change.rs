@@ -64,7 +64,7 @@ pub struct Pace {
 /// What every command that signs a map waits for.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Patience {
-    /// Sign though no group has 2f+1 voting servers. This splits the cluster if a newer map exists,
+    /// Sign though a group lacks 2f+1 voting servers. This splits the cluster if a newer map exists,
     /// or if a command in another directory is signing one and reaches other servers
     #[arg(long)]
     pub assume_newest: bool,
@@ -184,11 +184,11 @@ impl Change {
         }
     }
 
-    /// Waits until 2f+1 voting members of a group have given it their locks, at their addresses in
-    /// the newest map or in `draft`. Any map that settled reached 2f+1 too, so an honest one of them
-    /// shows it, and a restored directory signs no rival. Nor does one that runs at the same time,
-    /// since it can't have those locks. Unless it `needs_quorum`, the locks of whichever servers
-    /// answer will do. Returns false at the deadline.
+    /// Waits until 2f+1 voting members of every group have given it their locks, at their addresses
+    /// in the newest map or in `draft`. A map may take effect in one group alone, but it has reached
+    /// 2f+1 there, so an honest one of them shows it, and a restored directory signs no rival. Nor
+    /// does one that runs at the same time, since it can't have those locks. Unless it
+    /// `needs_quorum`, the locks of whichever servers answer will do. Returns false at the deadline.
     fn confirm_newest(
         &mut self,
         draft: &MapBody,
@@ -199,8 +199,7 @@ impl Change {
         loop {
             let (mut heard, mut taken) = (BTreeSet::new(), BTreeSet::new());
             let has_group = |among: &BTreeSet<NodeId>, least: usize| {
-                let count = |ids: &Vec<NodeId>| ids.iter().filter(|id| among.contains(*id)).count();
-                map.layout.groups.values().any(|ids| count(ids) >= least)
+                map.layout.groups.values().any(|ids| count_among(ids, among) >= least)
             };
             for nodes in [&map.nodes, &draft.nodes] {
                 let answers = match self.signer {
@@ -214,8 +213,13 @@ impl Change {
                 let reports = self.usable(answers)?.into_iter();
                 heard.extend(reports.filter(|(_, s)| s.standing.is_voting()).map(|(id, _)| id));
                 self.expect_no_newer_map()?;
+                let is_confirmed = if needs_quorum {
+                    map.layout.groups.values().all(|ids| count_among(ids, &heard) >= map.quorum())
+                } else {
+                    has_group(&heard, map.quorum())
+                };
                 // Another command may have the locks of another group.
-                if has_group(&heard, map.quorum()) && !has_group(&taken, map.faults() + 1) {
+                if is_confirmed && !has_group(&taken, map.faults() + 1) {
                     return Ok(true);
                 }
             }
@@ -308,6 +312,10 @@ impl Change {
     }
 }
 
+fn count_among(ids: &[NodeId], among: &BTreeSet<NodeId>) -> usize {
+    ids.iter().filter(|id| among.contains(*id)).count()
+}
+
 fn why_unconfirmed(map: &Map, taken: impl Iterator<Item = NodeId>, needs_quorum: bool) -> String {
     let taken = names(map, taken.filter(|id| map.nodes.contains_key(id)));
     let why = match &taken[..] {
@@ -321,7 +329,7 @@ fn why_unconfirmed(map: &Map, taken: impl Iterator<Item = NodeId>, needs_quorum:
         return format!("waiting for the servers' locks; {why}");
     }
     format!(
-        "waiting for 2f+1 voters of a group to confirm that epoch {} is the newest; {why}. If they \
+        "waiting for 2f+1 voters of each group to confirm that epoch {} is the newest; {why}. If they \
          can't be had, and no map was signed elsewhere or before a restore of this directory, nor is \
          being signed now, add --assume-newest. A wrong assumption splits the cluster for good",
         map.epoch()
@@ -357,7 +365,8 @@ fn advice(map: &Map, progress: &Progress, reports: &Reports) -> Vec<String> {
                  {name} --faulty NAME,...`; {swap}"
             ),
             Some(wait) => {
-                format!("{}; {}", describe_wait(map, wait), overrides::advise(map, *node, wait))
+                let advice = overrides::advise_if_borne_out(map, *node, wait, |id| reports.get(id));
+                format!("{}; {advice}", describe_wait(map, wait))
             }
             None if gainers.contains(node) => format!("{why}, and gains data; {swap}"),
             None => format!("{why}, and its group is short of 2f+1 servers that have this map"),

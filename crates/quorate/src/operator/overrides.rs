@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use quorate_client::admin::{Admin, Answers, Problem};
 use quorate_protocol::crypto::Signed;
+use quorate_protocol::incarnation::Condition;
 use quorate_protocol::incarnation::{Override, Remedy};
 use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::status::{Status, Wait};
@@ -209,6 +210,28 @@ fn deliver(
     }
     say(format_args!("{} accepted the override", list(accepted)))?;
     Ok(Exit::Success)
+}
+
+/// [`advise`], but a salvage can lose writes, so it is advised only on the word of f+1 members.
+pub(crate) fn advise_if_borne_out<'a>(
+    map: &Map,
+    node: NodeId,
+    wait: &Wait,
+    report_of: impl Fn(&NodeId) -> Option<&'a Status>,
+) -> String {
+    let agrees = |status: &&Status| {
+        status.standing.condition == Condition::Lost
+            || status.wait.as_ref().is_some_and(|wait| wait.needs_salvage)
+    };
+    let mates: BTreeSet<NodeId> = map.mates(node).chain([node]).collect();
+    if wait.needs_salvage
+        && mates.iter().filter_map(report_of).filter(agrees).count() <= map.faults()
+    {
+        return "it says that more than f members have lost their disks, but too few others bear \
+                that out. Bring back any that don't answer. If they all vote, it is faulty"
+            .into();
+    }
+    advise(map, node, wait)
 }
 
 /// The commands that would end the wait of the replica `node`.

@@ -95,7 +95,7 @@ pub(super) fn why_unsound(node: &Replica) -> Option<String> {
     let passed = node.read_us.is_some() && node.problem.is_none() && !node.misbehaving;
     let state = if node.misbehaving { "misbehaving".into() } else { label(node.state) };
     let cause = node.problem.as_ref().map(|problem| format!(" ({problem})")).unwrap_or_default();
-    let is_sound = passed && matches!(node.state, State::Voting | State::Behind);
+    let is_sound = passed && node.state == State::Voting;
     (!is_sound).then(|| format!("{} is {state}{cause}", node.name))
 }
 

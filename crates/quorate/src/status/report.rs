@@ -54,7 +54,7 @@ pub(super) struct Group {
 #[serde(rename_all = "snake_case")]
 pub(super) enum State {
     Voting,
-    /// Votes, and has much to fetch.
+    /// Votes, and has much to fetch, or has had no room for some records.
     Behind,
     /// Votes, and kept showing an older record than its peers.
     Stale,
@@ -118,9 +118,8 @@ impl Report {
             }
         }
         let replica = |&id: &NodeId| {
-            let answer = answers.get(&id).unwrap_or(&Err(Problem::Silent));
             let accusers = accusers.remove(&id).unwrap_or_default();
-            (id, Replica::new(map, id, answer, checkup.findings.get(&id), accusers))
+            (id, Replica::new(map, id, answers, checkup.findings.get(&id), accusers))
         };
         let nodes: BTreeMap<NodeId, Replica> = map.nodes.keys().map(replica).collect();
         let groups: Vec<Group> = map
@@ -195,10 +194,12 @@ impl Replica {
     fn new(
         map: &Map,
         id: NodeId,
-        answer: &Result<Status, Problem>,
+        answers: &Answers<Status>,
         finding: Option<&Finding>,
         accusers: BTreeSet<NodeId>,
     ) -> Self {
+        let answer = answers.get(&id).unwrap_or(&Err(Problem::Silent));
+        let report_of = |id: &NodeId| answers.get(id)?.as_ref().ok();
         let (node, status) = (&map.nodes[&id], answer.as_ref().ok());
         let fault = finding.and_then(|finding| finding.fault.as_ref());
         let wait = status.and_then(|status| status.wait.as_ref());
@@ -227,7 +228,7 @@ impl Replica {
             reached_by: status.map(|status| status.reached_by),
             problem: answer.as_ref().err().map(Problem::to_string).or(fault.map(Fault::to_string)),
             waits_for: wait.map(|wait| describe_wait(map, wait)),
-            advice: wait.map(|wait| overrides::advise(map, id, wait)),
+            advice: wait.map(|wait| overrides::advise_if_borne_out(map, id, wait, report_of)),
             ticket: wait.map(|wait| wait.ticket.to_string()),
             misbehaving: accusers.len() > map.faults()
                 || invents_map
@@ -272,7 +273,7 @@ mod tests {
     use quorate_protocol::crypto::{Cluster, Digest, PublicKey, SecretKey};
     use quorate_protocol::map::Node;
     use quorate_protocol::placement::first_map;
-    use quorate_protocol::status::FeedStatus;
+    use quorate_protocol::status::{FeedStatus, Wait};
 
     use super::*;
 
@@ -321,6 +322,29 @@ mod tests {
     fn an_invented_map_marks_its_claimant() {
         assert!(report(|statuses| statuses[1].standing.epoch = u64::MAX).nodes[1].misbehaving);
         assert!(report(|statuses| statuses[1].standing.map = Digest([0; 24])).nodes[1].misbehaving);
+    }
+
+    #[test]
+    fn it_takes_f_plus_1_members_to_advise_a_salvage() {
+        for (claimants, is_advised) in [(1, false), (2, true)] {
+            let (missing, lost) = (Vec::new(), vec![NodeId(1), NodeId(2)]);
+            let wait =
+                Wait { ticket: 7, needed: 3, missing, lost, may_vouch: false, needs_salvage: true };
+            let report = report(|statuses| {
+                statuses[..claimants]
+                    .iter_mut()
+                    .for_each(|status| status.wait = Some(wait.clone()));
+            });
+            assert_eq!(super::super::render::text(&report).contains("quorate salvage"), is_advised);
+        }
+    }
+
+    #[test]
+    fn a_member_that_is_behind_is_not_relied_on() {
+        let mut report = report(|statuses| statuses[0].standing.behind = true);
+        report.nodes.iter_mut().for_each(|node| node.read_us = Some(1));
+        let unsound = report.nodes.iter().filter_map(super::super::render::why_unsound);
+        assert_eq!(Vec::from_iter(unsound), ["s0 is behind"]);
     }
 
     #[test]

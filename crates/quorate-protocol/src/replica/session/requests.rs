@@ -52,6 +52,12 @@ impl<S: Storage> Replica<S> {
                     Err(Denial::Violation.into())
                 }
             }
+            // The operator's signature is an override's authority, so any session may bring one.
+            (_, Request::Override { request, order }, _) => {
+                self.apply_override(order)?;
+                self.sessions.reply(session, Reply::Done { request });
+                Ok(())
+            }
             (_, Request::Learn(Fact::Incarnation(_)), _)
                 if !open.allowance.take(self.now.steady, &self.state.map) =>
             {
@@ -221,11 +227,6 @@ impl<S: Storage> Replica<S> {
             (Request::Lock { request }, None) => {
                 self.sessions.lock(session)?;
                 self.report(session, request)
-            }
-            (Request::Override { request, order }, _) => {
-                self.apply_override(order)?;
-                self.sessions.reply(session, Reply::Done { request });
-                Ok(())
             }
             (Request::Fence { request, incarnation }, Some(peer)) => {
                 self.fence(session, request, peer, incarnation)

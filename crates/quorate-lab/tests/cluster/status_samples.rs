@@ -1,0 +1,54 @@
+//! `status` finds a liar wherever its lies are in the namespace, and during a rotation.
+
+use quorate_client::Options;
+use quorate_client::keys::Owner;
+use quorate_client::rotation::Rotator;
+
+use crate::fixture::{Fixture, PATIENCE, put_all};
+use crate::status::run;
+
+fn start(attack: &str) -> (Fixture, String) {
+    let mut cluster = Fixture::start(1, |args| {
+        (args.liars, args.attack) = (1, Some(attack.into()));
+        // One reply to a listing then has 16 keys.
+        args.dev.replica_tuning.push("page_records=4".into());
+    });
+    let liar = cluster.nodes().into_iter().find(|node| node.liar).unwrap().name;
+    cluster.eventually("the liar votes", |cluster| {
+        cluster.status(&liar).is_some_and(|status| status.standing.is_voting())
+    });
+    (cluster, liar)
+}
+
+fn is_found(cluster: &mut Fixture, liar: &str) {
+    cluster.eventually("status finds the liar", |cluster| {
+        let (_, report) = run(cluster, &["status"]);
+        let mut nodes = report["nodes"].as_array().unwrap().iter();
+        nodes.any(|node| node["name"] == liar && node["state"] == "stale")
+    });
+}
+
+#[test]
+fn a_stale_liar_is_found_behind_many_keys_that_were_written_once() {
+    let (mut cluster, liar) = start("stale");
+    let client = cluster.client();
+    put_all(&client, 0..200, 0);
+    (0..3).for_each(|round| drop(put_all(&client, 200..240, round)));
+    is_found(&mut cluster, &liar);
+}
+
+#[test]
+fn a_liar_is_found_before_a_rotation_has_carried_any_key() {
+    let (mut cluster, liar) = start("absent");
+    let client = cluster.client();
+    put_all(&client, 0..20, 0);
+    let owner = Owner::load(&cluster.manifest().client_config.with_file_name("dev.owner")).unwrap();
+    let credential = quorate_client::ClientConfig::load(&cluster.manifest().client_config).unwrap();
+    let kept = quorate_client::keys::Access::load(&credential.credential_file).unwrap();
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    let mut rotator = Rotator::open(&owner, client.map(), options, None).unwrap();
+    let decree = owner.begin_rotation(None, &[kept.key.public()]).unwrap();
+    rotator.agree(None, &decree).unwrap();
+    rotator.deliver(&decree).unwrap();
+    is_found(&mut cluster, &liar);
+}
