@@ -11,7 +11,7 @@ use crate::Client;
 const SHORT: usize = 4096;
 const MAX_LANES: usize = 4;
 /// So many operations in a row take one lane, so that they share packets and signatures.
-const RUN: usize = 64;
+pub(crate) const RUN: usize = 64;
 
 pub(crate) struct Lanes {
     client: Client,

@@ -42,6 +42,8 @@
 //! ```
 
 pub mod admin;
+#[doc(hidden)]
+pub mod cut;
 pub mod keys;
 pub mod rotation;
 

@@ -24,7 +24,7 @@ use crate::pending::Pending;
 /// Just under what a table of a million places holds.
 const DEFAULT_MAX_IDS: usize = 900_000;
 /// How many ids, and an eighth, a member may list beyond what an honest one is known to have.
-const SLACK: u64 = 1 << 16;
+pub(crate) const SLACK: u64 = 1 << 16;
 
 /// The stream of [`Client::scan`]. It works only while polled.
 ///

@@ -116,6 +116,9 @@ pub enum Request {
     /// From the operator: takes the replica's lock on signing maps, for as long as the session lasts.
     /// Answered by [`Reply::Status`], or refused as inapplicable while another session has it.
     Lock { request: RequestId },
+    /// From a client: puts off its namespace's writes for up to a second, or ends the hold that this
+    /// session began. Answered by [`Reply::Done`], or refused as inapplicable soon after another.
+    Hold { request: RequestId, is_on: bool },
 }
 
 impl Request {
@@ -144,6 +147,7 @@ impl Request {
             | Self::Status { request }
             | Self::Usage { request, .. }
             | Self::Lock { request }
+            | Self::Hold { request, .. }
             | Self::List { request, .. }
             | Self::Override { request, .. } => Some(request),
         }

@@ -11,6 +11,8 @@ mod pipes;
 mod resuming;
 #[path = "bulk/signing.rs"]
 mod signing;
+#[path = "bulk/snapshots.rs"]
+mod snapshots;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -97,7 +99,8 @@ fn rubbish_writer(cluster: &TestCluster) -> quorate_client::Client {
     cluster.client_with(&writer)
 }
 
-/// Runs `action` while the group that a scan reaches last has no quorum.
+/// Runs `action` while the group that a scan reaches last has no quorum. The other group seems to run
+/// an older release, so a copy is no snapshot, and gets part of the way.
 fn during_an_outage(cluster: &mut TestCluster, action: impl FnOnce(&TestCluster)) {
     let layout = &cluster.map.layout;
     let last: GroupId = *layout.slots.iter().find(|&&group| group != layout.slots[0]).unwrap();
@@ -106,7 +109,7 @@ fn during_an_outage(cluster: &mut TestCluster, action: impl FnOnce(&TestCluster)
     let config = fs::read_to_string(cluster.config()).unwrap();
     fs::write(cluster.config(), config.replace("30000", "3000")).unwrap();
     cluster.servers.iter_mut().filter(|s| down.contains(&s.node.key)).for_each(|s| s.stop());
-    action(cluster);
+    snapshots::while_a_group_is_old(cluster, action);
     cluster.servers.iter_mut().filter(|s| down.contains(&s.node.key)).for_each(|s| s.start(|r| r));
     fs::write(cluster.config(), config).unwrap();
     cluster.wait_until_voting();

@@ -216,7 +216,10 @@ impl<R: Lists> Part<R> {
             };
             match ready!(group.poll_step(runtime, position, limits, context)) {
                 Step::Read(id, read) => {
-                    let mut entry = read.and_then(|read| entry(runtime, id, read, limits.purpose));
+                    let mut entry = read.and_then(|read| match limits.purpose {
+                        Purpose::Read => Entry::of(runtime, id, read),
+                        Purpose::Carry => Ok(read.map(|_| Entry::default())),
+                    });
                     if let (Err(error), Some(skipped)) = (&entry, &mut *skipped)
                         && error.reason().is_unreadable_record()
                     {
@@ -245,28 +248,28 @@ impl<R: Lists> Part<R> {
     }
 }
 
-/// An id has no entry if it was deleted or is hidden, or a liar made it up.
-fn entry(
-    runtime: &impl Runtime,
-    id: Id,
-    found: Option<Vec<u8>>,
-    purpose: Purpose,
-) -> Result<Option<Entry>, Error> {
-    let Some(mut plaintext) = found else { return Ok(None) };
-    if purpose == Purpose::Carry {
-        return Ok(Some(Entry::default()));
+impl Entry {
+    /// The entry of a record that has no intent. An id has none if it was deleted or is hidden, or a
+    /// liar made it up.
+    pub fn of(
+        runtime: &impl Runtime,
+        id: Id,
+        found: Option<Vec<u8>>,
+    ) -> Result<Option<Self>, Error> {
+        let Some(mut plaintext) = found else { return Ok(None) };
+        let envelope = match Envelope::decode(&plaintext) {
+            Some(Envelope { space: Space::Status | Space::Receipt, .. }) => return Ok(None),
+            Some(envelope @ Envelope { intent: None, .. }) if runtime.id(envelope.name) == id => {
+                envelope
+            }
+            _ => return Err(Error::NotApplied(Reason::Malformed)),
+        };
+        let Some(content) = envelope.content else { return Ok(None) };
+        let (name, length, deadline) =
+            (envelope.name.to_vec(), content.bytes.len(), content.deadline);
+        plaintext.truncate(length);
+        Ok(Some(Entry { name, value: plaintext, deadline }))
     }
-    let envelope = match Envelope::decode(&plaintext) {
-        Some(Envelope { space: Space::Status | Space::Receipt, .. }) => return Ok(None),
-        Some(envelope @ Envelope { intent: None, .. }) if runtime.id(envelope.name) == id => {
-            envelope
-        }
-        _ => return Err(Error::NotApplied(Reason::Malformed)),
-    };
-    let Some(content) = envelope.content else { return Ok(None) };
-    let (name, length, deadline) = (envelope.name.to_vec(), content.bytes.len(), content.deadline);
-    plaintext.truncate(length);
-    Ok(Some(Entry { name, value: plaintext, deadline }))
 }
 
 fn weight(read: &Read) -> usize {

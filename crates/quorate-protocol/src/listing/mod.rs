@@ -19,7 +19,7 @@ use crate::credential::Credential;
 use crate::fact::Fact;
 use crate::incarnation::{Condition, Incarnations, Standing};
 use crate::map::{GroupId, Map, MapError, NodeId, SlotSet, slot};
-use crate::record::Id;
+use crate::record::{Fingerprint, Id};
 use crate::rotation::Decree;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Cursor, Refusal, Reply, Request, RequestId};
@@ -68,6 +68,19 @@ impl Census {
     }
 }
 
+/// The next part of one member's list.
+#[derive(Clone, Debug)]
+pub struct Page {
+    /// Who sent it.
+    pub member: Witnesses,
+    /// The ids.
+    pub ids: Vec<Id>,
+    /// One for each id, if the listing is [`Listing::with_fingerprints`].
+    pub fingerprints: Vec<Fingerprint>,
+    /// Whether the list begins here, so that the member's earlier pages no longer count.
+    pub is_first: bool,
+}
+
 /// How a pass ended.
 #[derive(Clone, Debug)]
 pub enum Ending {
@@ -89,6 +102,10 @@ struct Member {
     /// How many ids it has sent, in abandoned lists too.
     sent: u64,
     state: State,
+    /// Whether the last request was for the start of its list.
+    is_at_start: bool,
+    /// Whether the last request was made before the last [`Listing::go_on`].
+    is_outdated: bool,
     /// Since when it has owed a page.
     heard: Micros,
     obstacle: Option<Obstacle>,
@@ -101,14 +118,30 @@ enum State {
     /// To be asked for its next page.
     Continue(Cursor),
     Asked(RequestId),
-    Finished,
+    /// Its feed ended here.
+    Finished(Cursor),
 }
 
 impl Member {
     fn new(now: Micros, bit: Witnesses) -> Self {
         let (standing, allowance, postponed, obstacle) = Default::default();
         let state = State::Start(now);
-        Self { bit, standing, allowance, postponed, sent: 0, state, heard: now, obstacle }
+        Self {
+            bit,
+            standing,
+            allowance,
+            postponed,
+            sent: 0,
+            state,
+            is_at_start: true,
+            is_outdated: false,
+            heard: now,
+            obstacle,
+        }
+    }
+
+    fn is_finished(&self) -> bool {
+        matches!(self.state, State::Finished(_))
     }
 
     /// Whether it would be asked for a page, had it not sent so many ids.
@@ -121,6 +154,8 @@ impl Member {
 pub struct Listing {
     map: Map,
     newer: Option<Map>,
+    /// A rotation that is newer than the pass's.
+    shown: Option<Decree>,
     pass: Pass,
     group: GroupId,
     slots: SlotSet,
@@ -137,6 +172,7 @@ pub struct Listing {
     /// The length of the shortest of the f+1 longest lists. An honest list is at least as long.
     attested: u64,
     last_request: RequestId,
+    with_fingerprints: bool,
 }
 
 impl Listing {
@@ -154,6 +190,7 @@ impl Listing {
             group,
             map,
             newer: None,
+            shown: None,
             pass,
             incarnations: Incarnations::default(),
             requests: Vec::new(),
@@ -163,7 +200,47 @@ impl Listing {
             progressed_at: now,
             attested: 0,
             last_request: 0,
+            with_fingerprints: false,
         }
+    }
+
+    /// Makes it ask for each record's fingerprint too.
+    #[must_use]
+    pub fn with_fingerprints(self) -> Self {
+        Self { with_fingerprints: true, ..self }
+    }
+
+    /// Lists what has changed since. From now on, a list is finished only once a request that is
+    /// made after this call has reached the end of its feed.
+    pub fn go_on(&mut self, now: Micros) {
+        (self.began, self.progressed_at) = (now, now);
+        (self.quorate_at, self.last_few_at) = (None, None);
+        for member in self.members.values_mut() {
+            (member.heard, member.is_outdated) = (now, true);
+            if let State::Finished(cursor) = member.state {
+                member.state = State::Continue(cursor);
+            }
+        }
+    }
+
+    /// The members whose lists are finished, as of the last [`Listing::poll`].
+    pub fn finished(&self) -> Witnesses {
+        self.members.values().filter(|it| it.is_finished()).fold(0, |all, it| all | it.bit)
+    }
+
+    /// Whether a list is unfinished for no known reason.
+    pub fn has_stragglers(&self) -> bool {
+        self.members.values().any(|member| !member.is_finished() && member.obstacle.is_none())
+    }
+
+    /// An honest member has sent at least this many ids.
+    pub fn attested(&self) -> u64 {
+        self.attested
+    }
+
+    /// The newest rotation that the pass began with, or that a member has shown.
+    pub fn rotation(&self) -> Option<&Decree> {
+        self.shown.as_ref().or(self.pass.rotation.as_ref())
     }
 
     /// The group that it asks.
@@ -174,6 +251,13 @@ impl Listing {
     /// Takes in an event. If that brings a page, the driver must remember who listed which ids.
     #[must_use]
     pub fn handle(&mut self, now: Micros, event: Event) -> Option<(Witnesses, Vec<Id>)> {
+        self.handle_page(now, event).map(|page| (page.member, page.ids))
+    }
+
+    /// Like [`Listing::handle`], with all of the page.
+    #[must_use]
+    pub fn handle_page(&mut self, now: Micros, event: Event) -> Option<Page> {
+        let rank = self.rotation().map(|known| known.rank());
         let (Event::Connected(node) | Event::Disconnected(node, _) | Event::Reply(node, _)) = event;
         let member = self.members.get_mut(&node)?;
         match event {
@@ -201,6 +285,16 @@ impl Listing {
                     Err(_) => member.allowance.forged(now),
                 }
             }
+            Event::Reply(_, Reply::Rotation { decree, .. })
+                if Some(decree.rank()) > rank && !member.allowance.is_forging(now) =>
+            {
+                let is_own = decree.namespace == self.pass.credential.holder().namespace;
+                if is_own && decree.is_valid(&self.map.cluster) {
+                    self.shown = Some(decree);
+                } else {
+                    member.allowance.forged(now);
+                }
+            }
             Event::Reply(_, Reply::Standing(standing)) => self.take_standing(now, node, standing),
             Event::Reply(_, Reply::Refused { request, why })
                 if member.state == State::Asked(request) =>
@@ -208,14 +302,18 @@ impl Listing {
                 member.obstacle = Some(Obstacle::Refused(why));
                 member.state = State::Start(now + RETRY);
             }
-            Event::Reply(_, Reply::Listed { request, mut ids, next, more, .. })
+            Event::Reply(_, Reply::Listed { request, mut ids, mut fingerprints, next, more })
                 if member.state == State::Asked(request) =>
             {
+                let mut is_wanted = ids.iter().map(|id| self.slots.contains(slot(id)));
+                fingerprints.retain(|_| is_wanted.next() == Some(true));
                 ids.retain(|id| self.slots.contains(slot(id)));
                 member.sent += ids.len() as u64;
                 (member.heard, member.obstacle) = (now, None);
-                member.state = if more { State::Continue(next) } else { State::Finished };
-                return Some((member.bit, ids));
+                let goes_on = more || member.is_outdated;
+                member.state = if goes_on { State::Continue(next) } else { State::Finished(next) };
+                let is_first = member.is_at_start;
+                return Some(Page { member: member.bit, ids, fingerprints, is_first });
             }
             Event::Reply(..) => {}
         }
@@ -278,9 +376,10 @@ impl Listing {
             };
             self.last_request += 1;
             let (request, slots) = (self.last_request, self.slots.clone());
-            member.state = State::Asked(request);
-            requests
-                .push((node, Request::List { request, slots, cursor, with_fingerprints: false }));
+            member.is_at_start = matches!(member.state, State::Start(_));
+            (member.state, member.is_outdated) = (State::Asked(request), false);
+            let with_fingerprints = self.with_fingerprints;
+            requests.push((node, Request::List { request, slots, cursor, with_fingerprints }));
         }
         self.conclude(now, limit)
     }
@@ -316,10 +415,10 @@ impl Listing {
 
     fn conclude(&mut self, now: Micros, limit: u64) -> Option<Ending> {
         let members = || self.members.values();
-        let finished = || members().filter(|member| member.state == State::Finished);
+        let finished = || members().filter(|member| member.is_finished());
         let active = || {
             members().filter(|member| {
-                member.state != State::Finished
+                !member.is_finished()
                     && !matches!(member.obstacle, Some(Obstacle::Denied(_)))
                     && now < member.heard + self.pass.timeout
             })
@@ -349,7 +448,7 @@ impl Listing {
     }
 
     fn cause(&self) -> Cause {
-        let unfinished = self.members.iter().filter(|(_, member)| member.state != State::Finished);
+        let unfinished = self.members.iter().filter(|(_, member)| !member.is_finished());
         let obstacles = unfinished.map(|(node, member)| {
             let unknown = || Obstacle::Unreachable("it did not finish its list".into());
             (self.map.nodes[node].name.clone(), member.obstacle.clone().unwrap_or_else(unknown))

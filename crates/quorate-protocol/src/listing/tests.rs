@@ -277,3 +277,15 @@ fn a_member_that_forged_a_map_has_no_other_checked_for_a_while() {
     stage.reply(1, genuine);
     assert!(matches!(stage.result, Some(Ending::Moved(_))));
 }
+
+#[test]
+fn a_list_that_goes_on_ends_only_in_answer_to_a_later_request() {
+    let mut stage = Stage::new();
+    stage.page(0, [], false);
+    assert!(stage.is_asked(1) && stage.listing.finished() != 0);
+    stage.listing.go_on(stage.now);
+    stage.page(1, [], false);
+    assert_eq!(stage.listing.finished(), 0);
+    (0..2).for_each(|member| stage.page(member, [], false));
+    assert_eq!(stage.listing.finished().count_ones(), 2);
+}

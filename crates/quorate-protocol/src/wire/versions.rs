@@ -19,7 +19,7 @@ pub struct Versions {
 }
 
 /// What this release speaks. It must include the previous release's newest version.
-pub const VERSIONS: Versions = Versions { oldest: 3, newest: 3 };
+pub const VERSIONS: Versions = Versions { oldest: 3, newest: 4 };
 
 /// A request or a reply.
 pub trait Message: BorshSerialize {
@@ -35,6 +35,10 @@ pub trait Message: BorshSerialize {
 }
 
 impl Message for Request {
+    fn since(&self) -> u8 {
+        if matches!(self, Self::Hold { .. }) { 4 } else { VERSIONS.oldest }
+    }
+
     fn awaits(&self) -> Option<RequestId> {
         self.id()
     }

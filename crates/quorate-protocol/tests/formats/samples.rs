@@ -257,6 +257,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("status", Request::Status { request }),
         ("sync", Request::Sync),
         ("lock", Request::Lock { request }),
+        ("hold", Request::Hold { request, is_on: true }),
         (
             "checkpoint",
             Request::Checkpoint {

@@ -9,6 +9,7 @@ mod credentials;
 mod damage;
 mod floods;
 mod group;
+mod holds;
 mod lapses;
 mod late;
 mod lines;

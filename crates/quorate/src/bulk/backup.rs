@@ -60,7 +60,7 @@ impl BackupKey {
     }
 }
 
-/// Write every key and value to an encrypted, signed backup. Run it again to resume
+/// Write every key and value to an encrypted, signed backup
 #[derive(Debug, clap::Args)]
 pub(crate) struct Backup {
     /// The directory to create
@@ -95,11 +95,12 @@ impl Backup {
         let indexer = Indexer::new(access, base.iter().flat_map(Base::index)).context(BAD_BASE)?;
         let directory = &Folder::lock(&self.directory)?;
         let mut checkpoint = Checkpoint::of_backup(directory, client);
-        let mut inventory =
-            Inventory::resume(directory, &mut checkpoint, access, key, base.as_ref())?;
+        let (mut inventory, stamp) =
+            Inventory::resume(directory, &mut checkpoint, (client, access), key, base.as_ref())?;
 
-        let mut source =
-            self.reading.start(client, inventory.tally.clone(), &directory.lasting_path())?;
+        let earlier = (inventory.tally.clone(), stamp);
+        let mut source = self.reading.start_copy(client, earlier, &directory.lasting_path())?;
+        let stamp = source.stamp;
         let (mut ended, progress) = (None, Progress::new());
         let mut next_part = u32::try_from(inventory.parts.len())?;
         let mut save = |chunk: Chunk| {
@@ -114,7 +115,7 @@ impl Backup {
             }
             inventory.stored += u64::from(chunk.lines);
             inventory.tally = chunk.tally;
-            inventory.save(&mut checkpoint, access)
+            inventory.save(&mut checkpoint, access, stamp)
         };
         // Each part is encrypted and written while the next is read.
         std::thread::scope(|scope| {
@@ -134,7 +135,7 @@ impl Backup {
                                 part.extend(line);
                                 free.line += 1;
                             }
-                            progress.update(source.keys(), || source.tally().position.progress());
+                            progress.update(source.keys(), || source.progress());
                         }
                         other => ended = Some(other),
                     }
@@ -149,7 +150,7 @@ impl Backup {
             written.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })?;
         drop(progress);
-        ended.transpose().context("the backup is incomplete; run the command again to go on")?;
+        ended.transpose().context("the backup is incomplete; run the command again")?;
 
         inventory.publish(directory, access)?;
         let Inventory { tally, stored, parts, index, .. } = inventory;

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_client::Client;
 use quorate_client::keys::Access;
 use quorate_protocol::crypto::{Signed, Statement};
 use sha2::{Digest, Sha256};
@@ -12,6 +13,7 @@ use super::checkpoint::Checkpoint;
 use super::folder::Folder;
 use super::manifest::MANIFEST;
 use super::source::Tally;
+use super::stamp::Stamp;
 use crate::output::note;
 
 /// The mode of every file but the checkpoint.
@@ -140,8 +142,13 @@ impl Inventory {
         signed.is_by(&access.cluster, &access.key.public()).then_some(signed.body)
     }
 
-    pub(super) fn save(&self, checkpoint: &mut Checkpoint, access: &Access) -> Result<()> {
-        checkpoint.save(&self.signed(access))
+    pub(super) fn save(
+        &self,
+        checkpoint: &mut Checkpoint,
+        access: &Access,
+        stamp: Option<Stamp>,
+    ) -> Result<()> {
+        checkpoint.save(&(self.signed(access), stamp))
     }
 
     /// Fails if a file has been taken from the directory while the backup ran.
@@ -154,14 +161,15 @@ impl Inventory {
         directory.write(INVENTORY, line.as_bytes(), READABLE)
     }
 
-    /// What earlier runs have written, if all of it is still there. Otherwise it starts anew.
+    /// What earlier runs have written, with their stamp, if all of it is still there and the job can
+    /// go on. Otherwise it starts anew.
     pub(super) fn resume(
         directory: &Folder,
         checkpoint: &mut Checkpoint,
-        access: &Access,
+        (client, access): (&Client, &Access),
         recipient: String,
         base: Option<&Base>,
-    ) -> Result<Self> {
+    ) -> Result<(Self, Option<Stamp>)> {
         let (names, path) = (directory.names()?, &directory.path);
         // The directory may be the root of a new file system.
         let is_empty = names.iter().all(|name| name == c"lost+found");
@@ -172,24 +180,28 @@ impl Inventory {
             base.map(|Base { inventory, .. }| (inventory.parts.clone(), inventory.index.clone()));
         let parts = inherited.as_ref().map(|(parts, _)| parts.clone()).unwrap_or_default();
         let fresh = Self { recipient, parts, base: inherited, ..Self::default() };
-        if let Some(signed) = checkpoint.load::<Signed<Self>>()? {
+        if let Some((signed, stamp)) = checkpoint.load::<(Signed<Self>, Option<Stamp>)>()? {
             ensure!(
                 signed.body.recipient == fresh.recipient,
                 "the backup in {path:?} was begun with another key"
             );
             let earlier = Self::if_by(signed, access).context("another credential began it");
             match earlier.and_then(|earlier| earlier.check(directory, &fresh)) {
-                Ok(earlier) => return Ok(earlier),
+                Ok(earlier) => match Stamp::check_resumable(stamp, client, &earlier.tally) {
+                    Ok(()) => return Ok((earlier, stamp)),
+                    Err(_) if earlier.tally.keys == 0 => {}
+                    Err(why) => note(format_args!("The backup starts anew, because {why}.")),
+                },
                 Err(why) => note(format_args!("The backup starts anew, because {why}.")),
             }
         }
-        fresh.save(checkpoint, access)?;
+        fresh.save(checkpoint, access, None)?;
         let is_own = |name: &&str| PARTS.has(name) || INDEX.has(name);
         for name in names.iter().filter_map(|name| name.to_str().ok()).filter(is_own) {
             directory.remove(name)?;
         }
         base.map_or(Ok(()), |base| base.link_parts(directory))?;
-        Ok(fresh)
+        Ok((fresh, None))
     }
 
     fn check(self, directory: &Folder, fresh: &Self) -> Result<Self> {

@@ -13,10 +13,11 @@ use quorate_client::Client;
 use super::checkpoint::{Checkpoint, Left};
 use super::partial::{Extent, Partial, is_same_file};
 use super::source::{Reading, Source, Tally};
+use super::stamp::Stamp;
 use super::{Progress, lines};
 use crate::output::note;
 
-/// Write every key and value as unencrypted JSON Lines. Run it again to resume
+/// Write every key and value as unencrypted JSON Lines
 #[derive(Debug, clap::Args)]
 pub(crate) struct Export {
     /// The file to create, a pipe, or - for standard output
@@ -29,6 +30,7 @@ pub(crate) struct Export {
 struct State {
     tally: Tally,
     written: Extent,
+    stamp: Option<Stamp>,
 }
 
 impl Export {
@@ -53,7 +55,7 @@ impl Export {
         let (mut output, mut written) = (BufWriter::new(stream), 0);
         let copy = || {
             let mut source =
-                self.reading.start(&open()?, Tally::default(), &std::env::temp_dir())?;
+                self.reading.start_copy(&open()?, Default::default(), &std::env::temp_dir())?;
             while let Some(entry) = source.next()? {
                 output.write_all(&lines::export_entry(written, entry))?;
                 written += 1;
@@ -85,17 +87,24 @@ impl Export {
             ensure_absent(&path)?;
             checkpoint.save(&State::default()).with_context(|| format!("can't create {file:?}"))?;
         }
-        let State { mut tally, written } = checkpoint.load()?.unwrap_or_default();
+        let mut state: State = checkpoint.load()?.unwrap_or_default();
         let mut partial = Partial::open(&path)?;
+        if let Err(why) = Stamp::check_resumable(state.stamp, client, &state.tally) {
+            if state.tally.keys > 0 {
+                note(format_args!("The export starts anew, because {why}."));
+            }
+            state = State::default();
+        }
+        let State { mut tally, written, mut stamp } = state;
         let unwritable = || format!("can't write {path:?}");
         if !partial.go_back_to(client, &written).with_context(unwritable)? {
             note(format_args!("{path:?} has changed, so the export starts anew."));
-            tally = Tally::default();
+            (tally, stamp) = Default::default();
         }
 
         let directory = std::path::absolute(file)?.with_file_name("");
         let (mut source, progress) =
-            (self.reading.start(client, tally.clone(), &directory)?, Progress::new());
+            (self.reading.start_copy(client, (tally.clone(), stamp), &directory)?, Progress::new());
         let ended = loop {
             let earlier = source.keys();
             let entry = match source.next() {
@@ -103,17 +112,17 @@ impl Export {
                 ended => break ended,
             };
             partial.write(&lines::export_entry(earlier, entry)).with_context(unwritable)?;
-            progress.update(earlier, || source.tally().position.progress());
-            if checkpoint.is_due() {
+            progress.update(earlier, || source.progress());
+            if source.stamp.is_some() && checkpoint.is_due() {
                 let written = partial.sync(client).with_context(unwritable)?;
-                checkpoint.save(&State { tally: source.tally(), written })?;
+                checkpoint.save(&State { tally: source.tally(), written, stamp: source.stamp })?;
             }
         };
         if source.tally() != tally {
             let written = partial.sync(client).with_context(unwritable)?;
-            checkpoint.save(&State { tally: source.tally(), written })?;
+            checkpoint.save(&State { tally: source.tally(), written, stamp: source.stamp })?;
         }
-        ended.context("the export is incomplete; run the command again to go on")?;
+        ended.context("the export is incomplete; run the command again")?;
         drop(progress);
         partial.write(lines::export_end(source.keys()).as_bytes()).with_context(unwritable)?;
         partial.finish(file).with_context(|| format!("can't create {file:?}"))?;

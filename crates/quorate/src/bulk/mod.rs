@@ -15,6 +15,7 @@ mod manifest;
 mod partial;
 mod restore;
 mod source;
+mod stamp;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;

@@ -10,6 +10,7 @@
 //! the first change to a key that it has validated.
 
 mod attempt;
+mod cut;
 pub(super) mod intent;
 mod interactive;
 mod multi_get;
@@ -25,6 +26,7 @@ use std::rc::Rc;
 
 use futures_util::{FutureExt, future};
 
+pub use self::cut::Decisions;
 pub use self::interactive::Transaction;
 pub use self::multi_get::{Provenance, may_be_torn};
 use self::scheduler::{Claim, Ending, Function, Scheduler, Seniority, Turn};

@@ -64,7 +64,7 @@ impl Entry {
 }
 
 impl Status {
-    fn decode(number: u8, found: Option<&[u8]>) -> Result<Self, Error> {
+    pub(super) fn decode(number: u8, found: Option<&[u8]>) -> Result<Self, Error> {
         let name = [number];
         let envelope = Envelope::of(Space::Status, &name, found).map_err(|_| Cause::BadStatus)?;
         let status = envelope.value().map_or(Ok(Self::default()), borsh::from_slice);

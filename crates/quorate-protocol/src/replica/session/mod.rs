@@ -2,6 +2,7 @@
 
 pub(super) mod access;
 pub(super) mod budget;
+mod holds;
 pub(super) mod inbound;
 pub(super) mod requests;
 pub(super) mod round_robin;

@@ -124,6 +124,9 @@ impl<S: Storage> Replica<S> {
         if request.id().is_some() {
             self.check_closed(&namespace)?;
         }
+        let unheld =
+            if writes { self.unless_held(session, namespace, request) } else { Some(request) };
+        let Some(request) = unheld else { return Ok(()) };
         if writes && begins_write(&request) {
             let admitted = self.admit_writer(session);
             let Some(open) = self.sessions.get(session) else { return Ok(()) };
@@ -201,6 +204,7 @@ impl<S: Storage> Replica<S> {
             Request::List { request, slots, cursor, with_fingerprints } => {
                 self.list_ids(session, request, namespace, slots, cursor, with_fingerprints)
             }
+            Request::Hold { request, is_on } => self.set_hold((session, request), namespace, is_on),
             Request::Audit { request, challenges } if challenges.len() <= MAX_CHALLENGES => {
                 Ok(self.audits.add((session, request), namespace, challenges)?)
             }

@@ -1,0 +1,104 @@
+//! Puts off a namespace's writes for a moment, so that a backup can catch up with them.
+//!
+//! A hold is only a delay, and is not stored. To its client, a held write was slow to arrive.
+//! Write-backs and repair go on, since they only spread what was written before.
+
+use std::collections::BTreeMap;
+
+use crate::batch::Item;
+use crate::record::Namespace;
+use crate::replica::{Outcome, Replica, SessionId};
+use crate::storage::Storage;
+use crate::time::{Micros, SECOND};
+use crate::wire::{Refusal, Reply, Request, RequestId};
+
+const LONGEST: Micros = SECOND;
+/// After a hold, a namespace has none for this many times as long. So any credential may ask.
+const REST: Micros = 9;
+/// A write that would pass this many bytes, over all namespaces, ends its namespace's hold.
+const MAX_BYTES: usize = 64 << 20;
+
+struct Hold {
+    session: SessionId,
+    began: Micros,
+    until: Micros,
+    writes: Vec<(SessionId, Request)>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Holds {
+    active: BTreeMap<Namespace, Hold>,
+    /// When each namespace that has had a hold lately may have the next.
+    resting: BTreeMap<Namespace, Micros>,
+}
+
+impl Holds {
+    pub(crate) fn next_wake(&self) -> Micros {
+        self.active.values().map(|hold| hold.until).min().unwrap_or(Micros::MAX)
+    }
+}
+
+impl<S: Storage> Replica<S> {
+    /// Begins a hold, or ends the one that `session` began. Asking again does not prolong one.
+    pub(crate) fn set_hold(
+        &mut self,
+        (session, request): (SessionId, RequestId),
+        namespace: Namespace,
+        is_on: bool,
+    ) -> Outcome {
+        let (Holds { active, resting }, now) = (&mut self.inbound.holds, self.now.steady);
+        resting.retain(|_, until| now < *until);
+        match active.get_mut(&namespace) {
+            Some(hold) if !is_on && hold.session == session => hold.until = now,
+            None if is_on && resting.contains_key(&namespace) => {
+                return Err(Refusal::Inapplicable.into());
+            }
+            None if is_on => {
+                let (until, writes) = (now + LONGEST, Vec::new());
+                active.insert(namespace, Hold { session, began: now, until, writes, bytes: 0 });
+            }
+            _ => {}
+        }
+        self.sessions.reply(session, Reply::Done { request });
+        Ok(())
+    }
+
+    /// Gives the request back, unless it is a write that must wait.
+    pub(crate) fn unless_held(
+        &mut self,
+        session: SessionId,
+        namespace: Namespace,
+        request: Request,
+    ) -> Option<Request> {
+        let active = &mut self.inbound.holds.active;
+        let Request::Write { batch, .. } = &request else { return Some(request) };
+        let all_bytes: usize = active.values().map(|hold| hold.bytes).sum();
+        let Some(hold) = active.get_mut(&namespace) else { return Some(request) };
+        let size = |item: &Item| size_of_val(item) + item.ciphertext.len();
+        let bytes = size_of::<Request>() + batch.items.iter().map(size).sum::<usize>();
+        if all_bytes + bytes > MAX_BYTES {
+            hold.until = self.now.steady;
+            self.end_holds();
+            return Some(request);
+        }
+        hold.bytes += bytes;
+        hold.writes.push((session, request));
+        None
+    }
+
+    /// Ends the holds that are due. Their writes are checked as if they had just come.
+    pub(crate) fn end_holds(&mut self) {
+        let now = self.now.steady;
+        let due = self.inbound.holds.active.extract_if(.., |_, hold| hold.until <= now);
+        for (namespace, hold) in Vec::from_iter(due) {
+            let rest = REST * (hold.until - hold.began);
+            self.inbound.holds.resting.insert(namespace, now + rest);
+            for (session, request) in hold.writes {
+                let id = request.id().unwrap_or(0);
+                let outcome = self.receive(session, request);
+                self.conclude(session, id, outcome);
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! The holds by which a backup puts off a namespace's writes.
+
+use bytes::Bytes;
+use quorate_protocol::batch::Item;
+use quorate_protocol::record::Version;
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
+use quorate_protocol::wire::{Reply, Request};
+
+use crate::group::{Caller, Group, Writer, id};
+
+const MOMENT: Micros = 100 * MILLISECOND;
+
+fn hold(group: &mut Group, caller: Caller, is_on: bool) -> bool {
+    group.send(caller, Request::Hold { request: 1, is_on });
+    group.run(MOMENT);
+    matches!(group.replies(caller).last(), Some(Reply::Done { .. }))
+}
+
+fn write(group: &mut Group, writer: &Writer, key: usize) -> Caller {
+    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+    let item = Item { id: id(key), version, bid: None, ciphertext: Bytes::from_static(b"value") };
+    let caller = writer.call(group, 0);
+    group.send(caller, writer.write(item));
+    group.run(MOMENT);
+    caller
+}
+
+fn is_written(group: &mut Group, caller: Caller) -> bool {
+    group.replies(caller).iter().any(|reply| matches!(reply, Reply::Written { .. }))
+}
+
+#[test]
+fn a_hold_delays_one_namespace_until_its_own_session_ends_it() {
+    let mut group = Group::new();
+    let (writer, neighbour) = (group.writer(1), group.writer(2));
+    let backup = writer.call(&mut group, 0);
+    assert!(hold(&mut group, backup, true));
+    let (held, free) = (write(&mut group, &writer, 0), write(&mut group, &neighbour, 0));
+    assert!(is_written(&mut group, free));
+    let other = writer.call(&mut group, 0);
+    hold(&mut group, other, false);
+    assert!(!is_written(&mut group, held));
+    hold(&mut group, backup, false);
+    assert!(is_written(&mut group, held));
+}
+
+#[test]
+fn a_thief_holds_writes_for_one_second_in_ten() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let thief = writer.call(&mut group, 0);
+    assert!(hold(&mut group, thief, true));
+    let held = write(&mut group, &writer, 0);
+    (0..9).for_each(|_| _ = hold(&mut group, thief, true));
+    assert!(is_written(&mut group, held));
+    group.run(8 * SECOND);
+    assert!(!hold(&mut group, thief, true));
+    group.run(SECOND);
+    assert!(hold(&mut group, thief, true));
+}

@@ -1,0 +1,244 @@
+//! Backups and exports of a namespace that changes while they run.
+
+use std::io::Read;
+use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use quorate_client::{Client, Content, Declared, Id};
+use quorate_protocol::record::Fingerprint;
+use quorate_protocol::replica::{Event, Machine, Output as Action};
+use quorate_protocol::time::Now;
+use quorate_protocol::wire::{Refusal, Reply, Request};
+use quorate_replica::Replica;
+use serde_json::Value;
+
+use super::cluster::{Meddled, Meddler, Server};
+use super::*;
+
+const ACCOUNTS: usize = 50;
+
+/// Answers a request for a hold as a session with an older release does.
+#[derive(Default)]
+struct Old(Vec<Action>);
+
+impl Meddler for Old {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        let Event::Request(session, Request::Hold { request, .. }) = event else {
+            return replica.handle(now, event);
+        };
+        self.0.push(Action::Reply(session, Reply::Refused { request, why: Refusal::Unsupported }));
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Action>) {
+        replica.poll(now, outputs);
+        outputs.append(&mut self.0);
+    }
+}
+
+/// Holds no write, and claims to be old. It hides every change from a list that has ended once, or
+/// else gives false fingerprints and invents ids.
+struct Liar {
+    old: Old,
+    hides: bool,
+    has_ended: Vec<quorate_protocol::replica::SessionId>,
+}
+
+impl Meddler for Liar {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        self.old.handle(replica, now, event);
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Action>) {
+        self.old.poll(replica, now, outputs);
+        for output in outputs {
+            let Action::Reply(to, Reply::Listed { ids, fingerprints, more, .. }) = output else {
+                continue;
+            };
+            if !self.hides {
+                ids.push(Id(rand::random()));
+                *fingerprints = ids.iter().map(|_| Fingerprint(rand::random())).collect();
+            } else if self.has_ended.contains(to) {
+                (*ids, *fingerprints) = Default::default();
+            } else if !*more {
+                self.has_ended.push(*to);
+            }
+        }
+    }
+}
+
+fn members(cluster: &mut TestCluster, group: GroupId) -> impl Iterator<Item = &mut Server> {
+    let map = &cluster.map;
+    let keys = Vec::from_iter(map.layout.members(group).iter().map(|id| map.nodes[id].key));
+    cluster.servers.iter_mut().filter(move |server| keys.contains(&server.node.key))
+}
+
+/// Runs `action` while f+1 members of the group that a scan reaches first have no holds.
+pub(super) fn while_a_group_is_old(cluster: &mut TestCluster, action: impl FnOnce(&TestCluster)) {
+    let first = cluster.map.layout.slots[0];
+    members(cluster, first).take(2).for_each(|it| it.start(|it| Meddled(it, Old::default())));
+    action(cluster);
+    members(cluster, first).take(2).for_each(|server| server.start(|replica| replica));
+}
+
+fn number(bytes: &[u8]) -> i64 {
+    std::str::from_utf8(bytes).unwrap().parse().unwrap()
+}
+
+/// Moves 1 from one account to another. An account that is absent has 0.
+fn transfer(client: &Client, accounts: [usize; 2]) -> bool {
+    let key = |n| Declared { name: format!("account{n}").into(), may_write: true, required: None };
+    let change = |contents: &mut [Option<Content>]| {
+        for (content, amount) in contents.iter_mut().zip([-1, 1]) {
+            let balance = content.as_ref().map_or(0, |it| number(&it.bytes)) + amount;
+            *content = (balance != 0).then(|| Content::string(balance.to_string().into()));
+        }
+    };
+    client.transact_declared(accounts.map(key).into(), change).wait().is_ok()
+}
+
+fn put_all(client: &Client, prefix: &str, count: usize, value: &[u8]) {
+    for numbers in Vec::from_iter(0..count).chunks(((4 << 20) / value.len()).min(2000)) {
+        let puts =
+            Vec::from_iter(numbers.iter().map(|n| client.put(format!("{prefix}{n}"), value)));
+        puts.into_iter().for_each(|put| _ = put.wait().unwrap());
+    }
+}
+
+fn parse(export: &[u8]) -> Contents {
+    let lines = serde_json::Deserializer::from_slice(export).into_iter::<Value>();
+    let field = |line: &Value, name: &str| line[name].as_str().unwrap().as_bytes().to_vec();
+    lines.map(Result::unwrap).map(|line| (field(&line, "key"), field(&line, "value"))).collect()
+}
+
+fn numbers(copy: &Contents, prefix: &str, count: usize) -> Vec<i64> {
+    let value = |n| copy.get(format!("{prefix}{n}").as_bytes()).map_or(0, |it| number(it));
+    (0..count).map(value).collect()
+}
+
+/// Exports to a pipe that is too small, and runs `meanwhile` once the first byte has come.
+fn export_around(cluster: &TestCluster, meanwhile: impl FnOnce()) -> Output {
+    let mut export = command(cluster, cluster.dir.path(), "export -");
+    let mut child = export.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut first = [0];
+    child.stdout.as_mut().unwrap().read_exact(&mut first).unwrap();
+    meanwhile();
+    let mut output = child.wait_with_output().unwrap();
+    output.stdout.insert(0, first[0]);
+    output
+}
+
+#[test]
+fn copies_under_load_and_liars_are_states_that_existed() {
+    const STEPS: usize = 8;
+    let mut cluster = TestCluster::start(2);
+    for (group, hides) in
+        Vec::from_iter(cluster.map.layout.groups.keys().copied().zip([true, false]))
+    {
+        let liar =
+            move |it| Meddled(it, Liar { old: Old::default(), hides, has_ended: Vec::new() });
+        members(&mut cluster, group).next().unwrap().start(liar);
+    }
+    cluster.wait_until_voting();
+    let (here, target) = (cluster.dir.path(), TestCluster::start(1));
+    put_all(&cluster.client(), "other", 5000, b"0");
+    succeeds(quorate(&cluster, here, "backup-key key"));
+
+    let (stop, transfers, laps) = (AtomicBool::new(false), AtomicU64::new(0), AtomicU64::new(0));
+    let mut runs = Vec::new();
+    std::thread::scope(|scope| {
+        for _ in 0..3 {
+            scope.spawn(|| {
+                let client = cluster.client();
+                while !stop.load(Relaxed) {
+                    let from = rand::random_range(0..ACCOUNTS);
+                    let to = (from + rand::random_range(1..ACCOUNTS)) % ACCOUNTS;
+                    transfers.fetch_add(transfer(&client, [from, to]).into(), Relaxed);
+                }
+            });
+        }
+        // Plain puts, each of which begins after the last has been saved.
+        let stepper = scope.spawn(|| {
+            let client = cluster.client();
+            while !stop.load(Relaxed) {
+                let lap = (laps.load(Relaxed) + 1).to_string();
+                (0..STEPS).for_each(|n| _ = client.put(format!("step{n}"), &lap).wait().unwrap());
+                laps.fetch_add(1, Relaxed);
+            }
+        });
+        while (transfers.load(Relaxed) < 20 || laps.load(Relaxed) < 1) && !stepper.is_finished() {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        for line in ["backup b --recipient key.pub", "export e0", "export e1", "export e2"] {
+            runs.push((laps.load(Relaxed), quorate(&cluster, here, &format!("{line} --json"))));
+        }
+        stop.store(true, Relaxed);
+    });
+
+    let (laps, outputs): (Vec<_>, Vec<_>) = runs.into_iter().unzip();
+    outputs.into_iter().for_each(|output| assert!(!succeeds(output).contains("snapshot")));
+    succeeds(quorate(&target, here, &format!("restore b --identity key{}", signer(&cluster))));
+    let exports = (0..3).map(|n| parse(&fs::read(here.join(format!("e{n}"))).unwrap()));
+    for (copy, laps) in [contents(&target)].into_iter().chain(exports).zip(laps) {
+        assert_eq!(copy.keys().filter(|name| name.starts_with(b"other")).count(), 5000);
+        let (balances, steps) =
+            (numbers(&copy, "account", ACCOUNTS), numbers(&copy, "step", STEPS));
+        assert_eq!(balances.iter().sum::<i64>(), 0, "{balances:?}");
+        assert!(steps.is_sorted_by(|a, b| a >= b) && steps[0] - steps[STEPS - 1] <= 1, "{steps:?}");
+        assert!(steps[STEPS - 1] >= laps as i64, "{steps:?} is older than lap {laps}");
+    }
+}
+
+#[test]
+fn an_export_has_no_write_from_after_its_first_line() {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client();
+    put_all(&client, "large", 100, &[b'0'; 256 << 10]);
+    put_all(&client, "account", ACCOUNTS, b"1");
+    let before = contents(&cluster);
+    let output = export_around(&cluster, || {
+        (1..ACCOUNTS).for_each(|from| assert!(transfer(&client, [from, 0])));
+    });
+    assert!(parse(&output.stdout) == before);
+    succeeds(output);
+}
+
+#[test]
+fn beside_old_servers_a_copy_fails_if_a_transaction_commits_and_not_for_a_put() {
+    while_a_group_is_old(&mut TestCluster::start(1), |cluster| {
+        let client = cluster.client();
+        put_all(&client, "large", 10, &[b'0'; 256 << 10]);
+        assert!(transfer(&client, [0, 1]));
+        let torn = export_around(cluster, || assert!(transfer(&client, [0, 1])));
+        assert!(torn.stdout.ends_with(b"{\"export_failed\":true}\n"));
+        fails(torn, "may hold half of one");
+    });
+    while_a_group_is_old(&mut TestCluster::start(1), |cluster| {
+        let client = cluster.client();
+        put_all(&client, "large", 10, &[b'0'; 256 << 10]);
+        let said = succeeds(export_around(cluster, || put_all(&client, "large", 10, b"1")));
+        assert!(said.contains("This is not a snapshot"));
+        let said = succeeds(quorate(cluster, cluster.dir.path(), "export e --json"));
+        assert!(said.contains(r#""snapshot":false"#), "{said}");
+    });
+}
+
+#[test]
+fn an_interrupted_copy_starts_anew_if_a_transaction_has_committed_since() {
+    let (mut cluster, target) = (TestCluster::start(2), TestCluster::start(1));
+    let here = target.dir.path();
+    put_all(&cluster.client(), "account", ACCOUNTS, b"1");
+    succeeds(quorate(&cluster, here, "backup-key key"));
+    let jobs = ["export e", "backup b --recipient key.pub"];
+    during_an_outage(&mut cluster, |down| {
+        jobs.into_iter().for_each(|job| fails(quorate(down, here, job), "no quorum"));
+    });
+    let client = cluster.client();
+    (1..ACCOUNTS).for_each(|from| assert!(transfer(&client, [from, 0])));
+    let said = jobs.map(|job| succeeds(quorate(&cluster, here, job)));
+    succeeds(quorate(&target, here, &format!("restore b --identity key{}", signer(&cluster))));
+    let expected = Contents::from([("account0".into(), ACCOUNTS.to_string().into())]);
+    assert_eq!(contents(&target), expected);
+    assert_eq!(parse(&fs::read(here.join("e")).unwrap()), expected);
+    assert!(said.iter().all(|said| said.contains("starts anew, because transactions")), "{said:?}");
+}
