@@ -1,6 +1,6 @@
-# Backups as snapshots: a design that is not built
+# Backups as snapshots: the first design
 
-**None of this is in the product.** A backup still reads each key at its own moment, and docs/backup.md says so. This entry has the design, and what the code lacks for it.
+This entry has the first design, and what the code lacked for it in 0.2.0. [What was built](bug-backup-holds-half-of-a-transaction.md) keeps its rounds and its hold, and has no marks.
 
 ## The problem
 

@@ -10,7 +10,7 @@ Only the last was built.
 
 | Option | For | Against |
 |---|---|---|
-| Follow the replicas' feeds from saved cursors | It reads only what changed | It is safe against liars only with the [marks of a snapshot](backups-as-snapshots.md), which are not built. Dropping tombstones ends its chain |
+| Follow the replicas' feeds from saved cursors | It reads only what changed | It is safe against liars only with the [marks of a snapshot](backups-as-snapshots.md), which are not kept from one backup to the next. Dropping tombstones ends its chain |
 | Reuse whole parts whose bytes are the same | No index | Keys come in the order of their ids, which are hashes, so a few changes touch every part |
 | Compare by name, and store deletions. A key's last line wins | A small file | A scan does not give a deleted key's name. `restore` resumes by comparing each part with the namespace, and replaced lines would never match |
 | **Compare by a digest of the whole line, and keep an index of the lines that count** | No deletions and no order between parts. Rotations, map changes and expiry need no code | It reads every key, and each backup has a whole index |
