@@ -1,0 +1,45 @@
+# A backup held half of a transaction
+
+**Found by** the developers, who admitted it in the manual, and shown on the real programs by an independent tester of the known limits, a model.
+
+**How it showed.** Fifty accounts held 50,000 beside 20,000 other keys, and four clients made transfers. All twelve backups and exports exited with 0, and restored as 49,955 to 50,081.
+
+**Cause.** The scan got each key at its own moment. Replicas keep no old versions, so no later read can go back to one instant. Plain writes were torn in the same way: a copy could have a write and lack one that was saved before it began.
+
+## The fix
+
+`quorate-client/src/cut/` builds the rounds and the hold of [the first design](backups-as-snapshots.md), and docs/protocol.md has its rules. It differs from that design, so the design's model does not cover it.
+
+- **It has no marks, and the get is unchanged.** A copy is confirmed if 2f+1 lists showed one fingerprint before its get, and 2f+1 show it again in the last round. The get can then have found nothing else.
+- **Every other id is got again, and compared by version.** The first design rejected equal fingerprints because only repair makes honest members agree. A second get settles a disputed id without their agreeing. That also covers records on which they may never agree, such as a revoked writer's partial write.
+- **The hold stops only `Write`.** Repair and write-backs spread only what was written before, so they come to an end by themselves. It needs f+1 honest holders.
+- **The rest after a hold is nine times its length,** and not ten seconds, so that backups can follow each other.
+- **Nothing is written before the copy is whole.** It waits in an encrypted temporary file. So the formats of backups and exports are unchanged, and a pipe gets a snapshot too. The price is that a snapshot can't resume.
+
+Where it can't take a snapshot, the command scans as before, between two readings of the 256 status records' versions. Every commit changes one of them. If they differ, it fails. The first reading is in the checkpoint,
+so a resumed job is checked too. A record that can't be read at the start counts as absent, which is sound because it must then be absent at the end.
+
+**The same mistake elsewhere.** `export` shares the fix. `list` and the library's `scan` still read each key at its own moment, as their manual says.
+
+## Tests
+
+`crates/quorate/tests/bulk/snapshots.rs` takes copies under transfers and ordered puts, with two groups and a liar in each. It also commits transactions while an export waits on a full pipe, and between two runs of a job.
+`hostile/holds.rs` has the hold's limits, and four mutants named `snapshot-*` cover the rules of the lists. The older tests of resuming now make a group refuse holds, since only such a job resumes.
+
+## Cost
+
+A snapshot needs memory for each record, and a temporary file as large as the data.
+
+## What is left
+
+- **A copy that is no snapshot can still be torn between plain writes.** It says so when it is made, but the backup does not record it. The signed manifest would need a new format.
+- **The table is in memory, so snapshots stop at 25 million records.** That limit was chosen by arithmetic, and nothing near it was run. A larger namespace can't be copied while it has transactions. To lift it,
+  sort the first round on disk as `Roll` does, keep in memory only the ids that later pages name, and count the distinct sets of witnesses so that a round need not look at every row.
+- **The simulator never asks for a hold,** and does not run the rounds, which use threads. They would have to move into the core for that.
+- A stolen credential can use up the namespace's holds, or ask for them at different times on different replicas. A busy namespace's backups are then no snapshots until it is revoked.
+
+## Rejected
+
+- **Checking the status records alone.** A wallet would never get a backup.
+- **Scanning first, and taking a snapshot only if a transaction commits.** That keeps resuming and bounded memory for most jobs, but leaves plain writes torn.
+- **Noticing changes by the feeds' cursors alone.** The first design shows how a partial write escapes that.
