@@ -69,6 +69,8 @@ fn a_record_is_readable_again_once_the_errors_have_passed() {
         fs::rename(well, failing).unwrap();
         assert_eq!(store.reader.record(&key(2)), Err(Damaged::Record(key(2))));
         assert!(store.reader.may_be_intact(&key(2)));
+        // Compaction would mend the record too, but stops at the error in the segment's summary.
+        eventually(|| store.reader.damage().is_some());
         fs::rename(failing, well).unwrap();
         eventually(|| store.reader.record(&key(2)) == Ok(Some(model.records[&key(2)].clone())));
         drop(store);
