@@ -1,5 +1,6 @@
 //! The thread that makes commits durable.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 use std::thread::{self, Scope, ScopedJoinHandle};
@@ -20,6 +21,8 @@ pub(crate) struct DiskThread<'scope> {
     commits: SyncSender<(Commit, Marker)>,
     outcomes: Receiver<Result<(), DiskFull>>,
     thread: ScopedJoinHandle<'scope, Result<(), CommitError>>,
+    /// Whether any commit has been reported as durable.
+    pub(crate) has_committed: Cell<bool>,
 }
 
 impl<'scope> DiskThread<'scope> {
@@ -47,7 +50,7 @@ impl<'scope> DiskThread<'scope> {
             }
             writer.close()
         })?;
-        Ok(Self { commits, outcomes, thread })
+        Ok(Self { commits, outcomes, thread, has_committed: false.into() })
     }
 
     /// Begins a commit. The machine has one in flight at a time, so this never waits.
@@ -58,7 +61,10 @@ impl<'scope> DiskThread<'scope> {
     /// How the commit in flight ended, if it has.
     pub(crate) fn outcome(&self) -> Result<Option<Result<(), DiskFull>>, Failed> {
         match self.outcomes.try_recv() {
-            Ok(outcome) => Ok(Some(outcome)),
+            Ok(outcome) => {
+                self.has_committed.update(|before| before || outcome.is_ok());
+                Ok(Some(outcome))
+            }
             Err(TryRecvError::Empty) => Ok(None),
             Err(TryRecvError::Disconnected) => Err(Failed),
         }

@@ -75,7 +75,7 @@ pub fn serve_until<M: Machine>(
     let (mut short_runs, mut met_damage) = (0, false);
     loop {
         let start = Instant::now();
-        let damage = match server.run(stop, met_damage, &mut wrap)? {
+        let damage = match server.run(stop, &mut met_damage, &mut wrap)? {
             // Nothing is known to be lost, so this is no more than a restart.
             Exit::Damaged(Damaged::Unread(cause)) => {
                 error!(?cause, "the disk can't read the store; opening it again");
@@ -112,11 +112,12 @@ pub fn serve_until<M: Machine>(
 }
 
 impl Server<'_> {
-    /// Opens the store, runs one state machine on it, and closes it again.
+    /// Opens the store, runs one state machine on it, and closes it again. It clears `met_damage` once a
+    /// commit has recorded the loss.
     fn run<M: Machine>(
         &mut self,
         stop: &AtomicBool,
-        met_damage: bool,
+        met_damage: &mut bool,
         wrap: &mut impl FnMut(Replica) -> M,
     ) -> anyhow::Result<Exit> {
         let Self { config, key, map, endpoint, marker, health } = self;
@@ -124,7 +125,7 @@ impl Server<'_> {
         let Some(store) = open_store(&config.data_dir, &options, stop)? else {
             return Ok(Exit::Stopped);
         };
-        let disk = Disk { marker: marker.marker(), damaged: met_damage || store.damaged };
+        let disk = Disk { marker: marker.marker(), damaged: *met_damage || store.damaged };
         info!(marker = disk.marker.is_some(), damaged = disk.damaged, "opened the store");
         let settings = replica::Config {
             key: key.clone(),
@@ -167,7 +168,12 @@ impl Server<'_> {
             let exit = exit.run(stop);
             endpoint.reset();
             health.detach();
+            *met_damage &= !disk.has_committed.get();
             let finished = disk.finish();
+            // Its key must go, whatever becomes of its store.
+            if matches!(exit, Exit::Retired) {
+                return Ok(exit);
+            }
             // A commit reads too, and may be the first to meet damage.
             if let (Err(_), Some(damage)) = (&finished, reader.damage()) {
                 return Ok(Exit::Damaged(damage));

@@ -11,9 +11,11 @@ fn a_store_with_no_descriptor_for_its_next_segment_refuses_commits_and_recovers(
     let dir = tempfile::tempdir().unwrap();
     let options = Options { min_segment_bytes: 4096, ..Options::default() };
     let mut store = quorate_store::open(&dir, options).unwrap();
-    let note = |byte| (vec![0], vec![byte; 8192]);
-    let mut commit = |(name, value)| {
-        let commit = Commit { notes: vec![(name, Some(value))], ..Commit::default() };
+    let note = |byte| (vec![0], vec![byte]);
+    let mut commit = |(name, value): (Vec<u8>, Vec<u8>)| {
+        // It fills a segment, and leaves the next checkpoint short.
+        let notes = vec![(name.clone(), Some(vec![0; 8192])), (name, Some(value))];
+        let commit = Commit { notes, ..Commit::default() };
         store.writer.commit(&commit, || Ok(()))
     };
     commit(note(1)).unwrap();

@@ -11,8 +11,11 @@ use crate::harness::{Dev, eventually};
 fn fill_disks(dev: &Dev) {
     for node in &dev.manifest().nodes {
         let mut ballast = File::create(node.data_dir.join("ballast")).unwrap();
-        io::copy(&mut io::repeat(1), &mut ballast).unwrap_err();
-        eventually("it knows", || dev.status_of(&node.name)["state"] == "disk_full");
+        // The store may give space back meanwhile.
+        eventually("it is full", || {
+            io::copy(&mut io::repeat(1), &mut ballast).unwrap_err();
+            dev.status_of(&node.name)["state"] == "disk_full"
+        });
     }
 }
 
@@ -38,7 +41,10 @@ fn updates_of_a_large_value_stop_no_other_namespace() {
 fn a_first_rotation_ends() {
     with_own_mounts(|| {
         let dev = with_small_disks(4, 32);
-        put_all(&tenant(&dev).1, 0..40).unwrap();
+        let (_, client) = tenant(&dev);
+        // A small disk takes few puts at a time.
+        (0..40).for_each(|key| put_all(&client, key..key + 1).unwrap());
+        drop(client);
         fill_disks(&dev);
         let owner = "--owner tenant.owner --map cluster/operator/cluster.map";
         // If compaction falls behind for long, the command stops, and the next one resumes.
