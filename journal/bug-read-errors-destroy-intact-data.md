@@ -33,6 +33,17 @@ The simulator's disk has only damage that lasts, so no seed could show it.
   the original. The open then sees plain checksum errors, so it needs no second way to salvage.
 - `rescue` refuses if the first byte of most files can't be read, with the cache dropped. That is an outage, which it waits out.
 
+## What the first fix got wrong
+
+A second tester, also a model, broke the first `rescue` in four ways.
+
+| Fault | Outcome | Fix |
+|---|---|---|
+| A quarter of all reads fail at random | Three tries took 1.6% of the pages for bad, and keys were lost | A page that fails and then works ends the rescue. So does a second pass that finds other pages |
+| A bad sector in the format file | The kept file passed for a later format, and stopped every start | Kept files are ignored by name |
+| Three bad sectors on a full disk | The kept files left no room for the third copy | A kept file then has holes, apart from the blocks round its bad pages |
+| A bad sector in a summary | The flag went up though no record was lost | Only the newest segment raises it |
+
 ## What was rejected
 
 | Idea | Why not |
@@ -48,7 +59,7 @@ Reads and commits do no new work for it. A record on a bad sector that no peer h
 members of four have bad sectors under one record, and nobody else has it, they never give it up. Its key, and merges that need it, then wait for a put or a
 new disk. A replica with a bad sector starts 10 s later, and reads its store once more.
 
-Errors that last 10 s at a start, and spare most files, still make the replica count as lost. The kept files then have the bytes, but nothing reads them back.
+Errors that hit the same pages for 10 s at a start, and spare most files, still pass for bad sectors. The kept files then have the bytes, but nothing reads them back.
 
 ## Tests
 

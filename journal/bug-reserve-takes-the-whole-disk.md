@@ -30,6 +30,27 @@ essential commits, which a long one does not fit in.
 Stores were wedged with the programs of 0.2.0, by the first two triggers, and then opened with this build. Deletes, gets and updates of every key were
 done within 1.2 s, with no operator.
 
+## What the first fix got wrong
+
+A second tester, also a model, filled small disks with pipelined updates of 3 KB to 1 MB, and all six random runs got stuck. The limit on proposals in
+[the rotation's entry](bug-rotation-refused-on-full-disks.md) removed most of that. The rest was compaction losing its own room.
+
+| Fault | Fix |
+|---|---|
+| Beside a 1 MB proposal, new checkpoints took more than a victim's garbage freed | A move must gain after its checkpoints. Dead checkpoints count as garbage |
+| What a move had spent counted as room that the reserve had found | Only held space counts, and a loss comes out of compaction's part |
+| It began a move that it could not finish, which freed nothing | A victim must fit in the reserve, and essential commits must leave it that room |
+
+Five of those six runs passed before the last of these changes. The sixth passed after it, as did three new ones, and three on stores that 0.2.0 had loaded.
+
+## What is left
+
+The smallest part for essential commits is 4 MiB, and a value may have 1 MiB. When that sixth run failed, one member had lost its room, and another held
+two such proposals with no room to accept either again. The namespace then took no update. That did not recur, but nothing rules out the second half.
+So with one member down and values near 1 MiB, a full group may need space from its operator.
+
+A disk that 0.1.0 filled has no reserve at all, and takes no delete until it is given some space.
+
 ## What was rejected
 
 | Idea | Why not |
@@ -42,6 +63,14 @@ done within 1.2 s, with no operator.
 
 The store keeps a running sum of its notes' lengths, and sizes the reserve ten times a second. The reserve can still pass 4% of the records, by
 one checkpoint and the records of one long segment.
+
+These are operations in 5 s, from three alternating runs of `quorate-lab bench --keys 50000` on 32 cores. They cover the first fix and that of
+[read errors](bug-read-errors-destroy-intact-data.md), and not the later changes. The ranges overlap, and the median of puts is 5% lower.
+
+| Workload | Before | After |
+|---|---|---|
+| `put-uniform` | 346,896, 357,774, 331,704 | 359,829, 329,566, 317,659 |
+| `swap-uniform`, its swaps | 131,346, 152,678, 142,250 | 154,940, 142,341, 128,142 |
 
 ## Tests
 
