@@ -9,6 +9,9 @@ Independent testers of the operator's tools and of a wallet application, all mod
 | A member has a backlog from a revoked writer, which no reader can write back | `can-stop` counted `behind` as sound | It no longer does | `a_member_that_is_behind_is_not_relied_on` |
 | A quota is lowered while a member catches up | Repair skips those records and reads on, so no feed shows lag | The member reports `behind` while it has skipped records | `neither_writes_nor_write_backs_nor_repair_take_a_namespace_far_past_its_quota` |
 
+A tester of the fixes, also a model, then found a fifth case, which the wait for revocations after a start had introduced. A restarted member that could not dial its peers refused every write, and passed `status`, which only reads.
+It now reports `behind` until it takes writes. `a_restarted_replica_reports_that_it_is_behind_while_it_refuses_writes` shows it.
+
 Listing the whole feed would take too long, and a request for its end would not work with replicas of 0.2.0. Letting repair pass the quota would let a hostile writer fill every disk.
 Taking `behind` members off a group's margin was tried and dropped: in its first second a replica is `behind` if two peers are down, and the margin then counted one outage twice.
 

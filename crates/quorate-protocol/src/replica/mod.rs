@@ -332,8 +332,8 @@ impl<S: Storage> Machine for Replica<S> {
         let is_catching_up =
             self.followers.schedule.behind || self.is_merging() || !self.has_copied();
         let mut standing = self.sessions.standing().clone();
-        // The feeds show no lag for records that repair has skipped.
-        standing.behind |= !self.followers.skipped.for_space.is_empty();
+        // The feeds show no lag for records that repair has skipped, nor for peers that it can't reach.
+        standing.behind |= !self.followers.skipped.for_space.is_empty() || !self.is_informed();
         Status {
             standing,
             wait: self.wait(),

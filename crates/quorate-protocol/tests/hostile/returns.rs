@@ -1,6 +1,7 @@
 //! A revoked writer, against a replica that has missed the revocation.
 
 use quorate_protocol::record::Key;
+use quorate_protocol::replica::Machine;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{COPY, Denial, Reply, Request};
@@ -89,4 +90,20 @@ fn a_revocation_does_not_wait_for_the_end_of_a_feed() {
     revoke_at_the_others(&mut group, &writer);
     group.run(SECOND);
     assert!(is_denied(&mut group, &writer));
+}
+
+#[test]
+fn a_restarted_replica_reports_that_it_is_behind_while_it_refuses_writes() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    group.script = Box::new(|_, _, _| NEVER);
+    group.restart(3);
+    group.run(5 * SECOND);
+    assert!(group.is_voting(3) && !write(&mut group, &writer, 3, put(0, 1)));
+    assert!(group.replicas[3].status().standing.behind);
+
+    group.script = Box::new(|_, _, _| MILLISECOND);
+    group.restart(3);
+    group.run(5 * SECOND);
+    assert!(!group.replicas[3].status().standing.behind);
 }

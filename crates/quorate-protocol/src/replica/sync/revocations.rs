@@ -17,15 +17,19 @@ impl<S: Storage> Replica<S> {
         members.iter().filter(is_listed).count() >= needed
     }
 
-    /// Refuses a client's record unless it has heard from enough peers since it started.
-    pub(crate) fn check_informed(&mut self) -> Result<(), Refusal> {
-        if !self.followers.is_informed {
+    /// Whether it has heard from enough peers since it started.
+    pub(crate) fn is_informed(&self) -> bool {
+        self.followers.is_informed || {
             let map = &self.state.map;
             let own = self.state.me.and_then(|me| map.layout.group_with(me));
             let needed = map.quorum() - usize::from(self.state.is_voting());
-            self.followers.is_informed =
-                own.is_some_and(|group| self.has_listed(map.layout.members(group), needed));
+            own.is_some_and(|group| self.has_listed(map.layout.members(group), needed))
         }
+    }
+
+    /// Refuses a client's record unless it is informed.
+    pub(crate) fn check_informed(&mut self) -> Result<(), Refusal> {
+        self.followers.is_informed = self.is_informed();
         if self.followers.is_informed { Ok(()) } else { Err(Refusal::CatchingUp) }
     }
 
