@@ -23,12 +23,25 @@ so a resumed job is checked too. A record that can't be read at the start counts
 
 ## Tests
 
+On real processes, with two groups and a liar, exports added up under transfers and puts, also during a rotation and while a group was added. Against servers of 0.2.0 they succeeded under puts and failed under transfers.
+
 `crates/quorate/tests/bulk/snapshots.rs` takes copies under transfers and ordered puts, with two groups and a liar in each. It also commits transactions while an export waits on a full pipe, and between two runs of a job.
 `hostile/holds.rs` has the hold's limits, and four mutants named `snapshot-*` cover the rules of the lists. The older tests of resuming now make a group refuse holds, since only such a job resumes.
 
 ## Cost
 
-A snapshot needs memory for each record, and a temporary file as large as the data.
+`bench/bulk` ran three times on each build, alternately, on 32 cores and without link-time optimisation. It had a million keys of 300 B, and ten servers with three liars.
+
+| | Before | After |
+|---|---|---|
+| Export, seconds | 3.95, 3.58, 3.55 | 6.54, 6.35, 6.24 |
+| Backup, seconds | 3.87, 3.29, 3.54 | 5.94, 5.95, 5.90 |
+| Export, MiB of memory | 140, 128, 124 | 574, 625, 506 |
+| Backup, MiB of memory | 295, 314, 317 | 639, 625, 527 |
+| Plain puts, thousands a second | 151, 191, 183 | 196, 191, 187 |
+| Plain gets, thousands a second | 962, 1,190, 1,131 | 1,058, 1,106, 961 |
+
+A snapshot also needs a temporary file as large as the data. What holds cost live writers was not measured apart from the backup's other load.
 
 ## What is left
 
