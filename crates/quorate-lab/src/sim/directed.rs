@@ -133,6 +133,8 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("old-record-repaired", |world| old_record_resurfaces(world, false)),
     on_four("old-record-merged", |world| old_record_resurfaces(world, true)),
     on_four("restored-after-a-rotation", restores::restored_after_the_end),
+    on_four("get-before-a-repair", |world| restores::answered_before_the_repair(world, Get)),
+    on_four("update-before-a-repair", |world| restores::answered_before_the_repair(world, Update)),
     on_four("restored-in-turn", restores::restored_in_turn),
     on_four("restored-during-a-rotation", restores::restored_before_the_report),
     on_four("forged-after-a-rotation", |world| restores::forged_after_the_end(world, false)),

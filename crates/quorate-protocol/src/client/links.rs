@@ -55,6 +55,8 @@ pub(crate) struct Session {
     pub(crate) frozen_for: Option<u32>,
     /// How far it says that the namespace's rotations have got.
     pub(crate) checkpoint: Option<Checkpoint>,
+    /// When that last changed.
+    pub(crate) checkpoint_at: Micros,
     /// When the latest lookup that it has answered began, and its clock in that answer.
     pub(crate) clock: Option<(Micros, Micros)>,
     pub(crate) allowance: Allowance,

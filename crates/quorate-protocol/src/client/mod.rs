@@ -59,6 +59,8 @@ pub(crate) enum Progress {
     Waiting,
     /// It may have enough votes, once their signatures are checked.
     HasVotes,
+    /// Its answers may be from before its key was carried, so it must begin again.
+    Overtaken,
     Finished,
 }
 
@@ -394,6 +396,7 @@ impl<C: Cipher> Client<C> {
             }
         };
         let mut task = Task { round, phase };
+        task.round.asked_since = 0;
         for (place, reply) in replies {
             task.round.members[place].asked = true;
             task.hear(&mut self.cx, place, reply);
@@ -494,6 +497,17 @@ impl<C: Cipher> Client<C> {
                 self.contended.insert(self.cx.now.steady, id);
             }
             self.tasks.remove(&request);
+        } else if progress == Progress::Overtaken {
+            match self.tasks.remove(&request).map(|task| task.phase) {
+                Some(Phase::Read(read)) => {
+                    self.start_contended_read(read.responses.key.id, read.jobs.into());
+                }
+                Some(Phase::Prepare(prepare)) => {
+                    let Prepare { job, request, back_off, .. } = *prepare;
+                    self.start_prepare(Attempt { job, request, back_off });
+                }
+                _ => {}
+            }
         } else {
             self.next_timeout = self.next_timeout.min(task.round.wake);
         }

@@ -60,6 +60,12 @@ impl Responses {
         self.generations.is_void(&stamp.version) && *stamp != Stamp::ABSENT
     }
 
+    /// The versions of the void records that have been shown.
+    pub(crate) fn void_versions(&self) -> impl Iterator<Item = &Version> {
+        let stamps = (0..self.candidates.len()).filter_map(|index| self.stamp(index));
+        stamps.filter(|stamp| self.is_void(stamp)).map(|stamp| &stamp.version)
+    }
+
     /// Has void records count as absent where the carry still stands. Call it before deciding.
     pub(crate) fn drop_void(&mut self, evidence: &mut impl Evidence) {
         for index in 0..self.candidates.len() {

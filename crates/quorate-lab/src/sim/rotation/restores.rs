@@ -6,7 +6,7 @@ use quorate_protocol::crypto::encode;
 use quorate_protocol::record::Record;
 use quorate_protocol::rotation::{Checkpoint, Disks, FIRST_GENERATION};
 use quorate_protocol::storage::Storage;
-use quorate_protocol::time::SECOND;
+use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::Request;
 
 use super::leftovers::start_in_first_generation;
@@ -275,4 +275,30 @@ pub fn restored_in_turn(world: &mut World) {
             notes.iter().any(|(_, note)| *note == checkpoint)
         });
     }
+}
+
+/// After a restore, a call is answered with the old record. The answers wait while the owner carries
+/// the key again, and each then arrives with a checkpoint behind it.
+pub fn answered_before_the_repair(world: &mut World, kind: Kind) {
+    world.stage_rotation(Claim::Carried);
+    world.perform(1, Kind::Put, 0, ALL);
+    let snapshots = [0, 1, 2, 3].map(|server| world.snapshot(server));
+    world.rotator().left = 1;
+    world.rotate_until(Rotator::is_done);
+    world.restore_all(snapshots);
+    world.perform(1, Kind::Get, 1, ALL);
+    world.run_for(SECOND);
+
+    world.talk(1, ALL);
+    for &server in ALL {
+        world.network.stall(Host::Server(server), Host::User(1), Micros::MAX);
+    }
+    world.begin(1, kind, 0);
+    world.pause();
+    world.rotator().begin(Stage::Surveying);
+    world.rotate_until(Rotator::is_done);
+    for servers in [&[0][..], &[0, 1], &[0, 1, 2], ALL] {
+        world.talk(1, servers);
+    }
+    world.rotator().is_undone = false;
 }

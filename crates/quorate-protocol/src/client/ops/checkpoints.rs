@@ -1,11 +1,48 @@
 //! The members' checkpoints, by which a client judges a [void](crate::rules::void) record.
 
+use smallvec::SmallVec;
+
+use super::round::Round;
 use crate::client::context::Context;
 use crate::client::{Cause, Cipher, Client};
-use crate::map::NodeId;
+use crate::map::{GroupId, NodeId, slot};
+use crate::record::{Id, Version};
 use crate::rotation::{Checkpoint, Disks};
+use crate::rules::responses::Responses;
+use crate::rules::void::{self, Verdict};
+use crate::time::Micros;
 
 impl<C: Cipher> Context<C> {
+    /// What the checkpoints that it was told before `time` make of a void record of `id`.
+    pub(crate) fn verdict_before(
+        &mut self,
+        time: Micros,
+        group: GroupId,
+        (id, version): (&Id, &Version),
+    ) -> Verdict {
+        let links = self.group(group).links.iter().enumerate();
+        let claims: SmallVec<[_; 10]> = (links.filter(|(_, link)| link.counts()))
+            .filter_map(|(member, link)| {
+                let session =
+                    link.session.as_ref().filter(|session| session.checkpoint_at < time)?;
+                Some((member, session.checkpoint.as_ref()?.generation(slot(id))))
+            })
+            .collect();
+        void::verdict(self.threshold(), &claims, version.generation)
+    }
+
+    /// Whether the checkpoints would void a record that a round was shown, though its key may have
+    /// been carried only after that answer. Such a round must begin again.
+    pub(crate) fn is_overtaken(&mut self, round: &Round, responses: &Responses) -> bool {
+        responses.void_versions().any(|version| {
+            let mut is_carried = |time| {
+                self.verdict_before(time, round.group, (&responses.key.id, version))
+                    == Verdict::Carried
+            };
+            is_carried(Micros::MAX) && !is_carried(round.asked_since)
+        })
+    }
+
     /// Fails unless the operator has said that a restore undid the carry. The replicas' answers are
     /// the same when checkpoints were lost, and then the record may be a thief's.
     pub(crate) fn check_may_repair(&self) -> Result<(), Cause> {
@@ -26,8 +63,10 @@ impl<C: Cipher> Client<C> {
 
     /// A round that waits for it looks again at its next reply or timeout.
     pub(crate) fn told_checkpoint(&mut self, node: NodeId, checkpoint: Checkpoint) {
-        if let Some(session) = self.cx.links.session(node) {
-            session.checkpoint = Some(checkpoint);
+        if let Some(session) = self.cx.links.session(node)
+            && session.checkpoint.as_ref() != Some(&checkpoint)
+        {
+            (session.checkpoint, session.checkpoint_at) = (Some(checkpoint), self.cx.now.steady);
         }
     }
 }

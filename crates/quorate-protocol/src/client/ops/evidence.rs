@@ -1,15 +1,14 @@
 //! Gives the [rules](crate::rules) what a client knows of a group, and notes whom they catch lying.
 
-use smallvec::SmallVec;
-
 use crate::client::context::Context;
 use crate::client::{Cause, Cipher};
-use crate::map::{GroupId, slot};
+use crate::map::GroupId;
 use crate::offence::Offence;
 use crate::proposal::Proposal;
 use crate::record::{Id, Key, Proof, Stamp, Version};
 use crate::rules::quorum::Faults;
 use crate::rules::{Evidence, void};
+use crate::time::Micros;
 
 struct OfGroup<'a, C> {
     cx: &'a mut Context<C>,
@@ -76,12 +75,6 @@ impl<C: Cipher> Evidence for OfGroup<'_, C> {
     }
 
     fn verdict(&mut self, id: &Id, version: &Version) -> void::Verdict {
-        let links = self.cx.group(self.group).links.iter().enumerate();
-        let claims: SmallVec<[_; 10]> = (links.filter(|(_, link)| link.counts()))
-            .filter_map(|(member, link)| {
-                Some((member, link.session.as_ref()?.checkpoint.as_ref()?.generation(slot(id))))
-            })
-            .collect();
-        void::verdict(self.faults(), &claims, version.generation).given(self.cx.disks)
+        self.cx.verdict_before(Micros::MAX, self.group, (id, version)).given(self.cx.disks)
     }
 }

@@ -50,6 +50,8 @@ pub(crate) struct Round {
     /// One for each member, in the map's order.
     pub(crate) members: SmallVec<[MemberState; 10]>,
     pub(crate) began: Micros,
+    /// No answer that it has was given before this.
+    pub(crate) asked_since: Micros,
     pub(crate) wake: Micros,
     /// For each member, since when it has been no help.
     blocked_since: Vec<Option<Blocked>>,
@@ -72,6 +74,7 @@ impl Round {
             group,
             members: smallvec![MemberState::default(); members.links.len()],
             began: now,
+            asked_since: now,
             wake,
             blocked_since: Vec::new(),
             in_line_since: now,

@@ -162,6 +162,10 @@ impl Task {
         }
         let round = &mut self.round;
         match &mut self.phase {
+            Phase::Read(read) if cx.is_overtaken(round, &read.responses) => Progress::Overtaken,
+            Phase::Prepare(prepare) if cx.is_overtaken(round, &prepare.promises.records) => {
+                Progress::Overtaken
+            }
             Phase::Lookup(lookup) => lookup.advance(cx, round, late),
             Phase::Read(read) => read.advance(cx, round, late),
             Phase::Probe(probe) => probe.advance(cx, round, late),
