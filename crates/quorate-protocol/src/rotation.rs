@@ -20,8 +20,8 @@ use crate::record::{Id, Namespace, Version};
 /// The generation of a namespace that has never been rotated. Any of its writers may sign in it.
 pub const FIRST_GENERATION: u32 = 1;
 
-/// A generation's number is the Unix time at which it began, so that it never repeats, even if a
-/// restore has erased every trace of the last. Releases up to 0.2.0 counted from 1, far below this.
+/// A rotation after a restore skips to the Unix time as its generation's number, so that it repeats
+/// none that the restore has erased. Until then generations count from 1, far below this.
 pub const FIRST_DATED_GENERATION: u32 = 1 << 30;
 
 /// The most members that a rotation lists.
@@ -68,7 +68,7 @@ pub struct Rotation {
     pub generation: u32,
     /// Whether every key has been carried into this one.
     pub complete: bool,
-    /// Raised whenever the owner signs another.
+    /// Raised whenever the owner signs another, and at least to the owner's clock.
     pub serial: u32,
     /// Sorted by key. Within a generation, no member of it or of the one before is taken off.
     pub members: Vec<Member>,

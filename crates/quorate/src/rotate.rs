@@ -35,7 +35,8 @@ dropped writer's. If neither did, run it with --disks-not-restored, which discar
 #[group(multiple = false)]
 pub(crate) struct Answer {
     /// Affirm that a group's disks were restored or salvaged from before the last completed rotation,
-    /// and carry its keys again. This may carry a record that a dropped writer has signed since
+    /// and carry its keys again. This may carry a record that a dropped writer has signed since. With
+    /// --keep, the new rotation also avoids the data key of any that the restore has erased
     #[arg(long)]
     disks_restored: bool,
     /// Affirm that they were not, and discard the records which that rotation left behind. It
@@ -168,7 +169,9 @@ impl Session {
         drop(progress);
         // Another copy may have shared the key meanwhile.
         self.catch_up().context(STOPPED)?;
-        let Some(last) = self.decree.as_ref().filter(|d| d.generation == begun.generation) else {
+        // One with a lower serial is of a rotation that a restore had erased.
+        let follows = |d: &&Decree| d.generation == begun.generation && d.serial >= begun.serial;
+        let Some(last) = self.decree.as_ref().filter(follows) else {
             bail!(RotationError::Overtaken);
         };
         if !last.complete {
@@ -188,8 +191,8 @@ pub(crate) fn rotate(
 ) -> anyhow::Result<()> {
     let owner = Owner::load(&target.owner)?;
     let keep = target.holders(&owner, keep)?;
-    if !keep.is_empty() {
-        // The time names the generation, so no two commands in a row may begin one in the same second.
+    if answer.disks_restored && !keep.is_empty() {
+        // The time names the generation, so no two such commands may begin one in the same second.
         std::thread::sleep(Duration::from_micros(SECOND - Now::read().wall % SECOND));
     }
     let mut session = Session::open(owner, &keep, target, global)?;
@@ -238,7 +241,12 @@ pub(crate) fn rotate(
     if is_all {
         return Ok(());
     }
-    session.publish(session.owner.begin_rotation(session.decree.as_ref(), &keep)?)?;
+    let (owner, last) = (&session.owner, session.decree.as_ref());
+    let next = match answer.disks_restored {
+        true => owner.begin_rotation_after_restore(last, &keep)?,
+        false => owner.begin_rotation(last, &keep)?,
+    };
+    session.publish(next)?;
     session.finish()
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use quorate_protocol::crypto::{PublicKey, Signed};
 use quorate_protocol::rotation::{Decree, FIRST_GENERATION, MAX_MEMBERS, Member, Rotation};
-use quorate_protocol::time::{Now, SECOND};
+use quorate_protocol::time::{Micros, Now, SECOND};
 
 use crate::keys::Owner;
 use crate::share::{self, DataKeys};
@@ -15,10 +15,17 @@ use crate::share::{self, DataKeys};
 pub enum DecreeError {
     #[error("{0} is not a valid public key")]
     BadKey(PublicKey),
-    #[error("a rotation can list at most {} credentials, counting those it drops", MAX_MEMBERS - 1)]
+    #[error("a rotation can list at most {MAX_MEMBERS} credentials, counting those it drops")]
     TooMany,
     #[error("the last rotation is not complete")]
     Unfinished,
+}
+
+/// Quarters of a second since 2024, which last until 2058. With these as serials, a decree outranks
+/// those of its generation that a restore has erased, and that a client may offer again.
+fn serial_by_clock() -> u32 {
+    const EPOCH: Micros = 1_704_067_200 * SECOND;
+    u32::try_from(Now::read().wall.saturating_sub(EPOCH) / (SECOND / 4)).unwrap_or(0)
 }
 
 impl Owner {
@@ -56,28 +63,51 @@ impl Owner {
         }
         members.truncate(MAX_MEMBERS);
         members.sort_by_key(|member| member.key);
-        self.sign(Rotation { serial: rotation.serial + 1, members, ..rotation })
+        self.sign(Rotation {
+            serial: serial_by_clock().max(rotation.serial + 1),
+            members,
+            ..rotation
+        })
     }
 
     /// Begins the generation after `last`, which only the owner and `keep` can read and write.
-    ///
-    /// Its number is the Unix time, if that is later than the last. So it has a data key of its own,
-    /// and outranks every rotation of an earlier second, even one that a restore has erased.
     pub fn begin_rotation(
         &self,
         last: Option<&Decree>,
         keep: &[PublicKey],
     ) -> Result<Decree, DecreeError> {
+        self.begin(last, keep, FIRST_GENERATION)
+    }
+
+    /// The same, where a restore may have erased rotations after `last`. The generation's number is the
+    /// Unix time, so it has a data key of its own, and outranks every rotation of an earlier second.
+    ///
+    /// Until it has carried a key, clients of release 0.2.0 fail on that key as they do after a restore.
+    pub fn begin_rotation_after_restore(
+        &self,
+        last: Option<&Decree>,
+        keep: &[PublicKey],
+    ) -> Result<Decree, DecreeError> {
+        self.begin(last, keep, u32::try_from(Now::read().wall / SECOND).unwrap_or(0))
+    }
+
+    /// Begins the generation after `last`, or `least` if that is later.
+    fn begin(
+        &self,
+        last: Option<&Decree>,
+        keep: &[PublicKey],
+        least: u32,
+    ) -> Result<Decree, DecreeError> {
         if last.is_some_and(|last| !last.complete) {
             return Err(DecreeError::Unfinished);
         }
         let previous = last.map_or(FIRST_GENERATION, |last| last.generation);
-        let now = u32::try_from(Now::read().wall / SECOND).unwrap_or(0);
-        let (namespace, generation) = (self.namespace(), now.max(previous + 1));
+        let (namespace, generation) = (self.namespace(), least.max(previous + 1));
         // What those left behind have signed stays valid until it has been carried over.
         let earlier = (last.iter().flat_map(|last| last.credentials()))
             .map(|member| Member { share: Default::default(), ..*member });
-        let mut members = Vec::from_iter(earlier.chain([Member::link(generation, previous)]));
+        let link = (generation > previous + 1).then(|| Member::link(generation, previous));
+        let mut members = Vec::from_iter(earlier.chain(link));
         members.sort_by_key(|member| member.key);
         let rotation = Rotation { namespace, generation, complete: false, serial: 0, members };
         self.decree(rotation, &[keep, &[self.key.public()]].concat())

@@ -192,7 +192,7 @@ impl World {
         self.rotator.as_mut().expect("the run rotates")
     }
 
-    /// Seeds skip numbers, as an owner does. Directed schedules count, as earlier releases did.
+    /// Seeds skip numbers, as an owner does after a restore. Directed schedules count.
     fn generation_after(&self, last: u32) -> u32 {
         if self.plan.directed { last + 1 } else { last.max(FIRST_DATED_GENERATION) + 10 }
     }
