@@ -1,6 +1,6 @@
 # A forgotten decree undid the next rotation
 
-An independent tester who followed the leads of others, a model, found it.
+An independent tester who followed the leads of others, a model, found it. It is fixed in part.
 
 ## How it showed
 
@@ -12,30 +12,39 @@ could still read the new values.
 
 Both rotations were generation 2. A generation's number orders decrees and records, and with the owner's key it gives the data key. It came from a count, and a restore can erase every copy of a count.
 
+## The first fix, which broke the rolling upgrade
+
+We numbered every generation by the Unix time. Ranks, keys and versions all follow from the number, so both faults were gone. But release 0.2.0 takes the previous generation to be the number before. We
+meant to tell users to upgrade everything before they rotate. An independent tester, a model, showed within half an hour what happens to those who don't:
+
+- A gateway of 0.2.0 failed on every key that the rotation had not reached, and blamed a restore.
+- That release's `rotate` asked whether disks were restored, and the true answer voided the keys.
+- Its `share` handed out a wrong key for the previous generation. An upgraded gateway then took saved records for rubbish, and carried empty ones over them.
+
+No negotiation helps, since a client of 0.2.0 may connect at any later time.
+
 ## Fix
 
-A generation's number is now the Unix time at which it begins, or one more than the last if that is higher. `rotate --keep` first waits for the next second.
+- Generations count by one. A decree's serial is at least the owner's clock, so it outranks a forgotten decree of its generation, under any release.
+- `rotate --keep --disks-restored` skips to the Unix time. That rotation has a key of its own, and outranks all that were forgotten. Clients of 0.2.0 fail during it as they do after any restore, and the
+  true answer to that release's question is harmless.
+- Such a decree names the previous generation in an entry among its members, so it lists one credential fewer. Signatures count in no skipped number, and replicas ignore a report of one. Only the owner,
+  who derives its keys, takes an old record for rubbish there.
+- `rotate` no longer takes a forgotten, complete decree for the end of its own rotation.
 
-| Option | Why, or why not |
+## What is left
+
+If the owner has lost the record and does not pass `--disks-restored`, the data key is still repeated. A forgotten decree then also still wins while the new rotation is under way, or if its generation is later.
+
+| Option | Why not |
 |---|---|
-| Put the time in the serial | A forgotten decree of a later generation, or a complete one, still wins. The key is still reused |
-| A random id in the decree and the key, and replicas refuse other lines of descent | Two keys then share one number. Each client, record, proposal, ceiling and checkpoint names only the number, so all would have to change, and a returning client would have to step back |
-| Skip numbers only after a restore | Nothing shows that there was one |
-| **Number by the clock** | Chosen. Ranks, keys and versions all follow from it |
+| Skip numbers whenever there may have been a restore | Nothing shows that there was one. The state is that of a namespace before its next rotation |
+| Mix the time or a random id into the key | Two keys then share one number. A returning client of 0.2.0 that both rotations keep would save records under the forgotten key, and that release's `share` would derive a wrong one |
+| Replicas refuse a decree that does not descend from theirs | Those of 0.2.0 would take it, and a client that has a later generation would have to step back |
 
-The decree must now say which generation it follows. A new kind of decree would be invisible to 0.2.0, whose clients would never learn why their writes were refused. So it is an entry among the members.
-Signatures count in none of the skipped numbers, so a returning gateway's record on one lagging server can't be carried.
+A release that need not work beside 0.2.0 can skip in every rotation, and that ends the bug.
 
-## Cost
+## Tests
 
-- Release 0.2.0 takes the previous generation to be the number before. During a new rotation its clients therefore fail, with the error for restored disks, on keys that have not been carried. Its `rotate`
-  asks its question there, and `--disks-not-restored` would void those keys. New replicas ignore that report. Its `share` would hand out a wrong key for the previous generation, and the new credential would carry those keys as unreadable.
-  The changelog says to upgrade everything before rotating.
-- A rotation lists 4,095 credentials, one fewer.
-- `rotate --keep` takes up to a second longer.
-- It rests on the owner's clock. If that is behind the forgotten rotation's time, the forgotten one still outranks the new, though they share a key only if they began in the same second.
-
-## Test
-
-`a_forgotten_decree_neither_undoes_the_next_rotation_nor_has_its_key` runs on real processes, and catches the mutant `generation-repeats`. The simulator's rotating seeds skip numbers,
-and its directed schedules count, as earlier releases did.
+`a_forgotten_decree_does_not_undo_the_next_rotation` and `a_forgotten_decree_lacks_the_key_of_a_rotation_that_knows_of_the_restore` run on real processes. The mutants are `serial-repeats` and
+`generation-repeats`. The simulator's rotating seeds skip numbers, and its directed schedules count. No test covers the rule on rubbish, or `rotate`'s check of the serial.

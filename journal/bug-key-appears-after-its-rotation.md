@@ -26,7 +26,8 @@ Only a rotation's listings and prepares on absent keys do more work. We did not 
 If f+1 members show the proposal, it may have been chosen, and it is finished. That needs a proposal which the owner's listing missed, and then a liar that holds it too, a merge that copies it, or a client that got
 it accepted after the listing and died. A thief that names another key inside its record can also turn the adopter's delete into an unreadable record. Adopters of 0.2.0 finish any proposal.
 
-While one honest member shows it and f others are silent, nobody can tell which case it is. Updates of that key then wait, and a put works. We prefer that to the thief's value.
+While one honest member shows it and f others are silent, nobody can tell which case it is. Updates of that key then wait until one of those answers or is replaced, and so does the gateway's `SET`. The library's put works. An independent tester, a model,
+showed this stall on real processes. It is new, and we keep it, since the other choice is the thief's value.
 
 | Tried on paper | Why not |
 |---|---|

@@ -31,7 +31,7 @@ After a restore from before two rotations of 0.1.0, the decree did not list the 
 |---|---|
 | Such a merge does not count | An owner who shows rival decrees could block every merge for ever |
 | Keep the replaced decree, and hand it to merging peers | It needs a new stored fact and a new message, a liar chooses which of several decrees a new disk sees, and stores that have already dropped theirs gain nothing |
-| **Admit any unlisted writer in a void generation that an earlier release numbered** | Chosen. The first generation already works so. The same holds for a decree that is full |
+| **Admit any unlisted writer in a void generation that was counted from 1** | Chosen. The first generation already works so. The same holds for a decree that is full |
 
 Such records are never served. The cost is that after this restore, a liar can give a rebuilding server a record that any unlisted writer has signed for that generation. That is the risk which
 `--disks-restored` already states. A replica also keeps an unlisted writer's credential until its checkpoint has passed the last completed rotation, where it used to wait only for the first.

@@ -18,7 +18,7 @@ pub use self::unknown::put_in_doubt;
 use super::env::Host;
 use super::rotation::restores::Witness::{HoldsAHigherOne, HoldsIt};
 use super::rotation::{carries, leftovers, old_record_resurfaces, restores, revoked};
-use super::user::Kind::{Get, Put, Update};
+use super::user::Kind::{Carry, Get, Put, Update};
 use super::user::PATIENCE;
 use super::world::World;
 
@@ -134,7 +134,9 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("old-record-merged", |world| old_record_resurfaces(world, true)),
     on_four("restored-after-a-rotation", restores::restored_after_the_end),
     on_four("get-before-a-repair", |world| restores::answered_before_the_repair(world, Get)),
-    on_four("update-before-a-repair", |world| restores::answered_before_the_repair(world, Update)),
+    on_four("comparison-before-a-repair", |world| {
+        restores::answered_before_the_repair(world, Carry)
+    }),
     on_four("restored-in-turn", restores::restored_in_turn),
     on_four("restored-during-a-rotation", restores::restored_before_the_report),
     on_four("forged-after-a-rotation", |world| restores::forged_after_the_end(world, false)),
