@@ -11,4 +11,4 @@ A read or a prepare that holds a void record now begins again if the checkpoints
 
 We rejected starting every round again at each new checkpoint, since a liar could send those without end. Keeping each answer's own checkpoint does not work either: the usual holder of a leftover record is a member that has none.
 
-The schedule `get-before-a-repair` shows it, and the mutant is `checkpoint-voids-earlier-answers`.
+The schedules `get-before-a-repair` and `comparison-before-a-repair` show it, and the mutant is `checkpoint-voids-earlier-answers`.

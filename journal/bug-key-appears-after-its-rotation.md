@@ -41,8 +41,8 @@ showed this stall on real processes. It is new, and we keep it, since the other 
 
 The simulator knew. Its check of settled writes excused every comparison that found a key absent after a rotation, with a comment that named this very case. And it counted a thief's early puts as free to take effect at any time.
 
-The excuse is gone. `Settled` also fails if anybody but an operation that was running proposes a carry after the end, unless f+1 servers have shown one. With the old rule, seeds 471 and 682 of
-[the new rotating ones](bug-second-rotation-rolls-back-updates.md#why-a-million-seeds-missed-it) failed.
+The excuse is gone. `Settled` also fails if anybody but an operation that was running proposes a carry after the end, unless f+1 servers have shown one. With the old rule, two of 683
+[new rotating seeds](bug-second-rotation-rolls-back-updates.md#why-a-million-seeds-missed-it) failed.
 
 ## Tests
 

@@ -35,10 +35,10 @@ such a put take effect at any later time. `Durable` compares versions, and the w
 rotating seeds have a long, mild storm with few puts, and cut a client off or kill it as it proposes a carry.
 
 That alone found nothing in the seeds that 100 s allowed. The rotation began too late, and every client carried the same record. Now it begins at once, the thief writes to a server that the owner does not hear from, and
-the clients that were cut off come back as the second rotation closes the generation. With the old rule, seeds 241, 280 and 316 of `--rotate` failed.
+the clients that were cut off come back as the second rotation closes the generation. With the old rule, three of the first 317 rotating seeds failed.
 
-With the fixes, 3,000 of the new seeds and 4,000 of their first form gave no wrong answer. Seed 1206 failed `Liveness`, since the simulator's owner was never woken to reissue a lost checkpoint, which is mended.
-Seed 80000744 of the first form failed `Drained`, with f = 3 and a liar that signed incarnations without end. We did not trace it further.
+With the fixes, 3,000 of the new seeds and 4,000 of their first form gave no wrong answer. One failed `Liveness`, since the simulator's owner was never woken to reissue a lost checkpoint, which is mended.
+One of the first form failed `Drained`, with f = 3 and a liar that signed incarnations without end. We did not trace it further.
 
 ## Tests
 

@@ -54,6 +54,8 @@ pub struct Rotator {
     forgeries: Forgeries,
     /// When the first rotation was complete, on the history's clock.
     locked_out: Option<u64>,
+    /// Whether the generations' numbers skip, as they do after a restore.
+    skips: bool,
     /// Whether the thief signs anything.
     forges: bool,
     /// The thief's, if the owner revokes it as well.
@@ -123,6 +125,7 @@ impl World {
     pub fn storm_with_rotations(&mut self) {
         let rotations = self.env.one_of([1, 1, 2]);
         self.enter_thief(rotations);
+        self.rotator().skips = self.env.chance(0.3);
         if self.env.chance(0.25) {
             let rotations = self.env.one_of([1, 2]);
             (self.rotator().left, self.rotator().ambushes) = (rotations, self.plan_ambushes());
@@ -170,6 +173,7 @@ impl World {
             thief,
             forgeries: Forgeries::default(),
             locked_out: None,
+            skips: false,
             forges: true,
             revocation,
             reports: Reports::default(),
@@ -192,9 +196,22 @@ impl World {
         self.rotator.as_mut().expect("the run rotates")
     }
 
-    /// Seeds skip numbers, as an owner does after a restore. Directed schedules count.
     fn generation_after(&self, last: u32) -> u32 {
-        if self.plan.directed { last + 1 } else { last.max(FIRST_DATED_GENERATION) + 10 }
+        let skips = self.rotator.as_ref().is_some_and(|rotator| rotator.skips);
+        if skips { last.max(FIRST_DATED_GENERATION) + 10 } else { last + 1 }
+    }
+
+    /// A merge may store the thief's records of a void generation, to no effect.
+    fn note_void_forgeries(&mut self) {
+        let Some(Rotator { decree: Some(decree), forgeries, thief, .. }) = &self.rotator else {
+            return;
+        };
+        for record in forgeries.borrow().records.values() {
+            let generation = record.version.generation;
+            if generation > FIRST_GENERATION && decree.permits(&thief.public(), generation) {
+                self.oracle.note_stored(record.key, record.stamp(), Vec::new());
+            }
+        }
     }
 
     /// Signs the next decree, for every user.
@@ -210,7 +227,9 @@ impl World {
         let rotation = Rotation { namespace, generation, complete, serial: 0, members };
         self.env.trace(Host::Operator, format_args!("decrees {:?}", rotation.rank()));
         let decree = self.operator.decree(rotation);
-        self.rotator().decree.insert(decree).clone()
+        self.rotator().decree = Some(decree.clone());
+        self.note_void_forgeries();
+        decree
     }
 
     /// As few honest members of the key's group as make a quorum with its liars, if that many vote
@@ -379,6 +398,7 @@ impl World {
         forgeries.borrow_mut().records.insert(key.id, record);
 
         let locked_out = *locked_out;
+        self.note_void_forgeries();
         let is_too_late = |tick| self.users.iter().all(|user| user.oldest_running() > tick);
         if generation == FIRST_GENERATION {
             // A replica that has not heard of the rotation may store it, to no effect.
