@@ -130,6 +130,13 @@ impl Round {
         member.replies <= 4
     }
 
+    /// A member that answers between its refusals is busy, and no lasting obstacle.
+    pub(crate) fn helped(&mut self, place: usize) {
+        if let Some(since) = self.blocked_since.get_mut(place) {
+            *since = None;
+        }
+    }
+
     pub(crate) fn refused(&mut self, place: usize, why: Refusal) {
         let member = &mut self.members[place];
         (member.asked, member.refusal) = (false, Some(why));

@@ -87,6 +87,9 @@ impl Task {
         if !self.round.replied(place) {
             return;
         }
+        if !matches!(reply, Reply::Refused { .. }) {
+            self.round.helped(place);
+        }
         self.round.members[place].bytes += crate::client::policy::retention::weight(&reply) as u32;
         match &mut self.phase {
             _ if cx.is_frozen(self.round.group, place) => {}
