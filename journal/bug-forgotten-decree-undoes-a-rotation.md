@@ -35,6 +35,7 @@ No negotiation helps, since a client of 0.2.0 may connect at any later time.
 ## What is left
 
 If the owner has lost the record and does not pass `--disks-restored`, the data key is still repeated. A forgotten decree then also still wins while the new rotation is under way, or if its generation is later.
+Both the serial and the skipped number also rest on the owner's clock. The tester showed that a forgotten rotation from a clock an hour ahead still wins.
 
 | Option | Why not |
 |---|---|

@@ -32,6 +32,7 @@ showed this stall on real processes. It is new, and we keep it, since the other 
 | Tried on paper | Why not |
 |---|---|
 | Drop carries when the rotation completes | One may be chosen, and its slow proposer's store would outrank a saved creation |
+| Do not count a proposal that a merge only copied | A replica that merges may have lost its own vote for it, so the copy must stand in for that vote. The tester showed this route with one reboot |
 | Give later creations a version above every carry | The instance then has two successors, and both can be read |
 | Finish the carry, and build on it as if it were absent | A slow proposer's store can be read meanwhile, and the value then vanishes |
 | A replica takes the checkpoint only with no carry open, and refuses carries from then on | With one silent member, a carry that another holds can be neither finished nor dropped, and the rotation never ends |
