@@ -1,7 +1,7 @@
 // Real replicas on threads of this process, with real sockets and disks. The documentation's
 // examples include this file, so it can have no inner attributes.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -133,6 +133,12 @@ impl Server {
     /// Starts or restarts it, with its state machine wrapped.
     pub fn start<M: Machine>(&mut self, wrap: impl FnMut(Replica) -> M + Send + 'static) {
         self.stop();
+        // A child that another test's thread is starting has a copy of the old listener until its exec.
+        let started = Instant::now();
+        while TcpStream::connect(self.config.listen).is_ok() {
+            assert!(started.elapsed() < PATIENCE, "its address is still taken");
+            std::thread::sleep(Duration::from_millis(5));
+        }
         let (config, stop) = (self.config.clone(), Arc::new(AtomicBool::new(false)));
         let flag = stop.clone();
         let serve = move || quorate_replica::serve_until(&config, &flag, wrap).unwrap();
