@@ -42,8 +42,10 @@ fn a_first_rotation_ends() {
     with_own_mounts(|| {
         let dev = with_small_disks(4, 32);
         let (_, client) = tenant(&dev);
-        // A small disk takes few puts at a time.
-        (0..40).for_each(|key| put_all(&client, key..key + 1).unwrap());
+        // A small disk takes few puts at a time, and refuses one while it still writes the last.
+        (0..40).for_each(|key| {
+            eventually("a put is saved", || put_all(&client, key..key + 1).is_ok())
+        });
         drop(client);
         fill_disks(&dev);
         let owner = "--owner tenant.owner --map cluster/operator/cluster.map";
