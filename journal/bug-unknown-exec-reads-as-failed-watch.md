@@ -21,8 +21,11 @@ No one reply suits every library, so `Library::failed_exec` chooses by the name 
 | An array of errors, which both testers proposed | phpredis and redis-rs | ioredis, whose `exec()` then resolves. Also the hand-written clients of two testers' own loads, which take any array for a commit. That would trade one wrong answer for another |
 | Closing the connection | phpredis, and any hand-written client, since each must already treat that as unknown | redis-py, which reports a failed `WATCH`. It also loses the id |
 
-So redis-rs gets the array, and other named libraries keep the bare error. phpredis gives no name, and can't be told from a hand-written client. A caller with no name that speaks RESP2 in upper case therefore loses its connection,
-and only when the outcome is unknown. phpredis still takes `NOTAPPLIED` for a failed `WATCH`, which is true enough: it did not run.
+So redis-rs gets the array, and other named libraries keep the bare error. phpredis gives no name, and can't be told from a hand-written client. The first fix closed the connection of a caller with no name that speaks RESP2 in upper case.
+An independent tester of that fix, a model, showed that redis-py before version 5 gives no name either, and now paid twice where it used to raise.
+
+Such a caller therefore gets a reply that no parser can take for an answer, and only when the outcome is unknown. It is the header of an array, then the error's text as a line that is no item, and then the end of the connection.
+phpredis and redis-py raise a protocol error, and a lenient parser meets a lost connection. The array must have more items than the text has bytes: with two, phpredis in a pipeline skipped two bytes, returned an empty array, and paid twice again. phpredis still takes `NOTAPPLIED` for a failed `WATCH`, which is true enough: it did not run.
 
 The connection closes only after its other commands have ended, or they could land after what the caller does next.
 
@@ -32,4 +35,4 @@ The connection closes only after its other commands have ended, or they could la
 
 ## Cost
 
-A caller with no name gets no id to resolve, and loses the replies that were pipelined behind that `EXEC`. One that resends after a lost connection may apply the transaction twice, as it would after a gateway's crash. No time is added.
+A caller with no name gets the id to resolve only if its library quotes the malformed line, and loses the replies that were pipelined behind that `EXEC`. One that resends after a lost connection may apply the transaction twice, as it would after a gateway's crash. No time is added.

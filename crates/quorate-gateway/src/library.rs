@@ -39,19 +39,20 @@ impl Library {
         }
     }
 
-    /// The reply to an `EXEC` of so many `commands` that has failed, or `None` if only closing the
-    /// connection can tell this library. An array of errors would do for phpredis, but other callers
-    /// with no name take any array for a commit.
+    /// The reply to an `EXEC` of so many `commands` that has failed.
+    ///
+    /// A caller with no name may be phpredis, which drops an error, or an old redis-py, which takes a lost
+    /// connection for a failed `WATCH`, or a program that takes any array for a commit.
     pub(crate) fn failed_exec(
         self,
         protocol: Protocol,
         commands: usize,
         failure: Failure,
-    ) -> Option<Reply> {
-        match (self, protocol) {
-            (Self::Unnamed, Protocol::Resp2) if failure.outcome_unknown => None,
-            (Self::RedisRs, _) => Some(Reply::Array(vec![failure.into_reply(); commands.max(1)])),
-            _ => Some(failure.into_reply()),
+    ) -> Reply {
+        match (self, protocol, failure.outcome_unknown, failure.into_reply()) {
+            (Self::Unnamed, Protocol::Resp2, true, Reply::Error(text)) => Reply::Broken(text),
+            (Self::RedisRs, _, _, error) => Reply::Array(vec![error; commands.max(1)]),
+            (.., error) => error,
         }
     }
 }

@@ -32,7 +32,7 @@ pub(crate) struct Pipeline<S: Store> {
     request_bytes: usize,
     /// While it refuses commands: how many refusals follow `slots`. A count takes no memory.
     refusals: Option<u64>,
-    /// Whether a reply was left out. So are all later ones, and the connection closes.
+    /// Whether a reply has broken off. All later ones are left out, and the connection closes.
     is_cut: bool,
 }
 
@@ -190,11 +190,12 @@ impl<S: Store> Pipeline<S> {
                 (Err(failure), Some(commands)) => {
                     self.lanes.deadlines.library.failed_exec(slot.protocol, commands, failure)
                 }
-                (outcome, _) => Some(outcome.unwrap_or_else(Failure::into_reply)),
+                (outcome, _) => outcome.unwrap_or_else(Failure::into_reply),
             };
-            match reply.filter(|_| !self.is_cut) {
-                Some(reply) => output.push(reply, slot.protocol),
-                None => (self.is_cut, self.refusals) = (true, None),
+            if !self.is_cut {
+                self.is_cut = matches!(reply, Reply::Broken(_));
+                self.refusals = self.refusals.filter(|_| !self.is_cut);
+                output.push(reply, slot.protocol);
             }
         }
         while let Some(refusals @ 1..) = &mut self.refusals

@@ -27,6 +27,9 @@ pub(crate) enum Reply {
     Map(Vec<(Cow<'static, str>, Reply)>),
     /// Text for people to read as it is.
     Verbatim(String),
+    /// An array that breaks off after this text, which is no item. The connection must then close. A strict
+    /// parser fails at the text, and a lenient one at the end of the input.
+    Broken(String),
 }
 
 impl Reply {
@@ -62,7 +65,7 @@ impl Reply {
         let nested = |reply: &Self| size_of::<Self>() + reply.size();
         match self {
             Self::Status(_) | Self::Integer(_) | Self::Null | Self::NullArray => 0,
-            Self::Error(text) | Self::Verbatim(text) => text.len(),
+            Self::Error(text) | Self::Verbatim(text) | Self::Broken(text) => text.len(),
             Self::Bulk(bytes) => bytes.len(),
             Self::Array(items) | Self::Set(items) => items.iter().map(nested).sum(),
             Self::Map(pairs) => pairs.iter().map(|(_, value)| nested(value)).sum(),
@@ -85,6 +88,11 @@ impl Reply {
             Self::Status(text) => line(b'+', text.as_bytes(), out),
             // A cause can quote a replica, and a line break in it would forge a reply.
             Self::Error(text) => line(b'-', text.replace(char::is_control, " ").as_bytes(), out),
+            Self::Broken(text) => {
+                // phpredis takes each stray byte for an item.
+                header(b'*', text.len() + 4, out);
+                line(b'?', text.replace(char::is_control, " ").as_bytes(), out);
+            }
             Self::Integer(number) => header(b':', *number, out),
             Self::Bulk(bytes) => blob(b'$', bytes, out),
             Self::Null | Self::NullArray if resp3 => out.extend_from_slice(b"_\r\n"),

@@ -16,10 +16,13 @@ async fn failed_exec(hello: &str, fate: Fate) -> (String, Peer) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_caller_that_may_be_phpredis_loses_its_connection_at_an_unknown_exec() {
+async fn a_caller_that_may_be_phpredis_gets_a_broken_reply_to_an_unknown_exec() {
     for hello in ["PING", "CLIENT SETINFO LIB-NAME phpredis"] {
         let (replies, peer) = failed_exec(hello, Fate::Unknown).await;
-        assert_eq!(replies, "");
+        assert!(
+            replies.starts_with("*68|?UNKNOWN ") && replies.matches('|').count() == 2,
+            "{replies}"
+        );
         peer.closed().await.unwrap();
         assert_eq!(failed_exec(hello, Fate::NotApplied).await.0, "-NOTAPPLIED no  quorum|+PONG|");
     }
