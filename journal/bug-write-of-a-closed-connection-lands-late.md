@@ -22,6 +22,9 @@ A connection also remembers the keys of its unknown writes. Its next update of o
 
 The gateway's tests `given_up` show both.
 
+An independent tester of the fix, a model, sent `QUIT` before closing, and all of 30 erased keys came back. After `QUIT` the gateway reads no more, so it never saw the close. A connection's writes now count as abandoned
+whenever it stops taking requests. `a_write_before_quit_comes_before_a_later_erase` failed before that.
+
 ## What is left
 
 A gateway knows of an ending only once it has read it. So a close that is delayed, or that lies behind unread input, is not covered, and nor is a remedy through another gateway while the first lives.

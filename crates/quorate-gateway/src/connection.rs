@@ -79,6 +79,7 @@ pub(crate) async fn serve<S: Store>(
         paused_before: None,
         account: Account::new(shared.budget.clone()),
         session: Session::new(id, shared.password.clone()),
+        is_abandoned: false,
         is_stranger: true,
         pipeline: Pipeline::new(lanes),
         parser: Parser::new(),
@@ -120,6 +121,8 @@ struct Connection<'a, T, S: Store> {
     session: Session,
     /// Whether it has never logged in.
     is_stranger: bool,
+    /// Whether other connections have been told to wait for its writes.
+    is_abandoned: bool,
     pipeline: Pipeline<S>,
     parser: Parser,
     input: Input,
@@ -251,6 +254,10 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         loop {
             if self.session.ended || self.pipeline.lanes.fences() >= MAX_FENCES {
                 self.session.ended = true;
+                // It reads no more, so it would not see the peer close.
+                if !std::mem::replace(&mut self.is_abandoned, true) {
+                    self.pipeline.lanes.abandon();
+                }
                 return Ok(Intake::Ended);
             }
             if self.is_full() {
@@ -269,10 +276,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             }
             reads += 1;
             match self.input.poll_fill(cx, &mut self.socket, &self.parser)? {
-                Poll::Ready(0) => {
-                    self.session.ended = true;
-                    self.pipeline.lanes.abandon();
-                }
+                Poll::Ready(0) => self.session.ended = true,
                 Poll::Ready(bytes) => self.peer_moved(bytes),
                 Poll::Pending => return Ok(Intake::Drained),
             }

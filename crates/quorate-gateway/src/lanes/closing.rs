@@ -15,7 +15,7 @@ use crate::store::{Queue, Store};
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 impl<S: Store> Lanes<S> {
-    /// Call it when the peer has closed.
+    /// Call it once the connection takes no more requests.
     pub(crate) fn abandon(&mut self) {
         let mut place = None;
         for id in self.steps.ids() {

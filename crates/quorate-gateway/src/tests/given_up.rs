@@ -58,6 +58,16 @@ async fn a_write_of_a_closed_connection_comes_before_a_later_settle_or_overwrite
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_before_quit_comes_before_a_later_erase() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::After(100), Fate::After(100)]);
+    let (mut leaving, mut peer) = (gateway.connect(), gateway.connect());
+    leaving.send("SET k old EX 100\nQUIT\n").await;
+    sleep(Duration::from_millis(1)).await;
+    assert_eq!(peer.ask("ERASE k").await + &peer.ask("GET k").await, "+OK|$-1|");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_of_a_failed_connection_comes_before_a_later_settle() {
     let gateway = Gateway::new();
     gateway.script([Fate::After(100)]);
