@@ -26,3 +26,10 @@ The first version of the merged test passed without the fix: with instant gets, 
 
 A call that finds both an absent and an expiring key of transactions takes a round for the time, and an `MGET` also reads its keys again. With a wrong clock it may wait up to two seconds near a deadline.
 An `EXISTS` that must read again fetches the values as `MGET` does, and needs the same memory. [The rates](bug-lifetime-counts-from-an-old-reading.md#tests-and-cost) did not measurably change.
+
+## What the fix broke
+
+An independent tester of the fix, a model, found two refusals that 0.2.0 does not have. Both are open, and the fix stays, since a refusal is better than half of a transaction.
+
+- `EXISTS` reads again as `MGET` does, so its values must fit in a reply. The second read would have to keep only whether each key is present, and other reads that share it need the values.
+- Any absent key with a transaction's mark counts as one that may have expired. With a clock 1.2 s ahead and a renewed lifetime of 1 s, the wait for the other keys' deadlines never ends. Keeping the deadline in the tombstone would tell the two apart.
