@@ -49,3 +49,7 @@ A release that need not work beside 0.2.0 can skip in every rotation, and that e
 
 `a_forgotten_decree_does_not_undo_the_next_rotation` and `a_forgotten_decree_lacks_the_key_of_a_rotation_that_knows_of_the_restore` run on real processes. The mutants are `serial-repeats` and
 `generation-repeats`. Three in ten of the simulator's rotating seeds skip numbers. No test covers the rule on rubbish, or `rotate`'s check of the serial.
+
+## Cost
+
+It is off the data path, and was not timed.

@@ -49,3 +49,7 @@ The excuse is gone. `Settled` also fails if anybody but an operation that was ru
 
 The schedules `carry-offered-after-the-end` and `void-put-outlives-a-rotation`, and `a_rotation_lists_a_key_whose_carry_was_accepted_and_never_stored`. The mutants are
 `late-carry-finished`, `void-put-forgotten` and `carries-unlisted`.
+
+## Cost
+
+A key with a leftover record takes one more round, which was not timed. The wait that is described above is the larger cost.

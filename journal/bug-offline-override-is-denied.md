@@ -8,3 +8,5 @@ Any session may now bring an override, as it may bring a map. The operator's sig
 A client can make a merging replica check a signature, as it can with a forged map. A replica of 0.2.0 still denies the request.
 
 `an_override_is_delivered_without_the_operators_key` failed before the fix.
+
+The fix costs nothing on the data path.

@@ -20,4 +20,4 @@ The kernel tells that only by `SIOCOUTQ`, which no library in use wraps, so this
 restart would have taken 5.5 s.
 
 `a_reply_that_is_on_its_way_outlasts_the_shutdown` runs on real processes, and `a_shutdown_answers_a_slowed_pipeline_within_one_timeout` in virtual time.
-A gateway whose client reads slowly now takes longer to stop.
+The cost is that a gateway whose client reads slowly takes longer to stop.

@@ -15,5 +15,5 @@ It now reports `behind` until it takes writes. `a_restarted_replica_reports_that
 Listing the whole feed would take too long, and a request for its end would not work with replicas of 0.2.0. Letting repair pass the quota would let a hostile writer fill every disk.
 Taking `behind` members off a group's margin was tried and dropped: in its first second a replica is `behind` if two peers are down, and the margin then counted one outage twice.
 
-These fixes err toward "no". Repair does not pass on old records during a rotation, so an honest member that missed one is `stale` until the key is carried. Nothing tells it from a liar.
+The cost of these fixes is that they err toward "no". Repair does not pass on old records during a rotation, so an honest member that missed one is `stale` until the key is carried. Nothing tells it from a liar.
 A namespace that is past its overdraft on a member keeps that member `behind` until it has room or is evicted. The search for the feed's end has one second, so on a very slow link the sample may stop short of it.
