@@ -28,6 +28,9 @@ On real processes, with two groups and a liar, exports added up under transfers 
 `crates/quorate/tests/bulk/snapshots.rs` takes copies under transfers and ordered puts, with two groups and a liar in each. It also commits transactions while an export waits on a full pipe, and between two runs of a job.
 `hostile/holds.rs` has the hold's limits, and four mutants named `snapshot-*` cover the rules of the lists. The older tests of resuming now make a group refuse holds, since only such a job resumes.
 
+An independent tester of the fix, a model, found that every snapshot needed the clocks to agree, though no key had a deadline. The reading's error now counts only at the first deadline.
+`a_copy_needs_the_clocks_to_agree_only_if_a_key_has_a_deadline` failed before that.
+
 ## Cost
 
 `bench/bulk` ran three times on each build, alternately, on 32 cores and without link-time optimisation. It had a million keys of 300 B, and ten servers with three liars.

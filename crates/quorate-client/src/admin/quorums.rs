@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 
 use quorate_protocol::client::{Cause, Obstacle};
 use quorate_protocol::map::{Map, NodeId};
-use quorate_protocol::wire::{Reply, Request, RequestId};
+use quorate_protocol::wire::{Refusal, Reply, Request, RequestId};
 
 use super::{Admin, Answers, Problem, Step};
 use crate::{Error, Reason};
 
 /// How long the last f members get, where their answers help.
 const GRACE: Duration = Duration::from_millis(500);
+const RETRY_GAP: Duration = Duration::from_millis(100);
 
 /// Fails with a group in which fewer than 2f+1 have answered.
 fn check_quorums<T>(map: &Map, answers: &Answers<T>) -> Result<(), Cause> {
@@ -32,18 +33,39 @@ fn check_quorums<T>(map: &Map, answers: &Answers<T>) -> Result<(), Cause> {
     Ok(())
 }
 
+fn is_catching_up(error: &Error) -> bool {
+    let Reason::Protocol(Cause::Unavailable { obstacles, .. }) = error.reason() else {
+        return false;
+    };
+    obstacles.iter().any(|(_, obstacle)| *obstacle == Obstacle::Refused(Refusal::CatchingUp))
+}
+
 impl Admin {
     /// Sends every server the `requests`, and returns what `judge` first makes of each one's replies.
+    ///
+    /// A replica refuses for the moment in which it saves a decree, so it asks again while a quorum is
+    /// missing and some are catching up.
     pub(crate) fn ask_quorums<T>(
         &mut self,
-        requests: impl FnOnce(RequestId) -> Vec<Request>,
+        requests: impl Fn(RequestId) -> Vec<Request>,
         timeout: Duration,
-        judge: impl FnMut(&Map, NodeId, Reply) -> Option<T>,
+        mut judge: impl FnMut(&Map, NodeId, Reply) -> Option<T>,
     ) -> Result<BTreeMap<NodeId, T>, Error> {
-        self.ask_until_quorums(requests, (timeout, GRACE), judge)
+        let began = Instant::now();
+        loop {
+            let left = timeout.saturating_sub(began.elapsed());
+            match self.ask_until_quorums(&requests, (left, GRACE), &mut judge) {
+                Err(error)
+                    if is_catching_up(&error) && began.elapsed() + 2 * RETRY_GAP < timeout =>
+                {
+                    std::thread::sleep(RETRY_GAP);
+                }
+                answers => return answers,
+            }
+        }
     }
 
-    /// The same, with another wait for the last members.
+    /// Asks once, with another wait for the last members.
     pub(crate) fn ask_until_quorums<T>(
         &mut self,
         requests: impl FnOnce(RequestId) -> Vec<Request>,

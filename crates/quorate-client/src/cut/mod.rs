@@ -59,8 +59,9 @@ pub struct Cut {
     unreadable: Vec<Reason>,
     records: std::vec::IntoIter<(Place, Id)>,
     total: usize,
-    /// One reading of the clocks judges every deadline, so that keys expire together.
-    times: Times,
+    /// One reading of the clocks judges every deadline, so that keys expire together. Keys with no
+    /// deadline don't need it.
+    times: Result<Times, Error>,
 }
 
 impl Cut {
@@ -82,7 +83,7 @@ impl Cut {
             }
         };
         let clock = Direct(client).start(client.id([]), Operation::Clock(Now::read()));
-        let times = *clock.wait()?.times.expect("that operation gives times");
+        let times = clock.wait().map(|read| *read.times.expect("that operation gives times"));
         let (mut records, mut unreadable) = (Vec::new(), Vec::new());
         for (id, copy) in groups.iter().flat_map(|feeds| feeds.state().views.take_copies()) {
             match copy {
@@ -105,9 +106,10 @@ impl Cut {
         for (place, id) in self.records.by_ref() {
             let stored = self.spool.read(place).map_err(|why| Error::NotApplied(why.into()))?;
             let entry = Entry::of(&Direct(&self.client), id, self.decisions.resolve(id, stored))?;
-            let is_live = |it: &Entry| it.deadline.is_none_or(|at| !self.times.has_passed(at));
-            if let Some(entry) = entry.filter(is_live) {
-                return Ok(Some(entry));
+            let Some(entry) = entry else { continue };
+            match entry.deadline {
+                Some(deadline) if self.times.clone()?.has_passed(deadline) => {}
+                _ => return Ok(Some(entry)),
             }
         }
         self.unreadable.pop().map_or(Ok(None), |reason| Err(Error::NotApplied(reason)))

@@ -44,7 +44,7 @@ impl Reporter<'_> {
         let ask = Request::Checkpoint { namespace: decree.namespace, carried: None };
         let map = admin.map().clone();
         let answers = admin.ask_quorums(
-            |_| vec![offer, ask],
+            |_| vec![offer.clone(), ask.clone()],
             timeout,
             |_, _, reply| match reply {
                 Reply::Checkpoint { ticket, checkpoint, .. } => Some((ticket, checkpoint)),

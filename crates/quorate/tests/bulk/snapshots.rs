@@ -242,3 +242,29 @@ fn an_interrupted_copy_starts_anew_if_a_transaction_has_committed_since() {
     assert_eq!(parse(&fs::read(here.join("e")).unwrap()), expected);
     assert!(said.iter().all(|said| said.contains("starts anew, because transactions")), "{said:?}");
 }
+
+/// Has a clock that is a minute ahead.
+struct Ahead;
+
+impl Meddler for Ahead {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        replica.handle(Now { wall: now.wall + 60_000_000, ..now }, event);
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Action>) {
+        replica.poll(Now { wall: now.wall + 60_000_000, ..now }, outputs);
+    }
+}
+
+#[test]
+fn a_copy_needs_the_clocks_to_agree_only_if_a_key_has_a_deadline() {
+    let mut cluster = TestCluster::start(1);
+    let client = cluster.client();
+    client.put("lasting", "v").wait().unwrap();
+    cluster.servers.iter_mut().for_each(|server| server.start(|it| Meddled(it, Ahead)));
+    cluster.wait_until_voting();
+    assert!(succeeds(quorate(&cluster, cluster.dir.path(), "export -")).contains("lasting"));
+    let content = Content { deadline: Some(1), ..Content::string("v") };
+    cluster.client().put_content("brief", content).wait().unwrap();
+    fails(quorate(&cluster, cluster.dir.path(), "export -"), "no deadline can be judged");
+}
