@@ -45,6 +45,9 @@ Both the serial and the skipped number also rest on the owner's clock. The teste
 
 A release that need not work beside 0.2.0 can skip in every rotation, and that ends the bug.
 
+A second independent tester, a model, ran 0.2.0's programs during a rotation that skips. Its gateway answered "absent" for a few saved keys, its `share` sealed the wrong previous key, and on its own servers
+its `rotate --disks-not-restored` voided the keys that had not moved. Those are open. New replicas could refuse sessions of the older wire while such a rotation runs.
+
 ## Tests
 
 `a_forgotten_decree_does_not_undo_the_next_rotation` and `a_forgotten_decree_lacks_the_key_of_a_rotation_that_knows_of_the_restore` run on real processes. The mutants are `serial-repeats` and

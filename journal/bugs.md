@@ -13,6 +13,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | B7 | A `SET` whose connection's end has not yet reached the gateway can land after `SETTLE` or `ERASE`. | [set_behind_a_delayed_close_lands_after_erase](../tests/known-issues/gaps/set_behind_a_delayed_close_lands_after_erase.py) | [write-of-a-closed-connection-lands-late](bug-write-of-a-closed-connection-lands-late.md) |
 | A17 | A whole group that is restored from before a change of groups drops the keys that moved, and with an old map it serves keys that it gave away. | [restored_group_that_hears_no_map_serves_keys_it_gave_away](../tests/known-issues/gaps/restored_group_that_hears_no_map_serves_keys_it_gave_away.py) | [restored-group-drops-moved-keys](bug-restored-group-drops-moved-keys.md) |
 | A12 | After a restore that also lost the rotation record, the forgotten rotation can undo the next one, and its data key is used again unless you pass `--disks-restored`. | [rotation_after_a_restore_reuses_the_data_key](../tests/known-issues/leads/rotation_after_a_restore_reuses_the_data_key.py), [fast_clock_lets_a_forgotten_decree_undo_a_rotation](../tests/known-issues/restores/fast_clock_lets_a_forgotten_decree_undo_a_rotation.py) | [forgotten-decree-undoes-a-rotation](bug-forgotten-decree-undoes-a-rotation.md) |
+| Skipped generations | During `rotate --keep --disks-restored`, a 0.2.0 gateway can read saved keys as absent, and 0.2.0's `rotate` and `share` can make keys unreadable. | [old_gateway_answers_absent_during_a_skipping_rotation](../tests/known-issues/skips/old_gateway_answers_absent_during_a_skipping_rotation.py), [old_rotate_discards_the_keys_of_a_skipping_rotation](../tests/known-issues/skips/old_rotate_discards_the_keys_of_a_skipping_rotation.py), [old_share_gives_a_wrong_key_in_a_skipping_rotation](../tests/known-issues/skips/old_share_gives_a_wrong_key_in_a_skipping_rotation.py) | [forgotten-decree-undoes-a-rotation](bug-forgotten-decree-undoes-a-rotation.md) |
 
 ## Wrong answers and access
 
@@ -81,6 +82,8 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 - After disks are restored from before a rotation, `MSET`s of new keys fail, and so does a gateway's `SET` of an unrepaired key. With 4,096 credentials, admitting another takes two rotations.
 - No shipped alert fires for a `stale`, `absent` or `false-refusals` liar.
 - After all disks are restored, a gateway that knew later incarnations makes the group `lost`. `import` refuses 0.1.0's export of an empty namespace.
+- Seed 91003631 fails `Unframed`: a founding server that first starts after several maps counts as a lost disk, which is a cost of [that fix](bug-restored-group-drops-moved-keys.md). Seed 91002043 fails `Liveness`: a write is refused for a full disk 24 ms after the disks have room again. That one is not traced.
+- With `--rotate`, seed 92002441 fails `Liveness`: one call misses its deadline. It is not traced.
 - One rotating seed, with f = 3 and a liar that kept taking new incarnations, failed `Drained`. It is not traced.
 - Transfers to one merchant through one gateway, with 256 in flight, make under 100 a second and many errors.
 
@@ -120,6 +123,7 @@ A name in brackets is a file in journal/.
 
 ## Leads that nobody has tried
 
+- One failed get ends a snapshot, and new maps or rotations restart it without limit, so a long backup may never finish. It judges expiry after its instant, so it may omit a key that was renewed in between.
 - A second form of C5 in `Write::advance`. The CPU that a liar's standings and `Superseded` requests cost.
 - A liar that votes but refuses facts to its peers, and so keeps restarted replicas from taking writes.
 - A cluster that signs three maps before its first start may be wholly `lost`.
