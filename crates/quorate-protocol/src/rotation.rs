@@ -20,9 +20,12 @@ use crate::record::{Id, Namespace, Version};
 /// The generation of a namespace that has never been rotated. Any of its writers may sign in it.
 pub const FIRST_GENERATION: u32 = 1;
 
-/// A rotation after a restore skips to the Unix time as its generation's number, so that it repeats
-/// none that the restore has erased. Until then generations count from 1, far below this.
+/// A rotation skips to the Unix time as its generation's number, so that it repeats none that a
+/// restore has erased. Beside release 0.2.0 generations count by one, from far below this.
 pub const FIRST_DATED_GENERATION: u32 = 1 << 30;
+
+/// The first wire version whose programs can follow a rotation that skips numbers.
+pub const SKIPS_SINCE: u8 = 4;
 
 /// The most members that a rotation lists.
 pub const MAX_MEMBERS: usize = 4096;
@@ -195,6 +198,11 @@ impl Generations {
     /// Whether some keys may still have to be carried over.
     pub fn is_under_way(&self) -> bool {
         self.oldest < self.current
+    }
+
+    /// Whether keys are being carried from a generation that is not the number before.
+    pub fn is_skipping(&self) -> bool {
+        self.is_under_way() && self.previous + 1 < self.current
     }
 
     /// Whether the version carries a key over for a rotation that has since been completed. Unless it

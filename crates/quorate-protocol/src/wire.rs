@@ -119,6 +119,12 @@ pub enum Request {
     /// From a client: puts off its namespace's writes for up to a second, or ends the hold that this
     /// session began. Answered by [`Reply::Done`], or refused as inapplicable soon after another.
     Hold { request: RequestId, is_on: bool },
+    /// From a client: asks whether any of these keys of its namespace has a session under a wire
+    /// version that can't follow a skipped generation. Answered by [`Reply::Outdated`].
+    Outdated { request: RequestId, keys: Vec<PublicKey> },
+    /// From a writer: answers a [`Notice::Moving`], so that the ballot keeps its place in line. It has
+    /// no reply.
+    Waiting { id: Id, ballot: Ballot },
 }
 
 impl Request {
@@ -129,6 +135,7 @@ impl Request {
             | Self::Map(_)
             | Self::Learn(_)
             | Self::Release { .. }
+            | Self::Waiting { .. }
             | Self::Checkpoint { .. }
             | Self::Sync => None,
             Self::Read { request, .. }
@@ -148,6 +155,7 @@ impl Request {
             | Self::Usage { request, .. }
             | Self::Lock { request }
             | Self::Hold { request, .. }
+            | Self::Outdated { request, .. }
             | Self::List { request, .. }
             | Self::Override { request, .. } => Some(request),
         }
@@ -352,6 +360,12 @@ pub enum Reply {
         request: RequestId,
         found: Box<Found>,
     },
+    /// Whether such a session is open, and the replica's clock.
+    Outdated {
+        request: RequestId,
+        is_open: bool,
+        clock: Micros,
+    },
 }
 
 /// What a replica tells a proposer that waits in line.
@@ -400,6 +414,7 @@ impl Reply {
             | Self::Status { request, .. }
             | Self::Listed { request, .. }
             | Self::Usage { request, .. }
+            | Self::Outdated { request, .. }
             | Self::Done { request }
             | Self::Refused { request, .. } => Some(request),
         }

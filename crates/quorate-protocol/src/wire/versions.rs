@@ -36,7 +36,10 @@ pub trait Message: BorshSerialize {
 
 impl Message for Request {
     fn since(&self) -> u8 {
-        if matches!(self, Self::Hold { .. }) { 4 } else { VERSIONS.oldest }
+        match self {
+            Self::Hold { .. } | Self::Outdated { .. } | Self::Waiting { .. } => 4,
+            _ => VERSIONS.oldest,
+        }
     }
 
     fn awaits(&self) -> Option<RequestId> {
@@ -44,7 +47,11 @@ impl Message for Request {
     }
 }
 
-impl Message for Reply {}
+impl Message for Reply {
+    fn since(&self) -> u8 {
+        if matches!(self, Self::Outdated { .. }) { 4 } else { VERSIONS.oldest }
+    }
+}
 
 impl std::fmt::Display for Versions {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

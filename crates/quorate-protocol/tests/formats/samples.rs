@@ -258,6 +258,8 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("sync", Request::Sync),
         ("lock", Request::Lock { request }),
         ("hold", Request::Hold { request, is_on: true }),
+        ("waiting", Request::Waiting { id: KEY.id, ballot: BALLOT }),
+        ("outdated", Request::Outdated { request, keys: vec![owner().public()] }),
         (
             "checkpoint",
             Request::Checkpoint {
@@ -364,6 +366,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
             },
         ),
         ("notice", Reply::Notice { request, notice: Notice::Decided(record().stamp()) }),
+        ("outdated", Reply::Outdated { request, is_open: true, clock: 20 }),
         ("abandoned", Reply::Abandoned(vec![proposal()])),
         (
             "outbid",

@@ -8,11 +8,12 @@ use quorate_protocol::batch::Item;
 use quorate_protocol::client::{Cause, Event, Operation, Output};
 use quorate_protocol::proposal::{Ballot, Proposal};
 use quorate_protocol::record::{Key, Version};
+use quorate_protocol::replica;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Notice, Prepare, Reply, Request, RequestId, Want};
 
-use crate::group::{self, Group, id};
+use crate::group::{self, Caller, Group, id};
 
 const UPDATE: u64 = 1;
 const TURN: Micros = SECOND / 10;
@@ -23,7 +24,9 @@ fn wait_in_line(timeouts: RangeInclusive<Micros>, tellers: usize) -> (Result<(),
     let mut group = Group::new();
     let writer = group.writer(1);
     for member in 0..4 {
+        // A client of 0.2.0 keeps its place without answering notices.
         let rival = writer.call(&mut group, member);
+        group.tell(member, replica::Event::Downgraded(rival.1, 3));
         for request in 0..8 * SECOND / TURN {
             let ballot = Ballot { time: 1 + request, proposer: 0 };
             let (want, turn) = (Want::Fingerprint, TURN as u32);
@@ -99,6 +102,54 @@ fn a_liars_notices_move_no_deadline() {
     assert!(matches!(ended, (Err(Cause::Deadline { .. }), 5)), "{ended:?}");
 }
 
+fn prepare(group: &mut Group, caller: Caller, time: Micros) {
+    let (ballot, want) = (Ballot { time, proposer: 0 }, Want::Fingerprint);
+    let prepare = Prepare { id: id(1), ballot, want, turn: TURN as u32, pursuit: None };
+    group.send(caller, Request::Prepare { request: time, prepare });
+}
+
+#[test]
+fn a_paused_crowd_holds_up_a_line_for_seconds_and_not_for_a_turn_each() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    for member in 0..4 {
+        let paused = writer.call(&mut group, member);
+        (1..=600).for_each(|time| prepare(&mut group, paused, time));
+    }
+    let ended = update(group, 5 * SECOND..=5 * SECOND, |_, _, _, _| {});
+    assert!(matches!(ended, (Ok(()), _)), "{ended:?}");
+}
+
+/// Lines up a high ballot, and then lower ones for four seconds of turns, one every `gap`. Returns
+/// whether the high one is promised within three seconds.
+fn is_served_beside_rivals(gap: Micros) -> bool {
+    const HIGH: Micros = 1000;
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let (rivals, ahead) = (writer.call(&mut group, 0), writer.call(&mut group, 0));
+    prepare(&mut group, rivals, 1);
+    group.run(TURN / 2);
+    group.tell(0, replica::Event::Downgraded(rivals.1, 3));
+    group.tell(0, replica::Event::Downgraded(ahead.1, 3));
+    prepare(&mut group, ahead, HIGH);
+    for time in 2..40 {
+        prepare(&mut group, rivals, time);
+        group.run(gap);
+    }
+    group.run(3 * SECOND - 38 * gap);
+    group.replies(ahead).iter().any(|reply| matches!(reply, Reply::Promised { .. }))
+}
+
+#[test]
+fn a_ballot_from_a_fast_clock_is_not_overtaken_for_ever() {
+    assert!(is_served_beside_rivals(3 * TURN / 4));
+}
+
+#[test]
+fn a_burst_of_ballots_is_served_in_their_order() {
+    assert!(!is_served_beside_rivals(0));
+}
+
 #[test]
 fn an_update_outwaits_a_slow_member_while_a_liar_refuses_every_ballot() {
     outwait_a_slow_member(Group::new());
@@ -115,7 +166,7 @@ fn adopters_do_not_starve_an_update_that_waits_for_a_slow_member() {
         let caller = writer.call(&mut group, member);
         group.send(caller, accept.clone());
         group.replies(caller);
-        group.tell(member, quorate_protocol::replica::Event::Closed(caller.1));
+        group.tell(member, replica::Event::Closed(caller.1));
     }
     group.run(2 * SECOND);
     outwait_a_slow_member(group);

@@ -175,10 +175,19 @@ impl Prepare {
     }
 
     /// A notice is believed once f+1 have given it, since one of those is honest.
-    pub(crate) fn notice(&mut self, cx: &mut Context<impl Cipher>, place: usize, notice: Notice) {
+    pub(crate) fn notice(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        (group, place): (GroupId, usize),
+        notice: Notice,
+    ) {
+        let wire::Prepare { id, ballot, .. } = self.request;
         match notice {
             Notice::Decided(stamp) => self.promises.add_decision(place, stamp),
-            Notice::Moving => drop(self.moving.insert(place)),
+            Notice::Moving => {
+                self.moving.insert(place);
+                cx.send(group, place, Request::Waiting { id, ballot });
+            }
         }
         if cx.threshold().include_honest(self.moving.iter().copied()) {
             self.moving.clear();

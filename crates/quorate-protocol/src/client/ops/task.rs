@@ -82,7 +82,7 @@ impl Task {
     pub(crate) fn hear(&mut self, cx: &mut Context<impl Cipher>, place: usize, reply: Reply) {
         self.sync(cx);
         if let (Phase::Prepare(prepare), Reply::Notice { notice, .. }) = (&mut self.phase, &reply) {
-            return prepare.notice(cx, place, *notice);
+            return prepare.notice(cx, (self.round.group, place), *notice);
         }
         if !self.round.replied(place) {
             return;

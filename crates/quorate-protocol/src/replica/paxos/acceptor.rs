@@ -165,7 +165,7 @@ impl Acceptor {
     }
 
     /// Puts a prepare in line. It gets exactly one verdict.
-    pub(crate) fn prepare(&mut self, now: Micros, queued: QueuedPrepare) {
+    pub(crate) fn prepare(&mut self, now: Micros, queued: QueuedPrepare, answers_notices: bool) {
         let ballot = queued.prepare.ballot;
         let line = self.line(now, queued.key);
         if ballot <= line.promised {
@@ -174,7 +174,7 @@ impl Acceptor {
                 if ballot == promised { Verdict::Promised } else { Verdict::Outbid(promised) };
             return self.mail.verdicts.push((queued, verdict));
         }
-        let repeated = line.join(now, queued);
+        let repeated = line.join(now, queued, answers_notices);
         let needs_timer = line.len() == 1 || line.turn_ends <= now;
         self.mail.verdicts.extend(repeated.map(|earlier| (earlier, Verdict::Left)));
         if needs_timer {
@@ -208,6 +208,11 @@ impl Acceptor {
                 self.timers.push(Reverse((0, *key)));
             }
         }
+    }
+
+    /// Notes that the proposer of `ballot` has answered a notice.
+    pub(crate) fn still_waits(&mut self, key: &Key, ballot: &Ballot) {
+        self.lines.get_mut(key).into_iter().for_each(|line| line.still_waits(ballot));
     }
 
     /// Ends the turn of `ballot`, or takes it out of line.

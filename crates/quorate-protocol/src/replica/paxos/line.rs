@@ -1,6 +1,6 @@
 //! One key's promise, and the line in which its proposers take turns.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use crate::proposal::Ballot;
@@ -12,6 +12,10 @@ use crate::wire::{Prepare, RequestId};
 const LONGEST_TURN: Micros = 2 * SECOND;
 /// About how often each waiter is told that the line moves. It is well inside a client's timeout.
 const NOTICE_EVERY: Micros = 2 * SECOND;
+/// A ballot that comes this long after another and is still lower shows that their clocks differ.
+const MUCH_LATER: Micros = SECOND;
+/// How many of those may go before the waiter that came first.
+const MOST_OVERTAKERS: u32 = 8;
 
 /// A prepare that has yet to be answered.
 #[derive(Clone, Copy, Debug)]
@@ -52,8 +56,28 @@ pub(crate) struct Line {
 
 #[derive(Default)]
 struct Queue {
-    waiting: BTreeMap<Ballot, QueuedPrepare>,
+    waiting: BTreeMap<Ballot, Waiter>,
+    /// The same ballots, by when each joined.
+    arrivals: BTreeSet<(Micros, Ballot)>,
     notices: NoticeRound,
+}
+
+struct Waiter {
+    queued: QueuedPrepare,
+    joined: Micros,
+    /// Clients of release 0.2.0 do not.
+    answers_notices: bool,
+    /// When it was sent the first notice that it has not answered.
+    unanswered_since: Option<Micros>,
+    /// How many that came much later have been served, since it has been the one that came first.
+    overtakers: u32,
+}
+
+impl Waiter {
+    /// Whether its client is paused, cut off or too slow to use a turn.
+    fn has_lapsed(&self, now: Micros) -> bool {
+        self.answers_notices && self.unanswered_since.is_some_and(|told| told + LONGEST_TURN <= now)
+    }
 }
 
 /// One round of notices, from the head of a line to its end.
@@ -89,37 +113,57 @@ impl Line {
     }
 
     /// Adds a waiter, and returns the one with the same ballot that it replaces.
-    pub(crate) fn join(&mut self, now: Micros, queued: QueuedPrepare) -> Option<QueuedPrepare> {
-        let queue = self.queue.get_or_insert_default();
+    pub(crate) fn join(
+        &mut self,
+        now: Micros,
+        queued: QueuedPrepare,
+        answers_notices: bool,
+    ) -> Option<QueuedPrepare> {
+        let (queue, ballot) = (self.queue.get_or_insert_default(), queued.prepare.ballot);
         if queue.waiting.is_empty() {
             queue.notices = NoticeRound { began: now, ..NoticeRound::default() };
         }
-        queue.waiting.insert(queued.prepare.ballot, queued)
+        let earlier = queue.remove(&ballot);
+        let waiter =
+            Waiter { queued, joined: now, answers_notices, unanswered_since: None, overtakers: 0 };
+        queue.waiting.insert(ballot, waiter);
+        queue.arrivals.insert((now, ballot));
+        earlier.map(|earlier| earlier.queued)
     }
 
     pub(crate) fn leave(&mut self, ballot: &Ballot) -> Option<QueuedPrepare> {
-        self.queue.as_mut()?.waiting.remove(ballot)
+        Some(self.queue.as_mut()?.remove(ballot)?.queued)
+    }
+
+    pub(crate) fn still_waits(&mut self, ballot: &Ballot) {
+        if let Some(waiter) = self.queue.as_mut().and_then(|queue| queue.waiting.get_mut(ballot)) {
+            waiter.unanswered_since = None;
+        }
     }
 
     pub(crate) fn into_waiters(self) -> impl Iterator<Item = QueuedPrepare> {
-        self.queue.into_iter().flat_map(|queue| queue.waiting.into_values())
+        let waiters = self.queue.into_iter().flat_map(|queue| queue.waiting.into_values());
+        waiters.map(|waiter| waiter.queued)
     }
 
-    /// Gives the turn to the oldest waiting ballot, if the last turn is over. If any is left
-    /// waiting, it returns when to try again.
+    /// Gives the turn to the next waiter, if the last turn is over. If any is left waiting, it
+    /// returns when to try again.
     pub(crate) fn advance(&mut self, now: Micros, mail: &mut Mail) -> Option<Micros> {
         let mut queue = self.queue.take()?;
-        while let Some(first) = queue.waiting.first_entry() {
-            if *first.key() <= self.promised {
-                mail.verdicts.push((first.remove(), Verdict::Outbid(self.promised)));
-            } else if self.turn_ends <= now {
-                let queued = first.remove();
-                self.promise(now, queued.prepare.ballot, queued.prepare.turn);
-                mail.verdicts.push((queued, Verdict::Promised));
-                queue.give_notices(now, mail);
-            } else {
+        while let Some((&lowest, _)) = queue.waiting.first_key_value() {
+            let is_passed = lowest <= self.promised;
+            if !is_passed && self.turn_ends > now {
                 self.queue = Some(queue);
                 return Some(self.turn_ends);
+            }
+            let ballot = if is_passed { lowest } else { queue.choose(lowest) };
+            let waiter = queue.remove(&ballot).expect("that ballot waits");
+            if is_passed || waiter.has_lapsed(now) {
+                mail.verdicts.push((waiter.queued, Verdict::Outbid(self.promised.max(ballot))));
+            } else {
+                self.promise(now, ballot, waiter.queued.prepare.turn);
+                mail.verdicts.push((waiter.queued, Verdict::Promised));
+                queue.give_notices(now, mail);
             }
         }
         None
@@ -127,6 +171,22 @@ impl Line {
 }
 
 impl Queue {
+    fn remove(&mut self, ballot: &Ballot) -> Option<Waiter> {
+        let waiter = self.waiting.remove(ballot)?;
+        self.arrivals.remove(&(waiter.joined, *ballot));
+        Some(waiter)
+    }
+
+    /// The ballot to serve, which is `lowest` unless too many have overtaken the waiter that came
+    /// first. That one's clock is ahead. Serving it outbids the others, who then learn its lead.
+    fn choose(&mut self, lowest: Ballot) -> Ballot {
+        let &(joined, ballot) = self.arrivals.first().expect("somebody waits");
+        let overtakes = self.waiting[&lowest].joined >= joined + MUCH_LATER;
+        let first = self.waiting.get_mut(&ballot).expect("both list the same ballots");
+        first.overtakers += u32::from(overtakes);
+        if first.overtakers > MOST_OVERTAKERS { ballot } else { lowest }
+    }
+
     /// Goes round the waiters, a few at each turn, so that thousands never cost one long pause.
     fn give_notices(&mut self, now: Micros, mail: &mut Mail) {
         let notices = &mut self.notices;
@@ -134,10 +194,11 @@ impl Queue {
         let is_over = notices.began + NOTICE_EVERY <= now;
         let due =
             if is_over { u64::MAX } else { notices.size * (now - notices.began) / NOTICE_EVERY };
-        let rest = self.waiting.range((Excluded(notices.last), Unbounded));
-        for (ballot, queued) in rest.take((due - notices.told) as usize) {
+        let rest = self.waiting.range_mut((Excluded(notices.last), Unbounded));
+        for (ballot, waiter) in rest.take((due - notices.told) as usize) {
             (notices.last, notices.told) = (*ballot, notices.told + 1);
-            mail.notices.push(*queued);
+            waiter.unanswered_since.get_or_insert(now);
+            mail.notices.push(waiter.queued);
         }
         if is_over {
             *notices = NoticeRound { began: now, ..NoticeRound::default() };

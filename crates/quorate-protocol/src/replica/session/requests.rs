@@ -18,10 +18,15 @@ use crate::wire::{Denial, MAX_LOOKUP, Refusal, Reply, Request};
 use crate::replica::Machine;
 
 fn is_costly(request: &Request) -> bool {
-    use Request::{Audit, Facts, List, Revoked, Superseded};
+    use Request::{Audit, Facts, List, Outdated, Revoked, Superseded};
     matches!(
         request,
-        Audit { .. } | Facts { .. } | List { .. } | Revoked { .. } | Superseded { .. }
+        Audit { .. }
+            | Facts { .. }
+            | List { .. }
+            | Outdated { .. }
+            | Revoked { .. }
+            | Superseded { .. }
     )
 }
 
@@ -123,6 +128,7 @@ impl<S: Storage> Replica<S> {
         let writes = role == Role::Writer;
         if request.id().is_some() {
             self.check_closed(&namespace)?;
+            self.check_can_follow(session, &namespace)?;
         }
         let unheld =
             if writes { self.unless_held(session, namespace, request) } else { Some(request) };
@@ -188,6 +194,10 @@ impl<S: Storage> Replica<S> {
                 self.acceptor.release(&key(id), &ballot);
                 Ok(())
             }
+            Request::Waiting { id, ballot } if writes => {
+                self.acceptor.still_waits(&key(id), &ballot);
+                Ok(())
+            }
             Request::Learn(fact) if fact.topic().namespace().is_none_or(|own| own == namespace) => {
                 self.offered(session, fact)
             }
@@ -200,6 +210,9 @@ impl<S: Storage> Replica<S> {
             }
             Request::Revoked { request, keys } => {
                 self.show_revoked(session, request, namespace, &keys)
+            }
+            Request::Outdated { request, keys } => {
+                self.show_outdated(session, request, namespace, keys)
             }
             Request::List { request, slots, cursor, with_fingerprints } => {
                 self.list_ids(session, request, namespace, slots, cursor, with_fingerprints)

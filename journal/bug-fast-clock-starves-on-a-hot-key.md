@@ -1,0 +1,29 @@
+# A client whose clock was ahead never got a turn
+
+An independent tester of the library, a model, found it.
+
+## How it showed
+
+Six clients kept one key's line busy. A seventh, whose clock was 10 s ahead, saved nothing. So did one with a right clock that had learned a lead from another key's ballots.
+
+## Cause
+
+A line served the lowest ballot, and a ballot is its client's clock plus a lead. Every newcomer went ahead of the seventh.
+
+## Fix
+
+A line also knows in which order its waiters came. The one that came first is served once eight that came at least a second later have overtaken it. That outbids the others once, and they learn its lead.
+
+| Rejected | Why |
+|---|---|
+| Serve in the order of arrival | Replicas would disagree on that order, and each promise of a high ballot outbids all lower ones |
+| Serve whoever has been first for 2 s | In a burst of thousands, arrivals and ballots differ by milliseconds, and the line takes seconds to cover those. A part of the crowd would be outbid again and again |
+| Serve it at the first latecomer | A client whose clock is behind always comes late with a low ballot, and would starve in its place |
+
+## Tests
+
+`a_ballot_from_a_fast_clock_is_not_overtaken_for_ever` fails without the fix. `a_burst_of_ballots_is_served_in_their_order` guards against the second row above.
+
+## Cost
+
+A line keeps a second ordered set. Everyone in it is outbid once when a fast clock joins.
