@@ -29,9 +29,22 @@ There were three.
 ## What is left
 
 - A server that 0.2.0 left voting with an orphan over a saved write replaces it only in its next merge. Until then it is one copy short for that key.
-- A merge still passes over a proposal or ceiling whose signer its own decree does not admit. That takes an owner who has signed rival decrees for one generation. Keeping them would let a dropped writer and a liar
-  raise the ceiling, and not counting the peer would let that owner block all merges.
-- A replica that does not vote refuses to hand over an orphan. Two such replicas can stall each other's merge from every member. That was reasoned, not run.
+- A merge still passes over a proposal or ceiling whose signer its own decree does not admit. That takes two signed decrees for one generation, of which the higher takes a member off.
+  Such a decree also makes merges pass over that member's saved records, so the proposal is a small part of what the owner has then thrown away. We looked for a fix again, and each of these is worse than the bug.
+
+| Rejected | Why |
+|---|---|
+| Keeping the proposal or ceiling | A follower can't tell a rival decree's writer from a thief who was properly dropped. The thief and one liar could then use up the ballots, or make the replica's promises count for nothing, after every rotation |
+| Keeping what f+1 peers list | Of the 2f+1 that a merge counts, only one need be an honest acceptor |
+| Not counting the peer | That owner could block every merge, for all namespaces |
+| Showing the peer the higher decree, and counting it once it has dropped the proposal | The proposal is then gone from both, and the hole is the same |
+| Abstaining from that namespace's updates only | It is sound if it is stored, and passed on to every later merge. But a thief and a liar could then take a replica out of a namespace until its next rotation, with no rival decree at all |
+
+## A stall that the first fix left
+
+A replica that did not vote refused to hand over an orphan, since its merge might still bring the credential. When a whole group had rebooted, two such replicas each waited for the other's record, for ever.
+The credential comes with a peer's facts and not with its records, so a replica now refuses only until it has listed the facts of every peer.
+`orphans_stall_no_merge_from_every_member` failed before that.
 
 ## Tests
 

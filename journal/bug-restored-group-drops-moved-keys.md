@@ -23,10 +23,21 @@ Each replica now keeps a session to one member of the next group, and offers it 
 | Old owners keep the slots, and their keys, after a jump | Nobody fetches from them once the map is settled, and a server that was replaced while down would never erase its key |
 | Waiting for another group before voting | A group with the first map does not know that there is another. It can't tell its restore from a reboot of a cluster with one group |
 
-## What is left
+## What is left, and why it can't be fixed
 
-For that last reason, a group that is restored with an old `map_file` serves keys that it gave away until it hears a newer map. Other groups dial it at least twice a second. The
-procedure's third step closes the gap. Old owners still drop the moved keys from the restored disks, so the copies must be kept.
+A group that is restored with an old `map_file` serves keys that it gave away, to a client with an old map, until it hears a newer one. Other groups dial it at least twice a second, so that takes a cut as well.
+
+Compare two histories. In the first, a cluster of one group is stopped, and all its machines reboot. In the second, the disks are copied at that stop, a group is added, and the copies are restored behind
+a cut. The disks, the map files, the empty runtime directories, the client and every message are the same in both. In the first the group must return by itself, so it does in the second. The clocks differ
+only as they would after a long outage. To tell the two apart, something outside the disks must change with the map. That is the procedure's third step.
+
+| Tried again | Why not |
+|---|---|
+| A group that has wholly rebooted waits for the operator | Every power cut would need the operator's key |
+| A map that expires | A cluster would stop whenever its offline key was not used in time, and a restore within that time would still pass |
+| Restored old owners keep the slots that they gave away | A server that was only down during the change looks the same, and nothing would ever free its space. The new owners may be intact and newer, and only the operator knows which data is wanted |
+
+So old owners drop the moved keys from the restored disks, and the copies must be kept. The keys are not denied in silence, since new owners that lack them wait for `salvage`.
 
 ## Cost
 

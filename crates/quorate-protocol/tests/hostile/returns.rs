@@ -107,3 +107,56 @@ fn a_restarted_replica_reports_that_it_is_behind_while_it_refuses_writes() {
     group.run(5 * SECOND);
     assert!(!group.replicas[3].status().standing.behind);
 }
+
+#[test]
+fn a_replica_that_is_cut_off_takes_no_record_once_its_lease_has_ended() {
+    let mut group = Group::new();
+    let (writer, other) = (group.writer(1), group.writer(2));
+    group.run(30 * SECOND);
+    assert!(write(&mut group, &writer, 3, put(1, 1)));
+    // Member 0 lies that it has no facts, and no other is heard.
+    group.script = Box::new(|from, to, reply| {
+        if let (0, Reply::Facts { facts, .. }) = (from, reply) {
+            facts.clear();
+        }
+        if to == 3 && from != 0 { NEVER } else { MILLISECOND }
+    });
+    revoke_at_the_others(&mut group, &writer);
+    group.run(10 * SECOND);
+    assert!(!write(&mut group, &writer, 3, put(0, 1)));
+    copy(&mut group, &writer);
+    assert_eq!(held(&group, 3, 0), None);
+
+    group.script = Box::new(|_, _, _| MILLISECOND);
+    group.run(20 * SECOND);
+    assert!(is_denied(&mut group, &writer) && write(&mut group, &other, 3, put(0, 1)));
+}
+
+#[test]
+fn a_lease_counts_from_the_request_and_not_from_its_answer() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let mut delays = [4 * SECOND; 3];
+    group.script = Box::new(move |from, to, reply| match (to, reply) {
+        (3, Reply::Facts { .. }) => std::mem::replace(&mut delays[from], NEVER),
+        _ => MILLISECOND,
+    });
+    group.run(2 * SECOND);
+    revoke_at_the_others(&mut group, &writer);
+    group.run(10 * SECOND);
+    assert!(!write(&mut group, &writer, 3, put(0, 1)));
+}
+
+#[test]
+fn a_follower_that_waits_for_a_page_renews_its_lease() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    group.script = Box::new(|from, _, reply| match (from, reply) {
+        (0, _) | (_, Reply::Page { .. }) => NEVER,
+        _ => MILLISECOND,
+    });
+    for counter in 1..30 {
+        group.run(SECOND);
+        assert!(write(&mut group, &writer, 3, put(0, counter)));
+    }
+}

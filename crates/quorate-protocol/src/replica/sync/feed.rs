@@ -45,7 +45,10 @@ impl<S: Storage> Replica<S> {
         if incarnation.body.node != peer || !self.learn(Fact::Incarnation(incarnation))? {
             return Err(Denial::Violation.into());
         }
-        self.announce();
+        // A standing names mates only. Another's fence would pass on what a lying mate has said since.
+        if self.followers.is_mate(peer) {
+            self.announce();
+        }
         self.staging.wait(Waiter::Fence { session, request });
         Ok(())
     }

@@ -11,7 +11,7 @@ use super::feed::MAX_FACTS;
 use super::intake::GRACE;
 use super::peers::{Follower, Pass, Step};
 use crate::fact::{Fact, Topic};
-use crate::incarnation::{Condition, Standing};
+use crate::incarnation::Standing;
 use crate::map::NodeId;
 use crate::offence::Offence;
 use crate::replica::paxos::requests::Merged;
@@ -119,6 +119,7 @@ impl<S: Storage> Replica<S> {
         let is_honest = match reply {
             Reply::Standing(standing) if !follower.allowance.take(now, &self.state.map) => {
                 (follower.standing, follower.postponed) = (None, Some(standing));
+                follower.lease.interrupt();
                 follower.abandon(now + RETRY);
                 true
             }
@@ -132,10 +133,19 @@ impl<S: Storage> Replica<S> {
             }
             Reply::Evicted(order) => self.learn(Fact::Order(order))?,
             Reply::Rotation { decree, .. } => self.learn(Fact::Rotation(decree))?,
+            reply if follower.lease.awaits(&reply) => {
+                if !self.revocations_listed(follower, reply)? {
+                    follower.accuse(offence);
+                }
+                true
+            }
             reply => {
                 let is_awaited = |(asked, _): &mut (RequestId, _)| Some(*asked) == reply.request();
                 let Some((_, sent)) = follower.asked.take_if(is_awaited) else { return Ok(()) };
                 follower.pace.answered(now - sent);
+                if let Reply::Page { page, .. } = &reply {
+                    follower.facts_offered = Some(page.facts);
+                }
                 self.step_answered(follower, reply)?
             }
         };
@@ -171,6 +181,7 @@ impl<S: Storage> Replica<S> {
         }
         let essence = |s: &Standing| (s.map, s.condition, s.number(peer));
         if follower.standing.as_deref().map(essence) != Some(essence(&standing)) {
+            follower.lease.interrupt();
             follower.abandon(0);
         }
         (follower.standing, follower.postponed) = (Some(standing.clone()), None);
@@ -243,8 +254,7 @@ impl<S: Storage> Replica<S> {
                     return Ok(true);
                 }
                 follower.facts_listed = follower.facts_offered;
-                follower.has_listed |=
-                    follower.pass.is_some_and(|pass| pass.condition == Condition::Voting);
+                follower.has_listed = true;
                 follower.lacks_facts &= follower.has_skipped;
                 if self.should_recall(follower) {
                     self.recall_from(follower, None);
@@ -319,7 +329,7 @@ impl<S: Storage> Replica<S> {
         match std::mem::replace(&mut follower.step, Step::Idle) {
             Step::Expecting(page) => self.review_receipts(follower, page, false),
             Step::Taking(intake) => self.take_in(follower, intake)?,
-            // A revocation must not wait for the end of a long feed.
+            // A decree or an order must not wait for the end of a long feed.
             Step::Pulling if !self.is_merging() && follower.has_facts_to_list() => {
                 self.list(follower, None);
             }
@@ -433,7 +443,6 @@ impl<S: Storage> Replica<S> {
             (bookmark.cursor, bookmark.whole) = (page.next, whole);
             self.staging.note(now, Name::Bookmark(follower.peer).set(bookmark));
         }
-        follower.facts_offered = Some(page.facts);
         if page.remaining > 0 {
             let gap = match (has_moved, !follower.pace.is_trailing || self.is_merging()) {
                 (true, true) => 0,

@@ -7,6 +7,7 @@
 //! merge brings back each one that a saved record needs. Later merges replace what is still an orphan
 //! with the records beneath it. A replica that votes lets no record go down, and refuses such writes.
 
+use super::peers::Follower;
 use crate::record::Key;
 use crate::replica::Replica;
 use crate::storage::{Damaged, Storage};
@@ -23,6 +24,16 @@ impl<S: Storage> Replica<S> {
     /// Call it before a vote that rests on the record of `key` in place of what was sent.
     pub(crate) fn check_no_orphan(&self, key: &Key) -> Result<(), Damaged> {
         if self.holds_orphan(key)? { Err(Damaged::Record(*key)) } else { Ok(()) }
+    }
+
+    /// Whether its merge may still bring back a credential that a saved record needs. Until then it hands
+    /// over no orphan. Peers' facts are enough, since their records may wait for this replica's in turn.
+    pub(super) fn may_regain_credentials(&self) -> bool {
+        let is_heard = |follower: &Follower| {
+            (follower.has_listed && !follower.lacks_facts)
+                || self.followers.declared.contains(&follower.peer)
+        };
+        !self.state.is_voting() && !self.followers.iter().all(is_heard)
     }
 
     /// Whether a lower record from a peer may replace an orphan.

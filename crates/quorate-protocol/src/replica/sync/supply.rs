@@ -309,10 +309,11 @@ impl<S: Storage> Replica<S> {
             fetch.stall.advance();
             let Some(record) = record else { continue };
             spent += effort::of_record(record.ciphertext.len());
-            // Damage may have taken the writer's credential. A merge brings it back, unless the writer
-            // signed before 2f+1 had it. Nobody needs that of a void record.
-            let is_owed = !self.state.is_voting() && !self.is_void(&record.key, &record.version);
-            if is_owed && self.verifier.writer(&record.writer()).is_none() {
+            // Nobody needs the credential of a void record.
+            if self.verifier.writer(&record.writer()).is_none()
+                && self.may_regain_credentials()
+                && !self.is_void(&record.key, &record.version)
+            {
                 return Err(Refusal::CatchingUp.into());
             }
             fetch.bytes += record.ciphertext.len();
