@@ -6,7 +6,7 @@
 
 **Cause.** The scan got each key at its own moment. Replicas keep no old versions, so no later read can go back to one instant. Plain writes were torn in the same way: a copy could have a write and lack one that was saved before it began.
 
-## The fix
+## The first fix
 
 `quorate-client/src/cut/` builds the rounds and the hold of [the first design](backups-as-snapshots.md), and docs/protocol.md has its rules. It differs from that design, so the design's model does not cover it.
 
@@ -16,24 +16,47 @@
 - **The rest after a hold is nine times its length,** and not ten seconds, so that backups can follow each other.
 - **Nothing is written before the copy is whole.** It waits in an encrypted temporary file. So the formats of backups and exports are unchanged, and a pipe gets a snapshot too. The price is that a snapshot can't resume.
 
-Where it can't take a snapshot, the command scans as before, between two readings of the 256 status records' versions. Every commit changes one of them. If they differ, it fails. The first reading is in the checkpoint,
-so a resumed job is checked too. A record that can't be read at the start counts as absent, which is sound because it must then be absent at the end.
+That fix kept a table of every id in memory, and stopped at 25 million records. Past that, beside servers of 0.2.0, or when it could not catch up, the command scanned as before between two
+readings of the 256 status records, and failed if they differed. Such a copy split no transaction, but could still mix the times of plain writes, and nothing in it said so.
+
+## The second fix
+
+**A copy is now a snapshot, or the command fails.** The scan is gone from `backup` and `export`, and so is their resuming, which only that scan used. Rounds need no hold to be safe, so beside servers of 0.2.0
+a namespace that pauses for a moment gets a snapshot too. One that never pauses gets none from this release until the servers are upgraded.
+
+**The table is on disk** (`cut/table.rs`). Each round sorts what was listed with the scan's external sort, judges those ids in order, and writes them as a new run. Three things keep a late round short, however large the table is:
+
+- Each run notes which blocks have rows with which *support*, which is the set of members that bore out the row's copy. A round reopens only the rows whose support lacks a quorum among its own finished lists.
+- An id that 2f+1 members list anew is not looked up in the long runs. It simply counts as changed. Otherwise each write would cost a random read of a table that no cache holds.
+- A page waits while its member has listed far more in the round than the honest ones, and is not needed. Otherwise a liar could spend every hold on lookups.
+
+**A long job survives faults.** It tries a failed get or list again for as long as it had worked. A new map makes every list begin again, but the copies stay, since a fingerprint names one record in any group.
+Only a decree starts it again, at most five times. A member that restarts may list everything again. Before, its earlier pages counted against the listing's limit for good.
+Rounds that stop getting shorter widen the window of gets, so that a busy cluster's writers don't outrun them.
+
+**A round weighs its wait against the gets that it spares.** An independent tester, a model, put one honest server 150 ms away, beside a liar that listed nothing. Each round waited only 100 ms for the fourth list,
+so every id was disputed in every round. It now waits as long as the rows at risk would take to get. That tester's case still gets every key twice, and took about a minute for 100,000 keys.
+
+**Holds rest by credential.** A thief could use up the namespace's holds, which would now have left it with no backup. That takes three stolen credentials now, and three can hold writes for three seconds in ten.
+
+The same tester found [a renewed key left out](bug-snapshot-omits-a-renewed-key.md) and [a write without a transaction that preceded it](bug-snapshot-lacks-an-earlier-transaction.md).
 
 **The same mistake elsewhere.** `export` shares the fix. `list` and the library's `scan` still read each key at its own moment, as their manual says.
 
 ## Tests
 
-On real processes, with two groups and a liar, exports added up under transfers and puts, also during a rotation and while a group was added. Against servers of 0.2.0 they succeeded under puts and failed under transfers.
+On real processes, with two groups and a liar, exports added up under transfers and puts, also during a rotation and while a group was added. A tester's checker passed 89 exports under transfers and chains of writes, with kills, pauses, reboots, wiped disks, changes of servers, rotations, a liar and a rolling upgrade.
 
-`crates/quorate/tests/bulk/snapshots.rs` takes copies under transfers and ordered puts, with two groups and a liar in each. It also commits transactions while an export waits on a full pipe, and between two runs of a job.
-`hostile/holds.rs` has the hold's limits, and four mutants named `snapshot-*` cover the rules of the lists. The older tests of resuming now make a group refuse holds, since only such a job resumes.
+`crates/quorate/tests/bulk/snapshots.rs` takes copies under transfers and ordered puts, with two groups and a liar in each. It also writes while an export waits on a full pipe, with and without old servers.
+`quorate-client/tests/snapshots.rs` copies with room for 200 ids in memory, and injects writes, restarts, a new map and lost gets between rounds. `cut/table/tests.rs` compares the table with a model of the lists.
+`hostile/holds.rs` has the hold's limits. The mutants named `snapshot-*` and `hold-*` cover the safety rules. The tests of resumed exports and backups became tests that a second run keeps nothing of the first.
 
 An independent tester of the fix, a model, found that every snapshot needed the clocks to agree, though no key had a deadline. The reading's error now counts only at the first deadline.
 `a_copy_needs_the_clocks_to_agree_only_if_a_key_has_a_deadline` failed before that.
 
 ## Cost
 
-`bench/bulk` ran three times on each build, alternately, on 32 cores and without link-time optimisation. It had a million keys of 300 B, and ten servers with three liars.
+For the first fix, `bench/bulk` ran three times on each build, alternately, on 32 cores and without link-time optimisation. It had a million keys of 300 B, and ten servers with three liars.
 
 | | Before | After |
 |---|---|---|
@@ -48,14 +71,18 @@ A snapshot also needs a temporary file as large as the data. What holds cost liv
 
 ## What is left
 
-- **A copy that is no snapshot can still be torn between plain writes.** It says so when it is made, but the backup does not record it. The signed manifest would need a new format.
-- **The table is in memory, so snapshots stop at 25 million records.** That limit was chosen by arithmetic, and nothing near it was run. A larger namespace can't be copied while it has transactions. To lift it,
-  sort the first round on disk as `Roll` does, keep in memory only the ids that later pages name, and count the distinct sets of witnesses so that a round need not look at every row.
+- **A namespace that is written faster than one process can read it gets no backup.** Only old versions on the replicas would lift that.
+- **An interrupted job starts anew,** which costs hours at two billion keys.
+- **A group of over 64 members gets no backup,** since a set of members is one word.
 - **The simulator never asks for a hold,** and does not run the rounds, which use threads. They would have to move into the core for that.
-- A stolen credential can use up the namespace's holds, or ask for them at different times on different replicas. A busy namespace's backups are then no snapshots until it is revoked.
+- **A stolen credential can hold writes on each replica for one second in ten,** until it is revoked. The manual promises backups with a reader's credential, and a replica can't tell a backup from a thief.
+  A role for holds would be a new kind of credential.
 
 ## Rejected
 
 - **Checking the status records alone.** A wallet would never get a backup.
 - **Scanning first, and taking a snapshot only if a transaction commits.** That keeps resuming and bounded memory for most jobs, but leaves plain writes torn.
 - **Noticing changes by the feeds' cursors alone.** The first design shows how a partial write escapes that.
+- **Marking a torn copy in its manifest.** `restore` would have to refuse it, which is no better than failing early, or take a new option. An export has no manifest.
+- **A B-tree from a library for the table.** Every write that the backup follows would cost a random read and write.
+- **Keeping the first pass on disk, and all later changes in memory.** The first pass over two billion keys takes hours, in which hundreds of millions can change.

@@ -66,11 +66,12 @@ impl Lister {
 
     /// Another thread keeps the roll: replicas drop a session that is left unread for the seconds
     /// that a merge of its files can take.
-    fn gather(&self, scan: &Sender<Listed>) -> Result<(Ending, Roll), Reason> {
+    fn gather(&self, scan: &Sender<Listed>) -> Result<(Ending, Roll<Witnesses>), Reason> {
         let (clerk, inbox) = sync_channel::<Page>(PAGES_WAITING);
         let mut roll = Roll::new(self.max_ids, self.temp_dir.clone());
         let keeper = std::thread::Builder::new().name("quorate-roll".into()).spawn(move || {
-            inbox.into_iter().try_for_each(|(witness, ids)| roll.add(witness, &ids)).map(|()| roll)
+            let mentions = |(witness, ids): Page| ids.into_iter().map(move |id| (id, witness));
+            roll.add(inbox.into_iter().flat_map(mentions)).map(|()| roll)
         })?;
         let ending = self.listen(clerk, scan);
         let roll = keeper.join().map_err(|_| Reason::Stopped)??;
@@ -111,7 +112,7 @@ impl Lister {
 
     fn hand_over(
         &self,
-        roll: Roll,
+        roll: Roll<Witnesses>,
         census: &Census,
         scan: &mut Sender<Listed>,
     ) -> Result<(), Reason> {

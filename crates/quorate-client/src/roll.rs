@@ -1,4 +1,4 @@
-//! Gathers the ids that a group's members list, with who listed each, and gives them back in order.
+//! Gathers the ids that a group's members list, with what they said of each, and gives them back in order.
 //!
 //! It holds a bounded number in memory, and writes the rest to unnamed temporary files as sorted
 //! runs. Members list mostly the same ids at about the same time, so most repeats never reach a file.
@@ -7,10 +7,11 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BinaryHeap, HashMap};
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+use std::io::{self, BufReader, BufWriter, Seek};
 use std::path::{Path, PathBuf};
 
 use ahash::RandomState;
+use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::listing::Witnesses;
 use quorate_protocol::record::Id;
 
@@ -18,14 +19,26 @@ use quorate_protocol::record::Id;
 const FAN_IN: usize = 32;
 const BUFFER: usize = 64 << 10;
 
-type Mention = (Id, Witnesses);
-type Sorted = Box<dyn Iterator<Item = io::Result<Mention>>>;
+/// What is known of one id.
+pub(crate) trait Facts: Default + BorshSerialize + BorshDeserialize + 'static {
+    /// Takes in what became known later.
+    fn absorb(&mut self, later: Self);
+}
 
-pub(crate) struct Roll {
-    recent: HashMap<Id, Witnesses, RandomState>,
+impl Facts for Witnesses {
+    fn absorb(&mut self, later: Self) {
+        *self |= later;
+    }
+}
+
+/// Ids in order, each once.
+pub(crate) type Sorted<F> = Box<dyn Iterator<Item = io::Result<(Id, F)>>>;
+
+pub(crate) struct Roll<F> {
+    recent: HashMap<Id, F, RandomState>,
     capacity: usize,
     directory: PathBuf,
-    /// Their ranks never rise.
+    /// The oldest is first, and their ranks never rise.
     runs: Vec<Run>,
 }
 
@@ -37,17 +50,15 @@ struct Run {
 }
 
 impl Run {
-    fn write(
+    fn write<F: Facts>(
         directory: &Path,
-        mentions: impl Iterator<Item = io::Result<Mention>>,
+        mentions: impl Iterator<Item = io::Result<(Id, F)>>,
         rank: u32,
     ) -> io::Result<Self> {
         let file = tempfile::tempfile_in(directory)?;
         let (mut output, mut length) = (BufWriter::with_capacity(BUFFER, file), 0);
         for mention in mentions {
-            let (id, witnesses) = mention?;
-            output.write_all(&id.0)?;
-            output.write_all(&witnesses.to_le_bytes())?;
+            mention?.serialize(&mut output)?;
             length += 1;
         }
         let mut file = output.into_inner()?;
@@ -55,18 +66,13 @@ impl Run {
         Ok(Self { file, length, rank })
     }
 
-    fn read(self) -> Sorted {
+    fn read<F: Facts>(self) -> Sorted<F> {
         let mut input = BufReader::with_capacity(BUFFER, self.file);
-        Box::new((0..self.length).map(move |_| {
-            let (mut id, mut witnesses) = ([0; size_of::<Id>()], [0; size_of::<Witnesses>()]);
-            input.read_exact(&mut id)?;
-            input.read_exact(&mut witnesses)?;
-            Ok((Id(id), Witnesses::from_le_bytes(witnesses)))
-        }))
+        Box::new((0..self.length).map(move |_| BorshDeserialize::deserialize_reader(&mut input)))
     }
 }
 
-impl Roll {
+impl<F: Facts> Roll<F> {
     pub(crate) fn new(capacity: usize, directory: PathBuf) -> Self {
         // Liars pick ids, so the hasher's keys are secret.
         let [a, b, c, d] = rand::random();
@@ -78,9 +84,9 @@ impl Roll {
         }
     }
 
-    pub(crate) fn add(&mut self, witness: Witnesses, ids: &[Id]) -> io::Result<()> {
-        for id in ids {
-            *self.recent.entry(*id).or_default() |= witness;
+    pub(crate) fn add(&mut self, mentions: impl IntoIterator<Item = (Id, F)>) -> io::Result<()> {
+        for (id, facts) in mentions {
+            self.recent.entry(id).or_default().absorb(facts);
             if self.recent.len() >= self.capacity {
                 self.spill()?;
             }
@@ -89,13 +95,13 @@ impl Roll {
     }
 
     /// Each id once, in order.
-    pub(crate) fn finish(mut self) -> io::Result<Merge> {
+    pub(crate) fn finish(mut self) -> io::Result<Merge<F>> {
         let recent = self.take_recent();
         Merge::new(self.runs.into_iter().map(Run::read).chain([recent]).collect())
     }
 
-    fn take_recent(&mut self) -> Sorted {
-        let mut mentions: Vec<Mention> = self.recent.drain().collect();
+    fn take_recent(&mut self) -> Sorted<F> {
+        let mut mentions = Vec::from_iter(self.recent.drain());
         mentions.sort_unstable_by_key(|(id, _)| u128::from_be_bytes(id.0));
         Box::new(mentions.into_iter().map(Ok))
     }
@@ -107,7 +113,7 @@ impl Roll {
             && self.runs[first].rank == run.rank
         {
             let rank = run.rank + 1;
-            let inputs = self.runs.drain(first..).chain([run]).map(Run::read).collect();
+            let inputs = self.runs.drain(first..).chain([run]).map(Run::read::<F>).collect();
             run = Run::write(&self.directory, Merge::new(inputs)?, rank)?;
         }
         self.runs.push(run);
@@ -115,30 +121,35 @@ impl Roll {
     }
 }
 
-/// Merges sorted inputs, and joins the witnesses of each id. It must not be used after an error.
-pub(crate) struct Merge {
-    inputs: Vec<Sorted>,
-    /// Each input's next mention, and its index.
-    heads: BinaryHeap<Reverse<(u128, Witnesses, usize)>>,
+/// Merges sorted inputs, and joins the facts of each id. It must not be used after an error.
+pub(crate) struct Merge<F> {
+    /// Each input, with the facts of its next id.
+    inputs: Vec<(Sorted<F>, F)>,
+    /// Each input's next id, and its index.
+    heads: BinaryHeap<Reverse<(u128, usize)>>,
 }
 
-impl Merge {
-    fn new(mut inputs: Vec<Sorted>) -> io::Result<Self> {
-        let mut heads = BinaryHeap::new();
-        for (index, input) in inputs.iter_mut().enumerate() {
-            heads.extend(input.next().transpose()?.map(|mention| head(mention, index)));
+impl<F: Facts> Merge<F> {
+    /// Takes the oldest input first.
+    pub(crate) fn new(sorted: Vec<Sorted<F>>) -> io::Result<Self> {
+        let (mut inputs, mut heads) = (Vec::new(), BinaryHeap::new());
+        for mut input in sorted {
+            if let Some((id, facts)) = input.next().transpose()? {
+                heads.push(Reverse((u128::from_be_bytes(id.0), inputs.len())));
+                inputs.push((input, facts));
+            }
         }
         Ok(Self { inputs, heads })
     }
 
-    fn pop(&mut self) -> io::Result<Option<Mention>> {
-        let Some(&Reverse((id, ..))) = self.heads.peek() else { return Ok(None) };
-        let mut all = 0;
+    fn pop(&mut self) -> io::Result<Option<(Id, F)>> {
+        let Some(&Reverse((id, _))) = self.heads.peek() else { return Ok(None) };
+        let mut all = F::default();
         while let Some(mut lowest) = self.heads.peek_mut().filter(|lowest| lowest.0.0 == id) {
-            let Reverse((_, witnesses, index)) = *lowest;
-            all |= witnesses;
-            match self.inputs[index].next().transpose()? {
-                Some(mention) => *lowest = head(mention, index),
+            let (input, facts) = &mut self.inputs[lowest.0.1];
+            all.absorb(std::mem::take(facts));
+            match input.next().transpose()? {
+                Some((next, its)) => (lowest.0.0, *facts) = (u128::from_be_bytes(next.0), its),
                 None => _ = PeekMut::pop(lowest),
             }
         }
@@ -146,12 +157,8 @@ impl Merge {
     }
 }
 
-fn head((id, witnesses): Mention, index: usize) -> Reverse<(u128, Witnesses, usize)> {
-    Reverse((u128::from_be_bytes(id.0), witnesses, index))
-}
-
-impl Iterator for Merge {
-    type Item = io::Result<Mention>;
+impl<F: Facts> Iterator for Merge<F> {
+    type Item = io::Result<(Id, F)>;
 
     fn next(&mut self) -> Option<Self::Item> {
         self.pop().transpose()
@@ -174,10 +181,10 @@ mod tests {
                 let draw = |_| Id((rand::random_range(0..2000_u128) << 100).to_be_bytes());
                 let ids: Vec<Id> = (0..rand::random_range(0..8)).map(draw).collect();
                 ids.iter().for_each(|id| *model.entry(*id).or_default() |= witness);
-                roll.add(witness, &ids).unwrap();
+                roll.add(ids.iter().map(|&id| (id, witness))).unwrap();
                 assert!(roll.recent.len() <= capacity && roll.runs.len() < 3 * FAN_IN);
             }
-            let found: Vec<Mention> = roll.finish().unwrap().map(Result::unwrap).collect();
+            let found: Vec<(Id, Witnesses)> = roll.finish().unwrap().map(Result::unwrap).collect();
             assert_eq!(found, Vec::from_iter(model));
         }
     }

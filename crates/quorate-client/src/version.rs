@@ -12,13 +12,14 @@ pub struct Version(pub(crate) record::Version);
 
 impl Version {
     /// Whether no put lies between `earlier` and this, but only updates and at most one rotation.
-    /// Two rotations hide a put of a key that, at `earlier`, had had none in its generation.
+    /// It is false after two rotations, since those can hide a put.
     #[doc(hidden)]
     pub fn has_no_put_since(&self, Self(earlier): &Self) -> bool {
         let Self(now) = self;
-        match now.generation == earlier.generation {
-            true => (now.counter, now.tag) == (earlier.counter, earlier.tag),
-            false => (now.counter, now.tag.max(1)) == (0, earlier.counter.max(1)),
+        match now.generation.checked_sub(earlier.generation) {
+            Some(0) => (now.counter, now.tag) == (earlier.counter, earlier.tag),
+            Some(1) => (now.counter, now.tag.max(1)) == (0, earlier.counter.max(1)),
+            _ => false,
         }
     }
 }
@@ -31,4 +32,15 @@ pub struct Versioned {
     pub value: Option<Vec<u8>>,
     /// An absent key has a version too.
     pub version: Version,
+}
+
+#[test]
+fn two_rotations_may_hide_a_put() {
+    let absent = record::Version { generation: 1, ..record::Version::ABSENT };
+    let carried =
+        |generation, tag| Version(record::Version { generation, counter: 0, tag, step: 1 });
+    assert!(carried(2, 1).has_no_put_since(&Version(absent)));
+    assert!(!carried(2, 77).has_no_put_since(&Version(absent)));
+    // The second rotation keeps only the counter of the first one's record, which is 0.
+    assert!(!carried(3, 1).has_no_put_since(&Version(absent)));
 }

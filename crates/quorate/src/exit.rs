@@ -20,6 +20,9 @@ impl Exit {
     pub(crate) fn of(error: &anyhow::Error) -> Self {
         use quorate_client::rotation::RotationError;
         use quorate_client::{Cause, Error, Reason};
+        if error.is::<quorate_client::cut::Unavailable>() {
+            return Self::Unavailable;
+        }
         let cause = match error.downcast_ref::<RotationError>() {
             Some(RotationError::Overtaken) => return Self::Unavailable,
             Some(RotationError::Cluster(cause)) => Some(cause),

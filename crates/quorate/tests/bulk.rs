@@ -99,20 +99,36 @@ fn rubbish_writer(cluster: &TestCluster) -> quorate_client::Client {
     cluster.client_with(&writer)
 }
 
-/// Runs `action` while the group that a scan reaches last has no quorum. The other group seems to run
-/// an older release, so a copy is no snapshot, and gets part of the way.
+/// Runs `action` while one group has no quorum.
 fn during_an_outage(cluster: &mut TestCluster, action: impl FnOnce(&TestCluster)) {
     let layout = &cluster.map.layout;
     let last: GroupId = *layout.slots.iter().find(|&&group| group != layout.slots[0]).unwrap();
     let down: Vec<_> =
         layout.members(last)[..2].iter().map(|id| cluster.map.nodes[id].key).collect();
     let config = fs::read_to_string(cluster.config()).unwrap();
-    fs::write(cluster.config(), config.replace("30000", "3000")).unwrap();
+    fs::write(cluster.config(), config.replace("30000", "1000")).unwrap();
     cluster.servers.iter_mut().filter(|s| down.contains(&s.node.key)).for_each(|s| s.stop());
-    snapshots::while_a_group_is_old(cluster, action);
+    action(cluster);
     cluster.servers.iter_mut().filter(|s| down.contains(&s.node.key)).for_each(|s| s.start(|r| r));
     fs::write(cluster.config(), config).unwrap();
     cluster.wait_until_voting();
+}
+
+/// Stores an unreadable record, at which a job stops with most of its keys written.
+fn plant_a_late_obstacle(cluster: &TestCluster) {
+    let writer = rubbish_writer(cluster);
+    let name = (0..).map(|n| format!("obstacle{n}")).find(|name| writer.id(name).0[0] > 240);
+    writer.put(name.unwrap(), "rubbish").wait().unwrap();
+}
+
+/// Adds enough to fill a backup's first part, and gives all that the cluster then holds.
+fn fill_two_parts(cluster: &TestCluster) -> Contents {
+    let client = cluster.client();
+    // JSON takes six bytes for each of these.
+    (0..6).for_each(|n| _ = client.put(format!("large{n}"), vec![1; MAX_VALUE]).wait().unwrap());
+    let mut contents = contents(cluster);
+    contents.extend(fill(cluster));
+    contents
 }
 
 #[test]
@@ -134,27 +150,27 @@ fn list_prints_names_as_text() {
 }
 
 #[test]
-fn an_interrupted_export_resumes_and_imports_elsewhere() {
-    let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
+fn an_interrupted_export_starts_anew_and_imports_elsewhere() {
+    let (old, new) = (TestCluster::start(2), TestCluster::start(1));
     let (expected, here) = (fill(&old), new.dir.path());
-    during_an_outage(&mut old, |old| fails(quorate(old, here, "export all.jsonl"), "no quorum"));
+    plant_a_late_obstacle(&old);
+    fails(quorate(&old, here, "export all.jsonl"), "unreadable");
     assert!(!here.join("all.jsonl").exists());
     let checkpoint = fs::read_to_string(here.join("all.jsonl.checkpoint")).unwrap();
     for secret in ["user/", "balance"] {
         assert!(!checkpoint.contains(secret) && !checkpoint.contains(&hex::encode(secret)));
     }
-    // A kill leaves a torn line past the checkpoint.
+    // A kill leaves a torn line.
     let partial = fs::read(here.join("all.jsonl.partial")).unwrap();
     assert!(!partial.is_empty());
     fs::write(here.join("all.jsonl.partial"), [&partial[..], b"{\"key\":\"to"].concat()).unwrap();
     fails(quorate(&new, here, "export all.jsonl"), "another namespace");
 
-    succeeds(quorate(&old, here, "export all.jsonl"));
+    succeeds(quorate(&old, here, "export all.jsonl --skip-unreadable"));
     let exported = fs::read_to_string(here.join("all.jsonl")).unwrap();
-    assert!(exported.as_bytes().starts_with(&partial));
     assert_eq!(exported.lines().count(), expected.len());
     assert_eq!(here.join("all.jsonl").metadata().unwrap().permissions().mode() & 0o777, 0o600);
-    assert_eq!(succeeds(quorate(&old, here, "export -")).len(), exported.len());
+    assert!(quorate(&old, here, "export - --skip-unreadable").stdout == exported.as_bytes());
     fails(quorate(&old, here, "export all.jsonl"), "never overwrites");
 
     succeeds(quorate(&new, here, "import all.jsonl"));
@@ -248,9 +264,9 @@ fn the_last_line_of_a_key_wins_in_an_import_that_takes_several_clients() {
 }
 
 #[test]
-fn an_interrupted_backup_resumes_and_restores_into_a_new_cluster() {
+fn an_interrupted_backup_starts_anew_and_restores_into_a_new_cluster() {
     let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
-    let (expected, here) = (fill(&old), new.dir.path());
+    let (expected, here) = (fill_two_parts(&old), new.dir.path());
     let key = quorate_client::keys::Access::load(&credential_file(&old)).unwrap().key.public();
     let backup = "backup b --recipient key.pub";
     let restore = &format!("restore b --identity key --signer {key}");
@@ -261,8 +277,7 @@ fn an_interrupted_backup_resumes_and_restores_into_a_new_cluster() {
 
     during_an_outage(&mut old, |old| fails(quorate(old, here, backup), "no quorum"));
     fails(quorate(&new, here, restore), "not a finished backup");
-    fails(quorate(&old, here, "backup b --recipient other.pub"), "another key");
-    assert!(succeeds(quorate(&old, here, backup)).contains("2004 keys"));
+    assert!(succeeds(quorate(&old, here, backup)).contains("2010 keys"));
     fails(quorate(&old, here, backup), "never overwrites");
     drop(old);
     for file in here.join("b").read_dir().unwrap() {
@@ -288,7 +303,7 @@ fn an_interrupted_backup_resumes_and_restores_into_a_new_cluster() {
     fs::copy(here.join("b/part-000001.age"), &second).unwrap();
     fails(quorate(&new, here, restore), "part-000002.age\" is damaged");
     fs::write(second, intact).unwrap();
-    assert!(succeeds(quorate(&new, here, restore)).contains("2004 keys"));
+    assert!(succeeds(quorate(&new, here, restore)).contains("2010 keys"));
     assert!(contents(&new) == expected);
 
     new.client().put("user/1", "newer").wait().unwrap();

@@ -1,55 +1,76 @@
-//! Follows the feeds of one group's members, on a thread and sessions of its own.
+//! Follows the feeds of one group's members, on threads and sessions of its own.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
-use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::mpsc::{Receiver, Sender, SyncSender, TryRecvError, TrySendError};
+use std::sync::mpsc::{channel, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread::JoinHandle;
+use std::thread::{Builder, JoinHandle};
 
 use quorate_net::{Endpoint, Event};
+use quorate_protocol::client;
 use quorate_protocol::crypto::SecretKey;
-use quorate_protocol::listing::{Ending, Listing, Pass, Witnesses};
-use quorate_protocol::map::Map;
+use quorate_protocol::listing::{Ending, Listing, Page, Pass, Witnesses};
+use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Refusal, Reply, Request, RequestId};
 
-use super::views::Views;
-use super::{Copy, TICK};
+use super::TICK;
+use super::views::{Lists, Mentions};
 use crate::driver::client_event;
 use crate::error::Reason;
+use crate::roll::Roll;
 
 /// The id of every request for a hold. A listing's own ids count up from 1.
 const HOLD: RequestId = RequestId::MAX;
+const NOTES_WAITING: usize = 8;
 
 /// What is known of a group.
 pub(super) struct State {
-    pub(super) views: Views<Copy>,
     /// The number of the round that the next four fields speak of.
     pub(super) round: u64,
-    /// The members whose lists have reached their ends in answer to requests of that round.
-    pub(super) finished: Witnesses,
-    /// Whether any other member may still do so.
+    /// It may be out of date. Only the lists that [`Feeds::take`] asks for confirm anything.
+    pub(super) lists: Lists,
+    /// Whether any list that is unfinished may still finish.
     pub(super) has_stragglers: bool,
-    pub(super) failure: Option<Reason>,
     /// An honest member has listed this many ids.
-    pub(super) attested: u64,
+    pub(super) listed: u64,
+    pub(super) failure: Option<Reason>,
+    /// Why a thread has ended.
+    pub(super) breakdown: Option<Reason>,
     pub(super) newer_map: Option<Map>,
     pub(super) rotation: Option<Decree>,
     /// How many members run a release that has no holds, or say so.
     pub(super) old_members: usize,
+    /// How many ids a member may list in this round, beyond twice what an honest one has. A page
+    /// that has more waits, so that a liar can't make every round long.
+    pub(super) spare: u64,
 }
 
-/// The next round, and whether to ask for a hold with it.
-struct Order {
-    round: u64,
-    is_held: bool,
+enum Order {
+    Begin { round: u64, is_held: bool },
+    Take,
+    Release,
 }
 
-/// Dropping it ends the hold and the thread.
+/// What goes to the thread that sorts the ids. Its files can take seconds to merge, and replicas drop
+/// a session that is left unread for so long.
+enum Note {
+    Page(Page),
+    /// The round's lists are those so far, and these members' are finished.
+    End(Witnesses),
+}
+
+/// The lists of a round, and what they have said since those of the last.
+pub(super) type Taken = (Lists, Roll<Mentions>);
+
+/// Dropping it ends the hold and the threads.
 pub(super) struct Feeds {
     state: Arc<Mutex<State>>,
     orders: Option<Sender<Order>>,
+    pub(super) taken: Receiver<Taken>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -58,27 +79,39 @@ fn lock(state: &Mutex<State>) -> MutexGuard<'_, State> {
 }
 
 impl Feeds {
-    /// Begins round 0, in which each list begins at its start.
-    pub(super) fn spawn(key: SecretKey, map: Map, pass: Pass) -> io::Result<Self> {
+    /// Begins `round`, in which each list begins at its start. `age` counts the lists that begin.
+    pub(super) fn spawn(
+        key: &SecretKey,
+        (map, pass): (Map, Pass),
+        (round, age): (u64, Arc<AtomicU32>),
+        new_roll: impl Fn() -> Roll<Mentions> + Send + 'static,
+    ) -> io::Result<Self> {
         let state = Arc::new(Mutex::new(State {
-            views: Views::new(map.quorum()),
-            round: 0,
-            finished: 0,
+            round,
+            lists: Lists { quorum: map.quorum() as u32, ..Lists::default() },
             has_stragglers: true,
+            listed: 0,
             failure: None,
-            attested: 0,
+            breakdown: None,
             newer_map: None,
             rotation: None,
             old_members: 0,
+            spare: u64::MAX,
         }));
-        let (endpoint, shared, (orders, inbox)) = (Endpoint::new(&key)?, state.clone(), channel());
-        let thread = std::thread::Builder::new().name("quorate-feeds".into()).spawn(move || {
-            if let Err(error) = follow(endpoint, (map, pass), &shared, &inbox) {
-                let mut state = lock(&shared);
-                (state.round, state.failure) = (u64::MAX, Some(error.into()));
+        let (shared, (sorter, notes), (giver, taken)) =
+            (state.clone(), sync_channel(NOTES_WAITING), channel());
+        Builder::new().name("quorate-roll".into()).spawn(move || {
+            if let Err(error) = sort(&notes, &shared, &age, new_roll, &giver) {
+                lock(&shared).breakdown = Some(error.into());
             }
         })?;
-        Ok(Self { state, orders: Some(orders), thread: Some(thread) })
+        let (endpoint, shared, (orders, inbox)) = (Endpoint::new(key)?, state.clone(), channel());
+        let thread = Builder::new().name("quorate-feeds".into()).spawn(move || {
+            if let Err(error) = follow(endpoint, (map, pass), &shared, &inbox, &sorter) {
+                lock(&shared).breakdown = Some(error.into());
+            }
+        })?;
+        Ok(Self { state, orders: Some(orders), taken, thread: Some(thread) })
     }
 
     pub(super) fn state(&self) -> MutexGuard<'_, State> {
@@ -86,19 +119,84 @@ impl Feeds {
     }
 
     pub(super) fn begin(&self, round: u64, is_held: bool) {
-        self.orders.iter().for_each(|orders| _ = orders.send(Order { round, is_held }));
+        self.orders.iter().for_each(|orders| _ = orders.send(Order::Begin { round, is_held }));
+    }
+
+    /// Has the round's lists sent to [`Feeds::taken`], as soon as 2f+1 are finished.
+    pub(super) fn take(&self) {
+        self.orders.iter().for_each(|orders| _ = orders.send(Order::Take));
     }
 
     /// Ends the hold without waiting.
-    pub(super) fn stop(&mut self) {
-        self.orders = None;
+    pub(super) fn release(&self) {
+        self.orders.iter().for_each(|orders| _ = orders.send(Order::Release));
     }
 }
 
 impl Drop for Feeds {
     fn drop(&mut self) {
-        self.stop();
+        self.orders = None;
         _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+fn sort(
+    notes: &Receiver<Note>,
+    state: &Mutex<State>,
+    age: &AtomicU32,
+    new_roll: impl Fn() -> Roll<Mentions>,
+    giver: &Sender<Taken>,
+) -> io::Result<()> {
+    let (mut roll, mut begun): (_, Witnesses) = (new_roll(), 0);
+    for note in notes {
+        match note {
+            Note::Page(Page { member, ids, fingerprints, is_first }) => {
+                if is_first {
+                    lock(state).lists.begin(member, age.fetch_add(1, Ordering::SeqCst) + 1);
+                    begun |= member;
+                }
+                let age = age.load(Ordering::SeqCst);
+                let mentions = fingerprints.into_iter().map(|it| Mentions::one(member, it, age));
+                roll.add(ids.into_iter().zip(mentions))?;
+            }
+            Note::End(finished) => {
+                let (age, new_lists) =
+                    (age.load(Ordering::SeqCst), std::mem::take(&mut begun).count_ones());
+                let lists = Lists { finished, age, new_lists, ..lock(state).lists.clone() };
+                _ = giver.send((lists, std::mem::replace(&mut roll, new_roll())));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Keeps back the page of a member that lists far more than the others. To the listing, it is slow.
+#[derive(Default)]
+struct Gate(BTreeMap<NodeId, (u64, Option<Reply>)>);
+
+fn length(page: Option<&Reply>) -> u64 {
+    if let Some(Reply::Listed { ids, .. }) = page { ids.len() as u64 } else { 0 }
+}
+
+impl Gate {
+    fn begin_round(&mut self) {
+        self.0.values_mut().for_each(|(passed, _)| *passed = 0);
+    }
+
+    fn keep(&mut self, node: NodeId, page: Reply) {
+        self.0.entry(node).or_default().1 = Some(page);
+    }
+
+    fn pass(&mut self, faults: usize, spare: u64) -> impl Iterator<Item = client::Event> {
+        let offered = self.0.values().map(|(passed, page)| passed + length(page.as_ref()));
+        let mut offered = Vec::from_iter(offered);
+        offered.sort_unstable();
+        let limit = spare.saturating_add(2 * offered.iter().nth_back(faults).unwrap_or(&0));
+        self.0.iter_mut().filter_map(move |(&node, (passed, page))| {
+            let page = page.take_if(|page| *passed + length(Some(page)) <= limit)?;
+            *passed += length(Some(&page));
+            Some(client::Event::Reply(node, page))
+        })
     }
 }
 
@@ -107,44 +205,65 @@ fn follow(
     (map, pass): (Map, Pass),
     state: &Mutex<State>,
     inbox: &Receiver<Order>,
+    sorter: &SyncSender<Note>,
 ) -> io::Result<()> {
-    let mut listing = Listing::new(Now::read().steady, map.clone(), pass).with_fingerprints();
+    let mut listing = Listing::new(0, map.clone(), pass).with_fingerprints();
     listing.members().for_each(|node| endpoint.connect(node, &map.nodes[&node]));
-    let (mut connected, mut old) = (BTreeSet::new(), BTreeSet::new());
-    let (mut requests, mut holds, mut pages, mut round) = (Vec::new(), Vec::new(), Vec::new(), 0);
+    let (mut connected, mut old, mut gate) = (BTreeSet::new(), BTreeSet::new(), Gate::default());
+    let (mut requests, mut holds, mut notes) = (Vec::new(), Vec::new(), VecDeque::new());
+    let (mut round, mut must_end, mut now) = (lock(state).round, false, 0);
     loop {
-        let (now, order) = (Now::read().steady, inbox.try_recv());
+        let (began, order) = (Now::read().steady, inbox.try_recv());
         let is_over = matches!(order, Err(TryRecvError::Disconnected));
-        if let Ok(order) = &order {
-            round = order.round;
-            listing.go_on(now);
+        let is_on = matches!(order, Ok(Order::Begin { is_held: true, .. }));
+        if is_on || is_over || matches!(order, Ok(Order::Release)) {
+            holds.extend(connected.iter().map(|&node| (node, is_on)));
         }
-        if is_over || order.is_ok_and(|order| order.is_held) {
-            holds.extend(connected.iter().map(|&node| (node, !is_over)));
+        match order {
+            Ok(Order::Begin { round: next, .. }) => {
+                round = next;
+                listing.go_on(now);
+                gate.begin_round();
+            }
+            Ok(Order::Take) => must_end = true,
+            Ok(Order::Release) | Err(_) => {}
         }
-        let ending = listing.poll(now, &mut requests);
-        let hold = |(node, is_on)| (node, Request::Hold { request: HOLD, is_on });
-        requests.extend(holds.drain(..).map(hold));
+        let pages = gate.pass(map.faults(), lock(state).spare);
+        notes.extend(pages.filter_map(|page| listing.handle_page(now, page)).map(Note::Page));
+        // While the sorter is behind, nothing is asked, and the listing's clock stands still.
+        let is_behind = !pass_on(&mut notes, sorter);
+        if !is_behind {
+            let ending = listing.poll(now, &mut requests);
+            let finished = listing.finished();
+            if must_end && finished.count_ones() as usize >= map.quorum() {
+                must_end = false;
+                notes.push_back(Note::End(finished));
+                pass_on(&mut notes, sorter);
+            }
+            let mut state = lock(state);
+            (state.round, state.lists.finished, state.failure) = (round, finished, None);
+            (state.has_stragglers, state.old_members) = (listing.has_stragglers(now), old.len());
+            (state.listed, state.rotation) = (listing.attested(), listing.rotation().cloned());
+            match ending {
+                Some(Ending::Moved(map)) => state.newer_map = Some(map),
+                Some(Ending::Failed(cause)) => state.failure = Some(Reason::Protocol(cause)),
+                Some(Ending::Listed(_)) | None => {}
+            }
+        }
+        // A session's first request is the listing's hello.
+        if !is_behind || is_over {
+            let hold = |(node, is_on)| (node, Request::Hold { request: HOLD, is_on });
+            requests.extend(holds.drain(..).map(hold));
+        }
         requests.drain(..).for_each(|(node, request)| endpoint.send(node, &request));
         endpoint.flush();
         if is_over {
             return Ok(());
         }
 
-        let mut state = lock(state);
-        pages.drain(..).for_each(|page| state.views.add(page));
-        (state.round, state.finished, state.failure) = (round, listing.finished(), None);
-        (state.has_stragglers, state.attested) = (listing.has_stragglers(), listing.attested());
-        (state.rotation, state.old_members) = (listing.rotation().cloned(), old.len());
-        match ending {
-            Some(Ending::Moved(map)) => state.newer_map = Some(map),
-            Some(Ending::Failed(cause)) => state.failure = Some(Reason::Protocol(cause)),
-            Some(Ending::Listed(_)) | None => {}
-        }
-        drop(state);
-
         endpoint.poll(Some(TICK), |event| {
             match event {
+                Event::Reply(node, page @ Reply::Listed { .. }) => return gate.keep(node, page),
                 // Ending a hold that was never begun shows whether the member has holds.
                 Event::Connected(node) => {
                     connected.insert(node);
@@ -160,8 +279,44 @@ fn follow(
                 }
                 _ => {}
             }
-            let now = Now::read().steady;
-            pages.extend(client_event(event).and_then(|event| listing.handle_page(now, event)));
+            _ = client_event(event).and_then(|event| listing.handle_page(now, event));
         })?;
+        now += if is_behind { 0 } else { Now::read().steady - began };
     }
+}
+
+/// Gives the sorter as many notes as it has room for. Says whether that was all.
+fn pass_on(notes: &mut VecDeque<Note>, sorter: &SyncSender<Note>) -> bool {
+    while let Some(note) = notes.pop_front() {
+        // A sorter that has failed has said why.
+        if let Err(TrySendError::Full(note) | TrySendError::Disconnected(note)) =
+            sorter.try_send(note)
+        {
+            notes.push_front(note);
+            return false;
+        }
+    }
+    true
+}
+
+#[test]
+fn a_page_waits_while_it_is_far_longer_than_those_of_the_honest_members() {
+    let page = |length| Reply::Listed {
+        request: 1,
+        ids: vec![quorate_protocol::record::Id([0; _]); length],
+        fingerprints: Vec::new(),
+        next: quorate_protocol::wire::Cursor::default(),
+        more: false,
+    };
+    let mut gate = Gate::default();
+    gate.keep(NodeId(0), page(1000));
+    gate.keep(NodeId(1), page(100));
+    assert_eq!(gate.pass(1, 10).count(), 1);
+    assert_eq!(gate.pass(1, 799).count(), 0);
+    assert_eq!(gate.pass(1, 800).count(), 1);
+    gate.begin_round();
+    gate.keep(NodeId(1), page(1000));
+    assert_eq!(gate.pass(1, 10).count(), 0);
+    gate.keep(NodeId(2), page(1000));
+    assert_eq!(gate.pass(1, 10).count(), 2);
 }

@@ -6,113 +6,157 @@
 //! replicas for a *hold*, which puts off the namespace's writes. Safety does not rest on holds.
 
 mod feeds;
+mod gets;
 mod rounds;
 mod spool;
+mod table;
 mod views;
 
-use std::path::Path;
-use std::time::Duration;
+use std::io;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use quorate_protocol::client::{Operation, Times};
-use quorate_protocol::composite::{Decisions, Entry, Runtime};
-use quorate_protocol::record::{Id, Version};
-use quorate_protocol::time::Now;
+use quorate_protocol::client::Times;
+use quorate_protocol::composite::Entry;
+use quorate_protocol::listing::Witnesses;
+use quorate_protocol::record::Id;
 
+use self::gets::Gets;
 use self::rounds::{Rounds, Stop};
-use self::spool::{Place, Spool};
+use self::views::{Copy, Row};
 use crate::Client;
 use crate::client::Direct;
-use crate::error::{Error, Reason};
+use crate::error::Error;
+use crate::roll::Merge;
 
 const TICK: Duration = Duration::from_millis(1);
-/// Each record takes memory, and a round must look at all of them well within one hold.
-const MAX_RECORDS: u64 = 25_000_000;
+/// How often a copy begins again for a decree. A rotation has two, and the client may first learn
+/// of an earlier one.
+const MAX_RESTARTS: usize = 5;
 
 /// Why a namespace can't be copied as it was at one instant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Unavailable {
-    #[error("some servers run an older release")]
+    #[error(
+        "the namespace keeps changing, and servers of an older release can't hold its writes; \
+         upgrade them, or pause the writers"
+    )]
     OldServers,
-    #[error("the namespace has over {MAX_RECORDS} records")]
-    ManyRecords,
-    #[error("a group has over 32 members")]
+    #[error("a group has over {} members", Witnesses::BITS)]
     LargeGroups,
-    #[error("the namespace changes faster than it can be read")]
+    #[error("the namespace changes faster than it can be read; slow its writers down")]
     Busy,
+    #[error(
+        "transactions stay undecided; if their clients crashed, a gateway or `sweep` ends them"
+    )]
+    Undecided,
+    #[error("the namespace's key was rotated again and again")]
+    Rotations,
 }
 
-/// What the last get of an id found.
-#[derive(Default)]
-enum Copy {
-    #[default]
-    Absent,
-    Unreadable(Box<Reason>),
-    Record(Version, Place),
+/// What a copy may use.
+pub struct Settings {
+    /// Where its unnamed files go.
+    pub temp_dir: PathBuf,
+    /// How many ids it keeps in memory.
+    pub max_ids: usize,
+    /// The least time for which it goes on with rounds that get no shorter.
+    pub patience: Duration,
+}
+
+impl Settings {
+    /// The defaults. Their patience has room for four of the longest holds.
+    pub fn new(temp_dir: PathBuf) -> Self {
+        Self { temp_dir, max_ids: 900_000, patience: Duration::from_secs(35) }
+    }
+}
+
+/// A copy waits out a fault for as long as it had worked, which is what beginning again would cost.
+#[derive(Clone, Copy)]
+struct Patience {
+    began: Instant,
+    /// How long a fault takes to show.
+    timeout: Duration,
+}
+
+impl Patience {
+    /// When to give up on a fault that has just shown.
+    fn for_a_fault(self) -> Instant {
+        Instant::now() + self.began.elapsed().saturating_sub(self.timeout)
+    }
+}
+
+/// The share of all ids that are lower, from 0 to 1.
+fn share_before(id: Id) -> f64 {
+    u128::from_be_bytes(id.0) as f64 / u128::MAX as f64
 }
 
 /// The keys of a namespace at one instant. It gives an error for each unreadable record, and goes on.
 pub struct Cut {
     client: Client,
-    spool: Spool,
-    decisions: Decisions,
-    unreadable: Vec<Reason>,
-    records: std::vec::IntoIter<(Place, Id)>,
-    total: usize,
+    rows: Merge<Row>,
+    gets: Gets,
     /// One reading of the clocks judges every deadline, so that keys expire together. Keys with no
     /// deadline don't need it.
     times: Result<Times, Error>,
+    last: Id,
+}
+
+fn failed(error: io::Error) -> Error {
+    Error::NotApplied(error.into())
 }
 
 impl Cut {
-    /// Reads the namespace into an encrypted file in `temp_dir`. `progress` is shown how many
-    /// records a round has read, and what share of its work that is.
+    /// Reads the namespace into encrypted files. `progress` is shown how many records a round has
+    /// read, and what share of its work that is.
     pub fn take(
         client: &Client,
-        temp_dir: &Path,
+        settings: &Settings,
         mut progress: impl FnMut(u64, f64),
     ) -> Result<Result<Self, Unavailable>, Error> {
+        let timeout = Duration::from_micros(client.timeout_micros());
+        let patience = Patience { began: Instant::now(), timeout };
         let mut known = (client.map(), client.rotation());
-        let Rounds { groups, spool, decisions, .. } = loop {
-            let rounds = Rounds::new(client, known, temp_dir);
+        for _ in 0..=MAX_RESTARTS {
+            let rounds = Rounds::new(client, known, settings, patience);
             match rounds.and_then(|mut rounds| rounds.run(&mut progress).map(|()| rounds)) {
-                Ok(rounds) => break rounds,
-                Err(Stop::Changed(map, rotation)) => known = (map, rotation),
+                Ok(Rounds { table, gets, times, .. }) => {
+                    let rows = table.into_rows().map_err(failed)?;
+                    let (client, last) = (client.clone(), Id([0; _]));
+                    return Ok(Ok(Self { client, rows, gets, times, last }));
+                }
+                Err(Stop::Rotated(map, rotation)) => known = (map, rotation),
+                Err(Stop::Moved(_)) => unreachable!("the rounds go on under a new map"),
                 Err(Stop::Unavailable(why)) => return Ok(Err(why)),
                 Err(Stop::Failed(error)) => return Err(error),
             }
-        };
-        let clock = Direct(client).start(client.id([]), Operation::Clock(Now::read()));
-        let times = clock.wait().map(|read| *read.times.expect("that operation gives times"));
-        let (mut records, mut unreadable) = (Vec::new(), Vec::new());
-        for (id, copy) in groups.iter().flat_map(|feeds| feeds.state().views.take_copies()) {
-            match copy {
-                Copy::Absent => {}
-                Copy::Unreadable(reason) => unreadable.push(*reason),
-                Copy::Record(_, place) => records.push((place, id)),
-            }
         }
-        records.sort_unstable();
-        let (client, total, records) = (client.clone(), records.len(), records.into_iter());
-        Ok(Ok(Self { client, spool, decisions, unreadable, records, total, times }))
+        Ok(Err(Unavailable::Rotations))
     }
 
     /// The share of the records that it has given, from 0 to 1.
     pub fn progress(&self) -> f64 {
-        1.0 - self.records.len() as f64 / self.total.max(1) as f64
+        share_before(self.last)
     }
 
     fn next_entry(&mut self) -> Result<Option<Entry>, Error> {
-        for (place, id) in self.records.by_ref() {
-            let stored = self.spool.read(place).map_err(|why| Error::NotApplied(why.into()))?;
-            let entry = Entry::of(&Direct(&self.client), id, self.decisions.resolve(id, stored))?;
-            let Some(entry) = entry else { continue };
+        while let Some((id, row)) = self.rows.next().transpose().map_err(failed)? {
+            self.last = id;
+            let stored = match row.copy {
+                Copy::Absent => continue,
+                Copy::Unreadable => return Err(Error::NotApplied(self.gets.unreadable.clone())),
+                Copy::Record(_, place, _) => self.gets.spool.read(place).map_err(failed)?,
+                Copy::Forgotten => unreachable!("a forgotten row is got in its round"),
+            };
+            let resolved = self.gets.decisions.resolve(id, stored);
+            let Some(entry) = Entry::of(&Direct(&self.client), id, resolved)? else { continue };
             match entry.deadline {
                 Some(deadline) if self.times.clone()?.has_passed(deadline) => {}
                 _ => return Ok(Some(entry)),
             }
         }
-        self.unreadable.pop().map_or(Ok(None), |reason| Err(Error::NotApplied(reason)))
+        Ok(None)
     }
 }
 
@@ -122,11 +166,4 @@ impl Iterator for Cut {
     fn next(&mut self) -> Option<Self::Item> {
         self.next_entry().transpose()
     }
-}
-
-/// The version of each of the namespace's status records that exists. If none has changed between two
-/// calls, no transaction has committed between them.
-pub fn status_versions(client: &Client) -> Result<Vec<Result<Option<Version>, Error>>, Error> {
-    let deadline = Now::read().steady + client.timeout_micros();
-    futures_executor::block_on(client.spawner().status_versions(deadline, client.room().count(0)))
 }

@@ -1,43 +1,50 @@
 //! Brings a copy up to date, in rounds, until one changes nothing.
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::{Duration, Instant};
 
-use futures_executor::block_on;
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
-use quorate_protocol::client::Success;
-use quorate_protocol::composite::{Decisions, MAX_BYTES, Window};
+use quorate_protocol::client::{Operation, Times};
+use quorate_protocol::composite::{Copied, Runtime};
 use quorate_protocol::listing::{Pass, Witnesses};
-use quorate_protocol::map::{Map, SLOTS, SlotSet};
-use quorate_protocol::record::{Id, MAX_VALUE};
+use quorate_protocol::map::{GroupId, Map, SlotSet};
 use quorate_protocol::rotation::Decree;
-use quorate_protocol::time::{MILLISECOND, Micros, Now};
+use quorate_protocol::time::Now;
 
-use super::feeds::{Feeds, State};
+use super::feeds::Feeds;
+use super::gets::Gets;
 use super::spool::Spool;
-use super::views::Verdict;
-use super::{Copy, MAX_RECORDS, TICK, Unavailable};
+use super::table::{AllLists, Table};
+use super::views::{Copy, Mentions};
+use super::{Patience, Settings, TICK, Unavailable};
 use crate::Client;
+use crate::client::Direct;
 use crate::error::{Error, Reason};
-use crate::lanes::{Lanes, RUN};
+use crate::roll::{Roll, Sorted};
 use crate::scan::SLACK;
 
-/// With more disputed ids than this, a round waits for lists beyond the first 2f+1.
-const FEW_DISPUTES: usize = 256;
-/// It waits for as long as those took, and at least this long.
+/// With more rows at risk than this, a round waits for lists beyond the first 2f+1.
+const FEW_AT_RISK: u64 = 256;
+/// It waits for as long as those took, and this, and about as long as it would take to get the rows.
 const LEAST_GRACE: Duration = Duration::from_millis(100);
+const LEAST_TIME_PER_GET: Duration = Duration::from_micros(10);
+/// A member may list this many more ids in a round than honest ones do, and a few for each row at risk.
+const SPARE: u64 = 4096;
+/// A round that has lacked 2f+1 lists for so long takes any list, however long.
+const LONG_WAIT: Duration = Duration::from_secs(1);
 /// Rounds ask for holds once they are this short, or have stopped getting shorter.
 const SHORT_ROUND: Duration = Duration::from_millis(50);
-/// How long they then go on. It has room for four of the longest holds.
-const PATIENCE: Duration = Duration::from_secs(35);
-/// How long its reads may wait in queues.
-const DELAY: Micros = 3 * MILLISECOND;
+/// It gives up only after this many rounds that were no shorter than the one before.
+const LEAST_SETBACKS: u32 = 8;
 
-/// Why the rounds ended with no copy.
+/// Why a round did not end.
 pub(super) enum Stop {
-    /// Begin again. Records may have left the feeds without a trace.
-    Changed(Map, Option<Decree>),
+    /// Every list must begin again. The copies stay, since a fingerprint names one record in any group.
+    Moved(Map),
+    /// The copy must begin again. A decree can change what a get finds, though no list shows it.
+    Rotated(Map, Option<Decree>),
     Unavailable(Unavailable),
     Failed(Error),
 }
@@ -48,206 +55,252 @@ impl<E: Into<Reason>> From<E> for Stop {
     }
 }
 
-/// An id to get, with its group's place in [`Rounds::groups`], and the lists' verdict.
-type Wanted = (usize, Id, Verdict);
-
-/// One attempt, under one map and one state of the namespace's rotation.
+/// One attempt, under one state of the namespace's rotation.
 pub(super) struct Rounds<'a> {
     client: &'a Client,
+    settings: &'a Settings,
+    patience: Patience,
     map: Map,
     rotation: Option<Decree>,
-    pub(super) groups: Vec<Feeds>,
-    pub(super) spool: Spool,
-    pub(super) decisions: Decisions,
-    lanes: Lanes,
-    window: Window,
-    /// The length of the longest record lately. It bounds the window.
-    largest: usize,
+    groups: BTreeMap<GroupId, Feeds>,
+    /// Counts the lists that have begun.
+    age: Arc<AtomicU32>,
+    /// As of the last round that had many gets.
+    time_per_get: Duration,
+    pub(super) table: Table,
+    pub(super) gets: Gets,
+    /// The clocks, as they were before the last round began. A deadline that had passed by then had
+    /// passed at the copy's instant.
+    pub(super) times: Result<Times, Error>,
+}
+
+fn read_clocks(client: &Client) -> Result<Times, Error> {
+    let clock = Direct(client).start(client.id([]), Operation::Clock(Now::read()));
+    clock.wait().map(|read| *read.times.expect("that operation gives times"))
 }
 
 impl<'a> Rounds<'a> {
     pub(super) fn new(
         client: &'a Client,
         (map, rotation): (Map, Option<Decree>),
-        temp_dir: &Path,
+        settings: &'a Settings,
+        patience: Patience,
     ) -> Result<Self, Stop> {
-        let slots = &map.layout.slots;
-        let mut groups = Vec::new();
-        for first in (0..SLOTS).filter(|&slot| !slots[..slot].contains(&slots[slot])) {
-            if map.layout.members(slots[first]).len() > Witnesses::BITS as usize {
+        Ok(Self {
+            client,
+            settings,
+            patience,
+            map,
+            rotation,
+            groups: BTreeMap::new(),
+            age: Arc::default(),
+            time_per_get: LEAST_TIME_PER_GET,
+            table: Table::new(&settings.temp_dir, settings.max_ids as u64 / 8),
+            gets: Gets::new(client, Spool::new(&settings.temp_dir)?, patience),
+            times: read_clocks(client),
+        })
+    }
+
+    /// Begins `round` with new lists from every member of every group.
+    fn open_feeds(&mut self, round: u64) -> Result<(), Stop> {
+        self.groups.clear();
+        let (layout, access) = (&self.map.layout, self.client.access());
+        let firsts =
+            BTreeMap::from_iter(layout.slots.iter().enumerate().rev().map(|(n, &it)| (it, n)));
+        let max_ids = self.settings.max_ids / firsts.len();
+        for (group, first) in firsts {
+            if layout.members(group).len() > Witnesses::BITS as usize {
                 return Err(Stop::Unavailable(Unavailable::LargeGroups));
             }
             let pass = Pass {
-                credential: client.access().credential.clone(),
-                rotation: rotation.clone(),
+                credential: access.credential.clone(),
+                rotation: self.rotation.clone(),
                 first,
                 wanted: SlotSet::from_fn(|_| true),
                 slack: SLACK,
-                timeout: client.timeout_micros(),
+                timeout: self.client.timeout_micros(),
             };
-            groups.push(Feeds::spawn(client.access().key.clone(), map.clone(), pass)?);
+            let (start, temp_dir) = ((round, self.age.clone()), self.settings.temp_dir.clone());
+            let new_roll = move || Roll::new(max_ids, temp_dir.clone());
+            let feeds = Feeds::spawn(&access.key, (self.map.clone(), pass), start, new_roll)?;
+            self.groups.insert(group, feeds);
         }
-        Ok(Self {
-            client,
-            map,
-            rotation,
-            groups,
-            spool: Spool::new(temp_dir)?,
-            decisions: Decisions::default(),
-            lanes: Lanes::to_one_group(client, 1),
-            window: Window::new(Now::read().steady, DELAY),
-            largest: MAX_VALUE,
-        })
+        Ok(())
     }
 
     /// Ends when the copy is the namespace as it was when the last round began.
     pub(super) fn run(&mut self, mut progress: impl FnMut(u64, f64)) -> Result<(), Stop> {
-        let (mut previous, mut held_since) = (Duration::MAX, None::<Instant>);
+        let (mut previous, mut is_held) = (None::<Duration>, false);
+        let (mut patience, mut wasted) = (self.settings.patience, Duration::ZERO);
+        let mut why = Unavailable::Busy;
+        self.open_feeds(0)?;
         for round in 0.. {
             let began = Instant::now();
-            let wanted = self.list(round)?;
-            let has_changed = self.get(&wanted, &mut progress)?;
-            self.groups.iter().try_for_each(|feeds| self.check(&feeds.state()))?;
-            if !has_changed {
-                break;
+            let mut newer_map = None;
+            match self.run_round(round, &mut progress) {
+                Ok(false) => {
+                    self.groups.values().for_each(Feeds::release);
+                    if !self.is_overtaken()? {
+                        break;
+                    }
+                    // With a writer's credential, this ends the transactions of crashed clients.
+                    _ = self.client.sweep().wait();
+                    why = Unavailable::Undecided;
+                }
+                Ok(true) => why = Unavailable::Busy,
+                Err(Stop::Moved(map)) => newer_map = Some(map),
+                Err(stop) => return Err(stop),
             }
+            self.table.compact(&self.map)?;
             let took = began.elapsed();
-            if round > 0 && (took < SHORT_ROUND || took > previous / 4 * 3) {
-                held_since.get_or_insert_with(Instant::now);
+            let has_shrunk = |share| previous.is_none_or(|it| took < it.mul_f64(share));
+            if previous.is_some() && (took < SHORT_ROUND || !has_shrunk(0.75)) {
+                is_held = true;
+                self.gets.hurry();
             }
-            if held_since.is_some_and(|since| since.elapsed() > PATIENCE) {
-                return Err(Stop::Unavailable(Unavailable::Busy));
+            if previous.is_none() {
+                patience = patience.max(took);
             }
-            previous = took;
+            if !has_shrunk(0.9) || newer_map.is_some() {
+                wasted += took.min(patience / LEAST_SETBACKS);
+            }
+            if wasted >= patience {
+                let is_old = |feeds: &Feeds| feeds.state().old_members > self.map.faults();
+                let is_old = why == Unavailable::Busy && self.groups.values().any(is_old);
+                return Err(Stop::Unavailable(if is_old { Unavailable::OldServers } else { why }));
+            }
+            // That would take a part of a hold, and an earlier reading is as sound.
+            if !is_held && let Ok(times) = read_clocks(self.client) {
+                self.times = Ok(times);
+            }
             // Every get has ended, and one round covers all groups.
-            self.groups.iter().for_each(|feeds| feeds.begin(round + 1, held_since.is_some()));
+            previous = newer_map.is_none().then_some(took);
+            if let Some(map) = newer_map {
+                (self.map, is_held) = (map, false);
+                self.open_feeds(round + 1)?;
+            } else {
+                self.groups.values().for_each(|feeds| feeds.begin(round + 1, is_held));
+            }
         }
-        self.groups.iter_mut().for_each(Feeds::stop);
         Ok(())
     }
 
-    fn check(&self, state: &State) -> Result<(), Stop> {
+    /// Whether the copy may have a write that follows a transaction which it lacks.
+    fn is_overtaken(&mut self) -> io::Result<bool> {
+        let (Gets { spool, decisions, .. }, mut lookup) = (&mut self.gets, self.table.lookup());
+        spool.flush()?;
+        let mut keys = BTreeMap::new();
+        for id in decisions.open_keys() {
+            let key = match lookup(id)?.copy {
+                Copy::Absent => Copied::ABSENT,
+                Copy::Record(version, place, put) => Copied::new(version, &spool.read(place)?, put),
+                Copy::Unreadable | Copy::Forgotten => continue,
+            };
+            keys.insert(id, key);
+        }
+        Ok(decisions.is_overtaken(&keys))
+    }
+
+    /// Says whether any copy has changed.
+    fn run_round(&mut self, round: u64, progress: &mut impl FnMut(u64, f64)) -> Result<bool, Stop> {
+        let began = Instant::now();
+        self.wait_for_lists(round)?;
+        let (lists, mentions) = self.take_lists(round)?;
+        let (listing, mut count) = (began.elapsed(), 0);
+        let progress = &mut |so_far, share| {
+            count = so_far;
+            progress(so_far, share);
+        };
+        let mut review = self.table.review(&self.map, &lists, mentions)?;
+        let mut got = self.table.writer(&self.map)?;
+        let has_changed =
+            self.gets.run(round, &mut review, &mut got, progress).map_err(Stop::Failed)?;
+        self.table.add([review.confirmed, got])?;
+        if count > FEW_AT_RISK {
+            self.time_per_get =
+                LEAST_TIME_PER_GET.max((began.elapsed() - listing).div_f64(count as f64));
+        }
+        tracing::debug!(round, ?listing, took = ?began.elapsed(), count, "a snapshot's round ended");
+        self.check()?;
+        Ok(has_changed)
+    }
+
+    fn check(&self) -> Result<(), Stop> {
+        let (mut map, mut known) = (&self.map, vec![self.client.rotation()]);
+        let states = Vec::from_iter(self.groups.values().map(Feeds::state));
+        for state in &states {
+            state.breakdown.clone().map_or(Ok(()), Err)?;
+            map = state.newer_map.as_ref().filter(|it| it.epoch() > map.epoch()).unwrap_or(map);
+            known.push(state.rotation.clone());
+        }
         let rank = |decree: &Option<Decree>| decree.as_ref().map(|decree| decree.rank());
-        let known = [self.client.rotation(), state.rotation.clone(), self.rotation.clone()];
         let rotation = known.into_iter().max_by_key(rank).flatten();
-        if state.newer_map.is_some() || rank(&rotation) > rank(&self.rotation) {
-            let map = state.newer_map.as_ref().unwrap_or(&self.map);
-            return Err(Stop::Changed(map.clone(), rotation));
+        if rank(&rotation) > rank(&self.rotation) {
+            return Err(Stop::Rotated(map.clone(), rotation));
         }
-        // Otherwise f+1 honest members hold writes, which is enough to stop them.
-        if state.old_members > self.map.faults() {
-            return Err(Stop::Unavailable(Unavailable::OldServers));
-        }
-        Ok(())
+        if map.epoch() > self.map.epoch() { Err(Stop::Moved(map.clone())) } else { Ok(()) }
     }
 
-    /// Waits for the round's lists, and gives the ids whose copies they do not confirm.
-    fn list(&self, round: u64) -> Result<Vec<Wanted>, Stop> {
-        let (began, mut give_up) = (Instant::now(), None);
-        let mut judged = vec![None::<(Witnesses, Vec<(Id, Verdict)>, usize)>; self.groups.len()];
+    /// Fails if the copy must begin again, or if a group has lacked a quorum until `give_up`.
+    fn check_quorums(&self, round: u64, give_up: &mut Option<Instant>) -> Result<(), Stop> {
+        self.check()?;
+        let failure = self.groups.values().find_map(|feeds| {
+            let state = feeds.state();
+            state.failure.clone().filter(|_| state.round == round)
+        });
+        let Some(error) = failure.map(Error::NotApplied) else { return Ok(()) };
+        let is_over = Instant::now() >= *give_up.get_or_insert_with(|| self.patience.for_a_fault());
+        if is_over || !error.is_retryable() { Err(Stop::Failed(error)) } else { Ok(()) }
+    }
+
+    /// Waits for 2f+1 lists from each group, and for more if they may spare many gets.
+    fn wait_for_lists(&self, round: u64) -> Result<(), Stop> {
+        let (began, mut quorate_after, mut give_up) = (Instant::now(), None, None);
         loop {
-            let (mut records, mut is_worth_waiting) = (0, false);
-            for (feeds, judged) in self.groups.iter().zip(&mut judged) {
-                let state = feeds.state();
-                self.check(&state)?;
-                records += state.attested;
-                if state.round < round {
-                    continue;
+            self.check_quorums(round, &mut give_up)?;
+            let (mut is_quorate, mut most_at_risk) = (true, 0);
+            for (&group, feeds) in &self.groups {
+                let mut state = feeds.state();
+                if state.round != round || state.lists.finished.count_ones() < state.lists.quorum {
+                    is_quorate = false;
+                    state.spare = if began.elapsed() > LONG_WAIT { u64::MAX } else { state.spare };
+                } else if state.has_stragglers {
+                    let at_risk = self.table.at_risk(group, &state.lists);
+                    state.spare = state.spare.max(SPARE + 4 * at_risk);
+                    // Whole lists have not been compared yet, so any of their ids may be disputed.
+                    let unknown = if state.spare == u64::MAX { state.listed } else { 0 };
+                    most_at_risk = most_at_risk.max(at_risk + unknown);
                 }
-                if let (Some(reason), None) = (&state.failure, &judged) {
-                    return Err(reason.clone().into());
-                }
-                let is_new = judged.as_ref().is_none_or(|(finished, _, disputes)| {
-                    *disputes > FEW_DISPUTES && state.finished & !finished != 0
-                });
-                if is_new && state.finished.count_ones() as usize >= self.map.quorum() {
-                    let ids = state.views.unconfirmed(state.finished);
-                    let disputes = ids.iter().filter(|(_, it)| *it == Verdict::Disputed).count();
-                    *judged = Some((state.finished, ids, disputes));
-                }
-                let is_disputed = judged.as_ref().is_some_and(|judged| judged.2 > FEW_DISPUTES);
-                is_worth_waiting |= is_disputed && state.has_stragglers;
             }
-            if round == 0 && records > MAX_RECORDS {
-                return Err(Stop::Unavailable(Unavailable::ManyRecords));
-            }
-            if judged.iter().all(Option::is_some) {
-                let now = Instant::now();
-                let give_up = *give_up.get_or_insert(now + LEAST_GRACE.max(now - began));
-                if !is_worth_waiting || now >= give_up {
-                    break;
+            if is_quorate {
+                let took: Duration = *quorate_after.get_or_insert_with(|| began.elapsed());
+                let grace = took + LEAST_GRACE + self.time_per_get.mul_f64(most_at_risk as f64);
+                if most_at_risk <= FEW_AT_RISK || began.elapsed() >= took + grace {
+                    return Ok(());
                 }
             }
             std::thread::sleep(TICK);
         }
-        let in_group = |(group, (_, ids, _)): (usize, (_, Vec<_>, _))| {
-            ids.into_iter().map(move |(id, verdict)| (group, id, verdict))
-        };
-        let mut wanted =
-            Vec::from_iter(judged.into_iter().flatten().enumerate().flat_map(in_group));
-        // This spreads the gets over the groups.
-        wanted.sort_unstable_by_key(|(_, id, _)| *id);
-        Ok(wanted)
     }
 
-    /// Gets each id, and says whether any was not what its copy is. If a get finds the version that
-    /// one before the round found, the key had that version when the round began.
-    fn get(
-        &mut self,
-        mut left: &[Wanted],
-        progress: &mut impl FnMut(u64, f64),
-    ) -> Result<bool, Stop> {
-        let (total, room) = (left.len(), self.client.room().count(0));
-        let (mut running, mut in_flight, mut has_changed) = (FuturesUnordered::new(), 0, false);
-        loop {
-            let window = (MAX_BYTES / self.largest.max(1)).clamp(1, self.window.size().min(room));
-            while !left.is_empty() && in_flight + window.min(RUN) <= window {
-                let (batch, rest) = left.split_at(left.len().min(window).min(RUN));
-                let ids = Vec::from_iter(batch.iter().map(|(_, id, _)| *id));
-                ids[1..].iter().for_each(|&id| _ = self.lanes.next(|| id));
-                let (lane, now) = (self.lanes.next(|| ids[0]), Now::read().steady);
-                let reads = lane.spawner().read_records(now + lane.timeout_micros(), ids);
-                running.push(reads.map(move |reads| (batch, now, reads)));
-                (left, in_flight) = (rest, in_flight + batch.len());
-            }
-            let Some((batch, began, reads)) = block_on(running.next()) else {
-                return Ok(has_changed);
+    fn take_lists(&self, round: u64) -> Result<(AllLists, Vec<Sorted<Mentions>>), Stop> {
+        let (began, mut give_up) = (Instant::now(), None);
+        let (mut all_lists, mut mentions) = (AllLists::new(), Vec::<Sorted<_>>::new());
+        self.groups.values().for_each(Feeds::take);
+        for (&group, feeds) in &self.groups {
+            let (lists, roll) = loop {
+                if let Ok(taken) = feeds.taken.recv_timeout(TICK) {
+                    break taken;
+                }
+                self.check_quorums(round, &mut give_up)?;
+                if began.elapsed() > LONG_WAIT {
+                    feeds.state().spare = u64::MAX;
+                }
             };
-            let now = Now::read().steady;
-            for (&wanted, read) in batch.iter().zip(reads.map_err(Stop::Failed)?) {
-                self.window.ended(began, now);
-                has_changed |= self.keep(wanted, read)?;
-            }
-            in_flight -= batch.len();
-            let done = total - left.len() - in_flight;
-            progress(done as u64, done as f64 / total as f64);
+            feeds.state().spare = SPARE;
+            all_lists.insert(group, lists);
+            mentions.push(Box::new(roll.finish()?));
         }
-    }
-
-    /// Makes a get's result the copy of its id. Says whether that changed the copy.
-    fn keep(
-        &mut self,
-        (group, id, verdict): Wanted,
-        read: Result<Success, Error>,
-    ) -> Result<bool, Stop> {
-        let read = match read {
-            Err(error) if !error.reason().is_unreadable_record() => {
-                return Err(Stop::Failed(error));
-            }
-            read => read.map(|read| read.found.zip(read.version)).map_err(|it| it.reason().clone()),
-        };
-        let found = read.as_ref().ok().and_then(Option::as_ref).map(|(found, _)| &found[..]);
-        self.largest = found.map_or(0, <[u8]>::len).max(self.largest - self.largest / 16);
-        let read = self.decisions.note(id, found).and(read);
-        let mut state = self.groups[group].state();
-        let copy = state.views.renew(id, verdict);
-        *copy = match (read, &*copy) {
-            (Ok(None), Copy::Absent) | (Err(_), Copy::Unreadable(_)) => return Ok(false),
-            (Ok(Some((_, new))), Copy::Record(old, _)) if new == *old => return Ok(false),
-            (Ok(None), _) => Copy::Absent,
-            (Err(reason), _) => Copy::Unreadable(Box::new(reason)),
-            (Ok(Some((plaintext, new))), _) => Copy::Record(new, self.spool.push(plaintext)?),
-        };
-        Ok(true)
+        Ok((all_lists, mentions))
     }
 }

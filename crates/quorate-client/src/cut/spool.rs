@@ -6,10 +6,11 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use borsh::{BorshDeserialize, BorshSerialize};
 use zeroize::Zeroizing;
 
 /// Where a plaintext is.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Place {
     offset: u64,
     length: u32,
@@ -41,7 +42,7 @@ impl Spool {
         let file = tempfile::tempfile_in(directory).map_err(|why| in_directory(directory, why))?;
         let secret = Zeroizing::new(rand::random::<[u8; 32]>());
         let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &*secret).expect("it fits"));
-        let file = BufWriter::with_capacity(1 << 20, file);
+        let file = BufWriter::with_capacity(256 << 10, file);
         Ok(Self { directory: directory.into(), file, key, end: 0 })
     }
 
@@ -53,10 +54,14 @@ impl Spool {
         Ok(Place { offset, length: bytes.len() as u32 })
     }
 
-    pub(super) fn read(&mut self, Place { offset, length }: Place) -> io::Result<Vec<u8>> {
+    /// Makes all that it has been given readable.
+    pub(super) fn flush(&mut self) -> io::Result<()> {
+        self.file.flush().map_err(|why| in_directory(&self.directory, why))
+    }
+
+    pub(super) fn read(&self, Place { offset, length }: Place) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; length as usize];
-        let read = self.file.flush().and_then(|()| {
-            self.file.get_ref().read_exact_at(&mut bytes, offset)?;
+        let read = self.file.get_ref().read_exact_at(&mut bytes, offset).and_then(|()| {
             let opened = self.key.open_in_place(Place::nonce(offset), Aad::empty(), &mut bytes);
             opened.map(|plaintext| plaintext.len()).map_err(|_| io::Error::other("it is damaged"))
         });

@@ -30,8 +30,8 @@ const RETRY: Micros = 50 * MILLISECOND;
 /// list from an endless one.
 const PATIENCE: u64 = 8;
 
-/// A set of members, as bits. Past 32 they share bits, which can only keep a needless id.
-pub type Witnesses = u32;
+/// A set of members, as bits. Past 64 they share bits, which can only keep a needless id.
+pub type Witnesses = u64;
 
 /// What one pass lists.
 #[derive(Clone, Debug)]
@@ -211,12 +211,14 @@ impl Listing {
     }
 
     /// Lists what has changed since. From now on, a list is finished only once a request that is
-    /// made after this call has reached the end of its feed.
+    /// made after this call has reached the end of its feed. Each member may send as many ids again
+    /// as an honest one has, since a member that restarts lists them all.
     pub fn go_on(&mut self, now: Micros) {
         (self.began, self.progressed_at) = (now, now);
         (self.quorate_at, self.last_few_at) = (None, None);
+        (self.pass.slack, self.attested) = (self.plausible(), 0);
         for member in self.members.values_mut() {
-            (member.heard, member.is_outdated) = (now, true);
+            (member.heard, member.is_outdated, member.sent) = (now, true, 0);
             if let State::Finished(cursor) = member.state {
                 member.state = State::Continue(cursor);
             }
@@ -228,12 +230,13 @@ impl Listing {
         self.members.values().filter(|it| it.is_finished()).fold(0, |all, it| all | it.bit)
     }
 
-    /// Whether a list is unfinished for no known reason.
-    pub fn has_stragglers(&self) -> bool {
-        self.members.values().any(|member| !member.is_finished() && member.obstacle.is_none())
+    /// Whether a list is unfinished for no known reason, and its member has not timed out.
+    pub fn has_stragglers(&self, now: Micros) -> bool {
+        let is_late = |member: &Member| !member.is_finished() && member.obstacle.is_none();
+        self.members.values().any(|it| is_late(it) && now < it.heard + self.pass.timeout)
     }
 
-    /// An honest member has sent at least this many ids.
+    /// An honest member has sent at least this many ids since the last [`Listing::go_on`].
     pub fn attested(&self) -> u64 {
         self.attested
     }

@@ -289,3 +289,15 @@ fn a_list_that_goes_on_ends_only_in_answer_to_a_later_request() {
     (0..2).for_each(|member| stage.page(member, [], false));
     assert_eq!(stage.listing.finished().count_ones(), 2);
 }
+
+#[test]
+fn a_member_that_restarts_in_a_later_round_may_list_everything_again() {
+    let mut stage = Stage::new();
+    let all = || (0..3 * SLACK as u16).map(|serial| id(0, serial));
+    (0..2).for_each(|member| stage.page(member, all(), false));
+    stage.listing.go_on(stage.now);
+    stage.stand(0, |standing| standing.condition = Condition::Lost);
+    stage.stand(0, |_| {});
+    stage.page(0, all(), true);
+    assert!(stage.is_asked(0));
+}

@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use quorate_protocol::batch::Item;
+use quorate_protocol::credential::{Credential, Grant, Role};
+use quorate_protocol::crypto::Signed;
 use quorate_protocol::record::Version;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
-use crate::group::{Caller, Group, Writer, id};
+use crate::group::{Caller, Group, Writer, id, key};
 
 const MOMENT: Micros = 100 * MILLISECOND;
 
@@ -57,4 +59,20 @@ fn a_thief_holds_writes_for_one_second_in_ten() {
     assert!(!hold(&mut group, thief, true));
     group.run(SECOND);
     assert!(hold(&mut group, thief, true));
+}
+
+#[test]
+fn a_thief_does_not_use_up_the_holds_of_other_credentials() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let granted = [1, 2, 3, 4].map(|number| {
+        let (namespace, holder) = (writer.namespace, key(number + 50).public());
+        let grant = Grant { namespace, holder, role: Role::Reader, expires: None };
+        let grant = Signed::new(&group.map.cluster, &key(101), grant);
+        let caller = group.call(0, holder, Some(Credential { grant, ..writer.credential.clone() }));
+        let is_granted = hold(&mut group, caller, true);
+        group.run(SECOND);
+        is_granted
+    });
+    assert_eq!(granted, [true, true, true, false]);
 }

@@ -1,5 +1,6 @@
 //! The real rules for transactions, over atomic keys, in schedules that each test writes out.
 
+mod cuts;
 mod locks;
 mod reads;
 mod world;

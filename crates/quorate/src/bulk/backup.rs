@@ -1,13 +1,12 @@
 //! `quorate backup-key` and `quorate backup`.
 //!
 //! A backup is a directory. It has numbered parts of JSON Lines and a signed manifest of their hashes,
-//! which are age files, and an [index](super::index). The manifest is written last. An age stream can't
-//! be appended to, so parts are what make a backup resumable.
+//! which are age files, and an [index](super::index). The manifest is written last.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::sync_channel;
-use std::time::{Duration, Instant};
+use std::time::{Duration, SystemTime};
 
 use age::secrecy::ExposeSecret;
 use anyhow::{Context, Result, anyhow, ensure};
@@ -21,13 +20,17 @@ use super::folder::Folder;
 use super::index::{Indexer, Place};
 use super::lines::MAX_LINE;
 use super::manifest::{MANIFEST, Manifest};
-use super::source::{Reading, Tally, date};
+use super::source::Reading;
 use super::{Progress, lines};
 use crate::output::{count, note};
 
-/// A part ends once it or its file of the index is this long, or once it is this old.
+/// A part ends once it or its file of the index is this long.
 const PART_BYTES: usize = 32 << 20;
-const PART_TIME: Duration = Duration::from_secs(30);
+
+fn date(seconds: u64) -> String {
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds))
+        .to_string()
+}
 
 /// The one key in a file of age's, which may have comments too.
 pub(super) fn read_key_line(path: &Path) -> Result<String> {
@@ -75,13 +78,12 @@ pub(crate) struct Backup {
     reading: Reading,
 }
 
-/// What was read between two checkpoints.
+/// A part, and its file of the index.
 struct Chunk {
     part: Vec<u8>,
     /// How many lines the part has.
     lines: u32,
     index: Vec<u8>,
-    tally: Tally,
 }
 
 impl Backup {
@@ -95,18 +97,12 @@ impl Backup {
         let indexer = Indexer::new(access, base.iter().flat_map(Base::index)).context(BAD_BASE)?;
         let directory = &Folder::lock(&self.directory)?;
         let mut checkpoint = Checkpoint::of_backup(directory, client);
-        let (mut inventory, stamp) =
-            Inventory::resume(directory, &mut checkpoint, (client, access), key, base.as_ref())?;
+        let mut inventory = Inventory::begin(directory, &mut checkpoint, key, base.as_ref())?;
 
-        let earlier = (inventory.tally.clone(), stamp);
-        let mut source = self.reading.start_copy(client, earlier, &directory.lasting_path())?;
-        let stamp = source.stamp;
+        let mut source = self.reading.snapshot(client, &directory.lasting_path())?;
         let (mut ended, progress) = (None, Progress::new());
         let mut next_part = u32::try_from(inventory.parts.len())?;
         let mut save = |chunk: Chunk| {
-            if chunk.tally == inventory.tally {
-                return Ok(());
-            }
             if chunk.lines > 0 {
                 PARTS.push(directory, &mut inventory.parts, &encrypt(&recipient, &chunk.part)?)?;
             }
@@ -114,8 +110,7 @@ impl Backup {
                 INDEX.push(directory, &mut inventory.index, &chunk.index)?;
             }
             inventory.stored += u64::from(chunk.lines);
-            inventory.tally = chunk.tally;
-            inventory.save(&mut checkpoint, access, stamp)
+            anyhow::Ok(())
         };
         // Each part is encrypted and written while the next is read.
         std::thread::scope(|scope| {
@@ -123,11 +118,8 @@ impl Backup {
             let written = scope.spawn(|| chunks.into_iter().try_for_each(&mut save));
             while ended.is_none() {
                 let (mut part, mut index) = (Vec::with_capacity(PART_BYTES + MAX_LINE), Vec::new());
-                let (mut free, begun) = (Place { part: next_part, line: 0 }, Instant::now());
-                while ended.is_none()
-                    && part.len().max(index.len()) < PART_BYTES
-                    && begun.elapsed() < PART_TIME
-                {
+                let mut free = Place { part: next_part, line: 0 };
+                while ended.is_none() && part.len().max(index.len()) < PART_BYTES {
                     match source.next() {
                         Ok(Some(Entry { name, value, deadline })) => {
                             let line = lines::encode(name, Some(value), deadline);
@@ -141,7 +133,7 @@ impl Backup {
                     }
                 }
                 next_part += u32::from(free.line > 0);
-                let chunk = Chunk { part, lines: free.line, index, tally: source.tally() };
+                let chunk = Chunk { part, lines: free.line, index };
                 if writer.send(chunk).is_err() {
                     break;
                 }
@@ -152,11 +144,12 @@ impl Backup {
         drop(progress);
         ended.transpose().context("the backup is incomplete; run the command again")?;
 
+        (inventory.keys, inventory.skipped) = (source.keys(), source.skipped());
         inventory.publish(directory, access)?;
-        let Inventory { tally, stored, parts, index, .. } = inventory;
+        let Inventory { keys, began, stored, parts, index, .. } = inventory;
         let index = base.is_some().then_some(index);
-        let period = Some((date(tally.began), date(now())));
-        let manifest = Manifest { keys: tally.keys, parts, index, period }.sign(access)?;
+        let period = Some((date(began), date(now())));
+        let manifest = Manifest { keys, parts, index, period }.sign(access)?;
         directory.write(MANIFEST, &encrypt(&recipient, &manifest)?, READABLE)?;
         checkpoint.remove()?;
         source.report(json, "Backed up", &self.directory)?;

@@ -1,10 +1,11 @@
 //! Remembers how far a command got, so that running it again resumes it.
 //!
-//! A checkpoint is only a claim. Each command checks it against the work that it describes.
+//! A checkpoint is only a claim, which an import checks against the work that it describes. That of an
+//! export or backup holds nothing, and only marks unfinished files as the command's own.
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,12 +16,8 @@ use quorate_protocol::record::{Id, Namespace};
 use sha2::{Digest, Sha256};
 
 use super::folder::Folder;
-use crate::output::note;
 
 const IN_BACKUP: &str = "checkpoint";
-const INTERVAL: Duration = Duration::from_secs(2);
-/// A copy that has stood still for longer starts anew, so that tomorrow's holds none of today's.
-const LIFETIME: Duration = Duration::from_secs(3600);
 
 /// A time, in whole seconds since 1970.
 pub(super) fn now() -> u64 {
@@ -39,21 +36,19 @@ pub(super) struct Checkpoint<'a> {
     folder: Option<&'a Folder>,
     kind: &'static str,
     subject: (Cluster, Namespace),
-    saved: Instant,
 }
 
 /// What an interrupted run left.
 pub(super) enum Left<T> {
     Nothing,
     Damaged,
-    /// Its state, and when it saved that.
-    State(T, u64),
+    State(T),
 }
 
 impl<'a> Checkpoint<'a> {
     pub(super) fn new(path: PathBuf, kind: &'static str, client: &Client) -> Self {
         let subject = (client.map().cluster, client.namespace());
-        Self { path, folder: None, kind, subject, saved: Instant::now() }
+        Self { path, folder: None, kind, subject }
     }
 
     pub(super) fn of_backup(folder: &'a Folder, client: &Client) -> Self {
@@ -73,7 +68,7 @@ impl<'a> Checkpoint<'a> {
             Some(folder) => folder.read_line(IN_BACKUP, self.kind)?,
             None => quorate_files::read_public(path, self.kind),
         };
-        let (subject, saved, state): (_, u64, T) = match read {
+        let (subject, _saved, state): (_, u64, T) = match read {
             Err(error) if error.is_not_found() => return Ok(Left::Nothing),
             Err(error) if matches!(error.cause, Cause::Damaged) => return Ok(Left::Damaged),
             read => read?,
@@ -82,28 +77,9 @@ impl<'a> Checkpoint<'a> {
             self.subject == subject,
             "{path:?} is for another namespace; delete it to start anew"
         );
-        Ok(Left::State(state, saved))
+        Ok(Left::State(state))
     }
 
-    /// What an interrupted export or backup saved, unless that is missing, damaged or old.
-    pub(super) fn load<T: BorshDeserialize>(&self) -> Result<Option<T>> {
-        let flaw = match self.read()? {
-            Left::Nothing => return Ok(None),
-            Left::Damaged => "can't be read",
-            Left::State(_, saved) if now().abs_diff(saved) > LIFETIME.as_secs() => {
-                "is over an hour old"
-            }
-            Left::State(state, _) => return Ok(Some(state)),
-        };
-        note(format_args!("{:?} {flaw}, so the job starts anew.", self.path));
-        Ok(None)
-    }
-
-    pub(super) fn is_due(&self) -> bool {
-        self.saved.elapsed() >= INTERVAL
-    }
-
-    /// Saving renews its date, so call it only when the job has moved.
     pub(super) fn save(&mut self, state: &impl BorshSerialize) -> Result<()> {
         let payload = (self.subject, now(), state);
         match self.folder {
@@ -113,7 +89,6 @@ impl<'a> Checkpoint<'a> {
             }
             None => quorate_files::write_unshared(&self.path, self.kind, &payload)?,
         }
-        self.saved = Instant::now();
         Ok(())
     }
 

@@ -4,17 +4,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_client::Client;
+use quorate_client::ScanPosition;
 use quorate_client::keys::Access;
 use quorate_protocol::crypto::{Signed, Statement};
 use sha2::{Digest, Sha256};
 
-use super::checkpoint::Checkpoint;
+use super::checkpoint::{Checkpoint, now};
 use super::folder::Folder;
 use super::manifest::MANIFEST;
-use super::source::Tally;
-use super::stamp::Stamp;
-use crate::output::note;
 
 /// The mode of every file but the checkpoint.
 pub(super) const READABLE: u32 = 0o644;
@@ -78,12 +75,16 @@ fn hash(bytes: &[u8]) -> String {
     hex::encode(Sha256::digest(bytes))
 }
 
-/// What a backup has written. It is the backup's checkpoint, and at the end a file for later backups
-/// to build on. It is signed, or whoever can write there could leave parts for the next run to sign.
+/// What a backup has written, for later backups to build on. It is signed, or whoever can write there
+/// could leave parts for the next backup to sign.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Inventory {
     recipient: String,
-    pub(super) tally: Tally,
+    /// The format has room for it, though a backup does not resume.
+    position: ScanPosition,
+    pub(super) keys: u64,
+    pub(super) skipped: u64,
+    pub(super) began: u64,
     /// How many keys are in parts of its own.
     pub(super) stored: u64,
     /// The hashes of the parts. The base's come first.
@@ -134,21 +135,8 @@ impl Base {
 pub(super) const BAD_BASE: &str = "can't build on --base; leave that out for a full backup";
 
 impl Inventory {
-    fn signed(&self, access: &Access) -> Signed<Self> {
-        Signed::new(&access.cluster, &access.key, self.clone())
-    }
-
     fn if_by(signed: Signed<Self>, access: &Access) -> Option<Self> {
         signed.is_by(&access.cluster, &access.key.public()).then_some(signed.body)
-    }
-
-    pub(super) fn save(
-        &self,
-        checkpoint: &mut Checkpoint,
-        access: &Access,
-        stamp: Option<Stamp>,
-    ) -> Result<()> {
-        checkpoint.save(&(self.signed(access), stamp))
     }
 
     /// Fails if a file has been taken from the directory while the backup ran.
@@ -157,19 +145,18 @@ impl Inventory {
         for name in parts.chain((0..self.index.len()).map(|number| INDEX.name(number))) {
             ensure!(directory.has(&name), "{:?} was removed meanwhile", directory.path.join(name));
         }
-        let line = quorate_files::public_line(INVENTORY_KIND, &self.signed(access));
+        let signed = Signed::new(&access.cluster, &access.key, self.clone());
+        let line = quorate_files::public_line(INVENTORY_KIND, &signed);
         directory.write(INVENTORY, line.as_bytes(), READABLE)
     }
 
-    /// What earlier runs have written, with their stamp, if all of it is still there and the job can
-    /// go on. Otherwise it starts anew.
-    pub(super) fn resume(
+    /// Begins a backup, in place of any that an earlier run left unfinished.
+    pub(super) fn begin(
         directory: &Folder,
         checkpoint: &mut Checkpoint,
-        (client, access): (&Client, &Access),
         recipient: String,
         base: Option<&Base>,
-    ) -> Result<(Self, Option<Stamp>)> {
+    ) -> Result<Self> {
         let (names, path) = (directory.names()?, &directory.path);
         // The directory may be the root of a new file system.
         let is_empty = names.iter().all(|name| name == c"lost+found");
@@ -179,37 +166,13 @@ impl Inventory {
         let inherited =
             base.map(|Base { inventory, .. }| (inventory.parts.clone(), inventory.index.clone()));
         let parts = inherited.as_ref().map(|(parts, _)| parts.clone()).unwrap_or_default();
-        let fresh = Self { recipient, parts, base: inherited, ..Self::default() };
-        if let Some((signed, stamp)) = checkpoint.load::<(Signed<Self>, Option<Stamp>)>()? {
-            ensure!(
-                signed.body.recipient == fresh.recipient,
-                "the backup in {path:?} was begun with another key"
-            );
-            let earlier = Self::if_by(signed, access).context("another credential began it");
-            match earlier.and_then(|earlier| earlier.check(directory, &fresh)) {
-                Ok(earlier) => match Stamp::check_resumable(stamp, client, &earlier.tally) {
-                    Ok(()) => return Ok((earlier, stamp)),
-                    Err(_) if earlier.tally.keys == 0 => {}
-                    Err(why) => note(format_args!("The backup starts anew, because {why}.")),
-                },
-                Err(why) => note(format_args!("The backup starts anew, because {why}.")),
-            }
-        }
-        fresh.save(checkpoint, access, None)?;
+        checkpoint.read::<()>()?;
+        checkpoint.save(&())?;
         let is_own = |name: &&str| PARTS.has(name) || INDEX.has(name);
         for name in names.iter().filter_map(|name| name.to_str().ok()).filter(is_own) {
             directory.remove(name)?;
         }
         base.map_or(Ok(()), |base| base.link_parts(directory))?;
-        Ok((fresh, None))
-    }
-
-    fn check(self, directory: &Folder, fresh: &Self) -> Result<Self> {
-        ensure!(self.base == fresh.base, "--base is not what it was begun with");
-        PARTS
-            .read_all(directory, &self.parts)
-            .chain(INDEX.read_all(directory, &self.index))
-            .try_for_each(|file| file.map(drop))?;
-        Ok(self)
+        Ok(Self { recipient, parts, base: inherited, began: now(), ..Self::default() })
     }
 }

@@ -7,15 +7,12 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::Client;
 
 use super::checkpoint::{Checkpoint, Left};
-use super::partial::{Extent, Partial, is_same_file};
-use super::source::{Reading, Source, Tally};
-use super::stamp::Stamp;
+use super::partial::{Partial, is_same_file};
+use super::source::{Reading, Source};
 use super::{Progress, lines};
-use crate::output::note;
 
 /// Write every key and value as unencrypted JSON Lines
 #[derive(Debug, clap::Args)]
@@ -24,13 +21,6 @@ pub(crate) struct Export {
     file: PathBuf,
     #[command(flatten)]
     reading: Reading,
-}
-
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct State {
-    tally: Tally,
-    written: Extent,
-    stamp: Option<Stamp>,
 }
 
 impl Export {
@@ -54,8 +44,7 @@ impl Export {
     fn write_stream(&self, open: impl FnOnce() -> Result<Client>, stream: File) -> Result<Source> {
         let (mut output, mut written) = (BufWriter::new(stream), 0);
         let copy = || {
-            let mut source =
-                self.reading.start_copy(&open()?, Default::default(), &std::env::temp_dir())?;
+            let mut source = self.reading.snapshot(&open()?, &std::env::temp_dir())?;
             while let Some(entry) = source.next()? {
                 output.write_all(&lines::export_entry(written, entry))?;
                 written += 1;
@@ -77,7 +66,7 @@ impl Export {
         let mut checkpoint = Checkpoint::new(checkpoint, "export-checkpoint", client);
         if let Err(taken) = ensure_absent(file) {
             // A run that was killed after its rename has left its checkpoint, where `import` keeps one.
-            if !path.exists() && matches!(checkpoint.read::<State>(), Ok(Left::State(..))) {
+            if !path.exists() && matches!(checkpoint.read::<()>(), Ok(Left::State(..))) {
                 checkpoint.remove()?;
             }
             return Err(taken);
@@ -85,44 +74,19 @@ impl Export {
         if !checkpoint.exists() {
             // The checkpoint comes first, so a partial file without one is somebody else's.
             ensure_absent(&path)?;
-            checkpoint.save(&State::default()).with_context(|| format!("can't create {file:?}"))?;
+            checkpoint.save(&()).with_context(|| format!("can't create {file:?}"))?;
         }
-        let mut state: State = checkpoint.load()?.unwrap_or_default();
+        checkpoint.read::<()>()?;
         let mut partial = Partial::open(&path)?;
-        if let Err(why) = Stamp::check_resumable(state.stamp, client, &state.tally) {
-            if state.tally.keys > 0 {
-                note(format_args!("The export starts anew, because {why}."));
-            }
-            state = State::default();
-        }
-        let State { mut tally, written, mut stamp } = state;
         let unwritable = || format!("can't write {path:?}");
-        if !partial.go_back_to(client, &written).with_context(unwritable)? {
-            note(format_args!("{path:?} has changed, so the export starts anew."));
-            (tally, stamp) = Default::default();
-        }
-
+        let incomplete = "the export is incomplete; run the command again";
         let directory = std::path::absolute(file)?.with_file_name("");
-        let (mut source, progress) =
-            (self.reading.start_copy(client, (tally.clone(), stamp), &directory)?, Progress::new());
-        let ended = loop {
-            let earlier = source.keys();
-            let entry = match source.next() {
-                Ok(Some(entry)) => entry,
-                ended => break ended,
-            };
+        let (mut source, progress) = (self.reading.snapshot(client, &directory)?, Progress::new());
+        while let Some(entry) = source.next().context(incomplete)? {
+            let earlier = source.keys() - 1;
             partial.write(&lines::export_entry(earlier, entry)).with_context(unwritable)?;
             progress.update(earlier, || source.progress());
-            if source.stamp.is_some() && checkpoint.is_due() {
-                let written = partial.sync(client).with_context(unwritable)?;
-                checkpoint.save(&State { tally: source.tally(), written, stamp: source.stamp })?;
-            }
-        };
-        if source.tally() != tally {
-            let written = partial.sync(client).with_context(unwritable)?;
-            checkpoint.save(&State { tally: source.tally(), written, stamp: source.stamp })?;
         }
-        ended.context("the export is incomplete; run the command again")?;
         drop(progress);
         partial.write(lines::export_end(source.keys()).as_bytes()).with_context(unwritable)?;
         partial.finish(file).with_context(|| format!("can't create {file:?}"))?;

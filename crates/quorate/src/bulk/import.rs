@@ -67,7 +67,7 @@ impl Import {
         let resumed = match checkpoint.read()? {
             Left::Nothing => Ok(Resumed::at_start(Input::open(file)?)),
             Left::Damaged => Err(anyhow!("its checkpoint is damaged, or from an earlier release")),
-            Left::State(state, _) => resume(client, file, state, self.keep_changes),
+            Left::State(state) => resume(client, file, state, self.keep_changes),
         };
         let Resumed { mut input, unput, changes } = resumed.map_err(|error| {
             if error.is::<quorate_client::Error>() {

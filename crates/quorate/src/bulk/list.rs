@@ -7,7 +7,7 @@ use anyhow::Result;
 use quorate_client::{Client, Entry};
 
 use super::lines;
-use super::source::{Reading, Tally};
+use super::source::Reading;
 use crate::names;
 
 /// Print the name of every key, in no useful order
@@ -30,7 +30,7 @@ impl List {
     }
 
     fn print(self, client: &Client, json: bool) -> Result<()> {
-        let mut source = self.reading.start(client, Tally::default(), &std::env::temp_dir())?;
+        let mut source = self.reading.scan(client, &std::env::temp_dir())?;
         let mut output = BufWriter::new(io::stdout().lock());
         while let Some(Entry { name, .. }) = source.next()? {
             match name.starts_with(self.prefix.as_encoded_bytes()) {

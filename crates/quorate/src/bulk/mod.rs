@@ -15,7 +15,6 @@ mod manifest;
 mod partial;
 mod restore;
 mod source;
-mod stamp;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;

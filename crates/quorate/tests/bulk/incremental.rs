@@ -61,8 +61,8 @@ fn each_backup_of_a_chain_restores_alone_to_its_own_state() {
 }
 
 #[test]
-fn an_interrupted_one_resumes_only_on_the_same_base() {
-    let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
+fn an_interrupted_one_starts_anew_on_any_base() {
+    let (old, new) = (TestCluster::start(2), TestCluster::start(1));
     let here = new.dir.path();
     fill(&old);
     succeeds(quorate(&old, here, "backup-key key"));
@@ -70,15 +70,14 @@ fn an_interrupted_one_resumes_only_on_the_same_base() {
     let client = old.client();
     (0..60).for_each(|n| _ = client.put(format!("user/{n}"), "changed").wait().unwrap());
     let expected = contents(&old);
-    during_an_outage(&mut old, |down| {
-        for line in ["resumed --base base", "anew --base base"] {
-            fails(backup(down, here, line), "no quorum");
-        }
-    });
+    plant_a_late_obstacle(&old);
+    for line in ["resumed --base base", "anew --base base"] {
+        fails(backup(&old, here, line), "unreadable");
+    }
 
-    let said = succeeds(backup(&old, here, "resumed --base base"));
-    assert!(said.contains("not a current copy") && said.contains("stores 60 keys"), "{said}");
-    assert!(succeeds(backup(&old, here, "anew")).contains("starts anew"));
+    let said = succeeds(backup(&old, here, "resumed --base base --skip-unreadable"));
+    assert!(said.contains("stores 60 keys"), "{said}");
+    succeeds(backup(&old, here, "anew --skip-unreadable"));
     for name in ["base", "resumed", "anew"] {
         assert_eq!(restored(&old, &new, here, name) == expected, name != "base", "{name}");
     }

@@ -24,7 +24,9 @@ fn import_refuses_an_export_that_failed_or_was_cut_anywhere() {
     let whole = succeeds(quorate(&old, here, "export -"));
     let mut broken = vec![shell(&old, "quorate export - --config missing").stdout];
     during_an_outage(&mut old, |old| broken.push(quorate(old, here, "export -").stdout));
-    assert!(broken[1].len() > 1000);
+    plant_a_late_obstacle(&old);
+    broken.push(quorate(&old, here, "export -").stdout);
+    assert!(broken[2].len() > 1000);
     let line_end = whole.match_indices('\n').nth(17).unwrap().0;
     let cuts = [line_end - 1, line_end, line_end + 1, line_end + 5, whole.len() - 2];
     broken.extend(cuts.map(|end| whole.as_bytes()[..end].to_vec()));

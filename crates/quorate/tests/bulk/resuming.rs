@@ -6,7 +6,6 @@ use std::time::SystemTime;
 
 use quorate_protocol::crypto::Cluster;
 use quorate_protocol::record::Namespace;
-use serde_json::Value;
 use sha2::{Digest, Sha256};
 
 use super::*;
@@ -111,10 +110,9 @@ fn an_imports_checkpoint_is_private_and_confirms_no_guess() {
 
 #[test]
 fn an_earlier_restore_neither_stands_for_lost_keys_nor_permits_overwriting() {
-    let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
-    let (expected, here) = (fill(&old), new.dir.path());
+    let (old, new) = (TestCluster::start(2), TestCluster::start(1));
+    let (expected, here) = (fill_two_parts(&old), new.dir.path());
     succeeds(quorate(&old, here, "backup-key key"));
-    during_an_outage(&mut old, |old| fails(quorate(old, here, BACKUP), "no quorum"));
     succeeds(quorate(&old, here, BACKUP));
     let interrupt = || {
         delete_all(&new);
@@ -150,61 +148,42 @@ fn an_earlier_restore_neither_stands_for_lost_keys_nor_permits_overwriting() {
 }
 
 #[test]
-fn a_resumed_backup_checks_its_parts_and_says_if_it_is_not_current() {
-    let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
+fn a_job_that_is_run_again_keeps_nothing_of_its_earlier_run() {
+    let (old, new) = (TestCluster::start(2), TestCluster::start(1));
     let here = new.dir.path();
     fill(&old);
     succeeds(quorate(&old, here, "backup-key key"));
-    during_an_outage(&mut old, |old| fails(quorate(old, here, BACKUP), "no quorum"));
-    copy(here, "b", "interrupted");
-    let current = change_all(&old);
-
-    let said = succeeds(quorate(&old, here, &format!("{BACKUP} --json")));
-    let summary: Value = serde_json::from_str(said.lines().next().unwrap()).unwrap();
-    assert!(said.contains("not a current copy") && summary["resumed_from"].is_string(), "{said}");
-    copy(here, "interrupted/checkpoint", "b");
-    fails(quorate(&old, here, BACKUP), "never overwrites");
-
-    let (part, checkpoint) = (here.join("b/part-000001.age"), here.join("b/checkpoint"));
+    let mut expected = contents(&old);
+    plant_a_late_obstacle(&old);
+    for job in [BACKUP, "export e"] {
+        fails(quorate(&old, here, job), "unreadable");
+    }
+    copy(here, "b/checkpoint", "left");
     let cut = |path: &Path| fs::write(path, &fs::read(path).unwrap()[..100]).unwrap();
-    let harms: [&dyn Fn(); 4] =
-        [&|| fs::remove_file(&part).unwrap(), &|| cut(&part), &|| cut(&checkpoint), &|| {
-            age(&checkpoint, "backup-checkpoint", 3700)
-        }];
-    for harm in harms {
-        fs::remove_dir_all(here.join("b")).unwrap();
-        copy(here, "interrupted", "b");
-        harm();
-        let said = succeeds(quorate(&old, here, BACKUP));
+    cut(&here.join("e.checkpoint"));
+    let client = old.client();
+    let puts = Vec::from_iter(expected.keys().map(|name| client.put(name, "changed")));
+    puts.into_iter().for_each(|put| _ = put.wait().unwrap());
+    expected.values_mut().for_each(|value| *value = "changed".into());
+
+    for (job, undo) in [(BACKUP, &restore(&old)[..]), ("export e", "import e")] {
+        let said = succeeds(quorate(&old, here, &format!("{job} --skip-unreadable --json")));
+        assert!(said.contains("Left out 1 ") && said.contains(r#""skipped":1"#), "{said}");
         delete_all(&new);
-        assert!(succeeds(quorate(&new, here, &restore(&old))).contains("as they were between 20"));
-        assert!(contents(&new) == current);
-        assert!(said.contains("starts anew") && !said.contains("not a current copy"), "{said}");
+        succeeds(quorate(&new, here, undo));
+        assert!(contents(&new) == expected);
     }
+    copy(here, "left", "b/checkpoint");
+    fails(quorate(&old, here, BACKUP), "never overwrites");
 }
 
 #[test]
-fn a_resumed_job_counts_the_records_that_all_its_runs_left_out() {
-    let (mut cluster, scratch) = (TestCluster::start(2), tempfile::tempdir().unwrap());
-    let (writer, here) = (rubbish_writer(&cluster), scratch.path());
-    (0..60).for_each(|n| _ = writer.put(n.to_string(), "rubbish").wait().unwrap());
-    succeeds(quorate(&cluster, here, "backup-key key"));
-    let jobs = [BACKUP, "export e"].map(|job| format!("{job} --skip-unreadable --json"));
-    during_an_outage(&mut cluster, |down| {
-        jobs.iter().for_each(|job| fails(quorate(down, here, job), "Left out"));
-    });
-    for job in &jobs {
-        let said = succeeds(quorate(&cluster, here, job));
-        assert!(said.contains("Left out 60 ") && said.contains(r#""skipped":60"#), "{said}");
-    }
-}
-
-#[test]
-fn a_resumed_export_writes_only_to_its_own_unchanged_file() {
-    let mut cluster = TestCluster::start(2);
+fn an_export_that_is_run_again_writes_only_to_its_own_file() {
+    let cluster = TestCluster::start(2);
     let (expected, scratch) = (fill(&cluster), tempfile::tempdir().unwrap());
     let here = scratch.path();
-    during_an_outage(&mut cluster, |down| fails(quorate(down, here, "export e"), "no quorum"));
+    plant_a_late_obstacle(&cluster);
+    fails(quorate(&cluster, here, "export e"), "unreadable");
     let (partial, elsewhere) = (here.join("e.partial"), here.join("elsewhere"));
     fails(quorate(&cluster, here, "import e.partial"), "cut short");
     let before = fs::read(&partial).unwrap();
@@ -229,31 +208,10 @@ fn a_resumed_export_writes_only_to_its_own_unchanged_file() {
     fs::write(&elsewhere, String::from_utf8(before).unwrap().replace("balance", "BALANCE"))
         .unwrap();
     fs::rename(&elsewhere, &partial).unwrap();
-    assert!(succeeds(quorate(&cluster, here, "export e")).contains("starts anew"));
-    delete_all(&cluster);
-    succeeds(quorate(&cluster, here, "import e"));
-    assert!(contents(&cluster) == expected);
-}
-
-#[test]
-fn a_retry_that_reads_nothing_does_not_renew_a_checkpoint() {
-    let (mut cluster, scratch) = (TestCluster::start(2), tempfile::tempdir().unwrap());
-    let here = scratch.path();
-    fill(&cluster);
-    succeeds(quorate(&cluster, here, "backup-key key"));
-    let jobs = [
-        (BACKUP, "b/checkpoint", "backup-checkpoint"),
-        ("export e", "e.checkpoint", "export-checkpoint"),
-    ];
-    during_an_outage(&mut cluster, |down| {
-        for (job, checkpoint, kind) in jobs {
-            fails(quorate(down, here, job), "no quorum");
-            age(&here.join(checkpoint), kind, 3000);
-            let aged = fs::read(here.join(checkpoint)).unwrap();
-            fails(quorate(down, here, job), "no quorum");
-            assert!(fs::read(here.join(checkpoint)).unwrap() == aged, "{job}");
-        }
-    });
+    succeeds(quorate(&cluster, here, "export e --skip-unreadable"));
+    let new = TestCluster::start(1);
+    succeeds(quorate(&new, here, "import e"));
+    assert!(contents(&new) == expected);
 }
 
 #[test]

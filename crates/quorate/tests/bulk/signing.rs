@@ -61,15 +61,15 @@ fn a_readers_backup_is_checked_with_no_cluster() {
 
 #[test]
 fn a_backup_does_not_sign_the_parts_that_another_credential_left() {
-    let (mut cluster, scratch) = (TestCluster::start(2), tempfile::tempdir().unwrap());
+    let (cluster, scratch) = (TestCluster::start(2), tempfile::tempdir().unwrap());
     let (count, here) = (fill(&cluster).len(), scratch.path());
     succeeds(quorate(&cluster, here, "backup-key key"));
-    during_an_outage(&mut cluster, |down| fails(quorate(down, here, BACKUP), "no quorum"));
+    plant_a_late_obstacle(&cluster);
+    fails(quorate(&cluster, here, BACKUP), "unreadable");
     let left = fs::read(here.join("b/part-000001.age")).unwrap();
 
     use_new_credential(&cluster, Role::Reader);
-    let said = succeeds(quorate(&cluster, here, BACKUP));
-    assert!(said.contains("starts anew") && !said.contains("not a current copy"), "{said}");
+    succeeds(quorate(&cluster, here, &format!("{BACKUP} --skip-unreadable")));
     assert!(fs::read(here.join("b/part-000001.age")).unwrap() != left);
     let said = succeeds(quorate(&cluster, here, "check-backup b --identity key"));
     assert!(said.contains(&format!("Checked {count} keys")), "{said}");

@@ -73,8 +73,8 @@ fn members(cluster: &mut TestCluster, group: GroupId) -> impl Iterator<Item = &m
     cluster.servers.iter_mut().filter(move |server| keys.contains(&server.node.key))
 }
 
-/// Runs `action` while f+1 members of the group that a scan reaches first have no holds.
-pub(super) fn while_a_group_is_old(cluster: &mut TestCluster, action: impl FnOnce(&TestCluster)) {
+/// Runs `action` while f+1 members of a group have no holds.
+fn while_a_group_is_old(cluster: &mut TestCluster, action: impl FnOnce(&TestCluster)) {
     let first = cluster.map.layout.slots[0];
     members(cluster, first).take(2).for_each(|it| it.start(|it| Meddled(it, Old::default())));
     action(cluster);
@@ -176,7 +176,7 @@ fn copies_under_load_and_liars_are_states_that_existed() {
     });
 
     let (laps, outputs): (Vec<_>, Vec<_>) = runs.into_iter().unzip();
-    outputs.into_iter().for_each(|output| assert!(!succeeds(output).contains("snapshot")));
+    outputs.into_iter().for_each(|output| _ = succeeds(output));
     succeeds(quorate(&target, here, &format!("restore b --identity key{}", signer(&cluster))));
     let exports = (0..3).map(|n| parse(&fs::read(here.join(format!("e{n}"))).unwrap()));
     for (copy, laps) in [contents(&target)].into_iter().chain(exports).zip(laps) {
@@ -204,43 +204,15 @@ fn an_export_has_no_write_from_after_its_first_line() {
 }
 
 #[test]
-fn beside_old_servers_a_copy_fails_if_a_transaction_commits_and_not_for_a_put() {
+fn beside_old_servers_an_export_has_no_write_from_after_its_first_line() {
     while_a_group_is_old(&mut TestCluster::start(1), |cluster| {
         let client = cluster.client();
-        put_all(&client, "large", 10, &[b'0'; 256 << 10]);
-        assert!(transfer(&client, [0, 1]));
-        let torn = export_around(cluster, || assert!(transfer(&client, [0, 1])));
-        assert!(torn.stdout.ends_with(b"{\"export_failed\":true}\n"));
-        fails(torn, "may hold half of one");
+        put_all(&client, "large", 100, &[b'0'; 256 << 10]);
+        let before = contents(cluster);
+        let output = export_around(cluster, || put_all(&client, "large", 100, b"1"));
+        assert!(parse(&output.stdout) == before);
+        succeeds(output);
     });
-    while_a_group_is_old(&mut TestCluster::start(1), |cluster| {
-        let client = cluster.client();
-        put_all(&client, "large", 10, &[b'0'; 256 << 10]);
-        let said = succeeds(export_around(cluster, || put_all(&client, "large", 10, b"1")));
-        assert!(said.contains("This is not a snapshot"));
-        let said = succeeds(quorate(cluster, cluster.dir.path(), "export e --json"));
-        assert!(said.contains(r#""snapshot":false"#), "{said}");
-    });
-}
-
-#[test]
-fn an_interrupted_copy_starts_anew_if_a_transaction_has_committed_since() {
-    let (mut cluster, target) = (TestCluster::start(2), TestCluster::start(1));
-    let here = target.dir.path();
-    put_all(&cluster.client(), "account", ACCOUNTS, b"1");
-    succeeds(quorate(&cluster, here, "backup-key key"));
-    let jobs = ["export e", "backup b --recipient key.pub"];
-    during_an_outage(&mut cluster, |down| {
-        jobs.into_iter().for_each(|job| fails(quorate(down, here, job), "no quorum"));
-    });
-    let client = cluster.client();
-    (1..ACCOUNTS).for_each(|from| assert!(transfer(&client, [from, 0])));
-    let said = jobs.map(|job| succeeds(quorate(&cluster, here, job)));
-    succeeds(quorate(&target, here, &format!("restore b --identity key{}", signer(&cluster))));
-    let expected = Contents::from([("account0".into(), ACCOUNTS.to_string().into())]);
-    assert_eq!(contents(&target), expected);
-    assert_eq!(parse(&fs::read(here.join("e")).unwrap()), expected);
-    assert!(said.iter().all(|said| said.contains("starts anew, because transactions")), "{said:?}");
 }
 
 /// Has a clock that is a minute ahead.

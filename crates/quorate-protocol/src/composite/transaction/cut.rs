@@ -1,14 +1,14 @@
 //! Reads records as they are stored, and says what those of one instant stand for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
 
 use super::intent;
-use super::status::{self, Status};
+use super::status::{Entry, Listed, Status};
 use crate::client::{Operation, Success};
-use crate::composite::executor::{Spawned, Spawner, all};
-use crate::envelope::{self, Envelope, Space};
+use crate::composite::executor::{Spawned, Spawner};
+use crate::envelope::{self, Envelope, Nonce, Space, TransactionId};
 use crate::error::{Error, Reason};
 use crate::record::{Id, Version};
 use crate::time::Micros;
@@ -24,49 +24,108 @@ impl Spawner {
             Ok(join_all(ids.into_iter().map(|id| handle.start(id, Operation::Get))).await)
         })
     }
+}
 
-    /// The version of each status record that exists, with up to `room` gets in flight. Every
-    /// commit changes one for good.
-    pub fn status_versions(
-        &self,
-        deadline: Micros,
-        room: usize,
-    ) -> Spawned<Vec<Result<Option<Version>, Error>>> {
-        self.run((deadline, Error::NotApplied), async move |handle| {
-            let version = async |&number: &u8| {
-                let read = handle.start(status::id_of(&handle, number), Operation::Get).await;
-                Ok::<_, Error>(read.map(|read| read.found.and(read.version)))
-            };
-            let mut versions = Vec::new();
-            for numbers in Vec::from_iter(0..=u8::MAX).chunks(room) {
-                versions.extend(all(numbers.iter().map(version)).await?);
-            }
-            Ok(versions)
-        })
+/// Numbers the rounds of a copy. Every get of one round ends before the next round begins.
+pub type Round = u64;
+
+/// A key as a copy has it.
+#[derive(Clone, Copy)]
+pub struct Copied {
+    version: Version,
+    locker: Option<TransactionId>,
+    last_put: Round,
+}
+
+impl Copied {
+    /// A key that was never written.
+    pub const ABSENT: Self = Self { version: Version::ABSENT, locker: None, last_put: 0 };
+
+    /// A get of round `last_put` found the put that `version` follows, or a later update of it.
+    pub fn new(version: Version, plaintext: &[u8], last_put: Round) -> Self {
+        Self { version, locker: locker(plaintext), last_put }
     }
 }
 
-/// The status records of a copy of a namespace.
+fn locker(plaintext: &[u8]) -> Option<TransactionId> {
+    envelope::unless_plain(plaintext)?.intent
+}
+
+/// A get gives a key that was never written the current generation.
+fn plain_if_absent(version: Version) -> Version {
+    let plain = Version { generation: 0, ..version };
+    if plain == Version::ABSENT { plain } else { version }
+}
+
+/// Whether only updates lie between two versions of a key.
+pub fn has_same_put(one: Version, other: Version) -> bool {
+    Version { step: 0, ..one } == Version { step: 0, ..other }
+}
+
+/// The status records of a copy of a namespace, each with the round that first found each entry.
 #[derive(Default)]
-pub struct Decisions(BTreeMap<Id, Status>);
+pub struct Decisions(BTreeMap<Id, (Status, BTreeMap<Nonce, Round>)>);
 
 impl Decisions {
     /// Takes in the copy's newest record of `id`, of whatever kind.
-    pub fn note(&mut self, id: Id, found: Option<&[u8]>) -> Result<(), Reason> {
-        self.0.remove(&id);
+    pub fn note(&mut self, round: Round, id: Id, found: Option<&[u8]>) -> Result<(), Reason> {
+        let (_, known) = self.0.remove(&id).unwrap_or_default();
         if let Some(Envelope { space: Space::Status, name, .. }) = found.and_then(Envelope::decode)
         {
             let &[number] = name else { return Err(Reason::Malformed) };
-            self.0.insert(id, Status::decode(number, found).map_err(|_| Reason::Malformed)?);
+            let status = Status::decode(number, found).map_err(|_| Reason::Malformed)?;
+            let nonces = status.entries.iter().map(|entry| entry.id.nonce);
+            let rounds =
+                nonces.map(|nonce| (nonce, *known.get(&nonce).unwrap_or(&round))).collect();
+            self.0.insert(id, (status, rounds));
         }
         Ok(())
+    }
+
+    fn open(&self) -> impl Iterator<Item = (&Entry, Round)> {
+        let entries = self.0.values().flat_map(|(status, rounds)| {
+            status.entries.iter().map(|entry| (entry, rounds[&entry.id.nonce]))
+        });
+        entries.filter(|(entry, _)| entry.writes.is_none())
+    }
+
+    /// The keys of the transactions that are undecided in the copy.
+    pub fn open_keys(&self) -> BTreeSet<Id> {
+        self.open().flat_map(|(entry, _)| &entry.keys).map(|key| key.id).collect()
+    }
+
+    /// Whether the copy may have a write that an undecided transaction must precede. That one has
+    /// then validated its keys, and may yet commit, so the copy can neither have it nor lack it.
+    ///
+    /// `keys` has each of [`Decisions::open_keys`] that is readable.
+    pub fn is_overtaken(&self, keys: &BTreeMap<Id, Copied>) -> bool {
+        self.open().any(|(entry, found_in)| {
+            let copied = || entry.keys.iter().map(|listed| (listed, keys.get(&listed.id)));
+            let holds = |key: Option<&Copied>| key.is_some_and(|key| key.locker == Some(entry.id));
+            // Only a put erases an intent. A transaction validates after its entry is saved, and
+            // that was not yet so when the round before `found_in` began.
+            let is_unlocked = |listed: &Listed, key: &Copied| {
+                listed.is_locked
+                    && key.locker != Some(entry.id)
+                    && ((key.version.counter, key.version.tag) == (0, 0)
+                        || listed.version.is_some_and(|it| has_same_put(it, key.version))
+                        || key.last_put + 1 < found_in)
+            };
+            let is_disturbed = |(listed, key): (&Listed, Option<&Copied>)| match listed.is_locked {
+                true => !holds(key),
+                false => key.map(|key| key.version) != listed.version.map(plain_if_absent),
+            };
+            copied().any(|(_, key)| holds(key))
+                && !copied().any(|(listed, key)| key.is_some_and(|key| is_unlocked(listed, key)))
+                && copied().any(is_disturbed)
+        })
     }
 
     /// Replaces an intent by its key's new content if the copy has its transaction's commit, and
     /// otherwise by the old content. A live status record could show a later commit.
     pub fn resolve(&self, id: Id, plaintext: Vec<u8>) -> Option<Vec<u8>> {
-        let locker = envelope::unless_plain(&plaintext).and_then(|found| found.intent);
-        let entry = locker.and_then(|locker| self.0.values().find_map(|it| it.entry(locker)));
+        let entry =
+            locker(&plaintext).and_then(|it| self.0.values().find_map(|(s, _)| s.entry(it)));
         let read =
             Success { found: Some(plaintext), version: None, times: None, certificate: None };
         intent::unlocked(id, read, entry.and_then(|entry| entry.writes.as_ref())).found

@@ -26,7 +26,7 @@ use std::rc::Rc;
 
 use futures_util::{FutureExt, future};
 
-pub use self::cut::Decisions;
+pub use self::cut::{Copied, Decisions, Round, has_same_put};
 pub use self::interactive::Transaction;
 pub use self::multi_get::{Provenance, may_be_torn};
 use self::scheduler::{Claim, Ending, Function, Scheduler, Seniority, Turn};

@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 
 use crate::batch::Item;
+use crate::credential::Holder;
+use crate::crypto::PublicKey;
 use crate::record::Namespace;
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::Storage;
@@ -13,13 +15,17 @@ use crate::time::{Micros, SECOND};
 use crate::wire::{Refusal, Reply, Request, RequestId};
 
 const LONGEST: Micros = SECOND;
-/// After a hold, a namespace has none for this many times as long. So any credential may ask.
+/// After a hold, its credential has none for this many times as long. So any credential may ask, and
+/// a thief can't use up a backup's holds.
 const REST: Micros = 9;
+/// A namespace has no hold while this many of its credentials rest.
+const MAX_RESTING: usize = 3;
 /// A write that would pass this many bytes, over all namespaces, ends its namespace's hold.
 const MAX_BYTES: usize = 64 << 20;
 
 struct Hold {
     session: SessionId,
+    key: PublicKey,
     began: Micros,
     until: Micros,
     writes: Vec<(SessionId, Request)>,
@@ -29,8 +35,8 @@ struct Hold {
 #[derive(Default)]
 pub(crate) struct Holds {
     active: BTreeMap<Namespace, Hold>,
-    /// When each namespace that has had a hold lately may have the next.
-    resting: BTreeMap<Namespace, Micros>,
+    /// When each credential that has had a hold lately may have the next.
+    resting: BTreeMap<Namespace, BTreeMap<PublicKey, Micros>>,
 }
 
 impl Holds {
@@ -44,19 +50,23 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn set_hold(
         &mut self,
         (session, request): (SessionId, RequestId),
-        namespace: Namespace,
+        Holder { namespace, key }: Holder,
         is_on: bool,
     ) -> Outcome {
         let (Holds { active, resting }, now) = (&mut self.inbound.holds, self.now.steady);
-        resting.retain(|_, until| now < *until);
+        resting.values_mut().for_each(|keys| keys.retain(|_, until| now < *until));
+        resting.retain(|_, keys| !keys.is_empty());
+        let must_wait =
+            |keys: &BTreeMap<_, _>| keys.contains_key(&key) || keys.len() >= MAX_RESTING;
         match active.get_mut(&namespace) {
             Some(hold) if !is_on && hold.session == session => hold.until = now,
-            None if is_on && resting.contains_key(&namespace) => {
+            None if is_on && resting.get(&namespace).is_some_and(must_wait) => {
                 return Err(Refusal::Inapplicable.into());
             }
             None if is_on => {
                 let (until, writes) = (now + LONGEST, Vec::new());
-                active.insert(namespace, Hold { session, began: now, until, writes, bytes: 0 });
+                active
+                    .insert(namespace, Hold { session, key, began: now, until, writes, bytes: 0 });
             }
             _ => {}
         }
@@ -93,7 +103,7 @@ impl<S: Storage> Replica<S> {
         let due = self.inbound.holds.active.extract_if(.., |_, hold| hold.until <= now);
         for (namespace, hold) in Vec::from_iter(due) {
             let rest = REST * (hold.until - hold.began);
-            self.inbound.holds.resting.insert(namespace, now + rest);
+            self.inbound.holds.resting.entry(namespace).or_default().insert(hold.key, now + rest);
             for (session, request) in hold.writes {
                 let id = request.id().unwrap_or(0);
                 let outcome = self.receive(session, request);

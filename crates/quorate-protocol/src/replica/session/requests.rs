@@ -217,7 +217,7 @@ impl<S: Storage> Replica<S> {
             Request::List { request, slots, cursor, with_fingerprints } => {
                 self.list_ids(session, request, namespace, slots, cursor, with_fingerprints)
             }
-            Request::Hold { request, is_on } => self.set_hold((session, request), namespace, is_on),
+            Request::Hold { request, is_on } => self.set_hold((session, request), holder, is_on),
             Request::Audit { request, challenges } if challenges.len() <= MAX_CHALLENGES => {
                 Ok(self.audits.add((session, request), namespace, challenges)?)
             }

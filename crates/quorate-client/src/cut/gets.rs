@@ -1,0 +1,196 @@
+//! Brings the copies of a round's unconfirmed ids up to new gets.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::{Duration, Instant};
+
+use futures_executor::block_on;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use quorate_protocol::client::Success;
+use quorate_protocol::composite::{Decisions, MAX_BYTES, Round, Window, has_same_put};
+use quorate_protocol::record::{Id, MAX_VALUE};
+use quorate_protocol::time::{MILLISECOND, Micros, Now};
+
+use super::spool::Spool;
+use super::table::{Review, Writer};
+use super::views::{Copy, Row};
+use super::{Patience, failed, share_before};
+use crate::Client;
+use crate::error::{Error, Reason};
+use crate::lanes::{Lanes, RUN};
+
+/// How long its reads may wait in queues, at first and at most.
+const DELAY: Micros = 3 * MILLISECOND;
+const LONGEST_DELAY: Micros = 192 * MILLISECOND;
+/// How many batches may end before an earlier one.
+const AHEAD: usize = 2048;
+/// A get that fails for a cause that can pass is tried at least this often.
+const TRIES: u32 = 3;
+const PAUSE: Duration = Duration::from_millis(20);
+
+/// Some ids that are got together.
+struct Batch {
+    number: usize,
+    rows: Vec<(Id, Row)>,
+    /// The places in `rows` of those whose gets have not succeeded.
+    left: Vec<usize>,
+    tries: u32,
+    /// Present once a get has failed.
+    give_up: Option<Instant>,
+}
+
+pub(super) struct Gets {
+    pub(super) spool: Spool,
+    pub(super) decisions: Decisions,
+    /// Why the last unreadable record was so.
+    pub(super) unreadable: Reason,
+    lanes: Lanes,
+    room: usize,
+    patience: Patience,
+    delay: Micros,
+    window: Window,
+    /// The length of the longest record lately. It bounds the window.
+    largest: usize,
+}
+
+impl Gets {
+    pub(super) fn new(client: &Client, spool: Spool, patience: Patience) -> Self {
+        Self {
+            spool,
+            decisions: Decisions::default(),
+            unreadable: Reason::Malformed,
+            lanes: Lanes::to_one_group(client, 1),
+            room: client.room().count(0),
+            patience,
+            delay: DELAY,
+            window: Window::new(Now::read().steady, DELAY),
+            largest: MAX_VALUE,
+        }
+    }
+
+    /// Takes a larger share of a busy cluster, so as to read faster than others write.
+    pub(super) fn hurry(&mut self) {
+        if self.delay < LONGEST_DELAY {
+            self.delay *= 4;
+            self.window = Window::new(Now::read().steady, self.delay);
+        }
+    }
+
+    /// Gets each id of `review`, and says whether any was not what its copy is. If a get finds the
+    /// version that one before the round found, the key had that version when the round began.
+    pub(super) fn run(
+        &mut self,
+        round: Round,
+        review: &mut Review,
+        output: &mut Writer,
+        progress: &mut impl FnMut(u64, f64),
+    ) -> Result<bool, Error> {
+        let (mut running, mut ended) = (FuturesUnordered::new(), BTreeMap::new());
+        let (mut begun, mut written, mut in_flight, mut count) = (0, 0, 0, 0);
+        let mut has_changed = false;
+        loop {
+            let window = self.window.size().min(self.room);
+            let window = (MAX_BYTES / self.largest.max(1)).clamp(1, window);
+            while in_flight + window.min(RUN) <= window && ended.len() < AHEAD {
+                let rows = std::iter::from_fn(|| review.next().transpose()).take(window.min(RUN));
+                let rows = rows.collect::<io::Result<Vec<_>>>().map_err(failed)?;
+                if rows.is_empty() {
+                    break;
+                }
+                let left = Vec::from_iter(0..rows.len());
+                in_flight += rows.len();
+                running.push(self.start(Batch {
+                    number: begun,
+                    rows,
+                    left,
+                    tries: 0,
+                    give_up: None,
+                }));
+                begun += 1;
+            }
+            let Some((mut batch, began, reads)) = block_on(running.next()) else {
+                return Ok(has_changed);
+            };
+            let reads = reads
+                .unwrap_or_else(|error| batch.left.iter().map(|_| Err(error.clone())).collect());
+            let now = Now::read().steady;
+            for (place, read) in std::mem::take(&mut batch.left).into_iter().zip(reads) {
+                match read {
+                    Err(error) if !error.reason().is_unreadable_record() => {
+                        let give_up =
+                            *batch.give_up.get_or_insert_with(|| self.patience.for_a_fault());
+                        let is_over = batch.tries >= TRIES && Instant::now() >= give_up;
+                        if is_over || !error.is_retryable() {
+                            return Err(error);
+                        }
+                        batch.left.push(place);
+                    }
+                    read => {
+                        self.window.ended(began, now);
+                        let (id, row) = &mut batch.rows[place];
+                        has_changed |=
+                            self.keep(round, *id, &mut row.copy, read).map_err(failed)?;
+                        in_flight -= 1;
+                    }
+                }
+            }
+            if !batch.left.is_empty() {
+                std::thread::sleep(PAUSE);
+                running.push(self.start(batch));
+                continue;
+            }
+            ended.insert(batch.number, batch.rows);
+            while let Some(rows) = ended.remove(&written) {
+                rows.iter().try_for_each(|(id, row)| output.push(*id, row)).map_err(failed)?;
+                (written, count) = (written + 1, count + rows.len() as u64);
+                progress(count, share_before(rows[0].0));
+            }
+        }
+    }
+
+    /// Gives the batch back with its start, and the results of its gets.
+    #[allow(clippy::type_complexity)]
+    fn start(
+        &mut self,
+        mut batch: Batch,
+    ) -> impl Future<Output = (Batch, Micros, Result<Vec<Result<Success, Error>>, Error>)> + use<>
+    {
+        let ids = Vec::from_iter(batch.left.iter().map(|&place| batch.rows[place].0));
+        ids[1..].iter().for_each(|&id| _ = self.lanes.next(|| id));
+        let (lane, now) = (self.lanes.next(|| ids[0]), Now::read().steady);
+        batch.tries += 1;
+        let reads = lane.spawner().read_records(now + lane.timeout_micros(), ids);
+        reads.map(move |reads| (batch, now, reads))
+    }
+
+    /// Makes a get's result the copy of its id. Says whether that changed the copy.
+    fn keep(
+        &mut self,
+        round: Round,
+        id: Id,
+        copy: &mut Copy,
+        read: Result<Success, Error>,
+    ) -> io::Result<bool> {
+        let read = read.map(|read| read.found.zip(read.version)).map_err(|it| it.reason().clone());
+        let found = read.as_ref().ok().and_then(Option::as_ref).map(|(found, _)| &found[..]);
+        self.largest = found.map_or(0, <[u8]>::len).max(self.largest - self.largest / 16);
+        *copy = match (self.decisions.note(round, id, found).and(read), *copy) {
+            (Ok(None), Copy::Absent) | (Err(_), Copy::Unreadable) => return Ok(false),
+            (Ok(Some((_, new))), Copy::Record(old, ..)) if new == old => return Ok(false),
+            (Ok(None), _) => Copy::Absent,
+            (Err(reason), _) => {
+                self.unreadable = reason;
+                Copy::Unreadable
+            }
+            (Ok(Some((plaintext, new))), old) => {
+                let last_put = match old {
+                    Copy::Record(old, _, last_put) if has_same_put(old, new) => last_put,
+                    _ => round,
+                };
+                Copy::Record(new, self.spool.push(plaintext)?, last_put)
+            }
+        };
+        Ok(true)
+    }
+}

@@ -1,0 +1,297 @@
+//! Keeps the row of every id on disk, in sorted runs of which the newest counts.
+//!
+//! A round reads only the rows whose ids were listed in it, and those that its lists may not uphold.
+//! To find the latter, each run notes in memory which blocks have rows with which support.
+
+use std::collections::HashMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_protocol::listing::Witnesses;
+use quorate_protocol::map::{GroupId, Map};
+use quorate_protocol::record::Id;
+
+use super::spool::{Place, Spool};
+use super::views::{Age, Lists, Mentions, Row};
+use crate::roll::{Merge, Sorted};
+
+const BLOCK_BYTES: usize = 32 << 10;
+/// Each run has over this many times the rows of the next.
+const GROWTH: u64 = 6;
+
+/// A group, and the support of some of its rows.
+type Class = (GroupId, (Witnesses, Age));
+/// The lists of every group.
+pub(super) type AllLists = HashMap<GroupId, Lists>;
+
+fn upholds(lists: &AllLists, (group, support): Class) -> bool {
+    lists.get(&group).is_some_and(|lists| lists.upholds(support))
+}
+
+/// Rows in the order of their ids. A block has each row's id, length and bytes.
+struct Blocks {
+    spool: Spool,
+    /// The last id of each block, and where the block is.
+    index: Vec<(Id, Place)>,
+}
+
+/// Takes the next id, and its row's bytes, from a block.
+fn split<'a>(block: &mut &'a [u8]) -> io::Result<(Id, &'a [u8])> {
+    let (id, length) = <(Id, u16)>::deserialize(block)?;
+    Ok((id, block.split_off(..length.into()).ok_or(io::ErrorKind::UnexpectedEof)?))
+}
+
+impl Blocks {
+    fn block(&self, number: usize) -> io::Result<Vec<(Id, Row)>> {
+        let bytes = self.spool.read(self.index[number].1)?;
+        let (mut rest, mut rows) = (&bytes[..], Vec::new());
+        while !rest.is_empty() {
+            let (id, row) = split(&mut rest)?;
+            rows.push((id, borsh::from_slice(row)?));
+        }
+        Ok(rows)
+    }
+
+    fn rows(self: Rc<Self>, numbers: impl IntoIterator<Item = usize> + 'static) -> Sorted<Row> {
+        Box::new(numbers.into_iter().flat_map(move |number| match self.block(number) {
+            Ok(rows) => rows.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        }))
+    }
+}
+
+/// Where the rows of one class are in a run.
+#[derive(Default)]
+struct Members {
+    count: u64,
+    blocks: Vec<u32>,
+}
+
+struct Run {
+    blocks: Rc<Blocks>,
+    /// It lacks the classes whose rows have all been given to a later run.
+    classes: HashMap<Class, Members>,
+    length: u64,
+}
+
+impl Run {
+    fn rows(self) -> Sorted<Row> {
+        let numbers = 0..self.blocks.index.len();
+        self.blocks.rows(numbers)
+    }
+}
+
+/// Writes a run.
+pub(super) struct Writer {
+    map: Map,
+    blocks: Blocks,
+    classes: HashMap<Class, Members>,
+    length: u64,
+    block: Vec<u8>,
+    last: Id,
+}
+
+impl Writer {
+    /// Takes the ids in order.
+    pub(super) fn push(&mut self, id: Id, row: &Row) -> io::Result<()> {
+        (id, borsh::object_length(row)? as u16, row).serialize(&mut self.block)?;
+        let members = self.classes.entry((self.map.layout.group_of(&id), row.support)).or_default();
+        let number = self.blocks.index.len() as u32;
+        members.blocks.extend((members.blocks.last() != Some(&number)).then_some(number));
+        (members.count, self.length, self.last) = (members.count + 1, self.length + 1, id);
+        if self.block.len() >= BLOCK_BYTES { self.end_block() } else { Ok(()) }
+    }
+
+    fn end_block(&mut self) -> io::Result<()> {
+        if !self.block.is_empty() {
+            let place = self.blocks.spool.push(std::mem::take(&mut self.block))?;
+            self.blocks.index.push((self.last, place));
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> io::Result<Run> {
+        self.end_block()?;
+        self.blocks.spool.flush()?;
+        Ok(Run { blocks: Rc::new(self.blocks), classes: self.classes, length: self.length })
+    }
+}
+
+/// Looks up ids in one run, in their order.
+struct Finder {
+    blocks: Rc<Blocks>,
+    is_long: bool,
+    /// The block that it has read, its last id, and how far it has come in it.
+    block: Vec<u8>,
+    last: Option<Id>,
+    offset: usize,
+}
+
+impl Finder {
+    fn find(&mut self, wanted: Id) -> io::Result<Option<Row>> {
+        if self.last < Some(wanted) {
+            let index = &self.blocks.index;
+            let next = index.get(index.partition_point(|(last, _)| *last < wanted));
+            let Some(&(last, place)) = next else { return Ok(None) };
+            (self.block, self.last, self.offset) = (self.blocks.spool.read(place)?, Some(last), 0);
+        }
+        loop {
+            let mut rest = &self.block[self.offset..];
+            let (id, row) = split(&mut rest)?;
+            if id >= wanted {
+                return (id == wanted).then(|| borsh::from_slice(row)).transpose();
+            }
+            self.offset = self.block.len() - rest.len();
+        }
+    }
+}
+
+pub(super) struct Table {
+    directory: PathBuf,
+    /// The oldest is first.
+    runs: Vec<Run>,
+    /// A run with more rows than this is not searched for an id that has changed.
+    long_run: u64,
+}
+
+/// One round's pass over the table. It gives the rows whose copies need a get, in order.
+pub(super) struct Review<'a> {
+    lists: &'a AllLists,
+    mentions: Merge<Mentions>,
+    finders: Vec<Finder>,
+    pub(super) confirmed: Writer,
+}
+
+impl Table {
+    pub(super) fn new(directory: &Path, long_run: u64) -> Self {
+        Self { directory: directory.into(), runs: Vec::new(), long_run }
+    }
+
+    pub(super) fn writer(&self, map: &Map) -> io::Result<Writer> {
+        Ok(Writer {
+            map: map.clone(),
+            blocks: Blocks { spool: Spool::new(&self.directory)?, index: Vec::new() },
+            classes: HashMap::new(),
+            length: 0,
+            block: Vec::new(),
+            last: Id([0; _]),
+        })
+    }
+
+    /// At least as many rows as `lists` leave unconfirmed, of those that nobody has listed anew.
+    pub(super) fn at_risk(&self, group: GroupId, lists: &Lists) -> u64 {
+        let classes = self.runs.iter().flat_map(|run| &run.classes);
+        let at_risk = classes.filter(|((of, support), _)| *of == group && !lists.upholds(*support));
+        at_risk.map(|(_, members)| members.count).sum()
+    }
+
+    /// Begins a pass over the ids of `fresh`, and the rows that `lists` do not uphold. Every row of
+    /// the pass must come back through [`Table::add`].
+    pub(super) fn review<'a>(
+        &mut self,
+        map: &Map,
+        lists: &'a AllLists,
+        mut fresh: Vec<Sorted<Mentions>>,
+    ) -> io::Result<Review<'a>> {
+        let shared = Rc::new(lists.clone());
+        for run in &mut self.runs {
+            let at_risk = run.classes.extract_if(|class, _| !upholds(lists, *class));
+            let mut numbers = Vec::from_iter(at_risk.flat_map(|(_, members)| members.blocks));
+            numbers.sort_unstable();
+            numbers.dedup();
+            let rows = run.blocks.clone().rows(numbers.into_iter().map(|number| number as usize));
+            let (lists, map) = (shared.clone(), map.clone());
+            let is_upheld = move |(id, row): &(Id, Row)| {
+                upholds(&lists, (map.layout.group_of(id), row.support))
+            };
+            let rows = rows.filter(move |row| !row.as_ref().is_ok_and(&is_upheld));
+            fresh.push(Box::new(rows.map(|row| row.map(|(id, _)| (id, Mentions::default())))));
+        }
+        let finders = self.finders();
+        Ok(Review { lists, mentions: Merge::new(fresh)?, finders, confirmed: self.writer(map)? })
+    }
+
+    /// The newest is first.
+    fn finders(&self) -> Vec<Finder> {
+        let finder = |run: &Run| Finder {
+            blocks: run.blocks.clone(),
+            is_long: run.length > self.long_run,
+            block: Vec::new(),
+            last: None,
+            offset: 0,
+        };
+        self.runs.iter().rev().map(finder).collect()
+    }
+
+    /// Gives what looks up rows. It must be given their ids in order.
+    pub(super) fn lookup(&self) -> impl FnMut(Id) -> io::Result<Row> + use<> {
+        let mut finders = self.finders();
+        move |id| {
+            let row = finders.iter_mut().find_map(|finder| finder.find(id).transpose());
+            row.transpose().map(Option::unwrap_or_default)
+        }
+    }
+
+    /// Adds runs that share no id.
+    pub(super) fn add(&mut self, writers: [Writer; 2]) -> io::Result<()> {
+        let [first, second] = writers.map(Writer::finish);
+        let mut runs = [first?, second?];
+        runs.sort_by_key(|run| std::cmp::Reverse(run.length));
+        self.runs.extend(runs.into_iter().filter(|run| run.length > 0));
+        Ok(())
+    }
+
+    /// Merges the newest runs, so that few are left.
+    pub(super) fn compact(&mut self, map: &Map) -> io::Result<()> {
+        let (mut first, mut newer) = (self.runs.len(), 0);
+        for (index, run) in self.runs.iter().enumerate().rev() {
+            first = if run.length <= GROWTH * newer { index } else { first };
+            newer += run.length;
+        }
+        if first < self.runs.len() {
+            let mut merged = self.writer(map)?;
+            for row in Merge::new(self.runs.drain(first..).map(Run::rows).collect())? {
+                row.and_then(|(id, row)| merged.push(id, &row))?;
+            }
+            self.runs.push(merged.finish()?);
+        }
+        Ok(())
+    }
+
+    /// Every row, in order.
+    pub(super) fn into_rows(self) -> io::Result<Merge<Row>> {
+        Merge::new(self.runs.into_iter().map(Run::rows).collect())
+    }
+}
+
+impl Review<'_> {
+    /// Most ids of a round have changed. To spare those a read from the disk keeps a round quick.
+    fn find(&mut self, id: Id, lists: &Lists, fresh: &Mentions) -> io::Result<Row> {
+        for finder in &mut self.finders {
+            if finder.is_long && lists.shows_change(fresh) {
+                return Ok(Row::forgotten(lists.age));
+            }
+            if let Some(row) = finder.find(id)? {
+                return Ok(row);
+            }
+        }
+        Ok(Row::default())
+    }
+
+    pub(super) fn next(&mut self) -> io::Result<Option<(Id, Row)>> {
+        while let Some((id, fresh)) = self.mentions.next().transpose()? {
+            let lists = &self.lists[&self.confirmed.map.layout.group_of(&id)];
+            let mut row = self.find(id, lists, &fresh)?;
+            if !lists.judge(&mut row, fresh) {
+                return Ok(Some((id, row)));
+            }
+            self.confirmed.push(id, &row)?;
+        }
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests;
