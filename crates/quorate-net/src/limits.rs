@@ -13,6 +13,9 @@ pub struct Limits {
     pub connections: usize,
     /// How long a dial may take, and how long a caller has to send its first frame.
     pub handshake: Duration,
+    /// How long a dialled session may owe a reply and bring no byte, before it is pinged. After as
+    /// long again, a new connection may replace it.
+    pub silence: Duration,
     /// The longest first frame from a caller, in bytes.
     pub first_frame: usize,
     /// How many of a caller's requests one poll reports. Each may ask for a 1 MiB value, so this
@@ -41,6 +44,7 @@ impl Default for Limits {
         Self {
             connections: 32_768,
             handshake: Duration::from_secs(5),
+            silence: Duration::from_secs(3),
             first_frame: 8 << 10,
             requests_per_turn: 128,
             total_requests_per_turn: 1024,

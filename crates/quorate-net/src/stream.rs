@@ -47,6 +47,8 @@ pub(crate) enum Failure {
     Closed,
     #[error("timed out")]
     TimedOut,
+    #[error("the connection fell silent, and a new one works")]
+    Silent,
     #[error("too many bytes were waiting in the connection's buffers")]
     Backlog,
     #[error("too many connections")]
@@ -133,6 +135,11 @@ impl Stream {
 
     pub(crate) fn has_input(&self) -> bool {
         self.readable || self.undelivered.is_some()
+    }
+
+    /// Whether some of a frame has come, and has not been delivered.
+    pub(crate) fn is_mid_frame(&self) -> bool {
+        !self.inbox.is_empty() || self.undecrypted > 0
     }
 
     pub(crate) fn can_flush(&self) -> bool {

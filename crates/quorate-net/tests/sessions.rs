@@ -57,7 +57,11 @@ impl Side {
 
     fn turn(&mut self) {
         self.endpoint.flush();
-        self.endpoint.poll(Some(Duration::from_micros(100)), |e| self.events.push(e)).unwrap();
+        let note = |event| match event {
+            Event::Receiving(_) => {}
+            event => self.events.push(event),
+        };
+        self.endpoint.poll(Some(Duration::from_micros(100)), note).unwrap();
     }
 
     fn saw(&self, wanted: impl Fn(&Event) -> bool) -> bool {

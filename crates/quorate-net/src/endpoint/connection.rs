@@ -10,6 +10,7 @@ use quorate_protocol::wire::MAX_FRAME;
 use super::Event;
 use super::ready::{Queues, RoundRobin, Usage};
 use super::shares::Account;
+use super::watchdog::{PONG, UNASKED_PONGS_SINCE, Watchdog, is_ping};
 use crate::Limits;
 use crate::stream::{Failure, Shared, Stream};
 
@@ -35,6 +36,10 @@ pub(super) struct Connection {
     /// Its share of the endpoint's `buffered`.
     pub(super) counted: usize,
     pub(super) usage: Usage,
+    /// Used if this side dialled.
+    pub(super) watchdog: Watchdog,
+    /// If it did not, the earliest time for the next unasked pong.
+    pub(super) next_pong: Instant,
     pub(super) in_ready: bool,
     pub(super) in_dirty: bool,
 }
@@ -72,26 +77,25 @@ impl Connection {
     /// Gives the connection its share of one turn.
     pub(super) fn serve(
         &mut self,
-        id: u64,
+        (id, now): (u64, Instant),
         shared: &mut Shared,
         limits: &Limits,
         handler: &mut impl FnMut(Event),
     ) -> Result<(), Failure> {
         if self.wants_to_read(limits) {
-            self.read(id, shared, limits, handler)?;
+            self.read((id, now), shared, limits, handler)?;
         }
         if self.stream.can_flush() { self.flush(shared) } else { Ok(()) }
     }
 
     fn read(
         &mut self,
-        id: u64,
+        (id, now): (u64, Instant),
         shared: &mut Shared,
         limits: &Limits,
         handler: &mut impl FnMut(Event),
     ) -> Result<(), Failure> {
-        let stream = &mut self.stream;
-        let request = |request| handler(Event::Request(id, request));
+        let (stream, received) = (&mut self.stream, shared.traffic.bytes_received);
         match (self.phase, self.node) {
             (Phase::Handshake, node) => {
                 let Some(key) = stream.handshake(shared)? else { return Ok(()) };
@@ -100,16 +104,40 @@ impl Connection {
             }
             (Phase::Closing, _) => stream.discard(shared)?,
             (_, Some(node)) => {
-                let reply = |reply| handler(Event::Reply(node, reply));
-                stream.receive(shared, usize::MAX, MAX_FRAME, reply)?;
+                stream.receive(shared, usize::MAX, MAX_FRAME, |reply| {
+                    if self.watchdog.replied(&reply) {
+                        handler(Event::Reply(node, reply));
+                    }
+                })?;
+                if shared.traffic.bytes_received > received {
+                    self.watchdog.heard(now);
+                    if stream.is_mid_frame() {
+                        handler(Event::Receiving(node));
+                    }
+                }
             }
             (Phase::Greeting, None) => {
+                let request = |request| handler(Event::Request(id, request));
                 if stream.receive(shared, 1, limits.first_frame, request)? > 0 {
                     self.phase = Phase::Open;
                 }
             }
             (Phase::Open, None) => {
-                stream.receive(shared, limits.requests_per_turn, MAX_FRAME, request)?;
+                let mut is_pinged = false;
+                stream.receive(
+                    shared,
+                    limits.requests_per_turn,
+                    MAX_FRAME,
+                    |request| match is_ping(&request) {
+                        true => is_pinged = true,
+                        false => handler(Event::Request(id, request)),
+                    },
+                )?;
+                let is_due = self.next_pong <= now && stream.version >= UNASKED_PONGS_SINCE;
+                if is_pinged || is_due && stream.is_mid_frame() {
+                    self.next_pong = now + limits.silence / 3;
+                    stream.queue(shared, &PONG);
+                }
             }
         }
         Ok(())

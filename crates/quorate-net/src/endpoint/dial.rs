@@ -16,6 +16,7 @@ use foldhash::{HashMap, HashSet};
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::map::{Node, NodeId};
 
+use super::watchdog::{Alarm, PING, UNASKED_PONGS_SINCE};
 use super::{Endpoint, Event, Phase};
 use crate::socket;
 use crate::stream::Failure;
@@ -26,16 +27,12 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const STAGGER: Duration = Duration::from_millis(250);
 /// Whoever runs a replica also answers for its name, and each address tried takes a descriptor.
 const MAX_ADDRESSES: usize = 8;
+/// How often the silence that a session is allowed can double.
+const MAX_DOUBLINGS: u32 = 5;
 
 type Resolver = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
 /// A name, and what came of looking it up.
 type Lookup = (String, io::Result<Vec<SocketAddr>>);
-
-enum State {
-    Waiting,
-    Dialling(Round),
-    Open(u64),
-}
 
 #[derive(Default)]
 struct Round {
@@ -49,20 +46,28 @@ struct Round {
 struct Peer {
     name: String,
     key: PublicKey,
-    state: State,
-    /// When to begin the next round, or to try the next address in this one.
+    session: Option<u64>,
+    /// It runs beside a session only while that is [silent](super::watchdog).
+    round: Option<Round>,
+    /// When to try the round's next address, or else to check the session, or else to begin a round.
     due: Option<Instant>,
     /// From the last lookup that gave any.
     resolved: Vec<SocketAddr>,
     last_good: Option<SocketAddr>,
     backoff: Duration,
     dialled: Instant,
+    /// How many of its sessions were replaced for their silence.
+    replaced: u32,
 }
 
 impl Peer {
+    fn disconnected(&self, id: NodeId, failure: &Failure) -> Event {
+        Event::Disconnected(id, format!("{}: {failure}", self.name.escape_debug()))
+    }
+
     /// The last good address comes first while the name still has it, and otherwise last.
     fn next_address(&self) -> Option<SocketAddr> {
-        let State::Dialling(round) = &self.state else { return None };
+        let round = self.round.as_ref()?;
         let current = self.last_good.filter(|good| self.resolved.contains(good));
         let mut addresses = current.iter().chain(&self.resolved).chain(&self.last_good);
         let has_room = round.tried.len() < 2 * MAX_ADDRESSES;
@@ -101,10 +106,13 @@ impl Dialler {
     }
 
     pub(super) fn connection(&self, id: NodeId) -> Option<u64> {
-        match self.peers.get(&id)?.state {
-            State::Open(connection) => Some(connection),
-            State::Waiting | State::Dialling(_) => None,
-        }
+        self.peers.get(&id)?.session
+    }
+
+    /// The end of the session that a new one to `id` replaces, if there is one.
+    pub(super) fn replacement(&self, id: NodeId) -> Option<Event> {
+        let peer = self.peers.get(&id)?;
+        peer.session.map(|_| peer.disconnected(id, &Failure::Silent))
     }
 
     pub(super) fn next_dial(&self) -> Option<Instant> {
@@ -137,7 +145,7 @@ impl Endpoint {
             if old.name == node.address && old.key == node.key {
                 return;
             }
-            if matches!(old.state, State::Open(_)) {
+            if old.session.is_some() {
                 self.ended.push(Event::Disconnected(id, Failure::Moved.to_string()));
             }
             self.forget(id);
@@ -146,12 +154,14 @@ impl Endpoint {
         let peer = Peer {
             name: node.address.clone(),
             key: node.key,
-            state: State::Waiting,
+            session: None,
+            round: None,
             due: None,
             resolved: node.address.parse().into_iter().collect(),
             last_good: self.dialler.remembered.remove(&node.address),
             backoff: FIRST_BACKOFF,
             dialled: now,
+            replaced: 0,
         };
         self.dialler.peers.insert(id, peer);
         self.dialler.schedule(id, Some(now));
@@ -164,14 +174,62 @@ impl Endpoint {
     }
 
     fn forget(&mut self, id: NodeId) {
-        self.dialler.schedule(id, None);
-        match self.dialler.peers.remove(&id).map(|peer| peer.state) {
-            Some(State::Dialling(round)) => {
-                round.attempts.into_iter().for_each(|(attempt, _)| _ = self.remove(attempt));
-            }
-            Some(State::Open(connection)) => _ = self.remove(connection),
-            Some(State::Waiting) | None => {}
+        self.end_round(id);
+        if let Some(session) = self.dialler.peers.remove(&id).and_then(|peer| peer.session) {
+            self.remove(session);
         }
+    }
+
+    /// Gives up the attempts that are under way, and whatever is due.
+    fn end_round(&mut self, id: NodeId) {
+        self.dialler.schedule(id, None);
+        let round = self.dialler.peers.get_mut(&id).and_then(|peer| peer.round.take());
+        for (attempt, _) in round.into_iter().flat_map(|round| round.attempts) {
+            self.remove(attempt);
+        }
+    }
+
+    /// Notes that the session to `id` owes one more reply.
+    pub(super) fn watch(&mut self, id: NodeId) {
+        let Some(peer) = self.dialler.peers.get(&id) else { return };
+        let Some(session) = peer.session.and_then(|it| self.connections.get_mut(&it)) else {
+            return;
+        };
+        session.watchdog.asked(self.woke);
+        if peer.due.is_none() && peer.round.is_none() {
+            self.dialler.schedule(id, Some(self.woke + self.limits.silence));
+        }
+    }
+
+    /// Notes that the session to `id` has brought bytes, and so needs no replacement.
+    pub(super) fn heard(&mut self, id: NodeId) {
+        if self.dialler.peers.get(&id).is_some_and(|peer| peer.round.is_some()) {
+            self.end_round(id);
+            self.dialler.schedule(id, Some(self.woke + self.limits.silence));
+        }
+    }
+
+    /// Checks the session to `id`, and returns whether it has none that works.
+    fn needs_round(&mut self, id: NodeId, now: Instant) -> bool {
+        let Peer { session: Some(session), replaced, .. } = self.dialler.peers[&id] else {
+            return true;
+        };
+        let Some(connection) = self.connections.get_mut(&session) else { return true };
+        // An older release is silent while a long request arrives, so it gets more time at each try.
+        let doublings = if connection.stream.version < UNASKED_PONGS_SINCE { replaced } else { 0 };
+        let silence = self.limits.silence * (1 << doublings.min(MAX_DOUBLINGS));
+        match connection.watchdog.check(now, silence) {
+            Alarm::None => {}
+            Alarm::Later(time) => self.dialler.schedule(id, Some(time)),
+            Alarm::Ping => {
+                connection.stream.queue(&mut self.shared, &PING);
+                let result = connection.flush(&mut self.shared);
+                self.dialler.schedule(id, Some(now + silence));
+                self.settle(session, result);
+            }
+            Alarm::Dial => return true,
+        }
+        false
     }
 
     /// Takes in the lookups that have finished, and begins the attempts that are due.
@@ -183,9 +241,9 @@ impl Endpoint {
             && due <= now
         {
             self.dialler.schedule(id, None);
-            let peer = self.dialler.peers.get_mut(&id).expect("only a known peer is scheduled");
-            if matches!(peer.state, State::Waiting) {
-                peer.state = State::Dialling(Round::default());
+            if self.dialler.peers[&id].round.is_none() && self.needs_round(id, now) {
+                let peer = self.dialler.peers.get_mut(&id).expect("only a known peer is scheduled");
+                peer.round = Some(Round::default());
                 if peer.name.parse::<SocketAddr>().is_err() {
                     let name = peer.name.clone();
                     self.look_up(name);
@@ -215,16 +273,16 @@ impl Endpoint {
         self.dialler.resolving.remove(name);
         let mut stalled = Vec::new();
         for (&id, peer) in self.dialler.peers.iter_mut().filter(|(_, peer)| peer.name == name) {
-            match (&result, &mut peer.state) {
+            match (&result, &mut peer.round) {
                 (Ok(addresses), _) if !addresses.is_empty() => {
                     peer.resolved = alternate_families(addresses);
                 }
-                (Err(error), State::Dialling(round)) if round.tried.is_empty() => {
+                (Err(error), Some(round)) if round.tried.is_empty() => {
                     round.failure = Some(io::Error::other(error.to_string()).into());
                 }
                 _ => {}
             }
-            if matches!(peer.state, State::Dialling(_)) && peer.due.is_none() {
+            if peer.round.is_some() && peer.due.is_none() {
                 stalled.push(id);
             }
         }
@@ -235,7 +293,7 @@ impl Endpoint {
     fn try_next_address(&mut self, id: NodeId) {
         let Some(peer) = self.dialler.peers.get_mut(&id) else { return };
         let (next, key) = (peer.next_address(), peer.key);
-        let State::Dialling(round) = &mut peer.state else { return };
+        let Some(round) = &mut peer.round else { return };
         let Some(address) = next else {
             let needs_lookup =
                 round.tried.is_empty() && self.dialler.resolving.contains(&peer.name);
@@ -249,8 +307,7 @@ impl Endpoint {
         round.tried.push(address);
         let tls = self.tls.dial(key, address.ip());
         let added = tls.and_then(|tls| self.add(socket::dial(address)?, tls, address, Some(id)));
-        let Some(Peer { state: State::Dialling(round), .. }) = self.dialler.peers.get_mut(&id)
-        else {
+        let Some(Peer { round: Some(round), .. }) = self.dialler.peers.get_mut(&id) else {
             return;
         };
         match added {
@@ -267,22 +324,21 @@ impl Endpoint {
 
     /// Makes `connection` the session to `id`, and gives up the round's other attempts.
     pub(super) fn connected(&mut self, id: NodeId, connection: u64) {
-        self.dialler.schedule(id, None);
         let Some(peer) = self.dialler.peers.get_mut(&id) else { return };
-        let State::Dialling(round) = std::mem::replace(&mut peer.state, State::Open(connection))
-        else {
-            return;
-        };
-        let (won, others): (Vec<_>, _) =
-            round.attempts.into_iter().partition(|a| a.0 == connection);
-        (peer.last_good, peer.dialled) = (won.first().map(|a| a.1), Instant::now());
-        others.into_iter().for_each(|(other, _)| _ = self.remove(other));
+        let Some(round) = &mut peer.round else { return };
+        let won = round.attempts.extract_if(.., |attempt| attempt.0 == connection).next();
+        (peer.last_good, peer.dialled) = (won.map(|attempt| attempt.1), Instant::now());
+        if let Some(silent) = peer.session.replace(connection) {
+            peer.replaced = peer.replaced.saturating_add(1);
+            self.remove(silent);
+        }
+        self.end_round(id);
     }
 
     /// Acts on the end of a connection to `id` that was in `phase`.
     pub(super) fn lost(&mut self, id: NodeId, connection: u64, phase: Phase, failure: Failure) {
         let Some(peer) = self.dialler.peers.get_mut(&id) else { return };
-        if let (Phase::Handshake, State::Dialling(round)) = (phase, &mut peer.state) {
+        if let (Phase::Handshake, Some(round)) = (phase, &mut peer.round) {
             round.attempts.retain(|&(attempt, _)| attempt != connection);
             round.failure = Some(failure);
             return self.try_next_address(id);
@@ -291,17 +347,19 @@ impl Endpoint {
         if peer.dialled.elapsed() > MAX_BACKOFF {
             peer.backoff = FIRST_BACKOFF;
         }
+        peer.session = None;
         self.back_off(id, &failure);
     }
 
-    /// Reports `failure`, and schedules another round.
+    /// Schedules another round, and reports `failure` unless a session is still open.
     fn back_off(&mut self, id: NodeId, failure: &Failure) {
+        self.end_round(id);
         let Some(peer) = self.dialler.peers.get_mut(&id) else { return };
         let due = Instant::now() + peer.backoff.mul_f64(rand::random_range(0.75..=1.0));
         peer.backoff = MAX_BACKOFF.min(peer.backoff * 2);
-        peer.state = State::Waiting;
-        let reason = format!("{}: {failure}", peer.name.escape_debug());
-        self.ended.push(Event::Disconnected(id, reason));
+        if peer.session.is_none() {
+            self.ended.push(peer.disconnected(id, failure));
+        }
         self.dialler.schedule(id, Some(due));
     }
 }

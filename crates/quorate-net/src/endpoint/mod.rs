@@ -7,6 +7,7 @@ mod encoded;
 mod ready;
 mod room;
 mod shares;
+mod watchdog;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -32,6 +33,7 @@ use encoded::EncodedWrite;
 use ready::{Queues, RoundRobin, Usage};
 use room::Places;
 use shares::Account;
+use watchdog::Watchdog;
 
 /// The poller's name for the listener. Connections are numbered from 1.
 const LISTENER: u64 = 0;
@@ -56,6 +58,8 @@ pub enum Event {
     Disconnected(NodeId, String),
     /// A reply came.
     Reply(NodeId, Reply),
+    /// Bytes of a reply came, and the rest of it has yet to.
+    Receiving(NodeId),
 }
 
 /// An endpoint's totals.
@@ -154,6 +158,9 @@ impl Endpoint {
     /// [`Endpoint::send`], for a request of any type.
     pub fn send_message(&mut self, id: NodeId, request: &impl Message) {
         if let Some(connection) = self.dialler.connection(id) {
+            if request.awaits().is_some() {
+                self.watch(id);
+            }
             self.queue(connection, request);
         }
     }
@@ -270,10 +277,16 @@ impl Endpoint {
         let (before, mut requests) = (connection.phase, 0);
         let mut handler = |event| {
             requests += usize::from(matches!(event, Event::Request(..)));
+            if let Event::Connected(node) = event
+                && let Some(replaced) = self.dialler.replacement(node)
+            {
+                handler(replaced);
+            }
             handler(event);
         };
         let received = self.shared.traffic.bytes_received;
-        let result = connection.serve(id, &mut self.shared, &self.limits, &mut handler);
+        let result =
+            connection.serve((id, self.woke), &mut self.shared, &self.limits, &mut handler);
         connection.usage.add(self.woke, requests);
         let (node, bytes) = (connection.node, self.shared.traffic.bytes_received - received);
         if before != Phase::Open && connection.phase == Phase::Open {
@@ -281,6 +294,8 @@ impl Endpoint {
             if let Some(node) = node {
                 self.connected(node, id);
             }
+        } else if let (Some(node), Phase::Open, 1..) = (node, before, bytes) {
+            self.heard(node);
         }
         self.settle(id, result);
         if node.is_some() { 0 } else { requests.max((bytes / BYTES_PER_REQUEST) as usize).max(1) }
@@ -308,6 +323,8 @@ impl Endpoint {
             deadline: Instant::now() + self.limits.handshake,
             counted: 0,
             usage: Usage::new(Instant::now()),
+            watchdog: Watchdog::new(Instant::now()),
+            next_pong: Instant::now(),
             in_ready: false,
             in_dirty: false,
         };

@@ -80,6 +80,7 @@ impl Caller {
             assert!(Instant::now() < deadline, "the server said nothing");
             let timeout = Some(Duration::from_millis(100));
             self.endpoint.poll(timeout, |event| self.events.push_back(event)).unwrap();
+            self.events.retain(|event| !matches!(event, Event::Receiving(_)));
         }
     }
 
