@@ -366,6 +366,14 @@ pub enum Reply {
         is_open: bool,
         clock: Micros,
     },
+    /// Precedes the refusal of a batch. It names the items whose keys' records it can't use.
+    Unreadable {
+        request: RequestId,
+        items: Vec<u16>,
+    },
+    /// Precedes the answer to a fence. In this incarnation it counts as lost, but has lost only the
+    /// records of these keys.
+    Discarded(Vec<Key>),
 }
 
 /// What a replica tells a proposer that waits in line.
@@ -398,6 +406,7 @@ impl Reply {
             | Self::Shortage(_)
             | Self::Checkpoint { .. }
             | Self::Abandoned(_)
+            | Self::Discarded(_)
             | Self::Rotation { .. } => None,
             Self::Holds { request, .. }
             | Self::Found { request, .. }
@@ -415,6 +424,7 @@ impl Reply {
             | Self::Listed { request, .. }
             | Self::Usage { request, .. }
             | Self::Outdated { request, .. }
+            | Self::Unreadable { request, .. }
             | Self::Done { request }
             | Self::Refused { request, .. } => Some(request),
         }

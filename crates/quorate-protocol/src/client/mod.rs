@@ -14,7 +14,7 @@ mod links;
 mod ops;
 mod policy;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use rand::rngs::ChaCha12Rng;
@@ -61,6 +61,8 @@ pub(crate) enum Progress {
     HasVotes,
     /// Its answers may be from before its key was carried, so it must begin again.
     Overtaken,
+    /// It is a batch that must be signed again in two parts.
+    Split,
     Finished,
 }
 
@@ -440,8 +442,36 @@ impl<C: Cipher> Client<C> {
     }
 
     fn start_write(&mut self, group: GroupId, items: Vec<(JobId, Item)>) {
+        self.start_part(group, items, BTreeSet::new());
+    }
+
+    fn start_part(
+        &mut self,
+        group: GroupId,
+        items: Vec<(JobId, Item)>,
+        split_for: BTreeSet<usize>,
+    ) {
         self.cx.outbox.started(group, &items);
-        self.start(group, |cx, round| Phase::Write(Box::new(Write::new(cx, round, items))));
+        self.start(group, |cx, round| {
+            let mut write = Write::new(cx, round, items);
+            write.split_for = split_for;
+            Phase::Write(Box::new(write))
+        });
+    }
+
+    /// Gives the items that a member can't vote for a batch of their own.
+    fn split_write(&mut self, request: RequestId) {
+        let Some(Task { round, phase: Phase::Write(write) }) = self.tasks.remove(&request) else {
+            return;
+        };
+        self.cx.outbox.finished(round.group, write.items());
+        let (parts, split_for) = write.split();
+        for mut items in parts {
+            items.retain(|(job, _)| self.cx.jobs.is_open(*job));
+            if !items.is_empty() {
+                self.start_part(round.group, items, split_for.clone());
+            }
+        }
     }
 
     fn hear(&mut self, node: NodeId, reply: Reply) {
@@ -497,6 +527,8 @@ impl<C: Cipher> Client<C> {
                 self.contended.insert(self.cx.now.steady, id);
             }
             self.tasks.remove(&request);
+        } else if progress == Progress::Split {
+            self.split_write(request);
         } else if progress == Progress::Overtaken {
             match self.tasks.remove(&request).map(|task| task.phase) {
                 Some(Phase::Read(read)) => {

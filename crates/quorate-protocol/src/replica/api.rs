@@ -114,6 +114,8 @@ pub enum Event {
     PeerConnected(NodeId),
     /// That session ended, or an attempt to open one failed.
     PeerDisconnected(NodeId),
+    /// Part of a peer's reply came, and the rest is still on its way.
+    PeerReceiving(NodeId),
     /// A peer's reply came, in its session's order.
     PeerReply(NodeId, Reply),
     /// The commit in flight is durable, marked and visible, or changed nothing.

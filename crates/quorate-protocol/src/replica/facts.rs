@@ -58,6 +58,7 @@ impl<S: Storage> Replica<S> {
                 // The server may have voted in an incarnation that this disk has never heard of.
                 if !rival.body.is_provisional() {
                     self.next.identity.condition = Condition::Lost;
+                    self.mending.is_only_loss = false;
                 }
                 self.reincarnate(rival.body.number);
             }
@@ -155,6 +156,8 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn stage_map(&mut self, map: Map) {
         let condition = self.next.identity.condition;
         self.next.install(map);
+        // The map may show that the disk is an old copy.
+        self.mending.is_only_loss = false;
         self.staging.note(self.now.steady, Name::Map.set(self.next.map.signed()));
         // Until the map takes effect, reads may still need the slots that it gives up.
         self.staging.keep_only(self.kept.union(&self.next.kept()));
@@ -186,6 +189,9 @@ impl<S: Storage> Replica<S> {
             if !is_same_wait {
                 self.followers.begin_wait(self.rng.next_u64());
             }
+        } else if has_merged && old.is_recovering_in_copy() {
+            // The followers go back for the slots that it is gaining.
+            self.followers.restart();
         }
         self.take_up_duties();
     }

@@ -235,7 +235,7 @@ impl<S: Storage> Replica<S> {
         self.review_space();
         self.review_damage();
         self.give_up_unreadable();
-        self.followers.schedule.expire_claims(now);
+        self.followers.expire_claims();
     }
 }
 
@@ -266,6 +266,10 @@ impl<S: Storage> Machine for Replica<S> {
             }),
             Event::PeerDisconnected(peer) => self.with_follower(peer, |_, follower| {
                 follower.disconnected();
+                Ok(())
+            }),
+            Event::PeerReceiving(peer) => self.with_follower(peer, |_, follower| {
+                follower.receiving(now.steady);
                 Ok(())
             }),
             Event::PeerReply(peer, reply) => {

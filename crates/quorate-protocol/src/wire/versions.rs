@@ -49,7 +49,10 @@ impl Message for Request {
 
 impl Message for Reply {
     fn since(&self) -> u8 {
-        if matches!(self, Self::Outdated { .. }) { 4 } else { VERSIONS.oldest }
+        match self {
+            Self::Outdated { .. } | Self::Unreadable { .. } | Self::Discarded(_) => 4,
+            _ => VERSIONS.oldest,
+        }
     }
 }
 

@@ -367,6 +367,8 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ),
         ("notice", Reply::Notice { request, notice: Notice::Decided(record().stamp()) }),
         ("outdated", Reply::Outdated { request, is_open: true, clock: 20 }),
+        ("unreadable", Reply::Unreadable { request, items: vec![0, 2] }),
+        ("discarded", Reply::Discarded(vec![KEY])),
         ("abandoned", Reply::Abandoned(vec![proposal()])),
         (
             "outbid",

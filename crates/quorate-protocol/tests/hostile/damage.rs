@@ -13,7 +13,7 @@ use quorate_protocol::wire::{Cell, Lookup, Probe, Reply, Request};
 use crate::group::{Group, id};
 
 /// Every member has keys 0 and 1 of two namespaces. Returns key 0 of the first.
-fn stocked() -> (Group, Key) {
+pub fn stocked() -> (Group, Key) {
     let mut group = Group::new();
     let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
     let item = |key| Item { id: id(key), version, bid: None, ciphertext: "value".into() };
@@ -29,7 +29,7 @@ fn stocked() -> (Group, Key) {
 }
 
 /// Damages member 0's record, and keeps every fetched record from reaching it.
-fn damage_for_long(group: &mut Group, key: Key) {
+pub fn damage_for_long(group: &mut Group, key: Key) {
     group.script = Box::new(|_, to, reply| match reply {
         Reply::Fetched { .. } if to == 0 => 1000 * SECOND,
         _ => MILLISECOND,

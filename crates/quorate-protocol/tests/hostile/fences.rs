@@ -3,23 +3,19 @@
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Incarnation;
-use quorate_protocol::map::{Map, Node};
+use quorate_protocol::map::Map;
 use quorate_protocol::placement::{revise, servers};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
-use crate::group::{Group, OPERATOR, key};
+use crate::group::{Group, OPERATOR, key, server};
 use crate::passes::NEVER;
 
 #[test]
 fn a_fence_from_another_group_costs_clients_no_standing() {
     let mut group = Group::new();
-    let node = |i: u8| {
-        let (name, address) = (format!("s{i}"), format!("s{i}:1"));
-        Node { provider: name.clone(), name, address, key: key(i).public() }
-    };
     let mut all = servers(&group.map);
-    all.extend((4..8).map(node));
+    all.extend((4..8).map(server));
     let map = Map::sign(revise(&group.map, &all).unwrap().unwrap(), &key(OPERATOR)).unwrap();
     let stranger = map.node_with_key(&key(4).public()).unwrap();
     assert!(map.mates(group.node(3)).all(|mate| mate != stranger));

@@ -13,7 +13,7 @@ use quorate_protocol::credential::{Admission, Credential, Grant, Role};
 use quorate_protocol::crypto::{Cluster, Digest, PublicKey, SecretKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Incarnation;
-use quorate_protocol::map::{Map, Node, NodeId, SlotSet, slot};
+use quorate_protocol::map::{Map, MapBody, Node, NodeId, SlotSet, slot};
 use quorate_protocol::placement::first_map;
 use quorate_protocol::proposal::{Ballot, Bid, Ceiling, Proposal};
 use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Proof, Record, Version};
@@ -254,6 +254,11 @@ pub fn key(seed: u8) -> SecretKey {
     SecretKey::from_seed([seed; 32])
 }
 
+pub fn server(i: u8) -> Node {
+    let (name, address) = (format!("s{i}"), format!("s{i}:1"));
+    Node { provider: name.clone(), name, address, key: key(i).public() }
+}
+
 pub fn id(serial: usize) -> Id {
     Id((serial as u128).to_be_bytes())
 }
@@ -288,6 +293,8 @@ pub struct Group {
     /// What callers have been sent.
     heard: BTreeMap<SessionId, Vec<Reply>>,
     pub closed: Vec<SessionId>,
+    /// What members have sent to servers that don't run.
+    pub outgoing: Vec<(usize, NodeId, Request)>,
 }
 
 /// A session to one member.
@@ -301,12 +308,14 @@ impl Group {
     }
 
     pub fn tuned(tuning: Tuning) -> Self {
-        let node = |i: u8| {
-            let (name, address) = (format!("s{i}"), format!("s{i}:1"));
-            Node { provider: name.clone(), name, address, key: key(i).public() }
-        };
+        Self::in_map(tuning, |_| {})
+    }
+
+    /// The same, in a first map to which `add` may add servers. Those don't run.
+    pub fn in_map(tuning: Tuning, add: impl FnOnce(&mut MapBody)) -> Self {
         let cluster = Cluster { operator: key(OPERATOR).public(), nonce: 0 };
-        let body = first_map(cluster, 1, &[0, 1, 2, 3].map(node)).unwrap();
+        let mut body = first_map(cluster, 1, &[0, 1, 2, 3].map(server)).unwrap();
+        add(&mut body);
         let mut group = Self {
             map: Map::sign(body, &key(OPERATOR)).unwrap(),
             now: 0,
@@ -323,6 +332,7 @@ impl Group {
             serial: FIRST_CALLER,
             heard: BTreeMap::new(),
             closed: Vec::new(),
+            outgoing: Vec::new(),
         };
         for member in 0..4 {
             group.disks[member].commit(replica::format(&group.key(member).public()));
@@ -443,6 +453,10 @@ impl Group {
                 let delay = (self.script)(from, to as usize, &mut reply);
                 self.post(delay, to as usize, Event::PeerReply(self.node(from), reply));
             }
+            Output::Send(to, request) if self.member(to) > 3 => {
+                self.outgoing.push((from, to, request));
+            }
+            Output::Connect(to, _) | Output::Disconnect(to) if self.member(to) > 3 => {}
             Output::Send(to, request) => {
                 self.post(MILLISECOND, self.member(to), Event::Request(from as SessionId, request));
             }

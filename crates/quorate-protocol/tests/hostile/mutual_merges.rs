@@ -1,9 +1,12 @@
 //! Members that must merge at once, and so can only merge from every member.
 
 use quorate_protocol::fact::Fact;
+use quorate_protocol::record::Key;
+use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::Request;
 
-use crate::group::{Group, key};
+use crate::group::{Group, id, key};
 use crate::passes::{NEVER, held, put, write};
 
 #[test]
@@ -24,4 +27,65 @@ fn orphans_stall_no_merge_from_every_member() {
     }
     group.run(10 * SECOND);
     assert!((0..4).all(|member| group.is_voting(member) && held(&group, member, 9) == Some(1)));
+}
+
+/// Members 0 and 1 each have an unreadable record of one of `keys`, which the others have replaced.
+fn damage_replaced_records(keys: [usize; 2]) -> Group {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    for (member, key) in (0..4).flat_map(|member| [(member, 0), (member, 1)]) {
+        assert!(write(&mut group, &writer, member, put(key, 1)));
+    }
+    for (member, key) in keys.into_iter().enumerate() {
+        group.disks[member].damage(Key { namespace: writer.namespace, id: id(key) });
+    }
+    // No member's first request for its record is answered before the record has been replaced.
+    group.script = Box::new(|_, _, _| NEVER);
+    for (member, key) in (0..4).flat_map(|member| [(member, 0), (member, 1)]) {
+        assert_eq!(write(&mut group, &writer, member, put(key, 2)), keys.get(member) != Some(&key));
+    }
+    group.script = Box::new(|_, _, _| MILLISECOND);
+    group
+}
+
+fn needs_salvage(group: &Group, member: usize) -> bool {
+    group.replicas[member].status().wait.is_some_and(|wait| wait.needs_salvage)
+}
+
+#[test]
+fn two_members_that_give_up_different_keys_vote_again() {
+    let mut group = damage_replaced_records([0, 1]);
+    group.run(20 * SECOND);
+    for member in 0..4 {
+        assert!(group.is_voting(member));
+        assert_eq!([0, 1].map(|key| held(&group, member, key)), [Some(2); 2]);
+    }
+    assert_eq!(group.lies(), 0);
+}
+
+#[test]
+fn two_members_that_give_up_one_key_wait_for_salvage() {
+    let mut group = damage_replaced_records([0, 0]);
+    group.run(20 * SECOND);
+    assert!(needs_salvage(&group, 0) && needs_salvage(&group, 1));
+}
+
+#[test]
+fn a_member_that_gives_up_a_key_beside_a_lost_disk_waits_for_salvage() {
+    let mut group = damage_replaced_records([0, 1]);
+    group.reboot_damaged(1);
+    group.run(20 * SECOND);
+    assert!(needs_salvage(&group, 0) && needs_salvage(&group, 1));
+}
+
+#[test]
+fn a_member_that_gives_up_a_key_and_proves_to_be_an_old_disk_has_lost_every_key() {
+    let mut group = damage_replaced_records([0, 1]);
+    while group.is_voting(1) {
+        group.run(MILLISECOND);
+    }
+    let peer = group.call(1, group.key(2).public(), None);
+    group.send(peer, Request::Learn(Fact::Incarnation(group.incarnation(1, 100))));
+    group.run(20 * SECOND);
+    assert!(needs_salvage(&group, 0) && needs_salvage(&group, 1));
 }

@@ -84,6 +84,12 @@ impl Task {
         if let (Phase::Prepare(prepare), Reply::Notice { notice, .. }) = (&mut self.phase, &reply) {
             return prepare.notice(cx, (self.round.group, place), *notice);
         }
+        if let Reply::Unreadable { items, .. } = reply {
+            if let Phase::Write(write) = &mut self.phase {
+                write.note_unreadable(place, items);
+            }
+            return;
+        }
         if !self.round.replied(place) {
             return;
         }
@@ -173,6 +179,7 @@ impl Task {
             Phase::Read(read) => read.advance(cx, round, late),
             Phase::Probe(probe) => probe.advance(cx, round, late),
             Phase::Prepare(prepare) => prepare.advance(cx, round),
+            Phase::Write(write) if late && write.may_split() => Progress::Split,
             Phase::Write(write) => write.advance(cx, round),
             Phase::Clock(clock) => clock.advance(cx, round),
         }

@@ -1,5 +1,6 @@
 //! A signed batch on its way: the certificate for its records, and the accepts for its proposals.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -54,6 +55,11 @@ pub(crate) struct Write {
     /// The latest era of a link that the batch may go to, and when it first passed over a later one.
     last_era: Option<u64>,
     withheld_at: Option<Micros>,
+    /// A member that has refused the batch for some items' sake, and those items.
+    unreadable: Option<(usize, Vec<u16>)>,
+    /// The members on whose word its items have been split off from others. Each has that right once,
+    /// so liars can't make the client sign every item alone.
+    pub(crate) split_for: BTreeSet<usize>,
 }
 
 /// The hints of the items whose jobs are still open.
@@ -124,6 +130,8 @@ impl Write {
             impatient: false,
             last_era,
             withheld_at,
+            unreadable: None,
+            split_for: BTreeSet::new(),
         }
     }
 
@@ -139,6 +147,28 @@ impl Write {
     pub(crate) fn into_items(self) -> impl Iterator<Item = (JobId, Item)> {
         let items = Arc::unwrap_or_clone(self.batch).items;
         self.jobs.into_iter().zip(items).filter_map(|(job, item)| Some((job?, item)))
+    }
+
+    /// Takes a member's word that it can vote for the batch only without `items`.
+    pub(crate) fn note_unreadable(&mut self, place: usize, items: Vec<u16>) {
+        if items.len() < self.jobs.len() && !self.split_for.contains(&place) {
+            self.unreadable.get_or_insert((place, items));
+        }
+    }
+
+    pub(crate) fn may_split(&self) -> bool {
+        self.unreadable.is_some()
+    }
+
+    /// The unfinished items in two parts, and what becomes their [`Write::split_for`].
+    pub(crate) fn split(mut self) -> ([Vec<(JobId, Item)>; 2], BTreeSet<usize>) {
+        let (place, named) = self.unreadable.take().expect("it may split");
+        self.split_for.insert(place);
+        let mut parts = [Vec::new(), Vec::new()];
+        for (index, (job, item)) in (0..).zip(self.jobs.into_iter().zip(&self.batch.items)) {
+            parts[usize::from(named.contains(&index))].extend(job.map(|job| (job, item.clone())));
+        }
+        (parts, self.split_for)
     }
 
     /// Whether a member has been sent only the brief batch, and so may lack a value.

@@ -23,6 +23,11 @@ use crate::wire::{FRAME_BUDGET, Reply, Request, RequestId};
 
 /// How far back an adopter asks. The listing is part of the pause.
 const REACH: Micros = SECOND;
+/// How long it goes on asking one owner for pages. Past that, the owner counts as having gaps everywhere.
+const TIME_LIMIT: Micros = SECOND;
+/// The most proposals in a page, from this version of the wire on. Before it, that is [`MAX_FACTS`].
+const MAX_RECALLED: usize = 2048;
+const LONG_PAGES_SINCE: u8 = 4;
 /// How long a merge that has gaps waits for more owners, since liars may have named them.
 const GRACE: Micros = 250 * MILLISECOND;
 
@@ -56,7 +61,8 @@ impl<S: Storage> Replica<S> {
         let is_wanted =
             |p: &HeldProposal| p.bid().ballot.time > since && slots.contains(slot(&p.key().id));
         let (mut proposals, mut bytes) = (Vec::new(), 0);
-        let limit = self.tuning.page_records.min(MAX_FACTS);
+        let is_new = self.sessions.get(session).is_some_and(|it| it.version >= LONG_PAGES_SINCE);
+        let limit = self.tuning.page_records.min(if is_new { MAX_RECALLED } else { MAX_FACTS });
         let mut rest = self.acceptor.superseded_after(after, limit + 1, is_wanted).peekable();
         while let Some(next) = rest.next_if(|_| proposals.len() < limit && bytes < FRAME_BUDGET) {
             bytes += next.ciphertext.len();
@@ -79,10 +85,19 @@ impl<S: Storage> Replica<S> {
             && self.sources.iter().any(|members| members.contains(&follower.peer))
     }
 
-    pub(crate) fn recall_from(&mut self, follower: &mut Follower, after: Option<(Key, Version)>) {
+    pub(crate) fn begin_recall(&mut self, follower: &mut Follower) {
+        self.recall_from(follower, None, self.now.steady + TIME_LIMIT);
+    }
+
+    fn recall_from(
+        &mut self,
+        follower: &mut Follower,
+        after: Option<(Key, Version)>,
+        until: Micros,
+    ) {
         let reach = self.now.wall.saturating_sub(REACH);
         let since = *self.followers.recall.since.get_or_insert(reach);
-        let step = Step::Recalling { after };
+        let step = Step::Recalling { after, until };
         self.ask(follower, step, |request| Request::Superseded { request, since, after });
     }
 
@@ -90,11 +105,11 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn recalled(
         &mut self,
         follower: &mut Follower,
-        mut after: Option<(Key, Version)>,
+        (mut after, until): (Option<(Key, Version)>, Micros),
         proposals: Vec<Proposal>,
         gaps: Option<Vec<Namespace>>,
     ) -> Result<bool, Damaged> {
-        if (gaps.is_none() && proposals.is_empty()) || proposals.len() > MAX_FACTS {
+        if (gaps.is_none() && proposals.is_empty()) || proposals.len() > MAX_RECALLED {
             return Ok(false);
         }
         let news = proposals.iter().filter(|proposal| !self.acceptor.has_superseded(proposal));
@@ -111,13 +126,13 @@ impl<S: Storage> Replica<S> {
             }
             after = place;
         }
-        let Some(gaps) = gaps else {
-            self.recall_from(follower, after);
+        if gaps.is_none() && self.now.steady < until {
+            self.recall_from(follower, after, until);
             return Ok(true);
-        };
+        }
         // A namespace has no proposal without a ceiling, and the peer has listed its ceilings.
         let is_known = |namespace: &Namespace| self.facts.contains_key(&Topic::Ceiling(*namespace));
-        follower.gaps = Some(gaps.into_iter().filter(is_known).collect());
+        follower.gaps = gaps.map(|gaps| gaps.into_iter().filter(is_known).collect());
         self.pull(follower);
         Ok(true)
     }

@@ -280,7 +280,9 @@ impl<S: Storage> Replica<S> {
                         needs.push((key, item.bid.map_or(outrank, |_| Need::Version)));
                     }
                 }
-                return self.records.has_all(needs.into_iter(), may_load);
+                // The write itself names the items whose records are unreadable.
+                let has_all = self.records.has_all(needs.into_iter(), may_load);
+                return Ok(Damaged::tolerate(has_all)? != Some(false));
             }
             _ => return Ok(true),
         };

@@ -13,7 +13,7 @@ use crate::proposal::Ballot;
 use crate::record::{Fingerprint, Hashed, Key, Stamp};
 use crate::replica::log::staging::Waiter;
 use crate::replica::session::budget::{Account, Level};
-use crate::replica::{Outcome, Replica, SessionId};
+use crate::replica::{Outcome, Replica, RequestError, SessionId};
 use crate::storage::{Damaged, Held, Storage};
 use crate::wire::{COPY, Denial, Refusal, Reply, RequestId};
 
@@ -203,8 +203,11 @@ impl<S: Storage> Replica<S> {
         if has_records {
             self.staging.receipt(receipt);
         }
-        let outbid = if request == COPY { Vec::new() } else { self.accept(&batch)? };
-        self.stage_records(&batch)?;
+        let outbid = self.stage_items(request, &batch).inspect_err(|error| {
+            if let RequestError::Damaged(Damaged::Record(key)) = error {
+                self.name_unreadable((account.session, request), &batch, key);
+            }
+        })?;
         if has_records {
             self.followers.seen_batches.insert(receipt);
         }
@@ -212,6 +215,32 @@ impl<S: Storage> Replica<S> {
         let owed = OwedVote { account, request, epoch, root, outbid, batch, bytes };
         self.staging.wait(Waiter::Vote(owed));
         Ok(())
+    }
+
+    /// Returns the proposals that it has not accepted, as [`Replica::accept`] does.
+    fn stage_items(
+        &mut self,
+        request: RequestId,
+        batch: &Arc<Verified<HashedBatch>>,
+    ) -> Outcome<Vec<(u16, Ballot)>> {
+        let outbid = if request == COPY { Vec::new() } else { self.accept(batch)? };
+        self.stage_records(batch)?;
+        Ok(outbid)
+    }
+
+    /// A vote covers the whole batch, so its writer must sign the other items again without these.
+    fn name_unreadable(
+        &mut self,
+        (session, request): (SessionId, RequestId),
+        batch: &HashedBatch,
+        first: &Key,
+    ) {
+        let is_unreadable = |(index, stamp): &(u16, &Stamp)| {
+            let key = batch.key(*index);
+            key == *first || self.is_highest(&key, stamp).is_err()
+        };
+        let items = (0..).zip(&batch.stamps).filter(is_unreadable).map(|(at, _)| at).collect();
+        self.sessions.reply(session, Reply::Unreadable { request, items });
     }
 
     /// Stages those records of `batch` that are the highest of their keys.

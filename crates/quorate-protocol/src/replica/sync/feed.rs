@@ -49,6 +49,9 @@ impl<S: Storage> Replica<S> {
         if self.followers.is_mate(peer) {
             self.announce();
         }
+        if let Some(keys) = self.only_loss() {
+            self.sessions.reply(session, Reply::Discarded(keys.iter().copied().collect()));
+        }
         self.staging.wait(Waiter::Fence { session, request });
         Ok(())
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use super::effort;
 use super::feed::MAX_FACTS;
 use super::intake::GRACE;
+use super::mend::MAX_DISCARDED;
 use super::peers::{Follower, Pass, Step};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::Standing;
@@ -30,9 +31,6 @@ const BARREN_GAP: Micros = 8 * MILLISECOND;
 /// Between the pages of a peer that has been caught lying, unless a merge or a change of the map may
 /// need it. Such a peer can have its whole feed listed again and again.
 const LIAR_GAP: Micros = 250 * MILLISECOND;
-/// The least and the most that it waits for an answer before it begins the pass again.
-const MIN_TIMEOUT: Micros = SECOND;
-const MAX_TIMEOUT: Micros = 120 * SECOND;
 
 impl<S: Storage> Replica<S> {
     /// Runs `act` with the follower of `peer` taken out of the table.
@@ -78,8 +76,7 @@ impl<S: Storage> Replica<S> {
     ) {
         self.followers.clock += 1;
         follower.asked = Some((self.followers.clock, self.now.steady));
-        let timeout = (2 * follower.pace.round_trip).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
-        (follower.step, follower.wake) = (step, self.now.steady + timeout);
+        (follower.step, follower.wake) = (step, self.now.steady + follower.pace.timeout());
         self.tell(follower, make(self.followers.clock));
     }
 
@@ -133,6 +130,13 @@ impl<S: Storage> Replica<S> {
             }
             Reply::Evicted(order) => self.learn(Fact::Order(order))?,
             Reply::Rotation { decree, .. } => self.learn(Fact::Rotation(decree))?,
+            Reply::Discarded(keys) if keys.len() > MAX_DISCARDED => false,
+            Reply::Discarded(keys) => {
+                if matches!(follower.step, Step::Fencing) {
+                    follower.only_loss = Some(keys.into_iter().collect());
+                }
+                true
+            }
             reply if follower.lease.awaits(&reply) => {
                 if !self.revocations_listed(follower, reply)? {
                     follower.accuse(offence);
@@ -257,13 +261,13 @@ impl<S: Storage> Replica<S> {
                 follower.has_listed = true;
                 follower.lacks_facts &= follower.has_skipped;
                 if self.should_recall(follower) {
-                    self.recall_from(follower, None);
+                    self.begin_recall(follower);
                 } else {
                     self.pull(follower);
                 }
             }
-            (Step::Recalling { after }, Reply::Superseded { proposals, gaps, .. }) => {
-                return self.recalled(follower, after, proposals, gaps);
+            (Step::Recalling { after, until }, Reply::Superseded { proposals, gaps, .. }) => {
+                return self.recalled(follower, (after, until), proposals, gaps);
             }
             (Step::Pulling, Reply::Page { page, .. }) if follower.rewinds_for(&page) => {
                 follower.abandon(self.now.steady + BARREN_GAP);
@@ -306,9 +310,8 @@ impl<S: Storage> Replica<S> {
             return Ok(());
         }
         if let Some((_, sent)) = follower.asked {
-            // A merge may need this peer, which may answer the next request. The next wait is twice
-            // as long, in case it is only slow.
-            follower.pace.round_trip = self.now.steady - sent;
+            // A merge may need this peer, which may answer the next request.
+            follower.pace.timed_out(self.now.steady - sent);
             follower.abandon(0);
         }
         // Repair has room of its own, which no client can take.
@@ -364,6 +367,7 @@ impl<S: Storage> Replica<S> {
             && self.followers.is_mate(follower.peer)
             && follower.fenced.is_none()
         {
+            follower.only_loss = None;
             return self
                 .ask(follower, Step::Fencing, |request| Request::Fence { request, incarnation });
         }
@@ -454,6 +458,7 @@ impl<S: Storage> Replica<S> {
             (follower.step, follower.wake) = (Step::Pulling, now + gap);
             return;
         }
+        follower.pace.pass_ended();
         self.count_checkpoint_claims(follower);
         // A merge that had no room for a record must go back for it.
         let pass = follower

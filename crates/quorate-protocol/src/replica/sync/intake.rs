@@ -57,7 +57,7 @@ enum Staged {
 pub(crate) struct Intake {
     /// Without its entries. There is none if the entries are the discarded keys.
     page: Option<Page>,
-    began: Micros,
+    pub(super) began: Micros,
     /// It leaves everything to others until then.
     shy_until: Micros,
     unread: VecDeque<Entry>,
@@ -100,7 +100,16 @@ impl<S: Storage> Replica<S> {
         let now = self.now.steady;
         follower.pace.lag = page.remaining.saturating_add(page.keys.len() as u64);
         let listed = std::mem::take(&mut page.keys).into_iter();
-        let unread = listed.zip(std::mem::take(&mut page.fingerprints)).collect();
+        let mut unread: VecDeque<Entry> =
+            listed.zip(std::mem::take(&mut page.fingerprints)).collect();
+        if self.state.is_recovering_in_copy() && self.followers.is_mate(follower.peer) {
+            // Its peers copy as fast as it does, so it would not gain on them before the copy ends.
+            let listed = unread.len();
+            unread.retain(|(key, _)| self.owned.contains(slot(&key.id)));
+            if unread.len() < listed {
+                follower.pass_over();
+            }
+        }
         let shyness = if self.followers.schedule.is_distrusted(follower.peer, now) {
             GRACE + follower.pace.patience()
         } else if is_new && page.remaining == 0 && !self.is_pressed() {

@@ -6,7 +6,8 @@
 //!
 //! If nobody has the record, the replica has lost something that it may have voted for. It then
 //! counts as a lost disk, discards the record, and merges. Its cursors stay valid for every other key,
-//! so that merge only has to fetch the discarded keys again from each peer.
+//! so that merge only has to fetch the discarded keys again from each peer. Members that merge
+//! together count it as lost for those keys alone.
 //!
 //! A record for which the disk gave an error may be intact, and storage that a group shares fails for
 //! all its members at once. So such a record is given up much later, and only if enough peers lack
@@ -35,7 +36,7 @@ const GIVE_UP_AFTER: Micros = 2 * SECOND;
 /// The same for a record that may be intact.
 const GIVE_UP_INTACT_AFTER: Micros = 30 * SECOND;
 /// With more discarded keys than this, it merges everything.
-const MAX_DISCARDED: usize = 1 << 16;
+pub(super) const MAX_DISCARDED: usize = 1 << 16;
 
 /// An unreadable record.
 struct Wanted {
@@ -55,6 +56,9 @@ pub(crate) struct Mending {
     discarded: BTreeSet<Key>,
     /// Those that the store has yet to be told of.
     to_discard: Vec<Key>,
+    /// Whether those records are all that makes it count as lost. A restart forgets that, since a lost
+    /// disk proves nothing by its marker.
+    pub(crate) is_only_loss: bool,
 }
 
 impl Mending {
@@ -236,10 +240,17 @@ impl<S: Storage> Replica<S> {
             return self.stop(Output::Damaged(damage));
         }
         self.staging.note(self.now.steady, Name::Discarded.set(&self.mending.discarded));
+        self.mending.is_only_loss |= self.next.identity.condition != Condition::Lost;
         self.next.identity.condition = Condition::Lost;
         // The record may have come from a slot's old owners.
         self.next.identity.merged = SlotSet::from_fn(|_| false);
         self.reincarnate(0);
+    }
+
+    /// The keys for which it counts as lost, unless it does for all or none.
+    pub(super) fn only_loss(&self) -> Option<&BTreeSet<Key>> {
+        let is_lost = self.state.identity.condition == Condition::Lost;
+        (is_lost && self.mending.is_only_loss).then_some(&self.mending.discarded)
     }
 
     /// Acts on a state that has just taken effect.

@@ -1,7 +1,7 @@
 //! When a replica has merged enough to vote: after a reboot or a lost disk, and on slots that a new
 //! map gives it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::peers::{Follower, Pass};
 use crate::crypto::Signed;
@@ -115,8 +115,24 @@ impl<S: Storage> Replica<S> {
     /// Whether so many disks are gone that a saved write may have no honest copy left, and the
     /// operator has not accepted that.
     fn needs_salvage(&self, tally: &Tally) -> bool {
-        tally.lost.len() + self.swapped(tally) > self.state.map.faults()
+        let is_too_many = |lost: usize| lost + self.swapped(tally) > self.state.map.faults();
+        is_too_many(tally.lost.len())
             && !self.followers.salvaging
+            && is_too_many(self.most_lost(&tally.lost))
+    }
+
+    /// The most of these lost members that may have lost the record of any one key.
+    fn most_lost(&self, lost: &[NodeId]) -> usize {
+        let (mut of_all, mut of_each) = (0, BTreeMap::new());
+        for &member in lost {
+            let keys = match self.followers.get(member) {
+                Some(follower) => follower.fenced.and(follower.only_loss.as_ref()),
+                None => self.only_loss(),
+            };
+            of_all += usize::from(keys.is_none());
+            keys.into_iter().flatten().for_each(|key| *of_each.entry(key).or_insert(0) += 1);
+        }
+        of_all + of_each.into_values().max().unwrap_or(0)
     }
 
     /// The merges that keep it from voting at all.

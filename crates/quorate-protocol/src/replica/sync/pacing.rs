@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::effort::SLICE;
-use super::peers::{Follower, Followers};
+use super::peers::{Follower, Followers, Step};
 use crate::map::NodeId;
 use crate::record::Key;
 use crate::replica::Replica;
@@ -18,8 +18,9 @@ use crate::wire::MAX_SPAN;
 const BACKLOG: u64 = 4096;
 /// How long a peer that was slow, or forged a record, is the last to be asked.
 const DISTRUST: Micros = 10 * SECOND;
-/// How long a claim is kept if its follower never ends it.
-const CLAIM_LIFE: Micros = 10 * SECOND;
+/// The least and the most that a follower waits in silence before it begins its pass again.
+const MIN_TIMEOUT: Micros = SECOND;
+const MAX_TIMEOUT: Micros = 120 * SECOND;
 
 /// What one follower has seen of its peer's speed and feed.
 pub(super) struct Pace {
@@ -28,9 +29,12 @@ pub(super) struct Pace {
     /// When it may next ask for unreadable records.
     pub(super) mend_after: Micros,
     /// The last round trip, the shortest, and the longest of late.
-    pub(super) round_trip: Micros,
+    round_trip: Micros,
     least_trip: Micros,
     long_trip: Micros,
+    /// The longest that it has waited in vain since a pass last ended. The small requests with which a
+    /// pass begins say nothing of how long its large ones take.
+    longest_wait: Micros,
     /// Whether the last page listed nothing that this replica lacked.
     pub(super) is_trailing: bool,
     /// Whether it has much to fetch, if that is known.
@@ -49,6 +53,7 @@ impl Default for Pace {
             round_trip: 0,
             least_trip: Micros::MAX,
             long_trip: 0,
+            longest_wait: 0,
             is_trailing: false,
             backlog: None,
             lag: 0,
@@ -62,6 +67,18 @@ impl Pace {
         self.round_trip = round_trip;
         self.least_trip = self.least_trip.min(round_trip);
         self.long_trip = round_trip.max(self.long_trip - self.long_trip / 8);
+    }
+
+    pub(super) fn timeout(&self) -> Micros {
+        (2 * self.round_trip.max(self.longest_wait)).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
+    }
+
+    pub(super) fn timed_out(&mut self, waited: Micros) {
+        self.longest_wait = self.longest_wait.max(waited);
+    }
+
+    pub(super) fn pass_ended(&mut self) {
+        self.longest_wait = 0;
     }
 
     /// How long it lets another follower's fetch take.
@@ -109,10 +126,6 @@ impl Schedule {
         Self { claims, distrusted, effort_left: 0, unsure_until: now + SECOND, behind: true }
     }
 
-    pub(crate) fn expire_claims(&mut self, now: Micros) {
-        self.claims.retain(|_, (_, since)| now < *since + CLAIM_LIFE);
-    }
-
     pub(super) fn spend(&mut self, effort: Micros) {
         self.effort_left = self.effort_left.saturating_sub(effort);
     }
@@ -122,7 +135,25 @@ impl Schedule {
     }
 }
 
+impl Follower {
+    /// Notes that part of a reply has come. No request is repeated while that goes on.
+    pub(crate) fn receiving(&mut self, now: Micros) {
+        if self.asked.is_some() {
+            self.wake = self.wake.max(now + self.pace.timeout());
+        }
+        self.lease.receiving(now);
+    }
+}
+
 impl Followers {
+    /// Drops the claims of pages that are no longer being taken in.
+    pub(crate) fn expire_claims(&mut self) {
+        let each = &self.each;
+        self.schedule.claims.retain(|_, (peer, since)| {
+            matches!(each.get(peer), Some(Some(Follower { step: Step::Taking(intake), .. })) if intake.began <= *since)
+        });
+    }
+
     /// Whether more than `faults` of its group, and so an honest one, show a backlog. Just after a
     /// start, so does each that has yet to show otherwise.
     fn has_backlog(&self, now: Micros, faults: usize) -> bool {

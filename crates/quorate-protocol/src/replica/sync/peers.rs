@@ -36,6 +36,7 @@ pub(crate) enum Step {
     },
     Recalling {
         after: Option<(Key, Version)>,
+        until: Micros,
     },
     Pulling,
     /// Asking for the records of these keys, which are unreadable here.
@@ -72,6 +73,8 @@ pub(crate) struct Follower {
     pub(crate) incarnation: u32,
     /// When it recorded this replica's incarnation, on [`Followers::clock`].
     pub(crate) fenced: Option<u64>,
+    /// The keys for which the peer counts as lost, if it has said with that fence that those are all.
+    pub(super) only_loss: Option<BTreeSet<Key>>,
     pub(crate) pass: Option<Pass>,
     /// The last pass that reached the end of its feed.
     pub(crate) finished: Option<Pass>,
@@ -120,6 +123,7 @@ impl Follower {
             postponed: None,
             incarnation: 0,
             fenced: None,
+            only_loss: None,
             pass: None,
             finished: None,
             gaps: None,

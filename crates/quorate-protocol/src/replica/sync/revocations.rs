@@ -53,6 +53,13 @@ impl Lease {
         (self.renewal, self.due) = (None, 0);
     }
 
+    /// Gives the renewal under way more time, since its answer may be arriving.
+    pub(super) fn receiving(&mut self, now: Micros) {
+        if self.renewal.is_some() {
+            self.due = self.due.max(now + RENEW_EVERY);
+        }
+    }
+
     pub(super) fn awaits(&self, reply: &Reply) -> bool {
         self.renewal.as_ref().is_some_and(|renewal| Some(renewal.request) == reply.request())
     }

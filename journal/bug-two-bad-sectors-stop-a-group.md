@@ -1,0 +1,31 @@
+# Two bad sectors stop a group
+
+## Found
+
+An independent tester of replicas, a model, zeroed one sector on each of two replicas, under different counters, and incremented them all. Both replicas became `lost`, and the group served nothing until `salvage`.
+
+## Cause
+
+The update that met a bad record also replaced it on the peers, so nobody had its fingerprint. The replica gave the record up, and counted as a lost disk. Its merge then waited for the other's feed, which made
+that one give up too. Two lost disks are more than f, though each key had three good copies.
+
+## Fix
+
+The limit of f lost disks protects each key by itself. A replica that is lost only through discards now names those keys when a peer fences with it, and a merge from every member counts the losses of each key.
+Any further loss begins a new incarnation or comes with a new map, and so needs a new fence. A liar that names too few keys does no more than one that claims to vote.
+
+The cause is kept in memory only. A lost disk proves nothing by its marker, so after a restart the replica can't rule out a rollback, and counts as lost for every key.
+
+| Rejected | Why |
+|---|---|
+| Counting a feed whose unreadable keys the follower holds | The unreadable record may be the only honest copy of a newer write |
+| Not giving up while another member is lost | At f = 1 that member's merge needs this one's feed, which has no end until it gives up |
+| Taking the accept's word for the unreadable record's version | It is sound, but helps only a replica that was up to date and got that accept |
+
+## What is left
+
+More than f members that give up the same key, or one beside f lost disks, still wait for `salvage`. That key may have no honest copy of its last write. So do members that are restarted during their short merge, or run 0.2.0.
+
+## Tests and cost
+
+`two_members_that_give_up_different_keys_vote_again` failed before the fix. Three tests beside it check that the group still waits where it must. The group has no quorum while the two merge.
