@@ -223,8 +223,7 @@ impl World {
         if (was_strained || self.env.chance(0.2)) && self.wipe_one() {
             self.demand("a rebuild from an empty disk ends", Self::is_settled);
             self.env.count("calm: rebuilt from an empty disk");
-            self.nemesis.settled = true;
-            self.restart_liars();
+            self.let_liars_help(false);
             self.run_for(self.plan.weather.worst * 4 + self.env.now / 8);
         }
         if was_strained {

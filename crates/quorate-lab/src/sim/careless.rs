@@ -47,6 +47,7 @@ impl World {
             Some(Unmounted { image: server.store.image.take(), amnesia, ever_harmed });
         (server.amnesia, server.ever_harmed) = (Amnesia::Evident, true);
         server.ever_unmounted = true;
+        self.nemesis.harms += 1;
     }
 
     /// Restarts a server on its real disk, unless it has rebuilt on the empty directory.

@@ -9,7 +9,7 @@ use super::env::Host;
 use super::world::World;
 use crate::attack::{AttackId, Clients, Liar, Plot, Script, Step};
 
-/// Liars are honest before the storm, and honest with their peers while a merge may need them.
+/// Liars are honest before the storm, and honest with their peers while a merge needs them.
 pub fn corrupt(world: &mut World, index: usize, replica: Replica<Store>) -> Box<dyn Machine> {
     let World { env, plan, nemesis, servers, .. } = world;
     let millis = |micros| u32::try_from(micros / MILLISECOND).unwrap_or(u32::MAX).max(1);
@@ -32,7 +32,7 @@ pub fn corrupt(world: &mut World, index: usize, replica: Replica<Store>) -> Box<
     }
     let mut script = nemesis.script.clone().unwrap_or(script);
     script.steps.retain(|_| nemesis.storming || nemesis.over);
-    script.steps.iter_mut().for_each(|step| step.peers = nemesis.storming || nemesis.settled);
+    script.steps.iter_mut().for_each(|step| step.peers = !nemesis.liars_help);
     let names: Vec<_> = script.steps.iter().map(|step| &step.attacks).collect();
     env.trace(Host::Server(index), format_args!("lies: {names:?}"));
     let seed = *nemesis.conspiracy.get_or_insert_with(|| env.rng.random());

@@ -4,10 +4,11 @@
 //! stall, and whoever answers first is struck. That leaves votes in flight across a recovery far
 //! more often than chance would.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{GroupId, NodeId, Phase};
+use quorate_protocol::placement;
 use quorate_protocol::quota::Terms;
 use quorate_protocol::record::Namespace;
 use quorate_protocol::time::{Micros, SECOND};
@@ -116,14 +117,16 @@ pub struct Nemesis {
     pub storming: bool,
     /// Whether the storm has been and gone.
     pub over: bool,
-    /// Whether every merge has ended since, so that no liar is needed.
-    pub settled: bool,
+    /// Whether liars are honest with their peers, since a merge in the calm can't end without them.
+    pub liars_help: bool,
     /// The seed that the liars share.
     pub conspiracy: Option<u64>,
     /// What liars do, if a schedule says.
     pub script: Option<Script>,
-    /// So many disks of a group have been lost at once that it may never answer again.
-    pub overwhelmed: bool,
+    /// The groups with so many lost disks that they may never answer again.
+    pub overwhelmed: BTreeSet<GroupId>,
+    /// How often a disk has been harmed.
+    pub harms: usize,
     pub has_filled_disks: bool,
     /// The orders that the operator owes once the faults are over.
     pub last_terms: BTreeMap<Namespace, Terms>,
@@ -186,6 +189,7 @@ impl World {
         let is_safe = harms.len() + faulty <= 2 * f || !harms.contains(&Amnesia::Hidden);
         let allowed = harms.len() <= f || (self.plan.reckless && is_safe);
         if allowed {
+            self.nemesis.harms += 1;
             let server = self.server(index);
             (server.amnesia, server.ever_harmed, server.unmounted) = (harm, true, None);
         }
@@ -214,7 +218,34 @@ impl World {
             _ => 0,
         };
         let is_stuck = lost > 0 && lost + swapped > usize::from(self.plan.faults);
-        self.nemesis.overwhelmed |= is_stuck && !self.has_honest_copies(group);
+        if is_stuck && !self.has_honest_copies(group) {
+            self.nemesis.overwhelmed.insert(group);
+        } else if self.listed(group).all(|server| server.is_faulty() || server.is_sound()) {
+            self.nemesis.overwhelmed.remove(&group);
+        }
+    }
+
+    /// Whether a group has no quorum of sound members without its liars, or a change waits for a liar.
+    /// A change needs every server that gains keys, so a real operator would list another.
+    pub fn needs_liars(&self) -> bool {
+        let map = self.operator.map();
+        let mut gainers = placement::gainers(map).into_values().flatten();
+        if gainers.any(|node| self.servers[&(node.0 as usize)].liar) {
+            return true;
+        }
+        map.layouts().flat_map(|layout| layout.groups.values()).any(|members| {
+            let members = members.iter().map(|node| &self.servers[&(node.0 as usize)]);
+            let sound = members.clone().filter(|server| !server.is_faulty() && server.is_sound());
+            sound.count() < map.quorum() && members.clone().any(|server| server.liar)
+        })
+    }
+
+    /// Has the liars help their peers from now on, or stop helping.
+    pub fn let_liars_help(&mut self, helps: bool) {
+        if std::mem::replace(&mut self.nemesis.liars_help, helps) != helps {
+            self.env.add("calm: a merge needed the liars", helps.into());
+            self.restart_liars();
+        }
     }
 
     /// Whether every saved write of `group` is still on an honest disk, so that salvaging is safe.

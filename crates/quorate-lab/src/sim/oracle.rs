@@ -13,6 +13,7 @@ use quorate_protocol::batch::Hint;
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::crypto::encode;
 use quorate_protocol::fact::{Fact, Topic};
+use quorate_protocol::incarnation::Incarnation;
 use quorate_protocol::map::{Epoch, NodeId};
 use quorate_protocol::record::{Key, Stamp, Version};
 use quorate_protocol::storage::{Commit, Storage};
@@ -304,13 +305,17 @@ impl World {
         if is_voting && !server.liar && !commit.discard.is_empty() {
             self.oracle.fail(Check::Contract, format!("{host} discards a record while it votes"));
         }
+        // A lost disk's first merge brings back the credentials, so it has no orphan to replace yet.
+        let nonce = server.marker.map_or(0, |marker| marker.incarnation);
+        let own = Incarnation { node: server.node, number: 0, nonce };
+        let may_replace = !is_voting && !own.is_provisional();
         let mut keys = BTreeSet::new();
         for held in commit.records.iter().filter(|_| !server.liar) {
             let (key, stamp) = (held.key(), *held.stamp());
             let image = server.store.image.borrow();
             let is_mend = image.is_bad(&key) && stamp == image.stamp(&key);
             self.env.add("replica: mended a record", is_mend.into());
-            let may_go_back = || is_mend || (!is_voting && is_orphan(server, &key, commit));
+            let may_go_back = || is_mend || (may_replace && is_orphan(server, &key, commit));
             if !keys.insert(key) || (stamp <= image.stamp(&key) && !may_go_back()) {
                 self.oracle.fail(Check::Contract, format!("{host} goes back to {stamp:?}"));
             }

@@ -32,7 +32,7 @@ use self::ambush::Ambushes;
 use self::checkpoints::Reports;
 use self::left_behind::Carries;
 use super::env::{Host, Task};
-use super::server::Server;
+use super::server::{Amnesia, Server};
 use super::thief::{Accomplice, Forgeries};
 use super::user::{CALLS, Kind};
 use super::values::forged;
@@ -70,6 +70,9 @@ pub struct Rotator {
     /// Whether the owner has truthfully answered that no disk was restored, and has yet to reissue
     /// the checkpoint.
     reissues: bool,
+    /// How many maps and harmed disks there had been at the first survey, unless a change or a
+    /// recovery was then under way. It is absent before that survey.
+    surveyed_after: Option<Option<(usize, usize)>>,
 }
 
 enum Stage {
@@ -143,11 +146,14 @@ impl World {
     }
 
     /// A call has found no checkpoint, though no disks were restored. The owner says so. Returns
-    /// false if nothing has happened that could take a checkpoint away.
+    /// false unless something could have taken checkpoints away from a quorum: a harmed disk or a
+    /// change of the map since the first survey, with liars or more than f harmed disks.
     pub fn reissue_checkpoint(&mut self) -> bool {
+        let upheavals = (self.operator.maps.len(), self.nemesis.harms);
+        let has_enough_faults = self.plan.reckless || self.servers.values().any(|it| it.liar);
         let may_be_lost =
-            self.operator.maps.len() > 1 || self.servers.values().any(|server| server.ever_harmed);
-        let Some(rotator) = self.rotator.as_mut().filter(|_| may_be_lost) else { return false };
+            |it: &&mut Rotator| has_enough_faults && it.surveyed_after != Some(Some(upheavals));
+        let Some(rotator) = self.rotator.as_mut().filter(may_be_lost) else { return false };
         if matches!(rotator.stage, Stage::Idle) && !self.nemesis.storming {
             self.env.after(0, Task::Rotate);
         }
@@ -182,6 +188,7 @@ impl World {
             unreachable: Vec::new(),
             is_undone: false,
             reissues: false,
+            surveyed_after: None,
         });
     }
 
@@ -315,6 +322,10 @@ impl World {
             Stage::Idle => {}
             Stage::Listing if has_lister => {}
             Stage::Surveying => {
+                let is_quiet = self.is_settled()
+                    && self.servers.values().all(|it| it.liar || it.amnesia == Amnesia::None);
+                let upheavals = (self.operator.maps.len(), self.nemesis.harms);
+                self.rotator().surveyed_after.get_or_insert(is_quiet.then_some(upheavals));
                 if self.survey(&decree) {
                     let next = if reissues { Stage::Reporting(REPORTS) } else { Stage::Listing };
                     self.rotator().stage = next;

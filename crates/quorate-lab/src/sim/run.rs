@@ -93,7 +93,7 @@ impl World {
         }
     }
 
-    /// Ends the faults. Clocks stay wrong, the dead stay dead, and liars still lie to clients.
+    /// Ends the faults. Clocks stay wrong, the dead stay dead, and liars still lie.
     pub fn calm(&mut self) {
         self.env.trace(Host::Operator, format_args!("the calm begins"));
         self.nemesis.storming = false;
@@ -148,15 +148,22 @@ impl World {
 
     /// Checks that all comes right by itself, and that nothing saved is gone.
     pub fn recover(&mut self) {
-        self.demand("merges and map changes end", |w| w.is_settled() || w.nemesis.overwhelmed);
-        if self.nemesis.overwhelmed {
+        let is_over = |world: &Self| world.is_settled() || !world.nemesis.overwhelmed.is_empty();
+        while !is_over(self) && self.oracle.finding.is_none() {
+            let helps = self.nemesis.liars_help;
+            self.demand("merges and map changes end", |w| is_over(w) || w.needs_liars() != helps);
+            self.let_liars_help(self.needs_liars());
+        }
+        if !self.is_settled() {
             self.env.count("run: more than f disks lost, safety only");
             (0..self.keys.len()).for_each(|key| self.submit(0, key, Kind::Get, self.plan.storm));
             return self.run_for(self.plan.storm);
         }
-        self.nemesis.settled = true;
-        self.restart_liars();
+        self.let_liars_help(false);
         self.give_last_orders();
+        self.demand("commits that found no room are tried again", |world| {
+            world.honest_members().all(|server| !server.awaits_room)
+        });
         self.demand("rotations end", |w| w.rotator.as_ref().is_none_or(Rotator::is_done));
         self.demand("operations end", Self::is_idle);
         self.demand("unknown puts are finished", |world| {

@@ -3,6 +3,7 @@
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::incarnation::{Condition, Incarnation, Standing};
 use quorate_protocol::map::{GroupId, Map, NodeId};
+use quorate_protocol::record::Key;
 use quorate_protocol::replica::{self, Config, Disk, Event, Machine, Marker, Output, Replica};
 use quorate_protocol::storage::{Commit, DiskFull};
 use quorate_protocol::time::{Micros, SECOND};
@@ -78,6 +79,8 @@ pub struct Server {
     pub snapshots: Vec<(Image, Option<Marker>)>,
     pub keeps_snapshots: bool,
     pub full_until: Micros,
+    /// Whether its last commit found no room, and has yet to be tried again.
+    pub awaits_room: bool,
     /// Since when it has voted with an unreadable record, beside a dead member.
     stuck_since: Option<Micros>,
     pub machine: Option<Box<dyn Machine>>,
@@ -113,6 +116,7 @@ impl Server {
             snapshots: vec![(image, None)],
             keeps_snapshots: true,
             full_until: 0,
+            awaits_room: false,
             stuck_since: None,
             machine: None,
             standing: None,
@@ -124,6 +128,12 @@ impl Server {
 
     pub fn is_faulty(&self) -> bool {
         self.liar || self.fate == Fate::Dead
+    }
+
+    /// Whether it votes, and has no damage.
+    pub fn is_sound(&self) -> bool {
+        self.standing.as_ref().is_some_and(Standing::is_voting)
+            && !self.store.image.borrow().is_damaged()
     }
 
     /// The epoch in which it answers for all of its slots, if it does.
@@ -201,7 +211,7 @@ impl World {
         self.halt(Host::Server(index));
         let kept = self.env.chance(0.5);
         let server = self.server(index);
-        server.standing = None;
+        (server.standing, server.awaits_room) = (None, false);
         server.checks.clear();
         let Some(InFlight { commit, stage, .. }) = server.in_flight.take() else { return };
         if matches!(stage, Stage::Durable | Stage::Marked) || (stage == Stage::Issued && kept) {
@@ -301,9 +311,11 @@ impl World {
     fn scrub(&mut self, index: usize) {
         let server = &self.servers[&index];
         server.store.image.borrow().scrub();
-        let is_stuck = server.store.image.borrow().is_damaged()
-            && server.serves().is_some()
-            && self.members(server.group).any(|member| member.fate == Fate::Dead);
+        let faulty = || self.members(server.group).filter(|member| member.is_faulty());
+        let is_stuck = server.serves().is_some()
+            && faulty().count() >= usize::from(self.plan.faults)
+            && faulty().any(|member| member.fate == Fate::Dead)
+            && !self.can_mend(server);
         let now = self.env.now;
         let since = &mut self.server(index).stuck_since;
         *since = is_stuck.then(|| since.unwrap_or(now));
@@ -311,6 +323,19 @@ impl World {
             self.env.count("calm: rebooted for a record that nobody has");
             self.reboot(index, 0);
         }
+    }
+
+    /// Whether an honest peer can read each of the server's damaged records, or a later one.
+    fn can_mend(&self, server: &Server) -> bool {
+        let image = server.store.image.borrow();
+        let is_elsewhere = |key: &Key| {
+            self.honest_members().filter(|peer| peer.group == server.group).any(|peer| {
+                let theirs = peer.store.image.borrow();
+                !theirs.is_bad(key) && theirs.stamp(key) >= image.stamp(key)
+            })
+        };
+        image.rotten.is_none()
+            && image.keys().iter().filter(|key| image.is_bad(key)).all(is_elsewhere)
     }
 
     fn note_standing(&mut self, index: usize, standing: Standing) {
@@ -339,9 +364,9 @@ impl World {
         // A liar may have kept an incarnation that this replica lost with a disk. Showing it forces
         // one more merge, which needs the liars again.
         let has_forgotten = server.ever_harmed || server.ever_unmounted;
-        if !server.liar && has_forgotten && server.serves().is_none() && self.nemesis.settled {
-            self.nemesis.settled = false;
-            self.restart_liars();
+        let must_merge = !server.liar && has_forgotten && server.serves().is_none();
+        if must_merge && self.nemesis.over && self.needs_liars() {
+            self.let_liars_help(true);
         }
         self.count_losses(group);
         self.check_quorums();
@@ -427,8 +452,9 @@ impl World {
             return;
         };
         let Some(mut flight) = server.in_flight.take() else { return };
+        server.awaits_room = flight.stage == Stage::Issued && self.env.now < server.full_until;
         flight.stage = match flight.stage {
-            Stage::Issued if self.env.now < server.full_until => {
+            Stage::Issued if server.awaits_room => {
                 self.env.count("commit: disk full");
                 return self.tell_server(index, Event::Committed(Err(DiskFull)));
             }

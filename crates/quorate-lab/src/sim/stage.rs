@@ -141,6 +141,7 @@ impl World {
     /// Reboots a server onto an earlier disk, or onto an empty one.
     pub fn replace_disk(&mut self, index: usize, snapshot: Option<usize>) {
         self.reboot(index, 0);
+        self.nemesis.harms += 1;
         let server = self.server(index);
         (server.amnesia, server.ever_harmed) = (Amnesia::Hidden, true);
         match snapshot {
