@@ -63,3 +63,8 @@ that mixes the two ways of writing on one key. Two ways to keep it were rejected
 |---|---|
 | Follow the update with a put of the same value | That put can end as unknown too, and is then the bug again |
 | Let an overwrite's successor take its counter from the clock | Replicas of 0.2.0 refuse a proposal that does not follow its base. Worse, a chosen one that is not yet stored would outrank a settle that built on a lower put |
+
+We went back to the second option, since it would give up nothing that 0.2.0 did. It leaves a gap only where an unknown `SET` meets a put, and a settle could close that by finishing every open
+proposal above the record, on whatever base. But a successor would then no longer be the next version. Pursuits, hand-over, the carry's tag and a resumed import all read "a higher counter" as "a put came between".
+A client of 0.2.0 would reject every promise that showed such a proposal, so the very gateways whose unknown `SET`s matter during an upgrade would stall. A late put is at least a legal outcome of an unknown write, and
+a mistake in that change would lose saved ones. So `SET` stays a plain update, and `quorate put` or `quorate del` ends another process's put.
