@@ -94,7 +94,7 @@ impl<M: Machine> EventLoop<'_, '_, M> {
                     Event::PeerDisconnected(peer)
                 }
                 quorate_net::Event::Reply(peer, reply) => Event::PeerReply(peer, reply),
-                quorate_net::Event::Receiving(_) => return,
+                quorate_net::Event::Receiving(peer) => Event::PeerReceiving(peer),
             };
             handle(&mut self.machine, event);
         });
