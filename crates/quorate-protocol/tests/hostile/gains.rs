@@ -9,7 +9,7 @@ use quorate_protocol::incarnation::{Incarnation, Standing};
 use quorate_protocol::map::{Map, MapBody, NodeId, slot};
 use quorate_protocol::placement::{proceed, revise};
 use quorate_protocol::proposal::{Ballot, Bid};
-use quorate_protocol::record::{Fingerprint, Id, Key, Version};
+use quorate_protocol::record::{Fingerprint, Id, Key, Namespace, Version};
 use quorate_protocol::replica::{Event, Machine, Tuning};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Cursor, Page, Reply, Request};
@@ -109,27 +109,45 @@ fn a_long_recall_does_not_hold_up_the_keys_that_move() {
     assert!(serial > 0 && !group.replicas[3].status().standing.adopting);
 }
 
+/// Has member 0 accept and supersede so many hundred proposals of a namespace.
+fn supersede(group: &mut Group, namespace: u8, hundreds: usize) {
+    let writer = group.writer(namespace);
+    let caller = writer.call(group, 0);
+    let bid = Some(Bid { base: Version::ABSENT, ballot: Ballot { time: 9 * SECOND, proposer: 0 } });
+    let version = Version::ABSENT.successor(1).unwrap();
+    for keys in (0..hundreds).map(|hundred| 100 * hundred..100 * (hundred + 1)) {
+        let accepts = keys.clone().map(|key| Item { bid, version, ..put(key, 0) });
+        group.send(caller, writer.write_all(accepts.collect()));
+        group.run(5 * MILLISECOND);
+        group.send(caller, writer.write_all(keys.map(|key| put(key, 1)).collect()));
+        group.run(5 * MILLISECOND);
+    }
+}
+
+/// The length and the gaps of the first page that member 0 gives under a version of the wire.
+fn recall(group: &mut Group, version: u8) -> (usize, Option<Vec<Namespace>>) {
+    let peer = group.call(0, group.key(1).public(), None);
+    group.tell(0, Event::Downgraded(peer.1, version));
+    group.send(peer, Request::Superseded { request: 1, since: 0, after: None });
+    let Some(Reply::Superseded { proposals, gaps, .. }) = group.replies(peer).pop() else {
+        panic!("no page");
+    };
+    (proposals.len(), gaps)
+}
+
 #[test]
 fn only_a_peer_of_this_release_is_given_long_pages_of_superseded_proposals() {
     let mut group = Group::new();
-    let writer = group.writer(1);
-    let caller = writer.call(&mut group, 0);
-    let bid = Some(Bid { base: Version::ABSENT, ballot: Ballot { time: 9 * SECOND, proposer: 0 } });
-    let version = Version::ABSENT.successor(1).unwrap();
-    for keys in [0..200, 200..400] {
-        let accepts = keys.clone().map(|key| Item { bid, version, ..put(key, 0) });
-        group.send(caller, writer.write_all(accepts.collect()));
-        group.run(10 * MILLISECOND);
-        group.send(caller, writer.write_all(keys.map(|key| put(key, 1)).collect()));
-        group.run(10 * MILLISECOND);
-    }
-    for (version, expected) in [(3, 256), (4, 400)] {
-        let peer = group.call(0, group.key(1).public(), None);
-        group.tell(0, Event::Downgraded(peer.1, version));
-        group.send(peer, Request::Superseded { request: 1, since: 0, after: None });
-        let Some(Reply::Superseded { proposals, .. }) = group.replies(peer).pop() else {
-            panic!("no page");
-        };
-        assert_eq!(proposals.len(), expected);
-    }
+    supersede(&mut group, 1, 4);
+    assert_eq!(recall(&mut group, 3), (256, None));
+    assert_eq!(recall(&mut group, 4), (400, Some(Vec::new())));
+}
+
+#[test]
+fn a_namespace_with_too_many_proposals_to_recall_is_a_gap_and_costs_no_other_its_recall() {
+    let mut group = Group::new();
+    group.script = Box::new(|_, _, _| NEVER);
+    supersede(&mut group, 1, 100);
+    supersede(&mut group, 2, 1);
+    assert_eq!(recall(&mut group, 4), (100, Some(vec![group.writer(1).namespace])));
 }

@@ -5,7 +5,7 @@
 //! Ballots up to the *floor* are refused. A pursuit from one up to the *horizon* is told "forgotten".
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use super::held::{HeldProposal, in_order};
 use super::key_table::KeyTable;
@@ -253,6 +253,18 @@ impl Acceptor {
         let all = self.superseded.values().flat_map(Superseded::iter);
         let wanted = all.filter(move |kept| is_wanted(&kept.proposal));
         in_order(wanted.map(|kept| (kept.instance, &kept.proposal)), after, limit)
+    }
+
+    /// The namespaces whose wanted superseded proposals weigh more than `bytes`.
+    pub(crate) fn heavier_than(
+        &self,
+        bytes: usize,
+        is_wanted: impl Fn(&HeldProposal) -> bool,
+    ) -> BTreeSet<Namespace> {
+        let weight = |own: &Superseded| -> usize {
+            own.iter().map(|kept| &kept.proposal).filter(|p| is_wanted(p)).map(|p| p.weight()).sum()
+        };
+        self.superseded.iter().filter(|(_, own)| weight(own) > bytes).map(|(of, _)| *of).collect()
     }
 
     fn kept(&self, instance: &Instance) -> Option<&Kept> {

@@ -28,6 +28,8 @@ const TIME_LIMIT: Micros = SECOND;
 /// The most proposals in a page, from this version of the wire on. Before it, that is [`MAX_FACTS`].
 const MAX_RECALLED: usize = 2048;
 const LONG_PAGES_SINCE: u8 = 4;
+/// An owner names a namespace as a gap at once if the proposals to list weigh more than this.
+const MAX_RECALLED_BYTES: usize = 2 << 20;
 /// How long a merge that has gaps waits for more owners, since liars may have named them.
 const GRACE: Micros = 250 * MILLISECOND;
 
@@ -60,8 +62,13 @@ impl<S: Storage> Replica<S> {
         let slots = self.state.map.slots_kept_by(peer);
         let is_wanted =
             |p: &HeldProposal| p.bid().ballot.time > since && slots.contains(slot(&p.key().id));
+        let Some(open) = self.sessions.get(session) else { return Ok(()) };
+        if after.is_none() {
+            open.unrecalled = self.acceptor.heavier_than(MAX_RECALLED_BYTES, is_wanted);
+        }
+        let (heavy, is_new) = (open.unrecalled.clone(), open.version >= LONG_PAGES_SINCE);
+        let is_wanted = |p: &HeldProposal| is_wanted(p) && !heavy.contains(&p.key().namespace);
         let (mut proposals, mut bytes) = (Vec::new(), 0);
-        let is_new = self.sessions.get(session).is_some_and(|it| it.version >= LONG_PAGES_SINCE);
         let limit = self.tuning.page_records.min(if is_new { MAX_RECALLED } else { MAX_FACTS });
         let mut rest = self.acceptor.superseded_after(after, limit + 1, is_wanted).peekable();
         while let Some(next) = rest.next_if(|_| proposals.len() < limit && bytes < FRAME_BUDGET) {
@@ -69,7 +76,8 @@ impl<S: Storage> Replica<S> {
             self.sessions.introduce(session, next.writer(), &self.verifier);
             proposals.push(next);
         }
-        let gaps = rest.peek().is_none().then(|| self.acceptor.gaps(since));
+        let gaps = || heavy.iter().copied().chain(self.acceptor.gaps(since)).collect();
+        let gaps = rest.peek().is_none().then(gaps);
         self.sessions.reply(session, Reply::Superseded { request, proposals, gaps });
         Ok(())
     }

@@ -52,6 +52,8 @@ pub(crate) struct Session {
     pub(crate) in_line: usize,
     /// The count of commits at which the revocations and orders that it has offered are on disk.
     pub(crate) saved_at: u64,
+    /// The namespaces that the pages of its recall leave out, and that the last names as gaps.
+    pub(crate) unrecalled: BTreeSet<Namespace>,
     pub(crate) allowance: Allowance,
     /// Present once it has been admitted.
     caller: Option<Caller>,
@@ -128,6 +130,7 @@ impl Sessions {
             epoch: None,
             in_line: 0,
             saved_at: 0,
+            unrecalled: BTreeSet::new(),
             allowance: Allowance::default(),
             caller: None,
             opened: now,
