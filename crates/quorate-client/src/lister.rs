@@ -9,13 +9,15 @@ use std::time::Duration;
 use futures_channel::mpsc::{self, Receiver, Sender};
 use futures_util::future::poll_fn;
 use quorate_net::Endpoint;
-use quorate_protocol::composite::Listed;
-use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::client::Operation;
+use quorate_protocol::composite::{Listed, Runtime};
 use quorate_protocol::listing::{Census, Ending, Listing, Pass, Witnesses};
-use quorate_protocol::map::Map;
+use quorate_protocol::map::{Map, SLOTS};
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Now;
 
+use crate::Client;
+use crate::client::Direct;
 use crate::driver::client_event;
 use crate::error::Reason;
 use crate::roll::Roll;
@@ -28,7 +30,7 @@ const PAGES_WAITING: usize = 8;
 type Page = (Witnesses, Vec<Id>);
 
 pub(crate) struct Lister {
-    pub(crate) key: SecretKey,
+    pub(crate) client: Client,
     pub(crate) map: Map,
     pub(crate) pass: Pass,
     pub(crate) max_ids: usize,
@@ -37,7 +39,7 @@ pub(crate) struct Lister {
 
 /// Waits for room. Fails if the scan has been dropped.
 fn send(scan: &mut Sender<Listed>, listed: Listed) -> Result<(), Reason> {
-    let ready = futures_executor::block_on(poll_fn(|context| scan.poll_ready(context)));
+    let ready = pollster::block_on(poll_fn(|context| scan.poll_ready(context)));
     ready.and_then(|()| scan.start_send(listed)).map_err(|_| Reason::Stopped)
 }
 
@@ -80,10 +82,18 @@ impl Lister {
 
     fn listen(&self, clerk: SyncSender<Page>, scan: &Sender<Listed>) -> Result<Ending, Reason> {
         let mut listing = Listing::new(0, self.map.clone(), self.pass.clone());
-        let mut endpoint = Endpoint::new(&self.key)?;
+        let mut endpoint = Endpoint::new(&self.client.access().key)?;
         listing.members().for_each(|node| endpoint.connect(node, &self.map.nodes[&node]));
         let (mut requests, mut pages, mut now) = (Vec::new(), Vec::new(), 0);
+        // A call to the group has the client learn a newer map, from other groups if this one is gone.
+        let in_group =
+            Id(((self.pass.first as u128) << (u128::BITS - SLOTS.ilog2())).to_be_bytes());
+        let call = Direct(&self.client).start(in_group, Operation::Get);
         while !scan.is_closed() {
+            let newest = self.client.map();
+            if newest.epoch() > self.map.epoch() {
+                return Ok(Ending::Moved(newest));
+            }
             let began = Now::read().steady;
             while let Some(page) = pages.pop() {
                 match clerk.try_send(page) {
@@ -98,6 +108,10 @@ impl Lister {
             // While the roll is behind, nothing is asked, and the listing's clock stands still.
             let is_behind = !pages.is_empty();
             if !is_behind && let Some(ending) = listing.poll(now, &mut requests) {
+                if matches!(ending, Ending::Listed(_)) {
+                    // It takes room that the scan's own gets need.
+                    _ = call.wait();
+                }
                 return Ok(ending);
             }
             requests.drain(..).for_each(|(node, request)| endpoint.send(node, &request));

@@ -3,7 +3,7 @@
 use std::collections::{HashSet, VecDeque};
 
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::composite::{MAX_BYTES, Window};
+use quorate_protocol::composite::Window;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
 use crate::lanes::Lanes;
@@ -52,7 +52,7 @@ impl Loader {
         Self {
             client: client.clone(),
             lanes: Lanes::to_all_groups(client),
-            window: Window::new(Now::read().steady, DELAY),
+            window: Window::of_puts(Now::read().steady, DELAY),
             running: VecDeque::new(),
             names: HashSet::new(),
             bytes: 0,
@@ -64,7 +64,7 @@ impl Loader {
     /// An error is that of an earlier put, and this one has then not been started.
     pub fn put(&mut self, Entry { name, value, deadline }: Entry) -> Result<(), Error> {
         while self.running.len() >= self.window.size()
-            || self.bytes >= MAX_BYTES
+            || self.bytes >= self.window.bytes()
             || self.client.room().is_full(self.running.len(), self.bytes)
             || self.names.contains(&name)
         {
@@ -89,7 +89,7 @@ impl Loader {
             self.bytes -= bytes;
             self.names.remove(&name);
             pending.wait()?;
-            self.window.ended(began, Now::read().steady);
+            self.window.ended(began, Now::read().steady, bytes);
         }
         Ok(())
     }

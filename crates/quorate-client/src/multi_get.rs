@@ -78,7 +78,7 @@ impl MultiGet {
 
     /// Blocks this thread until every read has ended.
     pub fn wait(self) -> Vec<Result<Option<Vec<u8>>, Error>> {
-        futures_executor::block_on(self)
+        pollster::block_on(self)
     }
 }
 

@@ -162,7 +162,7 @@ impl<T> Pending<T> {
 
     /// Blocks this thread until the operation ends.
     pub fn wait(self) -> Result<T, Error> {
-        futures_executor::block_on(self)
+        pollster::block_on(self)
     }
 }
 

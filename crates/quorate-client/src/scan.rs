@@ -95,9 +95,9 @@ impl Lists for Worker {
             slack: SLACK,
             timeout: self.client.timeout_micros(),
         };
-        let (key, map) = (access.key.clone(), self.client.map());
+        let (client, map) = (self.client.clone(), self.client.map());
         let (max_ids, temp_dir) = (self.max_ids / self.count, self.temp_dir.clone());
-        Ok(Lister { key, map, pass, max_ids, temp_dir }.spawn()?)
+        Ok(Lister { client, map, pass, max_ids, temp_dir }.spawn()?)
     }
 }
 
@@ -146,7 +146,7 @@ impl Scan {
 
     /// Blocks this thread for the next entry.
     pub fn wait_next(&mut self) -> Option<Result<Entry, Error>> {
-        futures_executor::block_on(self.next())
+        pollster::block_on(self.next())
     }
 }
 

@@ -23,7 +23,7 @@ pub struct Running<T>(BoxFuture<'static, Result<T, Error>>);
 impl<T> Running<T> {
     /// Blocks this thread until the call ends.
     pub fn wait(self) -> Result<T, Error> {
-        futures_executor::block_on(self)
+        pollster::block_on(self)
     }
 }
 

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant};
 
-use futures_executor::block_on;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use pollster::block_on;
 use quorate_protocol::client::Success;
-use quorate_protocol::composite::{Decisions, MAX_BYTES, Round, Window, has_same_put};
+use quorate_protocol::composite::{Decisions, Round, Window, has_same_put};
 use quorate_protocol::record::{Id, MAX_VALUE};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
@@ -91,7 +91,7 @@ impl Gets {
         let mut has_changed = false;
         loop {
             let window = self.window.size().min(self.room);
-            let window = (MAX_BYTES / self.largest.max(1)).clamp(1, window);
+            let window = (self.window.bytes() / self.largest.max(1)).clamp(1, window);
             while in_flight + window.min(RUN) <= window && ended.len() < AHEAD {
                 let rows = std::iter::from_fn(|| review.next().transpose()).take(window.min(RUN));
                 let rows = rows.collect::<io::Result<Vec<_>>>().map_err(failed)?;
@@ -127,7 +127,8 @@ impl Gets {
                         batch.left.push(place);
                     }
                     read => {
-                        self.window.ended(began, now);
+                        let found = read.as_ref().ok().and_then(|read| read.found.as_ref());
+                        self.window.ended(began, now, found.map_or(0, Vec::len));
                         let (id, row) = &mut batch.rows[place];
                         has_changed |=
                             self.keep(round, *id, &mut row.copy, read).map_err(failed)?;

@@ -197,10 +197,10 @@ impl Links {
         self.serial
     }
 
-    /// Dials one more group, whose members may know a map in which the dead ones are gone.
+    /// Dials every other group, since its members may know a map in which the dead ones are gone.
     pub(crate) fn explore(&mut self) {
-        if let Some(&group) = self.map.layout.groups.keys().find(|id| !self.groups.contains_key(id))
-        {
+        let groups = self.map.layout.groups.keys().copied();
+        for group in Vec::from_iter(groups.filter(|id| !self.groups.contains_key(id))) {
             self.add_group(group, |_| None);
         }
     }

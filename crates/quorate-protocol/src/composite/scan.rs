@@ -313,7 +313,8 @@ impl<R: Lists> Group<R> {
                 self.held -= weight(&read);
                 return Poll::Ready(Step::Read(self.ids[0], read));
             }
-            let window = (*bytes / (*largest).max(1)).clamp(1, self.window.size().min(*reads));
+            let window = self.window.bytes().min(*bytes) / (*largest).max(1);
+            let window = window.clamp(1, self.window.size().min(*reads));
             // It runs ahead of a slow read, or of a key that waits its turn among other updates.
             let ahead = if self.held < *bytes { self.finished.len() + window } else { 0 };
             if let Err(reason) = self.take_ids(ahead, position, context) {
@@ -334,8 +335,8 @@ impl<R: Lists> Group<R> {
             let next = ready!(self.running.poll_next_unpin(context));
             let ((number, began), read) = next.expect("the next id's read is running");
             let mut read = read.map(|success| success.found);
-            if read.is_ok() {
-                self.window.ended(began, runtime.now());
+            if let Ok(found) = &read {
+                self.window.ended(began, runtime.now(), found.as_ref().map_or(0, Vec::len));
             }
             let plaintext = read.as_mut().ok().and_then(Option::as_mut);
             *largest = plaintext.as_ref().map_or(0, |p| p.len()).max(*largest - *largest / 16);

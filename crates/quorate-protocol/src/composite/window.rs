@@ -4,7 +4,8 @@
 //! wait in queues for only some milliseconds, since that is where they delay other clients. So
 //! distance costs it little speed, and a busy cluster slows it down.
 
-use crate::time::Micros;
+use crate::record::MAX_VALUE;
+use crate::time::{MILLISECOND, Micros};
 
 /// So many more may be in flight, however slow the cluster is.
 const MIN_OPERATIONS: usize = 256;
@@ -14,8 +15,12 @@ const MIN_CARRIES: usize = 32;
 /// spent in queues, up to [`MIN_OPERATIONS`]: 2,000 a second, a twelfth of what a group can carry.
 const QUEUED_PER_SPARE: Micros = 500;
 const MAX_OPERATIONS: usize = 1 << 15;
-/// The operations in flight aim at this many bytes, judging by the largest recent value.
+/// The most bytes in flight, and the fewest that it allows.
 pub const MAX_BYTES: usize = 16 << 20;
+const MIN_BYTES: usize = 128 << 10;
+/// The bytes in flight grow until operations wait this much longer than they may in queues. A slow
+/// link then carries them well within their timeouts.
+const TRANSFER: Micros = 250 * MILLISECOND;
 
 /// The limit, which follows how long operations take. Times are on the steady clock.
 pub struct Window {
@@ -24,6 +29,7 @@ pub struct Window {
     /// How many more than that it keeps in flight, at least.
     spare: usize,
     size: usize,
+    bytes: usize,
     /// The least time that an operation has taken.
     fastest: Micros,
     /// When this round began, and how many operations have ended in it.
@@ -32,9 +38,14 @@ pub struct Window {
 }
 
 impl Window {
-    /// For gets or puts that may wait for `delay` in queues.
+    /// For gets that may wait for `delay` in queues.
     pub fn new(now: Micros, delay: Micros) -> Self {
         Self::with_spare(now, delay, MIN_OPERATIONS)
+    }
+
+    /// For puts, each of which goes to every member of its group.
+    pub fn of_puts(now: Micros, delay: Micros) -> Self {
+        Self { bytes: MIN_BYTES, ..Self::new(now, delay) }
     }
 
     /// For a rotation.
@@ -43,7 +54,9 @@ impl Window {
     }
 
     fn with_spare(now: Micros, delay: Micros, spare: usize) -> Self {
-        Self { delay, spare, size: spare, fastest: Micros::MAX, began: now, ended: 0 }
+        // A get's size is not known, so this has room for only a few at first.
+        let bytes = 4 * MAX_VALUE;
+        Self { delay, spare, size: spare, bytes, fastest: Micros::MAX, began: now, ended: 0 }
     }
 
     /// How many operations may be in flight.
@@ -51,9 +64,18 @@ impl Window {
         self.size
     }
 
-    /// Notes that an operation has succeeded.
-    pub fn ended(&mut self, began: Micros, now: Micros) {
+    /// How many bytes may be in flight. One operation may always be.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Notes that an operation has succeeded, and has moved a value of this many bytes.
+    pub fn ended(&mut self, began: Micros, now: Micros, bytes: usize) {
         self.fastest = self.fastest.min(now - began);
+        self.bytes = match now - began <= self.fastest + self.delay + TRANSFER {
+            true => (self.bytes + bytes).min(MAX_BYTES),
+            false => self.bytes.saturating_sub(bytes / 2).max(MIN_BYTES),
+        };
         self.ended += 1;
         if self.ended >= self.size {
             let (round, allowed) =
@@ -80,11 +102,11 @@ mod tests {
 
     fn settle(mut window: Window, round_trip_ms: u64, rate: usize) -> usize {
         let (mut now, round_trip) = (window.began, 1000 * round_trip_ms);
-        window.ended(now, now + round_trip);
+        window.ended(now, now + round_trip, 0);
         for _ in 0..200 {
             let (began, size) = (now, window.size());
             now += round_trip.max((1000 * size / rate) as u64);
-            (0..size).for_each(|_| window.ended(began, now));
+            (0..size).for_each(|_| window.ended(began, now, 0));
         }
         window.size()
     }
@@ -95,6 +117,32 @@ mod tests {
         assert!(settled(100, 100).abs_diff(12_800 + MIN_OPERATIONS) < 100);
         assert!(settled(4, 10).abs_diff(80 + MIN_OPERATIONS) < 20);
         assert_eq!(settled(1000, 1000), MAX_OPERATIONS);
+    }
+
+    /// Puts values of 100 KB over a link with no other traffic. Gives the longest time that one took.
+    fn slowest_put(bytes_per_second: u64) -> (Micros, Window) {
+        const VALUE: usize = 100_000;
+        let (mut window, mut running) =
+            (Window::of_puts(0, DELAY), std::collections::VecDeque::new());
+        let (mut now, mut free_at, mut slowest) = (0, 0, 0);
+        for _ in 0..2000 {
+            while running.len() * VALUE < window.bytes() {
+                free_at = now.max(free_at) + VALUE as u64 * 1_000_000 / bytes_per_second;
+                running.push_back((now, free_at + 20 * MILLISECOND));
+            }
+            let (began, ended) = running.pop_front().unwrap();
+            (now, slowest) = (ended, slowest.max(ended - began));
+            window.ended(began, now, VALUE);
+        }
+        (slowest, window)
+    }
+
+    #[test]
+    fn the_bytes_in_flight_fit_the_link() {
+        for rate in [200_000, 1_500_000, 20_000_000] {
+            assert!(slowest_put(rate).0 < 2000 * MILLISECOND, "{rate}");
+        }
+        assert_eq!(slowest_put(1_000_000_000).1.bytes(), MAX_BYTES);
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod gateway;
 mod harness;
 mod logs;
 mod offline;
+mod old_maps;
 mod operator_answers;
 mod operator_slips;
 mod recovery;

@@ -235,12 +235,15 @@ impl Round {
             persistent += usize::from(now - *since >= LASTING_OBSTACLE / 2);
             lasting += usize::from(final_since.is_some_and(|it| now - it >= LASTING_OBSTACLE));
         }
+        // The addresses of a removed group may refuse, or may never answer.
+        let unheard =
+            cx.group(self.group).links.iter().filter(|it| it.standing().is_none()).count();
+        if persistent.max(unheard) > cx.faults() && now - self.began >= LASTING_OBSTACLE / 2 {
+            cx.links.explore();
+        }
         let cause = cx.blockage(self.group, |place| refusals[place])?;
         if !matches!(cause, Cause::Unavailable { .. }) {
             return Some(cause);
-        }
-        if persistent > cx.faults() {
-            cx.links.explore();
         }
         (lasting > cx.faults()).then_some(cause)
     }
