@@ -27,6 +27,8 @@ An independent tester of that fix, a model, showed that redis-py before version 
 Such a caller therefore gets a reply that no parser can take for an answer, and only when the outcome is unknown. It is the header of an array, then the error's text as a line that is no item, and then the end of the connection.
 phpredis and redis-py raise a protocol error, and a lenient parser meets a lost connection. The array must have more items than the text has bytes: with two, phpredis in a pipeline skipped two bytes, returned an empty array, and paid twice again. phpredis still takes `NOTAPPLIED` for a failed `WATCH`, which is true enough: it did not run.
 
+A third tester, a model, sent one `rawCommand` in lower case, after which the connection counted as an old go-redis, and 20 of 20 unknown payments were made twice. The spelling of the `EXEC` itself now decides.
+
 The connection closes only after its other commands have ended, or they could land after what the caller does next.
 
 ## Tests

@@ -1,6 +1,10 @@
-"""Django's cache and sessions, and Flask-Session, with their default settings."""
+"""Django's cache and sessions, and Flask-Session, with their default settings.
+
+Also two frameworks that need scripts, and must raise an error.
+"""
 
 import os
+import subprocess
 import time
 import unittest
 
@@ -11,6 +15,7 @@ import redis
 from django.conf import settings  # type: ignore[import-untyped]
 from django.contrib.sessions.backends.cache import SessionStore  # type: ignore[import-untyped]
 from django.core.cache import cache  # type: ignore[import-untyped]
+from django_redis.cache import RedisCache  # type: ignore[import-untyped]
 
 URL = f"redis://127.0.0.1:{os.environ['GATEWAY_PORT']}"
 settings.configure(
@@ -18,6 +23,15 @@ settings.configure(
     CACHES={"default": {"BACKEND": "django.core.cache.backends.redis.RedisCache", "LOCATION": URL}},
 )
 django.setup()
+LARAVEL = """
+require "Illuminate/Cache/autoload.php";
+require "Illuminate/Redis/autoload.php";
+$server = ["host" => "127.0.0.1", "port" => getenv("GATEWAY_PORT"), "database" => (int) $argv[1]];
+$redis = new Illuminate\\Redis\\RedisManager(null, "phpredis", ["default" => $server]);
+$cache = new Illuminate\\Cache\\Repository(new Illuminate\\Cache\\RedisStore($redis));
+$limiter = new Illuminate\\Cache\\RateLimiter($cache);
+try { CALL; } catch (RedisException $error) { echo $error->getMessage(); }
+"""
 
 
 class Django(unittest.TestCase):
@@ -44,6 +58,24 @@ class Django(unittest.TestCase):
         session.save()
         time.sleep(1.1)
         self.assertNotIn("user", SessionStore(session.session_key))
+
+
+class Scripts(unittest.TestCase):
+    def test_django_redis_confirms_no_increment(self) -> None:
+        other = RedisCache(URL, {})
+        other.set("attempts", 0)
+        with self.assertRaisesRegex(redis.InvalidResponse, "runs no scripts"):
+            other.incr("attempts")
+        self.assertEqual(other.get("attempts"), 0)
+
+    def test_laravel_raises_each_refusal(self) -> None:
+        for database, call, cause in [
+            ("0", '$limiter->hit("login")', "unknown command 'EVAL'"),
+            ("0", "$cache->flush()", "unknown command 'FLUSHDB'"),
+            ("1", '$limiter->tooManyAttempts("login", 5)', "only database 0"),
+        ]:
+            command = ["php", "-r", LARAVEL.replace("CALL", call), database]
+            self.assertIn(cause, subprocess.check_output(command, text=True))
 
 
 class Flask(unittest.TestCase):

@@ -150,10 +150,10 @@ pub(crate) fn find(name: &[u8]) -> Option<usize> {
     COMMANDS.iter().position(|command| is(name, command.name))
 }
 
-/// The reply to a command that is not in the table.
-pub(crate) fn unknown(name: &[u8]) -> Reply {
+/// Why a command that is not in the table is refused. Callers look for these words, and then fall back.
+pub(crate) fn unknown(name: &[u8]) -> String {
     // Redis also quotes the arguments. They may be values or a password, and errors get logged.
-    Reply::error(format_args!("unknown command {}", quote(name)))
+    format!("unknown command {}", quote(name))
 }
 
 impl Command {

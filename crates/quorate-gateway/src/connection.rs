@@ -291,8 +291,13 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         } else {
             ANONYMOUS_BYTES
         };
-        let refusal = |reply| Some(Plan { command: None, work: Err(reply) });
-        let (plan, size) = match self.parser.parse(&mut self.input.buffer, room) {
+        let sender = self.session.library;
+        let refusal = |reply| Some(Plan { command: None, sender, work: Err(reply) });
+        let parsed = self.parser.parse(&mut self.input.buffer, room);
+        if let Some(name) = self.parser.refused_name.take() {
+            self.session.note_refused(&name);
+        }
+        let (plan, size) = match parsed {
             Ok(None) => return false,
             Ok(Some(Parsed::Request(_))) if self.pipeline.is_refusing() => {
                 self.session.skip(self.parser.words());

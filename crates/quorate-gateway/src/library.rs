@@ -1,11 +1,19 @@
 //! The client libraries that need care: some put one timeout on a whole pipeline and then send all of
-//! it again, and some drop the error of a failed `EXEC`.
+//! it again, and some take an error for an answer.
 //!
 //! Nothing in a stream of commands shows that. But most libraries give their names with
 //! `CLIENT SETINFO` as they connect.
 
+use std::fmt::Display;
+
+use bytes::Bytes;
+
+use crate::command::is;
 use crate::resp::{Protocol, Reply};
 use crate::store::Failure;
+
+/// A line of the script with which django-redis increments a key.
+const DJANGO_INCREMENT: &str = "return redis.call('INCRBY', KEYS[1], ARGV[1])";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Library {
@@ -17,7 +25,8 @@ pub(crate) enum Library {
     MaybeGoRedis,
     /// It shows an error of `EXEC` only if that is the reply to a queued command.
     RedisRs,
-    /// It may be phpredis, which gives no name, and takes any error of `EXEC` for a failed `WATCH`.
+    /// It may be phpredis, which gives no name. That takes any error of `EXEC` for a failed `WATCH`, and
+    /// returns `false` for an `ERR`.
     #[default]
     Unnamed,
     Other,
@@ -37,6 +46,31 @@ impl Library {
         } else {
             Self::Other
         }
+    }
+
+    /// The library that may have sent a command of this name. phpredis writes its own in upper case,
+    /// and an application's raw ones as they are given.
+    pub(crate) fn of_command(self, name: &[u8]) -> Self {
+        let is_upper_case = !name.first().is_some_and(u8::is_ascii_lowercase);
+        if self == Self::MaybeGoRedis && is_upper_case { Self::Unnamed } else { self }
+    }
+
+    /// The error for a command that Redis would have run. Its caller does not expect one, so
+    /// phpredis must raise it.
+    pub(crate) fn unsupported(self, protocol: Protocol, cause: impl Display) -> Reply {
+        match (self, protocol) {
+            (Self::Unnamed, Protocol::Resp2) => Reply::Error(format!("UNSUPPORTED {cause}")),
+            _ => Reply::error(cause),
+        }
+    }
+
+    /// Whether this is the script of django-redis's `incr`. After any error reply to it, that library
+    /// gets and sets the key, which loses concurrent increments.
+    pub(crate) fn hides_refusal_of(self, words: &[Bytes]) -> bool {
+        let [name, script, ..] = words else { return false };
+        matches!(self, Self::RedisPy | Self::Unnamed)
+            && is(name, "eval")
+            && str::from_utf8(script).is_ok_and(|script| script.contains(DJANGO_INCREMENT))
     }
 
     /// The reply to an `EXEC` of so many `commands` that has failed.

@@ -11,6 +11,7 @@ use crate::call::Call;
 use crate::command::{Gather, Work};
 use crate::deadlines::Arrival;
 use crate::lanes::{Lanes, NO_ROOM};
+use crate::library::Library;
 use crate::limits::{ALLOWANCE, MAX_DEPTH};
 use crate::metrics::Metrics;
 use crate::output::Output;
@@ -42,6 +43,7 @@ struct Slot {
     reply: Result<Shape, Reply>,
     /// For an `EXEC`, how many commands were queued.
     queued: Option<usize>,
+    sender: Library,
     protocol: Protocol,
     bytes: usize,
     began: Instant,
@@ -118,7 +120,7 @@ impl<S: Store> Pipeline<S> {
         if self.is_refusing() {
             return self.refuse();
         }
-        let Plan { command, mut work } = plan;
+        let Plan { command, sender, mut work } = plan;
         let mut more = match &work {
             Ok(Work::Each { keys, gather, .. }) if gather.may_tear(keys) => {
                 2 * keys.len() * OVERHEAD
@@ -150,7 +152,8 @@ impl<S: Store> Pipeline<S> {
         });
         let bytes = size + more + OVERHEAD;
         self.request_bytes += bytes;
-        self.slots.push_back(Slot { command, reply, queued, protocol, bytes, began: arrival.read });
+        let began = arrival.read;
+        self.slots.push_back(Slot { command, reply, queued, sender, protocol, bytes, began });
     }
 
     /// Starts what can start. The oldest command gets more room than the others only if the peer
@@ -188,7 +191,7 @@ impl<S: Store> Pipeline<S> {
             metrics.record(slot.command, &outcome, now.read - slot.began);
             let reply = match (outcome, slot.queued) {
                 (Err(failure), Some(commands)) => {
-                    self.lanes.deadlines.library.failed_exec(slot.protocol, commands, failure)
+                    slot.sender.failed_exec(slot.protocol, commands, failure)
                 }
                 (outcome, _) => outcome.unwrap_or_else(Failure::into_reply),
             };

@@ -15,6 +15,8 @@ use crate::security::Password;
 use crate::transaction::Transaction;
 
 const MAX_CLIENT_NAME: usize = 1024;
+const NO_SCRIPTS: &str = "UNSUPPORTED the gateway runs no scripts, which django-redis needs to \
+                          increment a key; use Django's own RedisCache";
 
 pub(crate) struct Session {
     id: i64,
@@ -34,6 +36,8 @@ pub(crate) struct Session {
     pub(crate) authenticated: bool,
     pub(crate) protocol: Protocol,
     pub(crate) library: Library,
+    /// The library that may have sent the last command.
+    sender: Library,
     /// Set once no further request may be read.
     pub(crate) ended: bool,
 }
@@ -42,6 +46,7 @@ pub(crate) struct Session {
 pub(crate) struct Plan<'a> {
     /// Its place in [`COMMANDS`].
     pub(crate) command: Option<usize>,
+    pub(crate) sender: Library,
     /// Work for the cluster, or else the reply.
     pub(crate) work: Result<Work<'a>, Reply>,
 }
@@ -60,6 +65,7 @@ impl Session {
             wants_tracking: false,
             protocol: Protocol::default(),
             library: Library::default(),
+            sender: Library::default(),
             ended: false,
         }
     }
@@ -71,6 +77,7 @@ impl Session {
         if self.library == Library::Unnamed && name.first().is_some_and(u8::is_ascii_lowercase) {
             self.library = Library::MaybeGoRedis;
         }
+        self.sender = self.library.of_command(name);
         let command = command::find(name);
         let work = match command {
             Some(index) => self.run(&COMMANDS[index], arguments),
@@ -80,9 +87,19 @@ impl Session {
                 self.ended = true;
                 return None;
             }
-            None => Err(self.refuse(command::unknown(name))),
+            None if self.authenticated
+                && !self.in_transaction
+                && self.sender.hides_refusal_of(words) =>
+            {
+                tracing::warn!(connection = self.id, cause = NO_SCRIPTS, "closing a connection");
+                self.ended = true;
+                Err(Reply::Broken(NO_SCRIPTS.into()))
+            }
+            None => {
+                Err(self.refuse(self.sender.unsupported(self.protocol, command::unknown(name))))
+            }
         };
-        Some(Plan { command, work })
+        Some(Plan { command, sender: self.sender, work })
     }
 
     /// Passes over a request that is refused unread, but keeps what it means for later ones.
@@ -90,9 +107,7 @@ impl Session {
         let Some((name, arguments)) = words.split_first() else { return };
         self.note_intent(name, arguments);
         self.is_spoiled |= self.in_transaction;
-        if is(name, "watch") {
-            self.is_spoiled = true;
-        }
+        self.note_refused(name);
         if ["multi", "exec", "discard", "quit"].into_iter().any(|known| is(name, known)) {
             self.interpret(words);
             self.is_spoiled |= self.in_transaction;
@@ -103,6 +118,11 @@ impl Session {
     pub(crate) fn refuse(&mut self, error: Reply) -> Reply {
         self.is_spoiled |= self.in_transaction;
         error
+    }
+
+    /// Notes the name of a command that Redis would have run. Without its WATCH, no transaction may.
+    pub(crate) fn note_refused(&mut self, name: &[u8]) {
+        self.is_spoiled |= is(name, "watch");
     }
 
     /// The memory that its unfinished transaction takes.
@@ -156,7 +176,10 @@ impl Session {
             Handler::Session(begin) if command.name == "exec" => {
                 begin(self, arguments).map(Work::Call)
             }
-            _ if let Err(error) = self.check_intent() => Err(error),
+            _ if let Err(error) = self.check_intent() => {
+                self.note_refused(command.name.as_bytes());
+                Err(error)
+            }
             Handler::Session(begin) => begin(self, arguments).map(Work::Call),
             Handler::Key(parse) => each(&arguments[..1], parse(&arguments[1..])?, Gather::Only),
             Handler::Keys(action, gather) => each(arguments, action.clone(), *gather),
@@ -179,7 +202,7 @@ impl Session {
             }
             _ => return Ok(()),
         };
-        Err(Reply::error(format_args!("not executed: {cause}")))
+        Err(self.sender.unsupported(self.protocol, format_args!("not executed: {cause}")))
     }
 
     /// Adds a command to the transaction. As in Redis, a bad argument fails only its own command.

@@ -18,6 +18,8 @@ const WORD_OVERHEAD: usize = size_of::<Bytes>();
 const MAX_INLINE: usize = 64 << 10;
 /// A type byte, a sign and 19 digits, and a line break.
 const MAX_HEADER: usize = 23;
+/// No command has a longer name.
+const MAX_NAME: usize = 32;
 /// Redis's own limit. A greater length is taken for noise, not for a value to be skipped.
 const MAX_SKIPPED: i64 = 512 << 20;
 
@@ -66,6 +68,8 @@ enum State {
     Length,
     /// Before a word of this length.
     Word(usize),
+    /// Before the first word of a refused request, which has this length.
+    Name(usize),
     /// Within a refused request, with this much of a word to discard.
     Skip(usize),
 }
@@ -73,18 +77,31 @@ enum State {
 pub(crate) struct Parser {
     /// Whether the peer has yet to give the password.
     pub(crate) is_anonymous: bool,
+    /// The first word of the last refused request. It may come after the refusal, and comes before
+    /// the next request or with it.
+    pub(crate) refused_name: Option<Bytes>,
     state: State,
     words: Vec<Bytes>,
     /// Words of this request whose length has not been read.
     awaited: usize,
     size: usize,
     refused: bool,
+    /// Whether the next length is that of a request's first word.
+    awaits_name: bool,
 }
 
 impl Parser {
     pub(crate) fn new() -> Self {
-        let state = State::Start { scanned: 0 };
-        Self { is_anonymous: false, state, words: Vec::new(), awaited: 0, size: 0, refused: false }
+        Self {
+            is_anonymous: false,
+            refused_name: None,
+            state: State::Start { scanned: 0 },
+            words: Vec::new(),
+            awaited: 0,
+            size: 0,
+            refused: false,
+            awaits_name: false,
+        }
     }
 
     /// The last request. It has at least one word, and lasts until the next call of `parse`.
@@ -131,10 +148,10 @@ impl Parser {
                         match self.words.len() {
                             0 => {}
                             count if count > MAX_WORDS => {
-                                return Ok(Some(Parsed::Refused(Excess::Words(count))));
+                                return Ok(Some(self.forget_request(Excess::Words(count))));
                             }
                             _ if size > room => {
-                                return Ok(Some(Parsed::Refused(Excess::Request(room))));
+                                return Ok(Some(self.forget_request(Excess::Request(room))));
                             }
                             _ => return Ok(Some(Parsed::Request(size))),
                         }
@@ -169,6 +186,11 @@ impl Parser {
                     input.advance(2);
                     self.state = State::Length;
                 }
+                State::Name(length) => {
+                    let Some(name) = input.get(..length) else { return Ok(None) };
+                    self.refused_name = Some(Bytes::copy_from_slice(name));
+                    self.state = State::Skip(length + 2);
+                }
                 State::Skip(length) if length > input.len() => {
                     self.state = State::Skip(length - input.len());
                     input.clear();
@@ -189,7 +211,7 @@ impl Parser {
         if self.is_anonymous && count > MAX_ANONYMOUS_WORDS {
             return Err(Violation::AnonymousCount);
         }
-        self.awaited = count.max(0) as usize;
+        (self.awaited, self.awaits_name) = (count.max(0) as usize, true);
         self.state = if count > 0 { State::Length } else { State::Start { scanned: 0 } };
         Ok((self.awaited > MAX_WORDS).then(|| self.refuse(Excess::Words(self.awaited))))
     }
@@ -200,7 +222,8 @@ impl Parser {
         }
         let length = length as usize;
         self.awaited -= 1;
-        self.state = State::Skip(length + 2);
+        let is_name = std::mem::take(&mut self.awaits_name) && length <= MAX_NAME;
+        self.state = if is_name { State::Name(length) } else { State::Skip(length + 2) };
         let size = self.size + length + WORD_OVERHEAD;
         Ok(if self.refused {
             None
@@ -230,8 +253,15 @@ impl Parser {
     }
 
     fn refuse(&mut self, excess: Excess) -> Parsed {
-        self.forget_words();
         (self.size, self.refused) = (0, true);
+        self.forget_request(excess)
+    }
+
+    fn forget_request(&mut self, excess: Excess) -> Parsed {
+        if let Some(name) = self.words.first().filter(|name| name.len() <= MAX_NAME) {
+            self.refused_name = Some(Bytes::copy_from_slice(name));
+        }
+        self.forget_words();
         Parsed::Refused(excess)
     }
 

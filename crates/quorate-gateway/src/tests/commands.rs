@@ -115,7 +115,8 @@ async fn nothing_inside_a_refused_transaction_runs() {
         let replies = peer.ask(&format!("MULTI|SET k 1|{refused}|EXEC|MULTI|DEL k|DISCARD")).await;
         let codes: Vec<_> =
             replies.split_terminator('|').filter_map(|r| r.split(' ').next()).collect();
-        assert_eq!(codes.join(" "), "+OK +QUEUED -ERR -EXECABORT +OK +QUEUED +OK");
+        let code = if refused == "HSET k a b" { "-UNSUPPORTED" } else { "-ERR" };
+        assert_eq!(codes.join(" "), format!("+OK +QUEUED {code} -EXECABORT +OK +QUEUED +OK"));
     }
     assert!(gateway.started().is_empty());
     assert_eq!(peer.ask("EXEC|INCR k").await, "-ERR EXEC without MULTI|:1|");
@@ -131,9 +132,10 @@ async fn nothing_runs_on_a_connection_that_was_refused_its_database_or_tracking(
         ("CLIENT TRACKING ON", "CLIENT TRACKING OFF"),
     ] {
         let mut peer = gateway.connect();
-        assert!(peer.ask(refused).await.trim_start_matches("+OK|").starts_with("-ERR "));
+        let code = if refused.starts_with("MULTI") { "+OK|-UNSUPPORTED " } else { "-ERR " };
+        assert!(peer.ask(refused).await.starts_with(code));
         let replies = peer.ask("GET k|SET k 1|DEL k").await;
-        assert_eq!(replies.matches("-ERR not executed").count(), 3, "{refused}: {replies}");
+        assert_eq!(replies.matches("-UNSUPPORTED not executed").count(), 3, "{refused}: {replies}");
         assert!(gateway.started().is_empty());
         assert!(peer.ask(&format!("{undo}|GET k")).await.ends_with("|$-1|"));
         gateway.started();

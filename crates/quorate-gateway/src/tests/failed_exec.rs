@@ -17,7 +17,7 @@ async fn failed_exec(hello: &str, fate: Fate) -> (String, Peer) {
 
 #[tokio::test(start_paused = true)]
 async fn a_caller_that_may_be_phpredis_gets_a_broken_reply_to_an_unknown_exec() {
-    for hello in ["PING", "CLIENT SETINFO LIB-NAME phpredis"] {
+    for hello in ["PING", "CLIENT SETINFO LIB-NAME phpredis", "erase k"] {
         let (replies, peer) = failed_exec(hello, Fate::Unknown).await;
         assert!(
             replies.starts_with("*68|?UNKNOWN ") && replies.matches('|').count() == 2,
@@ -53,8 +53,12 @@ async fn redis_rs_gets_the_error_for_each_command() {
 
 #[tokio::test(start_paused = true)]
 async fn other_callers_get_one_error() {
-    for hello in ["CLIENT SETINFO LIB-NAME ioredis", "HELLO 3", "ping"] {
+    for hello in ["CLIENT SETINFO LIB-NAME ioredis", "HELLO 3"] {
         let (replies, _) = failed_exec(hello, Fate::Unknown).await;
         assert!(replies.starts_with("-UNKNOWN ") && replies.ends_with("|+PONG|"), "{replies}");
     }
+    let gateway = Gateway::new();
+    gateway.script([Fate::Unknown]);
+    let replies = gateway.connect().ask(&format!("{}|PING", PAYMENT.to_lowercase())).await;
+    assert!(replies.contains("|-UNKNOWN ") && replies.ends_with("|+PONG|"), "{replies}");
 }

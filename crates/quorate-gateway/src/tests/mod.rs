@@ -8,6 +8,7 @@ mod lifetimes;
 mod limits;
 mod mends;
 mod ordering;
+mod refusals;
 mod transactions;
 
 use std::collections::{HashMap, VecDeque};

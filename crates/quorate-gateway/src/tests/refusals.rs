@@ -1,0 +1,69 @@
+//! A refusal that Redis would not give must not pass for an answer.
+
+use super::{Gateway, request};
+
+const INCREMENT: &str = "\n  return redis.call('INCRBY', KEYS[1], ARGV[1])\n";
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_may_be_phpredis_gets_a_code_that_it_raises() {
+    let gateway = Gateway::new();
+    for (hello, code) in [
+        ("PING", "-UNSUPPORTED"),
+        ("erase k", "-UNSUPPORTED"),
+        ("HELLO 3", "-ERR"),
+        ("CLIENT SETINFO LIB-NAME redis-py", "-ERR"),
+    ] {
+        let mut peer = gateway.connect();
+        peer.ask(hello).await;
+        for name in ["EVAL", "FLUSHDB"] {
+            assert_eq!(peer.ask(name).await, format!("{code} unknown command '{name}'|"));
+        }
+        assert_eq!(peer.ask("eval").await, "-ERR unknown command 'eval'|");
+        peer.ask("SELECT 1").await;
+        assert!(peer.ask("INCR k").await.starts_with(&format!("{code} not executed")));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_increment_of_django_redis_gets_a_broken_reply_and_nothing_runs_behind_it() {
+    let gateway = Gateway::new();
+    for hello in ["PING", "HELLO 3|CLIENT SETINFO LIB-NAME redis-py"] {
+        let mut peer = gateway.connect();
+        peer.ask(hello).await;
+        peer.send([request(&["EVAL", INCREMENT, "1", "k", "1"]), "SET k 1\n".into()].concat())
+            .await;
+        let replies = peer.replies().await;
+        assert!(replies.starts_with('*') && replies.contains("|?UNSUPPORTED "), "{replies}");
+        peer.closed().await.unwrap();
+        assert!(gateway.started().is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_scripts_get_an_error_that_their_callers_can_fall_back_from() {
+    for (library, script) in [("redis-py", "return 1"), ("ioredis", INCREMENT)] {
+        let mut peer = Gateway::new().connect();
+        peer.ask(&format!("CLIENT SETINFO LIB-NAME {library}")).await;
+        peer.send(request(&["EVAL", script, "0"])).await;
+        assert_eq!(peer.ask("INCR k").await, "-ERR unknown command 'EVAL'|:1|");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_watch_aborts_the_next_transaction() {
+    let long = "k".repeat(2 << 20);
+    let many = |name| request(&[&[name][..], &["k"; 20_000]].concat());
+    for (refused, is_watch) in [
+        (many("WATCH"), true),
+        (request(&["watch", "k", &long]), true),
+        (b"SELECT 1\nWATCH k\nSELECT 0\n".to_vec(), true),
+        (many("MGET"), false),
+        (request(&["SET", "k", &long]), false),
+    ] {
+        let mut peer = Gateway::new().connect();
+        peer.send(refused).await;
+        let replies = peer.ask("MULTI|INCR k|EXEC").await;
+        assert_eq!(replies.contains("-EXECABORT"), is_watch, "{replies}");
+        assert!(peer.ask("MULTI|INCR j|EXEC").await.ends_with("|*1|:1|"));
+    }
+}
