@@ -1,6 +1,6 @@
 # A forgotten decree undid the next rotation
 
-An independent tester who followed the leads of others, a model, found it. It is fixed in part.
+An independent tester who followed the leads of others, a model, found it. It is fixed, except while release 0.2.0 is in use.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ meant to tell users to upgrade everything before they rotate. An independent tes
 
 No negotiation helps, since a client of 0.2.0 may connect at any later time.
 
-## Fix
+## The second fix, which needed an option
 
 - Generations count by one. A decree's serial is at least the owner's clock, so it outranks a forgotten decree of its generation, under any release.
 - `rotate --keep --disks-restored` skips to the Unix time. That rotation has a key of its own, and outranks all that were forgotten. Clients of 0.2.0 fail during it as they do after any restore, and the
@@ -32,7 +32,7 @@ No negotiation helps, since a client of 0.2.0 may connect at any later time.
   who derives its keys, takes an old record for rubbish there.
 - `rotate` no longer takes a forgotten, complete decree for the end of its own rotation.
 
-## What is left
+## What that left
 
 If the owner has lost the record and does not pass `--disks-restored`, the data key is still repeated. A forgotten decree then also still wins while the new rotation is under way, or if its generation is later.
 Both the serial and the skipped number also rest on the owner's clock. The tester showed that a forgotten rotation from a clock an hour ahead still wins.
@@ -46,13 +46,33 @@ Both the serial and the skipped number also rest on the owner's clock. The teste
 A release that need not work beside 0.2.0 can skip in every rotation, and that ends the bug.
 
 A second independent tester, a model, ran 0.2.0's programs during a rotation that skips. Its gateway answered "absent" for a few saved keys, its `share` sealed the wrong previous key, and on its own servers
-its `rotate --disks-not-restored` voided the keys that had not moved. Those are open. New replicas could refuse sessions of the older wire while such a rotation runs.
+its `rotate --disks-not-restored` voided the keys that had not moved. A third showed that the option did nothing if the disks had been copied during a rotation with the same members, and that a skip which was agreed and not yet delivered could
+later discard the writes of a forgotten generation that had come back.
+
+## Fix
+
+Negotiation does help, once replicas take part in it.
+
+- A replica knows each session's version of the wire. While a rotation that skips is under way, it refuses every request of an older one. A client offers its decree before it asks anything under it, so
+  no client that would misread the decree gets an honest new replica's answer. The complete decree is harmless.
+- Every rotation skips, and the option no longer decides that. The owner first sends `Outdated`, which is new in version 4. It counts by one unless 2f+1 servers of every group answer, which leaves an old client at most 2f. It also
+  does so if f+1 of a group have an old session of a kept credential, so that a rotation in mid-upgrade stops no gateway. A dropped credential has no say.
+- The number is the median of the replicas' clocks in those answers, so the owner's clock plays no part.
+- `--keep` with `--disks-restored` always begins a new rotation.
+- An agreed decree that skips the generation which the servers now have is dropped, and the next one takes its place in the register.
+
+## What is left
+
+- Beside release 0.2.0 the number still repeats after a restore, as it did in that release.
+- A forgotten generation may come back in the second between the owner's last read and its delivery, or after a delivery that reached few servers. Its writes are then in a skipped generation. Counting them would let a liar's records from
+  before the restore outrank later writes. The restore's procedure now [stops every client](bug-client-outlives-a-restore.md), so none can bring such a generation back.
+- If 0.2.0's `rotate` or `share` is the first to deliver a skip that a killed command had agreed, it seals the wrong previous key. Gateways then fail on a key until the rotation reaches it. This was not run.
 
 ## Tests
 
-`a_forgotten_decree_does_not_undo_the_next_rotation` and `a_forgotten_decree_lacks_the_key_of_a_rotation_that_knows_of_the_restore` run on real processes. The mutants are `serial-repeats` and
-`generation-repeats`. Three in ten of the simulator's rotating seeds skip numbers. No test covers the rule on rubbish, or `rotate`'s check of the serial.
+The tests in crates/quorate/tests/commands/rotation/forgotten.rs and outdated.rs run on real processes. The mutants are `serial-repeats`, `generation-repeats`, `outdated-client-served` and `returned-generation-skipped`. Seven in ten of
+the simulator's rotating seeds skip numbers. No test covers the rule on rubbish, or `rotate`'s check of the serial. The helper `follows` used to demand the next number, and now demands that the decree names the last generation as its previous one.
 
 ## Cost
 
-It is off the data path, and was not timed.
+`rotate` takes one more round and waits for up to a second. A program of 0.2.0 that starts during a rotation is refused until it ends. The data path gains a comparison for each request.

@@ -1,7 +1,7 @@
 //! Rotating a namespace's data key, as its owner. `quorate namespace rotate` is built on this.
 //!
 //! 1. [`Rotator::latest`] learns the latest [`Decree`].
-//! 2. [`Owner::begin_rotation`] signs the next. [`Rotator::agree`] makes sure that it has no rival,
+//! 2. [`Rotator::begin`] signs the next. [`Rotator::agree`] makes sure that it has no rival,
 //!    and [`Rotator::deliver`] puts it into effect.
 //! 3. [`Rotator::carry_all`] moves every key to the new generation.
 //! 4. [`Owner::complete_rotation`] signs that all have moved. That is agreed and delivered too.
@@ -11,6 +11,7 @@
 
 mod checkpoints;
 mod decrees;
+mod numbers;
 mod register;
 
 use std::collections::BTreeMap;

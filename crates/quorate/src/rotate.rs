@@ -12,7 +12,6 @@ use quorate_client::rotation::{Decree, RotationError, Rotator};
 use quorate_client::{Options, Reason};
 use quorate_files::Cause;
 use quorate_protocol::crypto::PublicKey;
-use quorate_protocol::time::{Now, SECOND};
 
 use crate::bulk::Progress;
 use crate::cli::Global;
@@ -36,7 +35,7 @@ dropped writer's. If neither did, run it with --disks-not-restored, which discar
 pub(crate) struct Answer {
     /// Affirm that a group's disks were restored or salvaged from before the last completed rotation,
     /// and carry its keys again. This may carry a record that a dropped writer has signed since. With
-    /// --keep, the new rotation also avoids the data key of any that the restore has erased
+    /// --keep, it always begins a new rotation as well
     #[arg(long)]
     disks_restored: bool,
     /// Affirm that they were not, and discard the records which that rotation left behind. It
@@ -191,10 +190,6 @@ pub(crate) fn rotate(
 ) -> anyhow::Result<()> {
     let owner = Owner::load(&target.owner)?;
     let keep = target.holders(&owner, keep)?;
-    if answer.disks_restored && !keep.is_empty() {
-        // The time names the generation, so no two such commands may begin one in the same second.
-        std::thread::sleep(Duration::from_micros(SECOND - Now::read().wall % SECOND));
-    }
     let mut session = Session::open(owner, &keep, target, global)?;
     if answer.disks_restored {
         session.rotator.assume_restored()?;
@@ -223,7 +218,8 @@ pub(crate) fn rotate(
             }
             note(format_args!("resuming the rotation to generation {}", last.generation));
             session.finish()?;
-            is_all
+            // One that a restore has brought back may have been shared or followed since.
+            is_all && (keep.is_empty() || !answer.disks_restored)
         }
         Some(last) if answer.disks_restored || !session.rotator.has_carried(last)? => {
             note(format_args!(
@@ -241,11 +237,7 @@ pub(crate) fn rotate(
     if is_all {
         return Ok(());
     }
-    let (owner, last) = (&session.owner, session.decree.as_ref());
-    let next = match answer.disks_restored {
-        true => owner.begin_rotation_after_restore(last, &keep)?,
-        false => owner.begin_rotation(last, &keep)?,
-    };
+    let next = session.rotator.begin(session.decree.as_ref(), &keep)?;
     session.publish(next)?;
     session.finish()
 }

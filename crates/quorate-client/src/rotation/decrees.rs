@@ -70,7 +70,8 @@ impl Owner {
         })
     }
 
-    /// Begins the generation after `last`, which only the owner and `keep` can read and write.
+    /// Begins the generation after `last`, which only the owner and `keep` can read and write. Its
+    /// number may be one that a restore has erased, which [`Rotator::begin`](super::Rotator::begin) avoids.
     pub fn begin_rotation(
         &self,
         last: Option<&Decree>,
@@ -79,20 +80,8 @@ impl Owner {
         self.begin(last, keep, FIRST_GENERATION)
     }
 
-    /// The same, where a restore may have erased rotations after `last`. The generation's number is the
-    /// Unix time, so it has a data key of its own, and outranks every rotation of an earlier second.
-    ///
-    /// Until it has carried a key, clients of release 0.2.0 fail on that key as they do after a restore.
-    pub fn begin_rotation_after_restore(
-        &self,
-        last: Option<&Decree>,
-        keep: &[PublicKey],
-    ) -> Result<Decree, DecreeError> {
-        self.begin(last, keep, u32::try_from(Now::read().wall / SECOND).unwrap_or(0))
-    }
-
     /// Begins the generation after `last`, or `least` if that is later.
-    fn begin(
+    pub(super) fn begin(
         &self,
         last: Option<&Decree>,
         keep: &[PublicKey],

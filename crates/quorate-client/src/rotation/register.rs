@@ -20,6 +20,15 @@ fn rank(decree: Option<&Decree>) -> Option<Rank> {
     decree.map(|decree| decree.rank())
 }
 
+/// Whether the register's `held` follows the decree of rank `last`. One that skips the generation of
+/// `last` does not. That generation was erased by a restore and has since come back, with writes.
+fn follows(held: &Rotation, last: Option<Rank>) -> bool {
+    let is_skipped = |(generation, ..): Rank| {
+        !held.complete && held.previous() < generation && generation < held.generation
+    };
+    Some(held.rank()) > last && !last.is_some_and(is_skipped)
+}
+
 impl Rotator {
     /// Writes `next` unless the register is past `last`, and returns what the register held. It
     /// writes in any case, which settles a proposal that a killed command left open.
@@ -30,7 +39,8 @@ impl Rotator {
     ) -> Result<Option<Rotation>, RotationError> {
         let client = Client::new(self.map(), &self.owner.register_access(), self.options.clone())?;
         let swap = move |found: Option<&[u8]>| {
-            let next = next.as_deref().filter(|_| decode(found).map(|held| held.rank()) <= last);
+            let next =
+                next.as_deref().filter(|_| !decode(found).is_some_and(|held| follows(&held, last)));
             Some(next.or(found).unwrap_or_default().to_vec())
         };
         let swap = Operation::Update(Box::new(swap));
@@ -42,7 +52,7 @@ impl Rotator {
         let bare = |member: &Member| Member { share: Default::default(), ..*member };
         let plan = Rotation { members: next.members.iter().map(bare).collect(), ..**next };
         let held = self.swap(rank(last), Some(encode(&plan)))?;
-        match held.filter(|held| Some(held.rank()) > rank(last)) {
+        match held.filter(|held| follows(held, rank(last))) {
             Some(other) if other != plan => Err(RotationError::Overtaken),
             _ => Ok(()),
         }
@@ -51,7 +61,7 @@ impl Rotator {
     /// The latest decree. It delivers one that was agreed, and then not delivered everywhere.
     pub fn latest(&mut self) -> Result<Option<Decree>, RotationError> {
         let (agreed, delivered) = (self.swap(None, None)?, self.sync()?);
-        match agreed.filter(|agreed| Some(agreed.rank()) > rank(delivered.as_ref())) {
+        match agreed.filter(|agreed| follows(agreed, rank(delivered.as_ref()))) {
             Some(agreed) => self.deliver(&self.owner.sign(agreed)?).map(Some),
             None => Ok(delivered),
         }

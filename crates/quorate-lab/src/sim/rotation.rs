@@ -54,7 +54,7 @@ pub struct Rotator {
     forgeries: Forgeries,
     /// When the first rotation was complete, on the history's clock.
     locked_out: Option<u64>,
-    /// Whether the generations' numbers skip, as they do after a restore.
+    /// Whether the generations' numbers skip, as they do unless release 0.2.0 is in use.
     skips: bool,
     /// Whether the thief signs anything.
     forges: bool,
@@ -128,7 +128,7 @@ impl World {
     pub fn storm_with_rotations(&mut self) {
         let rotations = self.env.one_of([1, 1, 2]);
         self.enter_thief(rotations);
-        self.rotator().skips = self.env.chance(0.3);
+        self.rotator().skips = self.env.chance(0.7);
         if self.env.chance(0.25) {
             let rotations = self.env.one_of([1, 2]);
             (self.rotator().left, self.rotator().ambushes) = (rotations, self.plan_ambushes());

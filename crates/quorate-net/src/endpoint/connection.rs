@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::time::Instant;
 
 use quorate_protocol::map::NodeId;
-use quorate_protocol::wire::MAX_FRAME;
+use quorate_protocol::wire::{MAX_FRAME, VERSIONS};
 
 use super::Event;
 use super::ready::{Queues, RoundRobin, Usage};
@@ -101,6 +101,9 @@ impl Connection {
                 let Some(key) = stream.handshake(shared)? else { return Ok(()) };
                 self.phase = if node.is_some() { Phase::Open } else { Phase::Greeting };
                 handler(node.map_or(Event::Opened(id, key), Event::Connected));
+                if node.is_none() && stream.version < VERSIONS.newest {
+                    handler(Event::Downgraded(id, stream.version));
+                }
             }
             (Phase::Closing, _) => stream.discard(shared)?,
             (_, Some(node)) => {

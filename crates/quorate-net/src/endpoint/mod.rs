@@ -48,6 +48,8 @@ const BYTES_PER_REQUEST: u64 = 4 << 10;
 pub enum Event {
     /// Somebody opened a session, and proved this key.
     Opened(SessionId, PublicKey),
+    /// That session runs under this older version of the wire. It follows [`Event::Opened`] at once.
+    Downgraded(SessionId, u8),
     /// That session ended. It is reported once, whichever side ended it.
     Closed(SessionId),
     /// A request came.

@@ -2,6 +2,7 @@
 
 mod carries;
 mod forgotten;
+mod outdated;
 mod owners;
 mod restores;
 
@@ -59,7 +60,7 @@ fn left_behind(dev: &Dev) -> Error {
 fn follows(dev: &Dev, ran: Ran, last: u32) -> u32 {
     let (said, decree) = (ran.ok(), rotator(dev).1.sync().unwrap().unwrap());
     assert!(said.starts_with(&format!("rotated to generation {};", decree.generation)), "{said}");
-    assert_eq!((decree.previous(), decree.generation), (last, last + 1));
+    assert_eq!(decree.previous(), last);
     decree.generation
 }
 

@@ -10,7 +10,7 @@ use super::{OWNER, issue, rotator};
 use crate::harness::{Dev, signal};
 
 /// Begins a rotation that keeps `key`, and carries nothing.
-fn begin_rotation(dev: &Dev, key: &str) {
+pub(super) fn begin_rotation(dev: &Dev, key: &str) {
     let (owner, mut rotator) = rotator(dev);
     let last = rotator.latest().unwrap();
     let next = owner.begin_rotation(last.as_ref(), &[key.parse().unwrap()]).unwrap();

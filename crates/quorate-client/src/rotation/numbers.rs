@@ -1,0 +1,68 @@
+//! The number of a new generation, which gives its data key and its rank.
+//!
+//! A restore can erase every copy of a count, so the number is the Unix time by the replicas' clocks.
+
+use std::time::Duration;
+
+use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::rotation::Decree;
+use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::wire::{Refusal, Reply, Request};
+
+use super::{RotationError, Rotator};
+use crate::{Cause, Error, Obstacle, Reason};
+
+fn is_from_older_servers(error: &Error) -> bool {
+    let older = Obstacle::Refused(Refusal::Unsupported);
+    matches!(error.reason(), Reason::Protocol(Cause::Unavailable { obstacles, .. })
+        if obstacles.iter().any(|(_, obstacle)| *obstacle == older))
+}
+
+impl Rotator {
+    /// The replicas' time, unless release 0.2.0 runs on too many of them, or for one of `keep`.
+    fn time_to_skip_to(&self, keep: &[PublicKey]) -> Result<Option<Micros>, RotationError> {
+        let mut admin = self.admin()?;
+        let asking = |request| vec![Request::Outdated { request, keys: keep.to_vec() }];
+        let answers = admin.ask_quorums(asking, self.options.timeout, |_, _, reply| match reply {
+            Reply::Outdated { is_open, clock, .. } => Some((is_open, clock)),
+            _ => None,
+        });
+        let answers = match answers {
+            Err(error) if is_from_older_servers(&error) => return Ok(None),
+            answers => answers?,
+        };
+        let map = admin.map();
+        let is_in_use = map.layout.slots.iter().any(|&group| {
+            let members = map.layout.members(group).iter();
+            members.filter(|node| matches!(answers.get(node), Some((true, _)))).count()
+                > map.faults()
+        });
+        // Most answers of each group are honest, so the median lies between two honest clocks.
+        let mut clocks = Vec::from_iter(answers.values().map(|&(_, clock)| clock));
+        clocks.sort_unstable();
+        Ok(clocks.get(clocks.len() / 2).copied().filter(|_| !is_in_use))
+    }
+
+    /// Signs the decree that begins a generation after `last`, which only the owner and `keep` can
+    /// read and write. It has a data key of its own, and outranks every earlier rotation, even one
+    /// that a restore has erased.
+    ///
+    /// Programs of release 0.2.0 are refused until such a rotation is complete. While that release is
+    /// in use, this therefore gives the number after `last`, as [`Owner::begin_rotation`] does.
+    ///
+    /// [`Owner::begin_rotation`]: crate::keys::Owner::begin_rotation
+    pub fn begin(
+        &self,
+        last: Option<&Decree>,
+        keep: &[PublicKey],
+    ) -> Result<Decree, RotationError> {
+        let least = self.time_to_skip_to(keep)?.and_then(|now| {
+            // No later rotation may read the same second.
+            std::thread::sleep(Duration::from_micros(SECOND - now % SECOND));
+            u32::try_from(now / SECOND).ok()
+        });
+        // Naming the previous generation takes one of the decree's entries, and all may be in use.
+        let skipping = least.and_then(|least| self.owner.begin(last, keep, least).ok());
+        Ok(skipping.map_or_else(|| self.owner.begin_rotation(last, keep), Ok)?)
+    }
+}
