@@ -48,6 +48,7 @@ pub(crate) fn spawn(
         seed: system_rng().random(),
         tuning: options.tuning.machine(),
     };
+    let max_in_flight = config.tuning.max_in_flight;
     let mut machine = Machine::new(config, sealer);
     if let Some(decree) = decree {
         machine.learn_rotation(decree);
@@ -65,8 +66,12 @@ pub(crate) fn spawn(
     };
     // An executor stays on the thread that made it.
     let driver = move || Driver {
+        executor: {
+            let mut executor = Executor::new(setup);
+            executor.fit_to(&machine.map().layout, max_in_flight);
+            executor
+        },
         machine,
-        executor: Executor::new(setup),
         sharer: Sharer::new(doubts, endpoint.waker()),
         endpoint,
         inbox,

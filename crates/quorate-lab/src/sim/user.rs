@@ -157,7 +157,8 @@ impl World {
         let (key, credential) = (user.key.clone(), user.credential.clone());
         let (seed, nonce) = self.env.rng.random();
         let may_write = credential.grant.body.role == Role::Writer;
-        user.executor = Some(self.bank.open(index, may_write, seed));
+        let executor = user.executor.insert(self.bank.open(index, may_write, seed));
+        executor.fit_to(&map.layout, self.plan.client.max_in_flight);
         let config = Config { map, credential, key, seed, tuning: self.plan.client };
         user.client =
             Some(Client::new(config, Transparent { generation: self.plan.generation, nonce }));

@@ -19,12 +19,14 @@ use futures_util::{FutureExt, StreamExt};
 use rand::rngs::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 
+use super::calls::{Call, Calls, Ended};
 use super::resolve::Sequel;
 use super::transaction::Transactions;
 use crate::certificate::Certificate;
-use crate::client::{Cause, Failure, Operation, Output, Success, Token};
+use crate::client::{Cause, Operation, Output, Success, Token};
 use crate::envelope::Space;
 use crate::error::{Error, Reason};
+use crate::map::{GroupId, Layout};
 use crate::record::Id;
 use crate::table::SerialTable;
 use crate::time::{Micros, Now};
@@ -36,9 +38,6 @@ const OWN: Token = 1 << 31;
 pub type Namer = Arc<dyn Fn(Space, &[u8]) -> Id + Send + Sync>;
 
 type Job = Box<dyn FnOnce(&Handle) + Send>;
-type Ended = Result<Success, Failure>;
-/// An operation that a task has started, with its deadline.
-type Call = (Id, Operation, Micros, oneshot::Sender<Ended>);
 
 /// What an executor is made from. Unlike the executor, it can move to another thread.
 pub struct Setup {
@@ -117,7 +116,8 @@ impl Wake for Signal {
 
 /// Who waits for an operation's result.
 enum Waiter {
-    Task(oneshot::Sender<Ended>),
+    /// With the group in whose share of the window it has a place.
+    Task(oneshot::Sender<Ended>, Option<GroupId>),
     Driver(Sequel),
 }
 
@@ -139,7 +139,7 @@ struct Shared {
     transactions: RefCell<Transactions>,
     /// What the tasks have asked for since the executor last looked.
     spawned: RefCell<Vec<LocalBoxFuture<'static, ()>>>,
-    calls: RefCell<Vec<Call>>,
+    calls: RefCell<Calls>,
     ended: RefCell<Vec<Output>>,
     /// By their times, and then by the order in which they were made.
     timers: RefCell<BTreeMap<(Micros, u64), Waker>>,
@@ -150,7 +150,7 @@ impl Executor {
     /// An executor with no tasks.
     pub fn new(Setup { namer, may_write, seed, patience, notify, jobs }: Setup) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
-        let (now, spawned, calls, ended, timers, timers_made) = Default::default();
+        let (now, spawned, ended, timers, timers_made) = Default::default();
         let shared = Rc::new(Shared {
             namer,
             may_write,
@@ -158,7 +158,7 @@ impl Executor {
             transactions: RefCell::new(Transactions::new(rng.next_u64(), patience)),
             rng: RefCell::new(rng),
             spawned,
-            calls,
+            calls: RefCell::new(Calls::new()),
             ended,
             timers,
             timers_made,
@@ -171,6 +171,13 @@ impl Executor {
             calls_made: 0,
             signal: Arc::new(Signal { is_woken: true.into(), is_polling: false.into(), notify }),
         }
+    }
+
+    /// Fits the tasks' window to their client. Later maps are taken from the client's outputs.
+    pub fn fit_to(&mut self, layout: &Layout, max_in_flight: usize) {
+        let mut calls = self.handle.shared.calls.borrow_mut();
+        calls.set_layout(layout);
+        calls.set_limit(max_in_flight);
     }
 
     /// Follows an operation that the driver is about to submit, so that what it finds has no intent.
@@ -193,10 +200,11 @@ impl Executor {
         self.signal.is_polling.store(true, SeqCst);
         self.handle.shared.now.set(now);
         self.run_tasks();
-        for (id, operation, deadline, sender) in self.handle.shared.calls.take() {
+        let calls = self.handle.shared.calls.borrow_mut().take(now.steady);
+        for (Call { id, operation, deadline, caller }, group) in calls {
             self.calls_made = self.calls_made.wrapping_add(1);
             let token = Token::from(self.calls_made) << 32 | OWN | Token::from(self.calls_made);
-            self.waiters.insert(token, Waiter::Task(sender));
+            self.waiters.insert(token, Waiter::Task(caller, group));
             submit(token, id, operation, deadline);
         }
     }
@@ -205,10 +213,15 @@ impl Executor {
     /// have finished. `saved` is shown the certificates of the tasks' writes. Call it after each poll.
     pub fn sift(&mut self, outputs: &mut Vec<Output>, mut saved: impl FnMut(&Certificate)) {
         outputs.retain_mut(|output| {
+            let calls = &self.handle.shared.calls;
+            if let Output::NewMap(map) = output {
+                calls.borrow_mut().set_layout(&map.layout);
+            }
             let Output::Done(token, result) = output else { return true };
             let take = |result: &mut Ended| std::mem::replace(result, Ok(Success::default()));
             match self.waiters.remove(token) {
-                Some(Waiter::Task(sender)) => {
+                Some(Waiter::Task(sender, group)) => {
+                    group.into_iter().for_each(|group| calls.borrow_mut().ended(group, result));
                     result.iter().flat_map(|success| &success.certificate).for_each(&mut saved);
                     _ = sender.send(take(result));
                 }
@@ -254,13 +267,17 @@ impl Executor {
 
     /// When to poll for the tasks' sake, on the steady clock. The client has a time of its own.
     pub fn next_wake(&self) -> Option<Micros> {
-        let timer = || self.handle.shared.timers.borrow().first_key_value().map(|(key, _)| key.0);
-        self.signal.is_woken.load(SeqCst).then_some(0).or_else(timer)
+        let Shared { timers, calls, .. } = &*self.handle.shared;
+        let timer = timers.borrow().first_key_value().map(|(key, _)| key.0);
+        let woken = self.signal.is_woken.load(SeqCst).then_some(0);
+        [woken, timer, calls.borrow().next_wake()].into_iter().flatten().min()
     }
 
     /// Whether every task has ended.
     pub fn is_idle(&self) -> bool {
-        self.tasks.is_empty() && !self.signal.is_woken.load(SeqCst)
+        self.tasks.is_empty()
+            && self.handle.shared.calls.borrow().is_empty()
+            && !self.signal.is_woken.load(SeqCst)
     }
 }
 
@@ -284,14 +301,20 @@ impl Handle {
         Self { shared: self.shared.clone(), deadline }
     }
 
-    /// Starts an operation at once, on the record as it is. Dropping the future cancels nothing.
+    /// Starts an operation on the record as it is, once the window has room. Dropping the future
+    /// cancels no write.
     pub(super) fn start(
         &self,
         id: Id,
         operation: Operation,
     ) -> impl Future<Output = Result<Success, Error>> + use<> {
-        let (sender, receiver) = oneshot::channel();
-        self.shared.calls.borrow_mut().push((id, operation, self.deadline, sender));
+        let (caller, receiver) = oneshot::channel();
+        self.shared.calls.borrow_mut().push(Call {
+            id,
+            operation,
+            deadline: self.deadline,
+            caller,
+        });
         receiver.map(|ended| Ok(ended.expect("the executor outlives its tasks")?))
     }
 

@@ -5,6 +5,7 @@
 //! the composite runs in its caller's task, and may await the caller's own code. The simulator's
 //! runtime polls it in virtual time. Those that must outlive their callers run on an [`Executor`].
 
+mod calls;
 mod executor;
 mod expiry;
 mod position;

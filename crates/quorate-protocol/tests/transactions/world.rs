@@ -9,6 +9,7 @@ use quorate_protocol::certificate::Certificate;
 use quorate_protocol::client::{Cause, Failure, Operation, Output, Success, Times, Token};
 use quorate_protocol::composite::{Committed, Declared, Executor, Setup, Spawned, Spawner};
 use quorate_protocol::envelope::{Content, Envelope, Space};
+use quorate_protocol::map::{Layout, SLOTS};
 use quorate_protocol::record::{Id, Key, Namespace, Stamp, Version};
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
 
@@ -30,6 +31,12 @@ pub struct World {
     /// How far the earlier time is behind.
     pub lag: Micros,
     pub fate: Schedule,
+    /// Those of the clients that start from now on.
+    pub layout: Layout,
+    pub max_in_flight: usize,
+    /// How many operations have started, and the most that were under way at once.
+    pub operations: usize,
+    pub peak: usize,
     records: BTreeMap<Id, (Vec<u8>, u64)>,
     clients: Vec<Option<Executor>>,
     started: Vec<(usize, Token, Id, Operation)>,
@@ -55,14 +62,29 @@ impl World {
     pub fn new() -> Self {
         let (records, clients, started, dangling) = Default::default();
         let fate = Box::new(|_, _: &Operation| Fate::Runs);
-        Self { time: 1000 * SECOND, lag: 0, fate, records, clients, started, dangling }
+        let layout = Layout { groups: [(0, Vec::new())].into(), slots: vec![0; SLOTS] };
+        Self {
+            time: 1000 * SECOND,
+            lag: 0,
+            fate,
+            layout,
+            max_in_flight: 1 << 17,
+            operations: 0,
+            peak: 0,
+            records,
+            clients,
+            started,
+            dangling,
+        }
     }
 
     pub fn client(&mut self, may_write: bool, patience: Micros) -> Spawner {
         let ((spawner, jobs), seed) = (Spawner::new(), [self.clients.len() as u8; 32]);
         let (namer, notify) = (Arc::new(id), Box::new(|| {}));
         let setup = Setup { namer, may_write, seed, patience, notify, jobs };
-        self.clients.push(Some(Executor::new(setup)));
+        let mut executor = Executor::new(setup);
+        executor.fit_to(&self.layout, self.max_in_flight);
+        self.clients.push(Some(executor));
         spawner
     }
 
@@ -106,6 +128,12 @@ impl World {
         }
     }
 
+    /// A put that takes effect at once.
+    pub fn put(&mut self, name: &str, value: Vec<u8>) {
+        let plaintext = Envelope::plain(name.as_bytes(), Some(&value)).encode();
+        _ = self.apply(id(Space::User, name.as_bytes()), &mut Operation::Put(plaintext));
+    }
+
     pub fn is_locked(&self, name: &str) -> bool {
         let found = self.read(id(Space::User, name.as_bytes())).found;
         found.is_some_and(|found| Envelope::decode(&found).unwrap().intent.is_some())
@@ -136,6 +164,7 @@ impl World {
     fn round(&mut self) {
         self.time += MILLISECOND;
         let now = Now { steady: self.time, wall: self.time };
+        let earlier = self.started.len();
         for (client, executor) in self.clients.iter_mut().enumerate() {
             let Some(executor) = executor else { continue };
             executor.run(now, |token, id, operation, _| match operation {
@@ -145,6 +174,8 @@ impl World {
                 operation => self.started.push((client, token, id, operation)),
             });
         }
+        self.operations += self.started.len() - earlier;
+        self.peak = self.peak.max(self.started.len());
         for (client, token, id, mut operation) in std::mem::take(&mut self.started) {
             let result = match (self.fate)(id, &operation) {
                 Fate::Runs if let Poll::Ready(success) = self.apply(id, &mut operation) => {

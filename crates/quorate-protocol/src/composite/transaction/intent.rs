@@ -1,7 +1,10 @@
 //! What a get or an update does when it meets an intent.
 
+use std::rc::Rc;
+
 use super::recovery;
-use super::status::{self, Entry, Listed, Writes};
+use super::sharing::share;
+use super::status::{self, Entry, Listed, Status, Writes};
 use crate::client::{Operation, Success};
 use crate::composite::executor::{Handle, all};
 use crate::composite::expiry;
@@ -82,7 +85,9 @@ impl<'a> Wait<'a> {
         if self.handle.may_write()
             && self.handle.with(|it| it.statuses.seems_abandoned(self.id, wait, now))
         {
-            match recovery::abort(self.handle, self.id).await {
+            let (id, record) = (self.id, status::id_of(self.handle, self.id.status));
+            let abort = async move |handle: &Handle| recovery::abort(handle, id).await.map(drop);
+            match share(self.handle, (|it| &mut it.aborts, id.nonce), record, abort).await {
                 Err(error) if !error.is_conflict() => return Err(error.into_not_applied()),
                 _ => {}
             }
@@ -107,7 +112,8 @@ pub(in crate::composite) async fn read_through(
             return Ok(unlocked(key, handle.start(key, Operation::Get).await?, None));
         };
         let is_worth_checking = entry.keys.len() <= FEW_KEYS || wait.so_far() > id.patience() / 4;
-        if entry.writes.is_some() || is_worth_checking && is_undisturbed(handle, key, entry).await?
+        if entry.writes.is_some()
+            || is_worth_checking && is_undisturbed(handle, (key, id), &status).await?
         {
             return Ok(unlocked(key, read, entry.writes.as_ref()));
         }
@@ -117,17 +123,32 @@ pub(in crate::composite) async fn read_through(
 
 /// Whether the other keys of an open entry are as its transaction would have validated them. If one
 /// has changed since, the transaction may yet commit, and would be serialized before that change.
-async fn is_undisturbed(handle: &Handle, key: Id, entry: &Entry) -> Result<bool, Error> {
+async fn is_undisturbed(
+    handle: &Handle,
+    (key, id): (Id, TransactionId),
+    status: &Rc<Status>,
+) -> Result<bool, Error> {
+    let mut keys = status.entry(id).into_iter().flat_map(|entry| &entry.keys);
+    let Some(other) = keys.find(|listed| listed.id != key) else { return Ok(true) };
+    let status = status.clone();
+    let check = async move |handle: &Handle| {
+        changed_keys(handle, status.entry(id).expect("it has a key")).await
+    };
+    let changed = share(handle, (|it| &mut it.checks, id.nonce), other.id, check).await?;
+    Ok(changed.iter().all(|&changed| changed == key))
+}
+
+async fn changed_keys(handle: &Handle, entry: &Entry) -> Result<Rc<[Id]>, Error> {
     let check = async |listed: &Listed| {
         let now = handle.start(listed.id, Operation::Get).await?;
         let put = |version: Option<Version>| version.map(|it| Version { step: 0, ..it });
-        Ok::<_, Error>(match listed.is_locked {
+        let is_same = match listed.is_locked {
             true => intent_of(&now) == Some(entry.id) || put(now.version) == put(listed.version),
             false => now.version == listed.version,
-        })
+        };
+        Ok::<_, Error>((!is_same).then_some(listed.id))
     };
-    let others = entry.keys.iter().filter(|listed| listed.id != key);
-    Ok(!all(others.map(check)).await?.contains(&false))
+    Ok(all(entry.keys.iter().map(check)).await?.into_iter().flatten().collect())
 }
 
 /// Finishes an update that has found `found`. `update` must write nothing over an intent.

@@ -16,6 +16,7 @@ mod interactive;
 mod multi_get;
 mod recovery;
 mod scheduler;
+mod sharing;
 mod snapshot;
 mod status;
 
@@ -30,13 +31,14 @@ pub use self::cut::{Copied, Decisions, Round, has_same_put};
 pub use self::interactive::Transaction;
 pub use self::multi_get::{Provenance, may_be_torn};
 use self::scheduler::{Claim, Ending, Function, Scheduler, Seniority, Turn};
-use self::status::Statuses;
+use self::sharing::Waiters;
+use self::status::{Status, Statuses};
 use super::executor::{Handle, Spawned, Spawner};
 use super::resolve::Seen;
 use crate::certificate::Certificate;
-use crate::envelope::{Content, TransactionId};
+use crate::envelope::{Content, Nonce, TransactionId};
 use crate::error::{Error, Reason};
-use crate::record::{MAX_NAME, Version};
+use crate::record::{Id, MAX_NAME, Version};
 use crate::time::{MILLISECOND, Micros};
 
 /// The most keys of a transaction or a snapshot.
@@ -50,11 +52,17 @@ pub const PATIENCE: Micros = 250 * MILLISECOND;
 pub(super) struct Transactions {
     scheduler: Scheduler,
     statuses: Statuses,
+    /// Who waits for a status record, for the keys that have changed under a transaction, and for an abort.
+    reads: Waiters<u8, Rc<Status>>,
+    checks: Waiters<Nonce, Rc<[Id]>>,
+    aborts: Waiters<Nonce, ()>,
 }
 
 impl Transactions {
     pub(super) fn new(seed: u64, patience: Micros) -> Self {
-        Self { scheduler: Scheduler::new(seed), statuses: Statuses::new(seed as u8, patience) }
+        let (scheduler, statuses) = (Scheduler::new(seed), Statuses::new(seed as u8, patience));
+        let (reads, checks, aborts) = Default::default();
+        Self { scheduler, statuses, reads, checks, aborts }
     }
 }
 

@@ -18,8 +18,7 @@ use crate::error::Error;
 use crate::record::Version;
 use crate::rotation::FIRST_GENERATION;
 
-/// The most gets in flight, and the most keys that it locks.
-const WINDOW: usize = 1024;
+/// The most keys that it locks.
 const MAX_LOCKED: usize = 8192;
 
 /// What a get's result shows of the transactions before it.
@@ -112,16 +111,14 @@ pub(super) async fn mend(
         }
         let is_next = |key: &&mut Key| if were_locked { key.is_hot } else { key.is_stale };
         let mut next = Vec::from_iter(keys.iter_mut().filter(is_next));
-        for window in next.chunks_mut(if were_locked { MAX_LOCKED } else { WINDOW }) {
-            let names = Vec::from_iter(window.iter().map(|key| key.name.clone()));
-            let results = match were_locked {
-                true => read_locked(&handle, &names).await?,
-                false => get_all(&handle, &names).await?,
-            };
-            for (key, seen) in window.iter_mut().zip(results) {
-                key.provenance = Provenance::new(seen.mark, seen.version, Life::of(&seen));
-                (key.seen, key.is_stale) = (Some(seen), false);
-            }
+        let names = Vec::from_iter(next.iter().map(|key| key.name.clone()));
+        let results = match were_locked {
+            true => read_locked(&handle, &names).await?,
+            false => get_all(&handle, &names).await?,
+        };
+        for (key, seen) in next.iter_mut().zip(results) {
+            key.provenance = Provenance::new(seen.mark, seen.version, Life::of(&seen));
+            (key.seen, key.is_stale) = (Some(seen), false);
         }
     }
     Ok(keys.into_iter().map(|key| key.seen).collect())

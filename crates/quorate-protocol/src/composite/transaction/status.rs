@@ -4,6 +4,7 @@
 //! transaction that chose it. Only updates ever write one.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Poll, ready};
@@ -11,6 +12,7 @@ use std::task::{Poll, ready};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::recovery;
+use super::sharing::share;
 use crate::certificate::Certificate;
 use crate::client::{Cause, Operation};
 use crate::composite::executor::Handle;
@@ -224,9 +226,13 @@ pub(super) fn id_of(handle: &Handle, number: u8) -> Id {
     handle.id(Space::Status, &[number])
 }
 
-pub(super) async fn read(handle: &Handle, number: u8) -> Result<Status, Error> {
-    let success = handle.start(id_of(handle, number), Operation::Get).await?;
-    observe(handle, number, success.found.as_deref())
+pub(super) async fn read(handle: &Handle, number: u8) -> Result<Rc<Status>, Error> {
+    let record = id_of(handle, number);
+    let read = async move |handle: &Handle| {
+        let success = handle.start(record, Operation::Get).await?;
+        observe(handle, number, success.found.as_deref()).map(Rc::new)
+    };
+    share(handle, (|it| &mut it.reads, number), record, read).await
 }
 
 /// Reads a record, and leaves its stale entries for the caller to recover.

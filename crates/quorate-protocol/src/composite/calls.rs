@@ -1,0 +1,153 @@
+//! The operations that an executor's tasks have started, and the window through which they reach the client.
+//!
+//! Each group has an equal share of the window, so one that stalls holds up no other. Calls wait for
+//! it in order.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use futures_channel::oneshot;
+
+use crate::client::{Cause, Failure, Operation, Success};
+use crate::envelope::{Envelope, Space};
+use crate::map::{GroupId, Layout};
+use crate::record::Id;
+use crate::time::Micros;
+
+/// The calls in flight aim at this many bytes, judging by the values that recent ones found.
+const BYTES: usize = 64 << 20;
+/// What a value counts as until one has been found.
+const FIRST_GUESS: usize = 256 << 10;
+
+pub(super) type Ended = Result<Success, Failure>;
+
+pub(super) struct Call {
+    pub(super) id: Id,
+    pub(super) operation: Operation,
+    pub(super) deadline: Micros,
+    pub(super) caller: oneshot::Sender<Ended>,
+}
+
+/// What the window knows of one group.
+#[derive(Default)]
+struct Lane {
+    /// Validations go first, since their commits wait for them with a key's turn.
+    urgent: VecDeque<Call>,
+    held: VecDeque<Call>,
+    running: usize,
+}
+
+pub(super) struct Calls {
+    /// Without one, all keys count as being in one group.
+    layout: Option<Layout>,
+    operations: usize,
+    value_bytes: Option<usize>,
+    lanes: BTreeMap<GroupId, Lane>,
+    /// Calls that take no place, such as commits.
+    passing: Vec<Call>,
+    /// No held call's deadline is earlier.
+    next_deadline: Micros,
+}
+
+impl Calls {
+    pub(super) fn new() -> Self {
+        let (layout, value_bytes, lanes, passing) = Default::default();
+        let (operations, next_deadline) = (usize::MAX, Micros::MAX);
+        Self { layout, operations, value_bytes, lanes, passing, next_deadline }
+    }
+
+    pub(super) fn set_layout(&mut self, layout: &Layout) {
+        self.layout = Some(layout.clone());
+    }
+
+    /// It takes a quarter of the client's limit, since a scan or a multi-get may take half.
+    pub(super) fn set_limit(&mut self, max_in_flight: usize) {
+        self.operations = max_in_flight / 4;
+    }
+
+    pub(super) fn group_of(&self, id: &Id) -> GroupId {
+        self.layout.as_ref().map_or(0, |layout| layout.group_of(id))
+    }
+
+    /// How many calls each group may have in flight.
+    fn share(&self) -> usize {
+        let groups = self.layout.as_ref().map_or(1, |layout| layout.groups.len());
+        let by_bytes = BYTES / self.value_bytes.unwrap_or(FIRST_GUESS).max(1);
+        (self.operations.min(by_bytes) / groups).max(1)
+    }
+
+    pub(super) fn push(&mut self, call: Call) {
+        let lane = self.lanes.entry(self.group_of(&call.id)).or_default();
+        let queue = match &call.operation {
+            Operation::Admitted(inner) if matches!(**inner, Operation::Get) => &mut lane.urgent,
+            Operation::Admitted(_) => return self.passing.push(call),
+            _ => &mut lane.held,
+        };
+        self.next_deadline = self.next_deadline.min(call.deadline);
+        queue.push_back(call);
+    }
+
+    /// Gives the calls that may begin, each with the group in which it has a place. It fails those
+    /// that are still held at their deadlines.
+    pub(super) fn take(&mut self, now: Micros) -> Vec<(Call, Option<GroupId>)> {
+        let mut calls = Vec::from_iter(self.passing.drain(..).map(|call| (call, None)));
+        let share = self.share();
+        for (&group, lane) in &mut self.lanes {
+            while lane.running < share
+                && let Some(call) = lane.urgent.pop_front().or_else(|| lane.held.pop_front())
+            {
+                if !matches!(call.operation, Operation::Get) || !call.caller.is_canceled() {
+                    lane.running += 1;
+                    calls.push((call, Some(group)));
+                }
+            }
+        }
+        if self.next_deadline <= now || self.is_empty() {
+            self.fail_overdue(now);
+        }
+        calls
+    }
+
+    fn fail_overdue(&mut self, now: Micros) {
+        self.next_deadline = Micros::MAX;
+        for (&group, lane) in &mut self.lanes {
+            for queue in [&mut lane.urgent, &mut lane.held] {
+                for call in std::mem::take(queue) {
+                    if now < call.deadline {
+                        self.next_deadline = self.next_deadline.min(call.deadline);
+                        queue.push_back(call);
+                    } else {
+                        let cause = Cause::Deadline { group, unanswered: Vec::new() };
+                        _ = call.caller.send(Err(Failure { outcome_unknown: false, cause }));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Frees the place of a call that has ended.
+    pub(super) fn ended(&mut self, group: GroupId, result: &Ended) {
+        self.lanes.entry(group).or_default().running -= 1;
+        let Ok(Success { found, .. }) = result else { return };
+        let found = found.as_deref().unwrap_or_default();
+        if Envelope::decode(found).is_none_or(|it| it.space == Space::User) {
+            let mean = self.value_bytes.map(|mean| (7 * mean + found.len()) / 8);
+            self.value_bytes = mean.or(Some(found.len()));
+        }
+    }
+
+    /// When [`Calls::take`] has something to do.
+    pub(super) fn next_wake(&self) -> Option<Micros> {
+        let (share, mut waiting) = (self.share(), self.waiting().peekable());
+        waiting.peek()?;
+        Some(if waiting.any(|lane| lane.running < share) { 0 } else { self.next_deadline })
+    }
+
+    /// Whether no call is held.
+    pub(super) fn is_empty(&self) -> bool {
+        self.waiting().next().is_none()
+    }
+
+    fn waiting(&self) -> impl Iterator<Item = &Lane> {
+        self.lanes.values().filter(|lane| !lane.urgent.is_empty() || !lane.held.is_empty())
+    }
+}
