@@ -126,7 +126,7 @@ pub struct Envelope<'a> {
 }
 
 /// Rounds up to one of eight classes for each doubling, and to a multiple of 32.
-fn padded(length: usize) -> usize {
+pub(crate) fn padded(length: usize) -> usize {
     let step = (length.next_power_of_two() / 16).max(32);
     length.next_multiple_of(step).clamp(SMALLEST, LARGEST).max(length)
 }

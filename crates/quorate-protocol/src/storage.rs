@@ -10,9 +10,10 @@ use smallvec::SmallVec;
 
 pub use held::Held;
 
+use crate::envelope::padded;
 use crate::map::SlotSet;
 use crate::merkle::MAX_DEPTH;
-use crate::record::{Fingerprint, Height, Key, Namespace, Record, Version};
+use crate::record::{Fingerprint, Height, Key, MAX_NAME, Namespace, Record, Version};
 
 /// A place in a store's change feed. The feed starts at 0.
 pub type Position = u64;
@@ -52,6 +53,8 @@ pub struct DiskFull;
 
 /// What a record is allowed on disk beyond its ciphertext.
 const OVERHEAD: u64 = 256;
+/// What a ciphertext has beyond its plaintext: a nonce and a tag.
+const SEAL: usize = 40;
 
 /// How many bytes a record with a ciphertext of this length counts for, on every replica.
 ///
@@ -59,6 +62,15 @@ const OVERHEAD: u64 = 256;
 pub fn size(ciphertext: usize) -> u64 {
     let bytes = ciphertext as u64 + OVERHEAD;
     bytes.next_multiple_of(1 << (bytes.ilog2() - 5).max(4))
+}
+
+/// Whether a record of [`size`] `new` counts as larger than one of size `old`.
+///
+/// A record of 0.1.0 has no padding, so even its delete can be longer. It counts as padded.
+pub fn grows(old: u64, new: u64) -> bool {
+    let classes = std::iter::successors(Some(padded(0)), |&class| Some(padded(class + 1)));
+    let mut sizes = classes.take_while(|&class| class <= 2 * MAX_NAME).map(|it| size(it + SEAL));
+    new > old && sizes.find(|&size| size >= old).is_none_or(|padded| new > padded)
 }
 
 /// What a namespace's current records take.

@@ -71,14 +71,11 @@ fn run(seed: u64) -> usize {
                 calls.insert(token, Call { began: time, was_absent: false, was_expired: false });
             }
             3..10 if !started.is_empty() => {
-                let (client, token, mut operation) =
+                let (client, token, operation) =
                     started.swap_remove(rng.random_range(0..started.len()));
-                if let Operation::Admitted(inner) = operation {
-                    operation = *inner;
-                }
                 let mut success = Success::default();
                 success.found.clone_from(&record);
-                match operation {
+                match operation.bare().0 {
                     Operation::Clock(_) => {
                         let earlier = time - rng.random_range(0..=CLOCK_TOLERANCE);
                         success.times = Some(Box::new(Times { earlier, later: time }));

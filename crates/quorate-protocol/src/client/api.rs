@@ -78,6 +78,32 @@ pub enum Operation {
     Sleep,
     /// A later step of work that has begun. It is neither refused nor held back for overload.
     Admitted(Box<Operation>),
+    /// An update that finishes or frees earlier work, and so may use a full namespace's overdraft.
+    Overdraw(Growth, Box<Operation>),
+    /// Fail with [`Cause::NoRoom`] if the key's group was full at the last prepare. It ends at once.
+    CheckRoom,
+}
+
+impl Operation {
+    /// The operation inside, without what it is allowed, and how far that lets it grow its record.
+    pub fn bare(self) -> (Self, Growth) {
+        match self {
+            Self::Admitted(operation) => operation.bare(),
+            Self::Overdraw(growth, operation) => (*operation, growth),
+            operation => (operation, Growth::None),
+        }
+    }
+}
+
+/// What an update may do to a record in a full namespace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Growth {
+    /// It may only replace the record.
+    None,
+    /// It may make the record larger.
+    Enlarge,
+    /// It may also give a key its first record.
+    Create,
 }
 
 /// The caller's name for an operation.

@@ -157,10 +157,12 @@ impl<C: Cipher> Client<C> {
         let (deadline, latest) = deadlines.into_inner();
         let timeout = deadline.saturating_sub(now.steady);
         let patience = Patience { timeout, latest: latest.max(deadline) };
-        let (operation, is_admitted) = match operation {
-            Operation::Admitted(operation) => (*operation, true),
-            operation => (operation, false),
-        };
+        let is_admitted = matches!(operation, Operation::Admitted(_));
+        let (operation, growth) = operation.bare();
+        // A settle ends an earlier write. A full disk must not keep a thief in by refusing a register.
+        let is_exempt =
+            matches!(operation, Operation::Settle(_)) || self.cx.credential.is_for_register();
+        let growth = if is_exempt { Growth::Create } else { growth };
         let size = if let Operation::Overwrite(size, _) = operation { size } else { 0 };
         let is_delete = matches!(operation, Operation::Delete(_));
         let (may_apply, signed) = (false, None);
@@ -191,7 +193,13 @@ impl<C: Cipher> Client<C> {
                 self.stirred.push(id);
                 return self.cx.jobs.succeed(job, Success::default());
             }
-            Operation::Admitted(_) => unreachable!("an operation is admitted once"),
+            Operation::CheckRoom => {
+                return match self.cx.check_known_room(self.cx.group_of(&id)) {
+                    Ok(()) => self.cx.jobs.succeed(job, Success::default()),
+                    Err(cause) => self.cx.jobs.report(job, Completion::Failed(cause)),
+                };
+            }
+            Operation::Admitted(_) | Operation::Overdraw(..) => unreachable!("it is bare"),
             Operation::Get => return begin(self, Work::Get),
             _ if !may_write => {
                 return self.cx.jobs.report(job, Completion::Failed(Cause::ReadOnly));
@@ -209,8 +217,8 @@ impl<C: Cipher> Client<C> {
             }
         };
         match is_admitted {
-            true => self.updates_of(id).push(job, function),
-            false => self.enqueue_update(waiting(Work::Update(size)), function),
+            true => self.updates_of(id).push(job, (function, growth)),
+            false => self.enqueue_update(waiting(Work::Update(size)), (function, growth)),
         }
     }
 
@@ -355,7 +363,7 @@ impl<C: Cipher> Client<C> {
     }
 
     /// A key's updates keep their order, and take one place between them.
-    fn enqueue_update(&mut self, waiting: Waiting, function: Function) {
+    fn enqueue_update(&mut self, waiting: Waiting, function: (Function, Growth)) {
         let Waiting { job, id, .. } = waiting;
         if !self.updates.contains_key(&id) {
             self.enqueue(waiting);
@@ -417,7 +425,7 @@ impl<C: Cipher> Client<C> {
     /// for [`Client::run_updates`].
     fn prepare_in_column(&mut self, group: GroupId, mut ids: Vec<Id>) {
         // Members that said they were full are waited for by a prepare of its own.
-        let has_room = self.cx.check_room(group, |_, link| link.session.as_ref()?.shortage).is_ok();
+        let has_room = self.cx.check_known_room(group).is_ok();
         let may_prepare = !ids.is_empty() && has_room && self.cx.check_has_key().is_ok();
         let Some(ballot) = may_prepare.then(|| self.cx.covered_ballot()).flatten() else {
             return self.stirred.append(&mut ids);
@@ -608,7 +616,7 @@ impl<C: Cipher> Client<C> {
         }
         loop {
             while let Some((job, id)) = self.cx.uncarried.pop() {
-                self.updates_of(id).push(job, Function::Read);
+                self.updates_of(id).push(job, (Function::Read, Growth::None));
             }
             while let Some((job, id, plaintext)) = self.cx.lost_puts.pop() {
                 self.repeat(job, id, Work::Put(plaintext));

@@ -6,12 +6,13 @@ use std::task::Poll;
 
 use futures_util::FutureExt;
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::client::{Cause, Failure, Operation, Output, Success, Times, Token};
+use quorate_protocol::client::{Cause, Failure, Growth, Operation, Output, Success, Times, Token};
 use quorate_protocol::composite::{Committed, Declared, Executor, Setup, Spawned, Spawner};
 use quorate_protocol::envelope::{Content, Envelope, Space};
 use quorate_protocol::map::{Layout, SLOTS};
 use quorate_protocol::record::{Id, Key, Namespace, Stamp, Version};
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
+use quorate_protocol::wire::Refusal;
 
 /// What becomes of an operation in a round.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,20 +27,31 @@ pub enum Fate {
 
 type Schedule = Box<dyn FnMut(Id, &Operation) -> Fate>;
 
+struct Started {
+    client: usize,
+    token: Token,
+    id: Id,
+    operation: Operation,
+    growth: Growth,
+    deadline: Micros,
+}
+
 pub struct World {
     pub time: Micros,
     /// How far the earlier time is behind.
     pub lag: Micros,
     pub fate: Schedule,
+    /// Whether the namespace is at its quota.
+    pub is_full: bool,
     /// Those of the clients that start from now on.
     pub layout: Layout,
     pub max_in_flight: usize,
     /// How many operations have started, and the most that were under way at once.
     pub operations: usize,
     pub peak: usize,
-    records: BTreeMap<Id, (Vec<u8>, u64)>,
+    records: BTreeMap<Id, (Vec<u8>, Version)>,
     clients: Vec<Option<Executor>>,
-    started: Vec<(usize, Token, Id, Operation)>,
+    started: Vec<Started>,
     dangling: Vec<(Id, Operation)>,
 }
 
@@ -66,6 +78,7 @@ impl World {
         Self {
             time: 1000 * SECOND,
             lag: 0,
+            is_full: false,
             fate,
             layout,
             max_in_flight: 1 << 17,
@@ -120,7 +133,7 @@ impl World {
     /// The key's record as it is.
     pub fn read(&self, id: Id) -> Success {
         let record = self.records.get(&id);
-        let version = Version { step: record.map_or(0, |it| it.1), ..Version::default() };
+        let version = record.map(|it| it.1).unwrap_or_default();
         Success {
             found: record.map(|it| it.0.clone()),
             version: Some(version),
@@ -131,7 +144,11 @@ impl World {
     /// A put that takes effect at once.
     pub fn put(&mut self, name: &str, value: Vec<u8>) {
         let plaintext = Envelope::plain(name.as_bytes(), Some(&value)).encode();
-        _ = self.apply(id(Space::User, name.as_bytes()), &mut Operation::Put(plaintext));
+        _ = self.apply(
+            id(Space::User, name.as_bytes()),
+            &mut Operation::Put(plaintext),
+            Growth::Create,
+        );
     }
 
     pub fn is_locked(&self, name: &str) -> bool {
@@ -142,7 +159,7 @@ impl World {
     /// Lets the operations that dangle take effect.
     pub fn adopt(&mut self) {
         for (id, mut operation) in std::mem::take(&mut self.dangling) {
-            _ = self.apply(id, &mut operation);
+            _ = self.apply(id, &mut operation, Growth::Create);
         }
     }
 
@@ -167,22 +184,22 @@ impl World {
         let earlier = self.started.len();
         for (client, executor) in self.clients.iter_mut().enumerate() {
             let Some(executor) = executor else { continue };
-            executor.run(now, |token, id, operation, _| match operation {
-                Operation::Admitted(operation) => {
-                    self.started.push((client, token, id, *operation))
-                }
-                operation => self.started.push((client, token, id, operation)),
+            executor.run(now, |token, id, operation, deadline| {
+                let (operation, growth) = operation.bare();
+                self.started.push(Started { client, token, id, operation, growth, deadline });
             });
         }
         self.operations += self.started.len() - earlier;
         self.peak = self.peak.max(self.started.len());
-        for (client, token, id, mut operation) in std::mem::take(&mut self.started) {
+        for Started { client, token, id, mut operation, growth, deadline } in
+            std::mem::take(&mut self.started)
+        {
             let result = match (self.fate)(id, &operation) {
-                Fate::Runs if let Poll::Ready(success) = self.apply(id, &mut operation) => {
-                    Ok(success)
+                Fate::Runs if let Poll::Ready(ended) = self.apply(id, &mut operation, growth) => {
+                    ended
                 }
                 Fate::Runs | Fate::Waits => {
-                    self.started.push((client, token, id, operation));
+                    self.started.push(Started { client, token, id, operation, growth, deadline });
                     continue;
                 }
                 Fate::Dangles => {
@@ -200,7 +217,14 @@ impl World {
         }
     }
 
-    fn apply(&mut self, id: Id, operation: &mut Operation) -> Poll<Success> {
+    fn apply(
+        &mut self,
+        id: Id,
+        operation: &mut Operation,
+        growth: Growth,
+    ) -> Poll<Result<Success, Failure>> {
+        let cause = Cause::NoRoom { group: 0, why: Refusal::OverQuota };
+        let no_room = Poll::Ready(Err(Failure { outcome_unknown: false, cause }));
         let mut success = self.read(id);
         let found = success.found.as_deref();
         let written = match operation {
@@ -212,15 +236,33 @@ impl World {
                 success.times = Some(Box::new(times));
                 None
             }
-            Operation::Get | Operation::Carry | Operation::Wake => None,
+            Operation::Swap(swap) => {
+                (success.version == Some(swap.0)).then(|| swap.1(found)).flatten()
+            }
+            Operation::CheckRoom if self.is_full => return no_room,
+            Operation::Get | Operation::Carry | Operation::Wake | Operation::CheckRoom => None,
             _ => unimplemented!("no test needs it"),
         };
         if let Some(plaintext) = written {
-            self.records.insert(id, (plaintext, success.version.unwrap().step + 1));
+            let needed = match found {
+                None => Growth::Create,
+                Some(old) if plaintext.len() > old.len() => Growth::Enlarge,
+                Some(_) => Growth::None,
+            };
+            if self.is_full && needed > growth {
+                return no_room;
+            }
+            let old = success.version.unwrap();
+            let version = match operation {
+                Operation::Put(_) => Version { counter: old.counter + 1, step: 0, ..old },
+                _ => Version { step: old.step + 1, ..old },
+            };
+            self.records.insert(id, (plaintext, version));
             let (epoch, path, votes, map) = Default::default();
-            let (key, stamp) = (Key { namespace: Namespace([0; _]), id }, Stamp::ABSENT);
+            let (key, stamp) =
+                (Key { namespace: Namespace([0; _]), id }, Stamp { version, ..Stamp::ABSENT });
             success.certificate = Some(Certificate { epoch, key, stamp, path, votes, map });
         }
-        Poll::Ready(success)
+        Poll::Ready(Ok(success))
     }
 }

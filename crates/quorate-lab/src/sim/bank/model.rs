@@ -204,8 +204,7 @@ impl Model {
         let (now, mut started) = (Now { steady: self.env.now, wall: self.env.now + 1 }, Vec::new());
         let (executor, life) = &mut self.clients[user];
         self.bank.run(user, now, executor, |token, id, operation, deadline| {
-            let operation =
-                if let Operation::Admitted(inner) = operation { *inner } else { operation };
+            let (operation, _) = operation.bare();
             started.push(Running { waiter: Some((user, *life, token)), id, operation, deadline });
         });
         executor.sift(&mut outputs, |_| ());
@@ -255,7 +254,9 @@ impl Model {
         }
         let record = self.records.get(&running.id).cloned().unwrap_or_default();
         match &running.operation {
-            Operation::Get | Operation::Wake => self.succeed(running, record, None),
+            Operation::Get | Operation::Wake | Operation::CheckRoom => {
+                self.succeed(running, record, None)
+            }
             Operation::Put(plaintext) => {
                 let version = Version {
                     counter: record.0.counter + 1,

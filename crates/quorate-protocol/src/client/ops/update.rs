@@ -4,6 +4,7 @@
 //! was sent ride in it, applied in order.
 
 mod crossing;
+mod room;
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -17,12 +18,11 @@ use crate::batch::{Hint, Item};
 use crate::certificate::Certificate;
 use crate::client::context::Context;
 use crate::client::jobs::{Completion, JobId};
-use crate::client::{Cause, Cipher, PollFn, Success, UpdateFn};
+use crate::client::{Cause, Cipher, Growth, PollFn, Success, UpdateFn};
 use crate::map::GroupId;
 use crate::proposal::{Ballot, Bid};
 use crate::record::{Id, Stamp, Version};
 use crate::rules::proposer::{Base, Pursued, Successor};
-use crate::storage::size;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::Pursuit;
 
@@ -42,6 +42,7 @@ pub(crate) enum Function {
 struct BatchedUpdate {
     job: JobId,
     function: Function,
+    growth: Growth,
     /// What the function was last given, and whether it wrote.
     found: Option<Vec<u8>>,
     version: Option<Version>,
@@ -57,6 +58,7 @@ impl BatchedUpdate {
         Self {
             job,
             function,
+            growth: Growth::None,
             found: None,
             version: None,
             wrote: false,
@@ -133,8 +135,8 @@ impl Updates {
         }
     }
 
-    pub(crate) fn push(&mut self, job: JobId, function: Function) {
-        self.queue.push(BatchedUpdate::new(job, function));
+    pub(crate) fn push(&mut self, job: JobId, (function, growth): (Function, Growth)) {
+        self.queue.push(BatchedUpdate { growth, ..BatchedUpdate::new(job, function) });
     }
 
     /// Fails the updates that have not joined an instance.
@@ -390,13 +392,16 @@ impl Updates {
             self.held = Some(Box::new(Held { base, plaintext: kept.flatten(), until }));
             return Next::Wait;
         };
+        if let Some(plaintext) = &written
+            && let Some(found) = self.refuse_growth(cx, &base.ciphertext, plaintext)
+        {
+            return match self.batched.is_empty() {
+                true => self.prepare(cx, 0),
+                false => self.build_on(cx, base, found, until),
+            };
+        }
         let record = (base.stamp.version, base.ciphertext.clone());
         let Base { stamp, instance: base, is_saved, is_proposal, unfinished, .. } = *base;
-        if let Some(plaintext) = &written
-            && let Err(cause) = self.check_growth(cx, &record.1, plaintext)
-        {
-            return self.fail(cx, cause);
-        }
         let hint = (stamp != Stamp::ABSENT).then_some(Hint::Base(stamp.digest));
         match (written, unfinished) {
             (None, _) if is_saved => self.succeed(cx, None),
@@ -413,23 +418,6 @@ impl Updates {
             (Some(_), Some(unfinished)) => self.send_hinted(cx, Some(base), unfinished, hint),
             (Some(plaintext), None) => self.propose(cx, base, &plaintext, hint),
         }
-    }
-
-    /// A proposal that found no room would leave its outcome unknown, so none is signed that grows a
-    /// record in a full namespace. A register's one record may, within the overdraft, or a full disk
-    /// would keep a thief in.
-    fn check_growth(
-        &self,
-        cx: &mut Context<impl Cipher>,
-        ciphertext: &[u8],
-        plaintext: &[u8],
-    ) -> Result<(), Cause> {
-        let length = plaintext.len() + cx.cipher.overhead();
-        let grows = ciphertext.is_empty() || size(length) > size(ciphertext.len());
-        if !grows || cx.credential.is_for_register() {
-            return Ok(());
-        }
-        cx.check_room(cx.group_of(&self.id), |_, link| link.session.as_ref()?.shortage)
     }
 
     fn propose(

@@ -119,6 +119,13 @@ impl<S: Storage> Replica<S> {
             (free.max(reserve_size) / PROPOSALS_SHARE).try_into().unwrap_or(usize::MAX);
     }
 
+    fn give_back_overdraft(&mut self, namespace: Namespace) {
+        let stored =
+            self.records.storage.usage(&namespace).bytes + self.staging.size_of(&namespace);
+        let held = stored + self.acceptor.open.bytes_of(&namespace) as u64;
+        self.overdrafts.give_back(namespace, held, self.room());
+    }
+
     /// Finds room for all of a batch. Records that it need not store need none.
     pub(crate) fn admit_batch(
         &mut self,
@@ -134,16 +141,14 @@ impl<S: Storage> Replica<S> {
         if occupancy.shortage(bytes).is_none() {
             return Ok(());
         }
+        self.give_back_overdraft(namespace);
         for (item, stamp) in items.iter().zip(stamps) {
             let (key, length) = (Key { namespace, id: item.id }, item.ciphertext.len());
             let is_proposed = self.acceptor.open.of_key(&key).any(|open| open.stamp() == *stamp);
-            let is_over_quota = occupancy.shortage(size(length)) == Some(Refusal::OverQuota);
             let (change, source) = match (item.bid, self.change(&key, length)) {
                 (None, _) if !self.is_highest(&key, stamp)? => continue,
                 // It takes the place of its proposal, which nothing else can free.
-                (None, change) if is_proposed && (change != Change::Grows || !is_over_quota) => {
-                    (Change::Halves, Source::Write)
-                }
+                (None, _) if is_proposed => (Change::Halves, Source::Write),
                 (Some(_), _) if is_proposed => (Change::Replaces, Source::WriteBack),
                 (Some(_), _) if !occupancy.room.can_finish(size(length)) => {
                     return Err(Refusal::DiskFull.into());

@@ -2,16 +2,17 @@
 //!
 //! Such a namespace is *full*. Its clients are told before they sign a write that grows a record, so
 //! little is left to refuse. But what was signed just before must still be stored everywhere, or reads
-//! of its key could not finish. So a full namespace has an *overdraft*, which comes back only once it
-//! is no longer full. On a full disk, all overdrafts together are a quarter of the store's reserve.
+//! of its key could not finish. So a full namespace has an *overdraft*, which limits how far it grows
+//! from the least that it has held since it became full. On a full disk, all overdrafts together are a quarter of the store's reserve.
 //!
 //! | A record that | Is stored |
 //! |---|---|
-//! | Grows its key | Within the overdraft: a quarter for writes, half for repair, all for write-backs |
+//! | Grows its key | Within the overdraft: a quarter for writes and three eighths for small ones, half for repair, all for write-backs |
 //! | Does not | While half the reserve is left. After that, as much again as the overdraft |
 //! | Halves its key, as deletes of large values do, closes its open proposal, or comes in a merge | While an eighth of the reserve is left |
 //!
 //! A proposal that is open already may be accepted again within all of the overdraft, so that it can be finished.
+//! For the same reason, a quota never refuses the record that closes it.
 //!
 //! Credentials, revocations and decrees have an overdraft of their own, half as large, so that a thief
 //! can't use up the room to revoke it. The last sixteenth of the reserve is the replica's own, so that fences, revocations and evictions go on.
@@ -19,8 +20,12 @@
 use std::collections::BTreeMap;
 
 use crate::record::Namespace;
-use crate::storage::Space;
+use crate::storage::{Space, grows, size};
 use crate::wire::Refusal;
+
+/// The longest ciphertext of a small write. Receipts and aborts are small, and they let a client drop
+/// the large status records that may have used the overdraft up.
+const SMALL: usize = 256;
 
 /// What a record does to the space that its key takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,7 +42,7 @@ impl Change {
     pub(crate) fn of(old: Option<u64>, new: u64) -> Self {
         match old {
             Some(old) if 2 * new <= old => Self::Halves,
-            Some(old) if new <= old => Self::Replaces,
+            Some(old) if !grows(old, new) => Self::Replaces,
             _ => Self::Grows,
         }
     }
@@ -109,6 +114,8 @@ impl Occupancy {
 pub(crate) struct Overdrafts {
     /// Since the namespace became full.
     grown: BTreeMap<Namespace, u64>,
+    /// The least that each has held since then.
+    floors: BTreeMap<Namespace, u64>,
     /// Since half the reserve was last left.
     replaced: BTreeMap<Namespace, u64>,
     /// For facts, since the disk became full.
@@ -149,6 +156,7 @@ impl Overdrafts {
             _ => (&mut self.replaced, of_disk, Refusal::DiskFull),
         };
         let limit = match source {
+            Source::Write if change == Change::Grows && bytes <= size(SMALL) => limit / 8 * 3,
             Source::Write if change == Change::Grows => limit / 4,
             Source::Write | Source::Repair => limit / 2,
             Source::WriteBack | Source::Merge => limit,
@@ -159,6 +167,17 @@ impl Overdrafts {
         }
         *drawn += bytes;
         Ok(())
+    }
+
+    /// Gives a full namespace back what it has drawn and no longer holds. `held` counts its records and
+    /// open proposals. On a full disk, compaction must have made that room again.
+    pub(crate) fn give_back(&mut self, namespace: Namespace, held: u64, room: Room) {
+        let drawn = self.grown.entry(namespace).or_default();
+        let floor = self.floors.entry(namespace).or_insert(held.saturating_sub(*drawn));
+        *floor = held.min(*floor);
+        if room.free > 0 || room.keeps(2, 1) {
+            *drawn = (held - *floor).min(*drawn);
+        }
     }
 
     /// Charges a fact of `bytes` if it does not fit on the disk. Returns whether it can be stored.
@@ -182,6 +201,7 @@ impl Overdrafts {
     pub(crate) fn renew(&mut self, namespaces: usize, is_full: impl Fn(Namespace) -> bool) {
         self.namespaces = namespaces as u64;
         self.grown.retain(|namespace, _| is_full(*namespace));
+        self.floors.retain(|namespace, _| self.grown.contains_key(namespace));
     }
 
     /// Call it when the disk is not full.
