@@ -17,11 +17,13 @@ type Waiter<T> = (Micros, oneshot::Sender<Result<T, Error>>);
 /// For each piece of work that is under way, who waits for its next run, and until when.
 pub(super) type Waiters<K, T> = BTreeMap<K, Vec<Waiter<T>>>;
 
+type Table<K, T> = fn(&mut Transactions) -> &mut Waiters<K, T>;
+
 /// Gives the result of a run of `work` that began after this call. One run of a `key` is under way at
 /// a time, and all calls that came during it share the next. `record` is the one that it needs most.
 pub(super) async fn share<K: Ord + Copy + 'static, T: Clone + 'static>(
     handle: &Handle,
-    (table, key): (fn(&mut Transactions) -> &mut Waiters<K, T>, K),
+    (table, key): (Table<K, T>, K),
     record: Id,
     work: impl AsyncFn(&Handle) -> Result<T, Error> + 'static,
 ) -> Result<T, Error> {
