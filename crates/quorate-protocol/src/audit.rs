@@ -37,7 +37,7 @@ pub struct Testimony {
     pub node: NodeId,
     /// Its epoch.
     pub epoch: Epoch,
-    /// Its incarnation's number.
+    /// Its incarnation's [tag](crate::incarnation::Incarnation::tag). Release 0.2.0 gives the number.
     pub incarnation: u32,
     /// From the challenge.
     pub vote: Digest,
@@ -56,7 +56,7 @@ impl Statement for Testimony {
 pub enum Finding {
     /// It holds what it voted for, or something higher.
     Kept,
-    /// It does not, but in a later epoch or incarnation. An honest replica that lost its disk may
+    /// It does not, but perhaps in another epoch or incarnation. An honest replica that lost its disk may
     /// lack a write that was never saved elsewhere, so this proves nothing.
     Excused,
     /// It does not, in the epoch and incarnation of its vote. It lied.
@@ -74,16 +74,15 @@ pub fn weigh(map: &Map, certificate: &Certificate, testimony: &Signed<Testimony>
             && Challenge::new(certificate, vote).vote == answered
             && certificate.batch_root().is_some_and(|root| vote.is_genuine(map, &root))
     };
-    let members = map.layout.members(map.layout.group_of(&key.id));
-    let place = members.iter().position(|member| *member == node);
-    let (Some(vote), Some(place)) = (certificate.votes.iter().find(is_genuine), place) else {
+    let is_member = map.layout.members(map.layout.group_of(&key.id)).contains(&node);
+    let Some(vote) = certificate.votes.iter().find(is_genuine).filter(|_| is_member) else {
         return Finding::Invalid;
     };
     if key != certificate.key || !testimony.is_by(&map.cluster, &map.nodes[&node].key) {
         Finding::Invalid
     } else if holds >= certificate.stamp {
         Finding::Kept
-    } else if epoch == map.epoch() && vote.incarnations.get(place) == Some(&incarnation) {
+    } else if epoch == map.epoch() && vote.is_of(incarnation) {
         Finding::Perjured
     } else {
         Finding::Excused

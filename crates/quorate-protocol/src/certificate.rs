@@ -6,8 +6,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{Claim, Digest, HashDomain, Signature, Statement};
+use crate::incarnation::Incarnation;
 use crate::map::{Epoch, Map, NodeId};
-use crate::merkle::Path;
+use crate::merkle::{MAX_DEPTH, Path, Tree};
 use crate::record::{Key, Stamp};
 
 /// What a replica signs after an fsync: "of each record in these batches, I hold it or a higher".
@@ -17,7 +18,7 @@ pub struct VoteRoot<'a> {
     pub epoch: Epoch,
     /// See [`Vote::incarnations`].
     pub incarnations: &'a [u32],
-    /// Over the [`batch_leaf`] of each batch.
+    /// That of a [`VoteTree`].
     pub root: Digest,
 }
 
@@ -28,6 +29,40 @@ impl Statement for VoteRoot<'_> {
 /// The leaf, in a replica's tree, of the writer's batch with this root.
 pub fn batch_leaf(batch_root: &Digest) -> Digest {
     Digest::of(HashDomain::Batch, batch_root)
+}
+
+fn tag_leaf(tag: u32) -> Digest {
+    Digest::of(HashDomain::Tag, &tag)
+}
+
+/// The tree of the batches that one signature covers. The last sibling in each path names the
+/// replica's incarnation, for audits. To whoever only checks the vote, it is a sibling like any other.
+pub struct VoteTree {
+    batches: Tree,
+    tag: Digest,
+}
+
+impl VoteTree {
+    /// The most batches in one tree.
+    pub const MAX_BATCHES: usize = 1 << (MAX_DEPTH - 1);
+
+    /// Takes the root of each batch.
+    pub fn new(batch_roots: impl Iterator<Item = Digest>, own: &Incarnation) -> Self {
+        let batches = Tree::new(batch_roots.map(|root| batch_leaf(&root)).collect());
+        Self { batches, tag: tag_leaf(own.tag()) }
+    }
+
+    /// What the replica signs.
+    pub fn root(&self) -> Digest {
+        Tree::new(vec![self.batches.root(), self.tag]).root()
+    }
+
+    /// The path of the batch at `index`.
+    pub fn path(&self, index: usize) -> Path {
+        let mut path = self.batches.path(index);
+        path.siblings.push(self.tag);
+        path
+    }
 }
 
 /// One replica's signature over one writer's batch.
@@ -48,6 +83,11 @@ impl Vote {
     pub fn statement(&self, epoch: Epoch, batch_root: &Digest) -> Option<VoteRoot<'_>> {
         let root = self.path.root(batch_leaf(batch_root))?;
         Some(VoteRoot { epoch, incarnations: &self.incarnations, root })
+    }
+
+    /// Whether it names the incarnation with this tag. The votes of release 0.2.0 name none.
+    pub fn is_of(&self, tag: u32) -> bool {
+        self.path.siblings.last() == Some(&tag_leaf(tag))
     }
 
     /// Whether a server in `map` cast this vote for the batch with this root, in the map's epoch.

@@ -90,6 +90,10 @@ pub enum HashDomain {
     Facts = 8,
     /// A vote's signature, in an audit.
     Vote = 16,
+    /// An incarnation, for its tag.
+    Incarnation = 17,
+    /// An incarnation's tag, as the last sibling in a vote's path.
+    Tag = 18,
 }
 
 struct Hasher(Sha256);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::crypto::{Digest, Signed, Statement};
+use crate::crypto::{Digest, HashDomain, Signed, Statement};
 use crate::map::{Epoch, Map, NodeId};
 
 /// One life of a replica, from one merge to the next.
@@ -26,6 +26,13 @@ impl Incarnation {
     pub(crate) fn new(node: NodeId, number: u32, random: u64, provisional: bool) -> Self {
         let nonce = if provisional { random | PROVISIONAL } else { random & (u64::MAX >> 1) };
         Self { node, number, nonce }
+    }
+
+    /// Tells it from the replica's other incarnations. Its number does not, since numbers repeat after
+    /// all of a group's disks are restored.
+    pub fn tag(&self) -> u32 {
+        let Digest([a, b, c, d, ..]) = Digest::of(HashDomain::Incarnation, self);
+        u32::from_le_bytes([a, b, c, d])
     }
 
     /// Whether a replica with a lost disk took this incarnation for its first merge. It never votes

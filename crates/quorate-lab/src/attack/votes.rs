@@ -1,8 +1,7 @@
 //! Lies with signatures.
 
 use quorate_protocol::batch::Batch;
-use quorate_protocol::certificate::{VoteRoot, batch_leaf};
-use quorate_protocol::merkle::Path;
+use quorate_protocol::certificate::{VoteRoot, VoteTree};
 use quorate_protocol::wire::{Answer, Reply, Request};
 
 use super::catalog::{Attack, Diversion, Lie};
@@ -49,10 +48,13 @@ impl Attack for HollowVotes {
         let (standing, layout) = (scene.standing?, &scene.map.layout);
         let members = layout.members(layout.group_of(&batch.items.first()?.id));
         let incarnations: Vec<u32> = members.iter().map(|&node| standing.number(node)).collect();
-        let root = batch_leaf(&Batch::tree(scene.namespace, &batch.items, &batch.stamps()).root());
-        let vote = VoteRoot { epoch: standing.epoch, incarnations: &incarnations, root };
+        let root = Batch::tree(scene.namespace, &batch.items, &batch.stamps()).root();
+        let own = standing.incarnation(scene.map.node_with_key(&scene.props.key.public())?)?;
+        let tree = VoteTree::new([root].into_iter(), own);
+        let vote =
+            VoteRoot { epoch: standing.epoch, incarnations: &incarnations, root: tree.root() };
         let signature = scene.props.key.sign(&scene.map.cluster, &vote);
-        let (path, outbid) = (Path::default(), Vec::new());
+        let (path, outbid) = (tree.path(0), Vec::new());
         Some(Diversion::Answer(Reply::Written { request, path, signature, outbid }))
     }
 }

@@ -104,7 +104,8 @@ impl<S: Storage> Replica<S> {
             let header = self.records.header_from(&key, Height::default())?;
             spent += effort::of_record(self.records.bytes_read() - read_before);
             let holds = header.map_or(Stamp::ABSENT, |(stamp, _)| stamp);
-            let (map, incarnation) = (&self.state.map, self.state.identity.number());
+            let (map, own) = (&self.state.map, self.state.identity.incarnation.as_ref());
+            let incarnation = own.map_or(0, |own| own.body.tag());
             let testimony = Testimony { node, epoch: map.epoch(), incarnation, vote, key, holds };
             audit.testimonies.push(Some(Signed::new(&map.cluster, &self.key, testimony)));
         }

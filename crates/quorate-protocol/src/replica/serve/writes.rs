@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::batch::{Batch, BatchEntry, HashedBatch, Item, MAX_ITEMS, is_well_formed};
-use crate::certificate::{VoteRoot, batch_leaf};
+use crate::certificate::{VoteRoot, VoteTree, batch_leaf};
 use crate::credential::Holder;
 use crate::crypto::{Digest, Verified};
 use crate::map::{Epoch, slot};
-use crate::merkle::{MAX_DEPTH, Tree};
+use crate::merkle::Tree;
 use crate::proposal::Ballot;
 use crate::record::{Fingerprint, Hashed, Key, Stamp};
 use crate::replica::log::staging::Waiter;
@@ -308,8 +308,11 @@ impl<S: Storage> Replica<S> {
         let map = self.state.map.clone();
         let Some(group) = self.state.me.and_then(|me| map.layout.group_with(me)) else { return };
         let incarnations = self.sessions.standing().numbers(map.layout.members(group));
-        for owed in owed.chunks_mut(1 << MAX_DEPTH) {
-            let tree = Tree::new(owed.iter().map(|vote| batch_leaf(&vote.root)).collect());
+        let Some(own) = self.state.identity.incarnation.as_ref().map(|own| own.body) else {
+            return;
+        };
+        for owed in owed.chunks_mut(VoteTree::MAX_BATCHES) {
+            let tree = VoteTree::new(owed.iter().map(|vote| vote.root), &own);
             let statement = VoteRoot { epoch, incarnations: &incarnations, root: tree.root() };
             let signature = self.key.sign(&map.cluster, &statement);
             for (index, vote) in owed.iter_mut().enumerate() {
