@@ -178,7 +178,13 @@ impl Gets {
         self.largest = found.map_or(0, <[u8]>::len).max(self.largest - self.largest / 16);
         *copy = match (self.decisions.note(round, id, found).and(read), *copy) {
             (Ok(None), Copy::Absent) | (Err(_), Copy::Unreadable) => return Ok(false),
-            (Ok(Some((_, new))), Copy::Record(old, ..)) if new == old => return Ok(false),
+            // A restore of a group's disks can make a version recur with another value.
+            (Ok(Some((plaintext, new))), Copy::Record(old, place, _))
+                if new == old
+                    && self.spool.flush().and_then(|()| self.spool.read(place))? == plaintext =>
+            {
+                return Ok(false);
+            }
             (Ok(None), _) => Copy::Absent,
             (Err(reason), _) => {
                 self.unreadable = reason;

@@ -151,7 +151,8 @@ impl<'a> Rounds<'a> {
                 Err(Stop::Moved(map)) => newer_map = Some(map),
                 Err(stop) => return Err(stop),
             }
-            self.table.compact(&self.map)?;
+            // A merge can outlast a hold, so it waits for as long as lookups stay cheap.
+            self.table.compact(&self.map, if is_held { 12 } else { 0 })?;
             let took = began.elapsed();
             let has_shrunk = |share| previous.is_none_or(|it| took < it.mul_f64(share));
             if previous.is_some() && (took < SHORT_ROUND || !has_shrunk(0.75)) {

@@ -243,14 +243,14 @@ impl Table {
         Ok(())
     }
 
-    /// Merges the newest runs, so that few are left.
-    pub(super) fn compact(&mut self, map: &Map) -> io::Result<()> {
+    /// Merges the newest runs, so that few are left, if there are more than `tolerated`.
+    pub(super) fn compact(&mut self, map: &Map, tolerated: usize) -> io::Result<()> {
         let (mut first, mut newer) = (self.runs.len(), 0);
         for (index, run) in self.runs.iter().enumerate().rev() {
             first = if run.length <= GROWTH * newer { index } else { first };
             newer += run.length;
         }
-        if first < self.runs.len() {
+        if first < self.runs.len() && self.runs.len() > tolerated {
             let mut merged = self.writer(map)?;
             for row in Merge::new(self.runs.drain(first..).map(Run::rows).collect())? {
                 row.and_then(|(id, row)| merged.push(id, &row))?;

@@ -64,7 +64,7 @@ fn play(seed: u64, long_run: u64) -> usize {
             wanted.insert(id);
         }
         table.add([review.confirmed, got]).unwrap();
-        table.compact(&map).unwrap();
+        table.compact(&map, 3).unwrap();
         assert!(table.runs.len() <= 5);
 
         for &id in &known {
