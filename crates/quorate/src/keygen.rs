@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use quorate_files::{NODE_KEY, OPERATOR_KEY};
 use quorate_protocol::crypto::SecretKey;
 
-use crate::output::say;
+use crate::output::report;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -20,11 +20,12 @@ pub(crate) struct Args {
 }
 
 impl Args {
-    pub(crate) fn run(self) -> anyhow::Result<()> {
+    pub(crate) fn run(self, json: bool) -> anyhow::Result<()> {
         let kind = if self.operator { OPERATOR_KEY } else { NODE_KEY };
         if !self.show {
             quorate_files::write_key(&self.file, kind, &SecretKey::generate(&mut rand::rng()))?;
         }
-        Ok(say(quorate_files::read_key(&self.file, kind)?.public())?)
+        let key = quorate_files::read_key(&self.file, kind)?.public();
+        Ok(report(json, serde_json::json!({ "key": key.to_string() }), key)?)
     }
 }

@@ -9,12 +9,13 @@ use quorate_client::keys::{Owner, Role};
 use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::map::Map;
+use serde_json::json;
 
 use crate::cli::Global;
 use crate::exit::Exit;
 use crate::holders::Target;
 use crate::operator::{Home, PATIENCE, quotas, report_delivery};
-use crate::output::{note, say};
+use crate::output::{note, report};
 use crate::{issued, rotate};
 
 #[derive(Debug, clap::Subcommand)]
@@ -90,7 +91,8 @@ impl Command {
             Self::Create { owner: path, home } => {
                 let owner = Owner::create(&home.newest_map()?.cluster, &home.read_key()?)?;
                 owner.save(&path)?;
-                say(owner.namespace())?;
+                let namespace = owner.namespace().to_string();
+                report(global.json, json!({ "namespace": namespace }), namespace)?;
             }
             Self::Issue { credential, owner, role, expires_in, label } => {
                 let role = match role {
@@ -112,7 +114,8 @@ impl Command {
                          or its key and --unlisted"
                     ));
                 }
-                say(access.key.public())?;
+                let key = access.key.public().to_string();
+                report(global.json, json!({ "key": key }), key)?;
                 if rotate::record_path(&owner).exists() {
                     note("the data key has been rotated, so run `quorate namespace share` next");
                 }
@@ -126,14 +129,20 @@ impl Command {
             Self::Revoke { credential, target } => {
                 let owner = Owner::load(&target.owner)?;
                 let holder = target.holders(&owner, &[credential])?[0];
-                return revoke(&target, &owner, holder, target.map(global)?);
+                return revoke(&target, &owner, holder, target.map(global)?, global.json);
             }
         }
         Ok(Exit::Success)
     }
 }
 
-fn revoke(target: &Target, owner: &Owner, holder: PublicKey, map: Map) -> anyhow::Result<Exit> {
+fn revoke(
+    target: &Target,
+    owner: &Owner,
+    holder: PublicKey,
+    map: Map,
+    json: bool,
+) -> anyhow::Result<Exit> {
     let mut admin = Admin::as_client(map, &owner.own_access())?;
     let answers = admin.deliver(&owner.revoke(holder), PATIENCE);
     let map = admin.map();
@@ -144,6 +153,8 @@ fn revoke(target: &Target, owner: &Owner, holder: PublicKey, map: Map) -> anyhow
     if let Err(error) = issued::record_revocation(&target.owner, holder) {
         note(format_args!("can't list the credential as revoked: {error:#}"));
     }
-    say(format_args!("revoked at {told} of {} servers", map.nodes.len()))?;
+    let servers = map.nodes.len();
+    let value = json!({ "revoked": holder.key.to_string(), "told": told, "servers": servers });
+    report(json, value, format_args!("revoked at {told} of {servers} servers"))?;
     Ok(Exit::Success)
 }

@@ -8,6 +8,11 @@ pub(crate) fn say(text: impl Display) -> io::Result<()> {
     writeln!(io::stdout(), "{text}")
 }
 
+/// Prints a result as `value` if `json` is set, and otherwise as `text`.
+pub(crate) fn report(json: bool, value: serde_json::Value, text: impl Display) -> io::Result<()> {
+    if json { say(value) } else { say(text) }
+}
+
 /// Prints progress or advice. A closed terminal must not end a change or a running cluster.
 pub(crate) fn note(text: impl Display) {
     let _ = writeln!(io::stderr(), "{text}");

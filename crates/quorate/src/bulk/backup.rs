@@ -152,7 +152,8 @@ impl Backup {
         let manifest = Manifest { keys, parts, index, period }.sign(access)?;
         directory.write(MANIFEST, &encrypt(&recipient, &manifest)?, READABLE)?;
         checkpoint.remove()?;
-        source.report(json, "Backed up", &self.directory)?;
+        let signer = || serde_json::json!({ "signer": access.key.public().to_string() });
+        source.report(json.then(signer), "Backed up", &self.directory)?;
         if let (Some(base), false) = (&self.base, json) {
             let stored = count(stored as usize, "key");
             note(format_args!("It stores {stored}, and shares the rest with {base:?}."));

@@ -34,7 +34,7 @@ impl Export {
             let opened = File::options().write(true).open(file);
             let stream = opened.with_context(|| format!("can't open {file:?}"))?;
             ensure!(is_own_stream(&stream.metadata()?), "{file:?} changed as it was opened");
-            self.write_stream(open, stream)?.report(json, "Exported", file)
+            self.write_stream(open, stream)?.report(json.then(Default::default), "Exported", file)
         } else {
             self.write_file(&open()?, json)
         }
@@ -91,7 +91,7 @@ impl Export {
         partial.write(lines::export_end(source.keys()).as_bytes()).with_context(unwritable)?;
         partial.finish(file).with_context(|| format!("can't create {file:?}"))?;
         checkpoint.remove()?;
-        source.report(json, "Exported", file)
+        source.report(json.then(Default::default), "Exported", file)
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use quorate_client::cut::{Cut, Settings};
 use quorate_client::{Client, Entry, Error, Scan};
-use serde_json::json;
+use serde_json::Value;
 
 use super::Progress;
 use crate::output::{count, note, say};
@@ -110,14 +110,16 @@ impl Source {
         }
     }
 
-    /// Says that the job has finished.
-    pub(super) fn report(&self, json: bool, verb: &str, path: &Path) -> Result<()> {
-        let mut summary = json!({ "keys": self.keys });
+    /// Says that the job has finished. With `json`, it prints that with its own fields added.
+    pub(super) fn report(&self, json: Option<Value>, verb: &str, path: &Path) -> Result<()> {
+        let is_json = json.is_some();
+        let mut summary = json.unwrap_or_default();
+        summary["keys"] = self.keys.into();
         if self.skipped() > 0 {
             summary["skipped"] = self.skipped().into();
         }
         let keys = count(self.keys as usize, "key");
-        if json {
+        if is_json {
             say(summary)?
         } else {
             note(format_args!("{verb} {keys} to {path:?}."))

@@ -11,12 +11,12 @@ use quorate_protocol::map::{MapBody, Phase};
 use quorate_protocol::placement;
 
 use super::change::DRAFT;
-use super::preview::describe;
+use super::preview::{describe, summary};
 use super::server_list::check_server;
 use super::{Change, Home, Ledger, Outcome, Pace, Patience, ServerList, Signer, ledger, overrides};
 use crate::cli::Global;
 use crate::exit::Exit;
-use crate::output::{note, say};
+use crate::output::{note, report};
 use crate::status;
 
 #[derive(Debug, clap::Args)]
@@ -58,19 +58,19 @@ enum Command {
 
 impl Args {
     pub(crate) fn run(self, global: &Global) -> anyhow::Result<Exit> {
-        let home = &self.home;
+        let (home, json) = (&self.home, global.json);
         let list = || ServerList::load(&home.servers_file());
         let connect = || Change::connect(Ledger::open(home)?, signer(home, global)?);
         match self.command {
-            Command::Preview => preview(home, &list()?)?,
+            Command::Preview => preview(home, &list()?, json)?,
             Command::Create => {
                 let ledger = Ledger::create(home, &list()?, &home.read_key()?)?;
-                say(describe(None, ledger.newest()))?;
+                report(json, summary(ledger.newest()), describe(None, ledger.newest()))?;
                 note(format_args!("\nWrote {}.", home.map_file().display()));
             }
             Command::Apply(pace) => {
                 // Connecting comes first, since it may find the list stale.
-                return conclude(connect()?.apply(&list()?, pace)?);
+                return conclude(connect()?.apply(&list()?, pace)?, json);
             }
             Command::Abandon(patience) => {
                 let mut change = connect()?;
@@ -83,7 +83,7 @@ impl Args {
                     return Ok(Exit::Unavailable);
                 }
                 note("servers.toml is now out of date; `quorate cluster show` prints a new one");
-                return conclude(outcome);
+                return conclude(outcome, json);
             }
             Command::Sign { draft, only_signer } => {
                 ensure!(
@@ -93,10 +93,10 @@ impl Args {
                      cluster for good. If this directory has every map that was signed, and no other \
                      signs until this map is handed out, add --only-signer"
                 );
-                sign(home, &draft)?;
+                sign(home, &draft, json)?;
             }
             Command::Deliver { file } => {
-                return overrides::deliver_file(admin(home, global)?, &file);
+                return overrides::deliver_file(admin(home, global)?, &file, json);
             }
             Command::Show => {
                 let map = home.newest_map()?;
@@ -105,7 +105,7 @@ impl Args {
                     let group = id.and_then(|id| placement::target(&map).group_with(id));
                     group.map(|group| format!(" # group {group}")).unwrap_or_default()
                 })?;
-                say(text.trim_end())?;
+                report(json, summary(&map), text.trim_end())?;
             }
             Command::Status(args) if home.has_key() => {
                 return args.run_as_operator(home.newest_map()?, &home.read_key()?, global);
@@ -133,16 +133,22 @@ fn admin(home: &Home, global: &Global) -> anyhow::Result<Admin> {
     signer(home, global)?.admin(home.newest_map()?)
 }
 
-fn preview(home: &Home, list: &ServerList) -> anyhow::Result<()> {
+fn preview(home: &Home, list: &ServerList, json: bool) -> anyhow::Result<()> {
+    let with_changed = |map: &MapBody, is_changed: bool| {
+        let mut value = summary(map);
+        value["changed"] = is_changed.into();
+        value
+    };
     let Some(map) = ledger::newest(home)? else {
         let unsigned = Cluster { operator: PublicKey([0; 32]), nonce: 0 };
         let first = placement::first_map(unsigned, list.faults, &list.servers)?;
-        return Ok(say(describe(None, &first))?);
+        return Ok(report(json, with_changed(&first, true), describe(None, &first))?);
     };
-    Ok(say(match list.revise(&map)? {
+    let draft = list.revise(&map)?;
+    let text = match &draft {
         Some(draft) => {
-            ledger::refuse_removed_keys(home, &map, &draft)?;
-            describe(Some(&map), &draft)
+            ledger::refuse_removed_keys(home, &map, draft)?;
+            describe(Some(&map), draft)
         }
         None if map.phase == Phase::Settled => {
             format!("{}\n\nThe cluster matches the list.", describe(None, &map))
@@ -150,10 +156,11 @@ fn preview(home: &Home, list: &ServerList) -> anyhow::Result<()> {
         None => {
             format!("{}\n\nThis change is under way; `apply` resumes it.", describe(None, &map))
         }
-    })?)
+    };
+    Ok(report(json, with_changed(draft.as_ref().unwrap_or(&map), draft.is_some()), text)?)
 }
 
-fn sign(home: &Home, path: &Path) -> anyhow::Result<()> {
+fn sign(home: &Home, path: &Path, json: bool) -> anyhow::Result<()> {
     let draft: MapBody = quorate_files::read_public(path, DRAFT)?;
     let mut ledger = Ledger::open(home)?;
     let map = ledger.newest().clone();
@@ -181,7 +188,7 @@ fn sign(home: &Home, path: &Path) -> anyhow::Result<()> {
         );
         ledger.sign_draft(draft, &home.key_for(&map)?)?;
     }
-    say(describe(Some(&map), ledger.newest()))?;
+    report(json, summary(ledger.newest()), describe(Some(&map), ledger.newest()))?;
     note(format_args!(
         "\nTake {} to the other machine, and apply again.",
         home.map_file().display()
@@ -189,9 +196,12 @@ fn sign(home: &Home, path: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn conclude(outcome: Outcome) -> anyhow::Result<Exit> {
+fn conclude(outcome: Outcome, json: bool) -> anyhow::Result<Exit> {
     Ok(match outcome {
-        Outcome::Settled => say("the cluster is settled").map(|()| Exit::Success)?,
+        Outcome::Settled => {
+            report(json, serde_json::json!({ "settled": true }), "the cluster is settled")?;
+            Exit::Success
+        }
         Outcome::NeedsSignature(draft) => {
             note(format_args!(
                 "Take {} to the machine with the key, and run `quorate cluster sign` on it.",

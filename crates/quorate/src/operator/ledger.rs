@@ -58,8 +58,6 @@ impl Ledger {
     pub fn sign(&mut self, body: MapBody, key: &SecretKey) -> anyhow::Result<()> {
         ensure!(body.epoch() == self.newest.epoch() + 1, "the map is not the next epoch's");
         refuse_removed_keys(&self.home, &self.newest, &body)?;
-        // The map goes into two files. If only one is written, this shows where it came from.
-        quorate_files::write_public(&signing_file(&self.home), DRAFT, &body)?;
         self.record(&Map::sign(body, key)?)
     }
 
@@ -79,6 +77,8 @@ impl Ledger {
     /// Records a map that descends from the newest.
     fn record(&mut self, map: &Map) -> anyhow::Result<()> {
         let map = self.newest.advance(map.signed().clone())?;
+        // The map goes into two files. If only one is written, this shows that the list was checked.
+        quorate_files::write_public(&signing_file(&self.home), DRAFT, &*map)?;
         store(&self.home, &map)?;
         self.newest = map;
         Ok(())
@@ -210,4 +210,30 @@ fn lock(home: &Home) -> anyhow::Result<lock::Lock> {
     lock::take(&home.dir.join(".lock"))?.with_context(|| {
         format!("another command is changing the cluster in {}", home.dir.display())
     })
+}
+
+#[test]
+fn an_edit_is_kept_after_a_map_was_adopted_into_only_one_of_its_files() -> anyhow::Result<()> {
+    use quorate_protocol::map::Node;
+    let (dir, key) = (tempfile::tempdir()?, |seed| SecretKey::from_seed([seed; 32]));
+    let node = |seed: u8| {
+        let (name, address) = (format!("s{seed}"), format!("s{seed}:1"));
+        Node { provider: name.clone(), name, address, key: key(seed).public() }
+    };
+    let (home, list) =
+        (Home::new(dir.path()), ServerList { faults: 1, servers: [1, 2, 3, 4].map(node).into() });
+    let mut ledger = Ledger::create(&home, &list, &key(0))?;
+    let (first, next) =
+        (fs::read(home.map_file())?, Map::sign(ledger.newest().draft_next(), &key(0))?);
+    fs::remove_file(home.map_file())?;
+    fs::create_dir(home.map_file())?;
+    ledger.adopt(&next).expect_err("a directory is in the way of the second file");
+    drop(ledger);
+    fs::remove_dir(home.map_file())?;
+    fs::write(home.map_file(), first)?;
+
+    fs::write(home.servers_file(), "the operator's next edit")?;
+    assert_eq!(Ledger::open(&home)?.newest().epoch(), 2);
+    assert!(home.servers_file().exists());
+    Ok(())
 }

@@ -15,7 +15,7 @@ use quorate_protocol::status::{Status, Wait};
 
 use super::{Home, PATIENCE};
 use crate::exit::Exit;
-use crate::output::{note, say};
+use crate::output::{note, report};
 use crate::status::names;
 
 const KIND: &str = "override";
@@ -70,7 +70,7 @@ pub(crate) struct Salvage {
 }
 
 impl Vouch {
-    pub(crate) fn run(self) -> anyhow::Result<Exit> {
+    pub(crate) fn run(self, json: bool) -> anyhow::Result<Exit> {
         ensure!(
             self.only_copy,
             "vouching affirms that the disk has everything that the server ever wrote, and that no \
@@ -78,13 +78,13 @@ impl Vouch {
              server counts among the f liars, and reads can return old values. To move a server, \
              replace it instead. To go on, add --only-copy"
         );
-        self.recipients.issue(|_| Ok(Remedy::Vouch))
+        self.recipients.issue(json, |_| Ok(Remedy::Vouch))
     }
 }
 
 impl Declare {
-    pub(crate) fn run(self) -> anyhow::Result<Exit> {
-        self.recipients.issue(|map| {
+    pub(crate) fn run(self, json: bool) -> anyhow::Result<Exit> {
+        self.recipients.issue(json, |map| {
             let ids = self.faulty.iter().map(|name| find(map, name));
             let ids: BTreeSet<NodeId> = ids.collect::<Result<_, _>>()?;
             ensure!(
@@ -103,7 +103,7 @@ impl Declare {
 }
 
 impl Salvage {
-    pub(crate) fn run(self) -> anyhow::Result<Exit> {
+    pub(crate) fn run(self, json: bool) -> anyhow::Result<Exit> {
         ensure!(
             self.accept_loss,
             "salvaging lets a group vote on what its members have left, although more than f have \
@@ -111,12 +111,16 @@ impl Salvage {
              good, and its key reads as older or absent. First restart each server that runs on the \
              wrong data_dir, or whose volume is not mounted. To go on, add --accept-loss"
         );
-        self.recipients.issue(|_| Ok(Remedy::Salvage))
+        self.recipients.issue(json, |_| Ok(Remedy::Salvage))
     }
 }
 
 impl Recipients {
-    fn issue(&self, remedy: impl Fn(&Map) -> anyhow::Result<Remedy>) -> anyhow::Result<Exit> {
+    fn issue(
+        &self,
+        json: bool,
+        remedy: impl Fn(&Map) -> anyhow::Result<Remedy>,
+    ) -> anyhow::Result<Exit> {
         let map = self.home.newest_map()?;
         let key = self.home.key_for(&map)?;
         let remedy = remedy(&map)?;
@@ -150,7 +154,7 @@ impl Recipients {
             remedy != Remedy::Salvage || waits.iter().any(|(_, wait)| wait.needs_salvage),
             "{who} does not wait because of lost disks; `quorate cluster status` says why it waits"
         );
-        deliver(admin, waits.iter().map(|(node, wait)| sign(*node, wait.ticket)))
+        deliver(admin, waits.iter().map(|(node, wait)| sign(*node, wait.ticket)), json)
     }
 
     fn nodes(&self, map: &Map, remedy: &Remedy) -> anyhow::Result<BTreeSet<NodeId>> {
@@ -179,8 +183,8 @@ fn statuses_with_tickets(admin: &mut Admin, nodes: &BTreeSet<NodeId>) -> Answers
     }
 }
 
-pub(super) fn deliver_file(admin: Admin, path: &Path) -> anyhow::Result<Exit> {
-    deliver(admin, [quorate_files::read_public(path, KIND)?])
+pub(super) fn deliver_file(admin: Admin, path: &Path, json: bool) -> anyhow::Result<Exit> {
+    deliver(admin, [quorate_files::read_public(path, KIND)?], json)
 }
 
 /// Succeeds if any replica accepts its order. Once some of a group vote, the others may end their
@@ -188,6 +192,7 @@ pub(super) fn deliver_file(admin: Admin, path: &Path) -> anyhow::Result<Exit> {
 fn deliver(
     mut admin: Admin,
     orders: impl IntoIterator<Item = Signed<Override>>,
+    json: bool,
 ) -> anyhow::Result<Exit> {
     let (mut accepted, mut refused) = (Vec::new(), Vec::new());
     for order in orders {
@@ -208,7 +213,8 @@ fn deliver(
         (false, false) => note(format_args!("{} {REFUSED}", list(refused))),
         (false, true) => {}
     }
-    say(format_args!("{} accepted the override", list(accepted)))?;
+    let value = serde_json::json!({ "accepted": names(admin.map(), accepted.clone()) });
+    report(json, value, format_args!("{} accepted the override", list(accepted)))?;
     Ok(Exit::Success)
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use quorate_protocol::map::{GroupId, MapBody, Node, SLOTS};
 use quorate_protocol::placement::{gainers, target};
+use serde_json::json;
 
 use crate::output::{count, table};
 use crate::status::phase_name;
@@ -21,6 +22,18 @@ pub(super) fn describe(current: Option<&MapBody>, draft: &MapBody) -> String {
     let edits = current.map(|current| edits(current, draft).join("\n")).unwrap_or_default();
     let parts = [headline, edits, groups(draft), outages(draft), movement(draft)];
     parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n\n")
+}
+
+/// The servers that `map` leads to, for `--json`.
+pub(super) fn summary(map: &MapBody) -> serde_json::Value {
+    let server = |group: GroupId, Node { name, provider, address, key }: &Node| {
+        let key = key.to_string();
+        json!({ "name": name, "provider": provider, "address": address, "key": key, "group": group })
+    };
+    let groups = target(map).groups.keys();
+    let servers = groups.flat_map(|&group| members(map, group).map(move |it| server(group, it)));
+    let (phase, servers) = (phase_name(&map.phase), Vec::from_iter(servers));
+    json!({ "epoch": map.epoch(), "phase": phase, "faults": map.faults, "servers": servers })
 }
 
 fn members(map: &MapBody, group: GroupId) -> impl Iterator<Item = &Node> {

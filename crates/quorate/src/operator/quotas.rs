@@ -16,7 +16,7 @@ use serde::Serialize;
 use super::{Home, PATIENCE, report_delivery};
 use crate::cli::Global;
 use crate::exit::Exit;
-use crate::output::{note, say, table};
+use crate::output::{note, report, say, table};
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
@@ -181,9 +181,11 @@ impl Command {
     pub(crate) fn run(self, global: &Global) -> anyhow::Result<Exit> {
         match self {
             Self::Usage { namespace, home } => show(&home, namespace, global),
-            Self::Quota { namespace, size, home } => issue(&home, namespace, size, true),
+            Self::Quota { namespace, size, home } => {
+                issue(&home, namespace, size, true, global.json)
+            }
             Self::Evict { namespace, destroy_data, home } => {
-                issue(&home, namespace, Terms::Evicted, destroy_data)
+                issue(&home, namespace, Terms::Evicted, destroy_data, global.json)
             }
         }
     }
@@ -206,6 +208,7 @@ fn issue(
     namespace: Namespace,
     terms: Terms,
     is_confirmed: bool,
+    json: bool,
 ) -> anyhow::Result<Exit> {
     let mut admin = home.admin()?;
     let Some(now) = quorum_usage(&mut admin, Some(namespace)).and_then(|mut all| all.pop()) else {
@@ -242,6 +245,8 @@ fn issue(
         Terms::Quota(bytes) => format!("quota of {} set", ByteSize(bytes)),
         Terms::Evicted => "evicted".to_owned(),
     };
-    say(format_args!("{done} at {told} of {} servers", admin.map().nodes.len()))?;
+    let (servers, namespace) = (admin.map().nodes.len(), namespace.to_string());
+    let value = serde_json::json!({ "namespace": namespace, "told": told, "servers": servers });
+    report(json, value, format_args!("{done} at {told} of {servers} servers"))?;
     Ok(Exit::Success)
 }

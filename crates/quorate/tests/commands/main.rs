@@ -7,6 +7,7 @@ mod deployment;
 mod dev;
 mod gateway;
 mod harness;
+mod json;
 mod logs;
 mod offline;
 mod old_maps;
