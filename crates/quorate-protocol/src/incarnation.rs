@@ -40,6 +40,11 @@ impl Incarnation {
     pub fn is_provisional(&self) -> bool {
         self.nonce & PROVISIONAL == PROVISIONAL
     }
+
+    /// Whether its nonce has the shorter mark of 0.2.0, which one in 256 of 0.1.0's has by chance.
+    pub(crate) fn may_be_provisional(&self) -> bool {
+        self.nonce.leading_ones() >= 8
+    }
 }
 
 impl Statement for Incarnation {

@@ -9,7 +9,7 @@ use super::{Output, Replica};
 use crate::crypto::Signed;
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Incarnation, Standing};
-use crate::map::{Map, MapError, SignedMap, slot};
+use crate::map::{Map, MapError, SignedMap, SlotSet, slot};
 use crate::record::Key;
 use crate::storage::{Damaged, Storage};
 
@@ -56,9 +56,12 @@ impl<S: Storage> Replica<S> {
             Fact::Proposal(proposal) => self.keep_proposal(*proposal)?,
             Fact::Incarnation(rival) if Some(rival.body.node) == self.next.me => {
                 // The server may have voted in an incarnation that this disk has never heard of.
-                if !rival.body.is_provisional() {
+                if !rival.body.may_be_provisional() {
                     self.next.identity.condition = Condition::Lost;
                     self.mending.is_only_loss = false;
+                } else if !rival.body.is_provisional() {
+                    // The disk may be intact, but nobody can vouch for that.
+                    self.next.identity.merged = SlotSet::from_fn(|_| false);
                 }
                 self.reincarnate(rival.body.number);
             }

@@ -58,13 +58,21 @@ fn a_peer_is_sent_the_decree_before_a_revocation() {
 
 /// One nonce of 0.1.0 in 256 begins as a provisional one does.
 #[test]
-fn a_later_incarnation_with_a_random_nonce_convicts_an_old_disk() {
-    let mut group = Group::new();
-    let body = Incarnation { node: group.node(0), number: 9, nonce: 0xff2b_f2ab_a52a_2bac };
-    let later = Signed::new(&group.map.cluster, &group.key(0), body);
-    group.script = Box::new(|_, _, _| NEVER);
-    let peer = group.call(0, group.key(1).public(), None);
-    group.send(peer, Request::Learn(Fact::Incarnation(later)));
-    group.run(SECOND);
-    assert_eq!(group.replicas[0].status().standing.condition, Condition::Lost);
+fn a_later_incarnation_that_may_have_voted_bars_a_vouch_and_only_a_sure_one_convicts() {
+    let (random, ordinary) = (0xff2b_f2ab_a52a_2bac, 0xfe2b_f2ab_a52a_2bac);
+    for (nonce, condition) in [(random, Condition::Unproven), (ordinary, Condition::Lost)] {
+        let mut group = Group::new();
+        let body = Incarnation { node: group.node(0), number: 9, nonce };
+        let later = Signed::new(&group.map.cluster, &group.key(0), body);
+        group.script = Box::new(|_, _, _| NEVER);
+        let peer = group.call(0, group.key(1).public(), None);
+        group.send(peer, Request::Learn(Fact::Incarnation(later)));
+        for _ in 0..2 {
+            group.run(SECOND);
+            let status = group.replicas[0].status();
+            assert_eq!(status.standing.condition, condition);
+            assert!(!status.wait.unwrap().may_vouch);
+            group.reboot(0);
+        }
+    }
 }
