@@ -33,7 +33,8 @@ knows their size, and a stalled group's keys never join. If it fails, the riders
 | Run a waiting `MGET` as one multi-get | Nothing bounds the values that it reads |
 | A fixed limit on every write | A slowed bulk load would fail |
 
-A connection that gets 4,096 keys behind before any write times out can't be told from a bulk load, and is slowed like one.
+A connection that gets 4,096 keys behind before any write times out can't be told from a bulk load, and is slowed like one. Its late write is
+[refused once its key has been settled or overwritten](bug-write-of-a-closed-connection-lands-late.md) through the same gateway.
 
 ## Tests and cost
 

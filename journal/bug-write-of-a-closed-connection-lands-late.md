@@ -13,7 +13,7 @@ In a second form, `SETNX lock` ended as unknown, and a `DEL lock` crossed that r
 A connection runs all that it has taken, since `printf ... | nc` must work, and nothing ordered other connections after it. `SET EX` reads the clocks first, so a later command
 easily passed it. And a key's fence was lifted once the error had been written, whenever the client read it.
 
-## The fix
+## The first fix
 
 A connection that ends lists its unanswered writes for the whole gateway. `SETTLE`, `ERASE` and a plain `SET` wait while their key is listed. A live connection lists nothing, so the
 usual cost is one atomic load.
@@ -25,9 +25,42 @@ The gateway's tests `given_up` show both.
 An independent tester of the fix, a model, sent `QUIT` before closing, and all of 30 erased keys came back. After `QUIT` the gateway reads no more, so it never saw the close. A connection's writes now count as abandoned
 whenever it stops taking requests. `a_write_before_quit_comes_before_a_later_erase` failed before that.
 
+## What it missed
+
+Testers, all models, showed three more routes, since a gateway knows of an ending only once it has read it. The close could be delayed, or lie behind a full pipeline. And a shared connection that was
+thousands of keys behind never ended at all: its `SET` replaced a newer value half a minute after a `SETTLE`.
+
+The fix also had a bug of its own. A live command waited for writes that were abandoned after it came, so clients that looped on `SET` and `QUIT` starved an `ERASE`, and took turns themselves.
+
+## The second fix
+
+The gateway lists every write from when it is parsed until it ends, by the time at which it was read. A *remedy* looks only at those before it.
+
+| Remedy | Ends the earlier writes of |
+|---|---|
+| `SETTLE`, `ERASE` | Every connection |
+| A plain `SET` | Connections that have ended, and any other if the write is a timeout older |
+| A plain `SET` in a slowed pipeline | Connections that have ended, and only by waiting |
+
+It waits for a write that is running or young, and has one refused that has not started within half a timeout. So a client that reads no replies holds no key, which had been the objection to this design.
+
+A full connection now reads up to 8 MiB ahead, and notes when each part came. That also shows it a close. While any connection has such input, a remedy leaves a mark, which refuses the key's older writes as they are parsed.
+
+| Rejected | Why |
+|---|---|
+| Refuse every earlier write, and never wait | An `ERASE` that raced a `SET` by a millisecond would fail it, with no fault |
+| Let a plain `SET` wait for all earlier writes | Two shared connections that write one key would advance by one command a round |
+| Rely on the client's queue for the order | A transaction, or an update that meets a lock, leaves that queue |
+| Take a gap in the input as the end of a pipeline | A busy shared connection has none, and a loader that pauses would fail |
+| Answer OK to a superseded `SET`, as if it had come first | A read before it in its pipeline may have shown the newer value |
+| Take unread input to be as old as the last empty socket | A connection that stays busy could never write a settled key again |
+
+The gateway's tests `remedies` have each route and the crowd, and four of the six failed before. The other two pin what must not change. crates/quorate/tests/commands/gateway/remedies.rs has the unparsed write on real processes.
+
+Each write now takes a shared lock four times. A slowed load's write gets `NOTAPPLIED` if another connection overwrites its key meanwhile. `ERASE`s of one key that alternate with other writes on several shared connections take a round each.
+
 ## What is left
 
-A gateway knows of an ending only once it has read it. So a close that is delayed, or that lies behind unread input, is not covered, and nor is a remedy through another gateway while the first lives.
-
-Ordering every write behind all earlier ones of its key, from any connection, would cover the delayed close. It was rejected on paper: one client that does not read its replies
-would then hold a key against all others, and unread input would still be missed. Nothing but a write that its gateway has answered, or a dead gateway, is known to have ended.
+- **A write that has not reached the gateway,** because a proxy holds it or it is over 8 MiB behind. The protocol carries no time of sending, so it is byte for byte a new command, and refusing it would refuse those too.
+- **A remedy through another gateway, while the first lives.** A record has no time of writing to compare. Without one, the first gateway could only refuse every write that has waited, which fails each bulk load.
+- **A plain `SET` within one timeout of a write whose connection seems open.** Those two are concurrent. A sender that gives up so early must send `SETTLE`.

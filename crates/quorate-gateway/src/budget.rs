@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::limits::{ALLOWANCE, BACKLOG_BYTES, CONNECTION_BYTES, PIPELINE_BYTES};
+use crate::limits::{ALLOWANCE, BACKLOG_BYTES, CONNECTION_BYTES, LOOKOUT_BYTES, PIPELINE_BYTES};
 
 /// The bytes that connections share.
 pub(crate) struct Budget {
@@ -120,6 +120,12 @@ impl Account {
         let (backlog, budget) = (self.ledger.backlog.load(Relaxed), &self.ledger.budget);
         let limit = budget.limit / if can_advance { 4 } else { 2 };
         backlog == 0 || (backlog < BACKLOG_BYTES && budget.used() < limit)
+    }
+
+    /// Whether it may read ahead though its peer does not need that.
+    pub(crate) fn may_look_out(&self) -> bool {
+        let Ledger { backlog, budget, .. } = &*self.ledger;
+        backlog.load(Relaxed) < LOOKOUT_BYTES && budget.used() < budget.limit / 8
     }
 
     /// Counts a reply of `bytes`, or returns false if it doesn't fit.

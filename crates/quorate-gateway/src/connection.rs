@@ -11,7 +11,6 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::abandoned::AbandonedWrites;
 use crate::admission::Strangers;
 use crate::budget::{Account, Budget};
 use crate::deadlines::{Arrival, Deadlines};
@@ -29,6 +28,7 @@ use crate::security::Password;
 use crate::session::{Plan, Session};
 use crate::stall::Stall;
 use crate::store::Store;
+use crate::unanswered::{Sender, UnansweredWrites};
 use crate::window::{InFlight, Window};
 
 /// Reads in one turn, before other connections get theirs.
@@ -45,7 +45,7 @@ pub(crate) struct Shared<S> {
     pub(crate) password: Option<Password>,
     pub(crate) budget: Arc<Budget>,
     pub(crate) in_flight: Arc<InFlight>,
-    pub(crate) abandoned: Arc<AbandonedWrites>,
+    pub(crate) unanswered: Arc<UnansweredWrites>,
     pub(crate) strangers: Strangers,
     pub(crate) metrics: Metrics,
     /// Once cancelled, connections answer the commands that they have taken, and close.
@@ -69,7 +69,8 @@ pub(crate) async fn serve<S: Store>(
     let Accepted { id, heartbeat, delay } = accepted;
     let deadlines = Deadlines::new(shared.timeout, Instant::now() - delay);
     let window = Window::new(shared.in_flight.clone(), shared.timeout);
-    let lanes = Lanes::new(shared.store.clone(), deadlines, window, shared.abandoned.clone());
+    let sender = Sender::new(shared.unanswered.clone());
+    let lanes = Lanes::new(shared.store.clone(), deadlines, window, sender);
     let mut connection = Connection {
         socket: &mut socket,
         id,
@@ -79,11 +80,10 @@ pub(crate) async fn serve<S: Store>(
         paused_before: None,
         account: Account::new(shared.budget.clone()),
         session: Session::new(id, shared.password.clone()),
-        is_abandoned: false,
         is_stranger: true,
         pipeline: Pipeline::new(lanes),
         parser: Parser::new(),
-        input: Input::default(),
+        input: Input::new(),
         output: Output::default(),
         stall: Stall::default(),
     };
@@ -121,8 +121,6 @@ struct Connection<'a, T, S: Store> {
     session: Session,
     /// Whether it has never logged in.
     is_stranger: bool,
-    /// Whether other connections have been told to wait for its writes.
-    is_abandoned: bool,
     pipeline: Pipeline<S>,
     parser: Parser,
     input: Input,
@@ -156,10 +154,11 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             (self.session.ended, intake) = (true, Intake::Ended);
         }
         let (sent, mid_request) = (self.output.is_sent(), !self.parser.is_between_requests());
-        let must_read_ahead = !sent || self.pipeline.lanes.deadlines.must_read_ahead();
-        if intake == Intake::Full && self.is_full() && must_read_ahead {
+        if intake == Intake::Full && self.is_full() {
             intake = self.read_ahead(cx, sent)?;
         }
+        let has_backlog = !matches!(intake, Intake::Drained | Intake::Ended);
+        self.pipeline.lanes.sender.set_backlog(has_backlog.then_some(self.input.received));
         if intake == Intake::Jammed && self.pipeline.lanes.deadlines.must_cut_short(now) {
             self.pipeline.lanes.deadlines.cut_short();
             self.refuse_the_rest(cx);
@@ -255,9 +254,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             if self.session.ended || self.pipeline.lanes.fences() >= MAX_FENCES {
                 self.session.ended = true;
                 // It reads no more, so it would not see the peer close.
-                if !std::mem::replace(&mut self.is_abandoned, true) {
-                    self.pipeline.lanes.abandon();
-                }
+                self.pipeline.lanes.abandon();
                 return Ok(Intake::Ended);
             }
             if self.is_full() {
@@ -314,6 +311,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             }
         };
         self.pipeline.lanes.deadlines.library = self.session.library;
+        self.pipeline.lanes.received = self.input.received;
         if let Some(plan) = plan {
             self.pipeline.push(plan, size, room, self.session.protocol, arrival);
         }
@@ -321,16 +319,23 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
     }
 
     /// Some clients send a whole pipeline before they read any reply. If the connection stopped
-    /// reading while its replies wait, neither side could go on.
+    /// reading while its replies wait, neither side could go on. For the others it reads less far, to
+    /// learn when their writes came and whether they have closed.
     fn read_ahead(&mut self, cx: &mut Context, is_sent: bool) -> io::Result<Intake> {
         if !self.session.authenticated {
             return Ok(Intake::Full);
         }
+        let is_needed = !is_sent || self.pipeline.lanes.deadlines.must_read_ahead();
         for _ in 0..READS_PER_TURN {
-            if !self.account.may_read_ahead(is_sent) {
+            if is_needed && !self.account.may_read_ahead(is_sent) {
                 return Ok(Intake::Jammed);
+            } else if !is_needed && !self.account.may_look_out() {
+                return Ok(Intake::Full);
             }
             let Poll::Ready(bytes) = self.input.poll_read_ahead(cx, &mut self.socket)? else {
+                if self.input.has_ended {
+                    self.pipeline.lanes.abandon();
+                }
                 return Ok(Intake::Full);
             };
             self.peer_moved(bytes);

@@ -94,6 +94,15 @@ impl Deadlines {
         self.burst.long_since.is_some()
     }
 
+    /// Whether a step belongs to a pipeline that brings more than can start at once.
+    pub(crate) fn is_slowed(&self, id: StepId) -> bool {
+        self.is_long() || self.held_back.contains(&id)
+    }
+
+    pub(crate) fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
     /// A library that may be an old go-redis gets errors for a short pipeline of writes under overload,
     /// and is never slowed past its timeout.
     pub(crate) fn may_take_long(&self) -> bool {

@@ -7,30 +7,51 @@ use std::task::{Context, Poll, ready};
 
 use bytes::BytesMut;
 use tokio::io::AsyncRead;
+use tokio::time::Instant;
 use tokio_util::io::poll_read_buf;
 
 use crate::limits::ALLOWANCE;
 use crate::resp::Parser;
 
-/// The buffer's usual size, and the size of each part of the backlog.
+/// The buffer's usual size, and the most in one part of the backlog.
 const READ_BYTES: usize = 16 << 10;
+/// What the backlog spends on each part, with room to grow.
+const PART_OVERHEAD: usize = 2 * size_of::<(BytesMut, Instant)>();
 /// The buffer for a long word grows by this factor whenever it is full, so a length that is only
 /// declared costs nothing.
 const GROWTH: usize = 4;
 
-#[derive(Default)]
 pub(crate) struct Input {
     /// What the parser reads.
     pub(crate) buffer: BytesMut,
+    /// When the end of `buffer` was read from the socket.
+    pub(crate) received: Instant,
     has_grown: bool,
-    /// What follows `buffer`. It is read ahead for a peer that must finish sending before it reads.
-    backlog: VecDeque<BytesMut>,
-    has_ended: bool,
+    /// What follows `buffer`, and when each part was read. It is read ahead while the pipeline is full.
+    backlog: VecDeque<(BytesMut, Instant)>,
+    backlog_bytes: usize,
+    /// The room for the backlog's next part.
+    spare: BytesMut,
+    /// Whether reading ahead has reached the end of the input.
+    pub(crate) has_ended: bool,
 }
 
 impl Input {
+    pub(crate) fn new() -> Self {
+        let (buffer, has_grown, backlog, backlog_bytes, spare, has_ended) = Default::default();
+        Self {
+            buffer,
+            received: Instant::now(),
+            has_grown,
+            backlog,
+            backlog_bytes,
+            spare,
+            has_ended,
+        }
+    }
+
     pub(crate) fn backlog_bytes(&self) -> usize {
-        self.backlog.len() * READ_BYTES
+        self.backlog_bytes
     }
 
     /// Adds to the buffer, and returns how much: 0 at the end of the input.
@@ -43,19 +64,24 @@ impl Input {
         if self.has_grown && parser.is_between_requests() {
             (self.buffer, self.has_grown) = (BytesMut::new(), false);
         }
-        if let Some(part) = self.backlog.pop_front() {
+        if let Some((part, received)) = self.backlog.pop_front() {
+            self.backlog_bytes -= part.len() + PART_OVERHEAD;
+            self.received = received;
             self.make_room(part.len(), parser.wanted());
             self.buffer.extend_from_slice(&part);
             return Poll::Ready(Ok(part.len()));
         }
         self.backlog.shrink_to(0);
+        self.spare = BytesMut::new();
         if self.has_ended {
             return Poll::Ready(Ok(0));
         }
         let missing = parser.wanted().saturating_sub(self.buffer.len());
         let least = if missing > 0 { missing.min(READ_BYTES / 8) } else { READ_BYTES / 8 };
         self.make_room(least, parser.wanted());
-        poll_read_buf(std::pin::pin!(socket), cx, &mut self.buffer)
+        let read = ready!(poll_read_buf(std::pin::pin!(socket), cx, &mut self.buffer));
+        self.received = Instant::now();
+        Poll::Ready(read)
     }
 
     /// Adds to the backlog, and returns how much. It is pending at the end of the input too.
@@ -67,13 +93,17 @@ impl Input {
         if self.has_ended {
             return Poll::Pending;
         }
-        let unfilled = self.backlog.pop_back_if(|part| part.len() < part.capacity());
-        let mut part = unfilled.unwrap_or_else(|| BytesMut::with_capacity(READ_BYTES));
-        let read = poll_read_buf(Pin::new(&mut socket), cx, &mut part);
-        self.backlog.extend(Some(part).filter(|part| !part.is_empty()));
-        let length = ready!(read)?;
+        if self.spare.capacity() == 0 {
+            self.spare = BytesMut::with_capacity(READ_BYTES);
+        }
+        let length = ready!(poll_read_buf(Pin::new(&mut socket), cx, &mut self.spare))?;
         self.has_ended = length == 0;
-        if self.has_ended { Poll::Pending } else { Poll::Ready(Ok(length)) }
+        if self.has_ended {
+            return Poll::Pending;
+        }
+        self.backlog.push_back((self.spare.split(), Instant::now()));
+        self.backlog_bytes += length + PART_OVERHEAD;
+        Poll::Ready(Ok(length))
     }
 
     /// Makes room for `least` more bytes, on the way to a word of `wanted`.

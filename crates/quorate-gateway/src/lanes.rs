@@ -3,8 +3,8 @@
 //! A key's steps form a lane, which has one operation in flight at most. The steps that wait behind it have all been sent and
 //! none has been answered, so they may take effect at one instant, and go as one operation.
 
-mod closing;
 mod mends;
+mod remedies;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use quorate_client::{Provenance, may_be_torn};
 use tokio::time::Instant;
 
 use self::mends::Riders;
-use crate::abandoned::AbandonedWrites;
+use self::remedies::LOOK_EVERY;
 use crate::action::{Action, Cell, Method, Value};
 use crate::alarm::Alarm;
 use crate::batch::Batch;
@@ -27,6 +27,7 @@ use crate::deadlines::Deadlines;
 use crate::resp::Reply;
 use crate::steps::{Outcome, Run, State, Step, StepId, Steps};
 use crate::store::{Done, Failure, Found, Operation, Queue, Store};
+use crate::unanswered::Sender;
 use crate::window::{Verdict, Window};
 
 const FENCED: &str = "an earlier write to this key in the pipeline may yet take effect";
@@ -45,8 +46,10 @@ pub(crate) struct Lanes<S: Store> {
     pub(crate) steps: Steps,
     pub(crate) deadlines: Deadlines,
     window: Window,
-    abandoned: Arc<AbandonedWrites>,
-    /// The first steps of the lanes that wait for an abandoned write.
+    pub(crate) sender: Sender,
+    /// When the input that is being parsed was received.
+    pub(crate) received: Instant,
+    /// The first steps of the lanes that wait for another connection's write.
     waiting: Vec<StepId>,
     /// The lanes with a write of unknown outcome that nothing has ended since. Their next update
     /// writes even if it changes nothing, which does. Once it is full, every update does so.
@@ -76,12 +79,7 @@ struct Join {
 }
 
 impl<S: Store> Lanes<S> {
-    pub(crate) fn new(
-        store: S,
-        deadlines: Deadlines,
-        window: Window,
-        abandoned: Arc<AbandonedWrites>,
-    ) -> Self {
+    pub(crate) fn new(store: S, deadlines: Deadlines, window: Window, sender: Sender) -> Self {
         let (queue, ended, steps, waiting, unsettled, idle, fences, no_room_before, joins, alarm) =
             Default::default();
         Self {
@@ -91,7 +89,8 @@ impl<S: Store> Lanes<S> {
             steps,
             deadlines,
             window,
-            abandoned,
+            sender,
+            received: Instant::now(),
             waiting,
             unsettled,
             idle,
@@ -110,7 +109,7 @@ impl<S: Store> Lanes<S> {
         if self.steps.push(Step {
             key,
             lane,
-            may_write: !action.is_read(),
+            may_write: !action.is_read() && action != Action::Join,
             action,
             arrived,
             reading: None,
@@ -118,9 +117,12 @@ impl<S: Store> Lanes<S> {
             state,
             is_fenced,
             provenance: None,
-            abandoned: None,
+            ticket: None,
         }) {
             self.idle.push_back(id);
+        }
+        if self.steps[id].may_write {
+            self.enter(id);
         }
     }
 
@@ -131,7 +133,10 @@ impl<S: Store> Lanes<S> {
         keys.resize(keys.len().max(1), Bytes::new());
         keys.iter().for_each(|key| self.push(key, Action::Join, arrived));
         let (may_write, end, missing) = (call.may_write(), self.steps.ids().end, keys.len());
-        (first..end).for_each(|id| self.steps[id].may_write = may_write);
+        for id in (first..end).filter(|_| may_write) {
+            self.steps[id].may_write = true;
+            self.enter(id);
+        }
         self.joins.insert(
             first,
             Join { call: Some(call), may_write, end, missing, riders: Riders::default() },
@@ -191,6 +196,7 @@ impl<S: Store> Lanes<S> {
         let (room, mut wake) = (account.room(false), None::<Instant>);
         while let Some(mut id) = self.idle.pop_front() {
             if self.must_wait(id, began, hurried) {
+                self.alarm.ring_by(began + LOOK_EVERY);
                 self.waiting.push(id);
                 continue;
             } else if matches!(self.steps[id].action, Action::Join) {
@@ -215,6 +221,9 @@ impl<S: Store> Lanes<S> {
                 self.alarm.ring_by(self.deadlines.of(id, step) - self.deadlines.margin());
                 self.idle.push_front(id);
                 break;
+            }
+            if !self.claim_or_refuse(id) {
+                continue;
             }
             let deadline = self.run(id, account, oldest_end, (began, hurried));
             wake = Some(wake.map_or(deadline, |earliest| earliest.min(deadline)));
@@ -313,7 +322,11 @@ impl<S: Store> Lanes<S> {
             let shares_reading = step.reading.is_some() == reading.is_some();
             let can_ride =
                 step.key == first.key && shares_reading && step.method().can_ride_on(method);
-            if !can_ride || self.obstacle(rider, hurried).is_some() {
+            if !can_ride
+                || self.obstacle(rider, hurried).is_some()
+                || method != Method::Clock
+                    && (self.must_wait(rider, began, hurried) || !self.claim(rider))
+            {
                 break;
             }
             (last, size) = (rider, size.max(step.action.size()));
@@ -372,6 +385,7 @@ impl<S: Store> Lanes<S> {
                 None => account.take(cell.reply_size(action), is_oldest),
             };
             if !fits {
+                self.release(id, run.last);
                 if is_oldest {
                     self.no_room_before = self.no_room_before.max(run.oldest_end);
                 } else {

@@ -6,6 +6,7 @@
 //! `clients`, unless `forward` hands the gets to other gateways.
 //!
 //! A `call`, such as a `transaction`, spans several lanes, and starts once it is first in all of them.
+//! `unanswered` orders a settle or an overwrite after other connections' earlier writes.
 //!
 //! | What is bounded | By |
 //! |---|---|
@@ -14,7 +15,6 @@
 //! | Operations in flight | `window` |
 //! | The time to answer | `deadlines`, and `heartbeat` for a thread that was paused |
 
-mod abandoned;
 mod action;
 mod admission;
 mod alarm;
@@ -52,6 +52,7 @@ mod store;
 mod tests;
 mod threads;
 mod transaction;
+mod unanswered;
 mod window;
 
 pub use args::{Args, Listen};

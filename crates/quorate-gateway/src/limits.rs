@@ -31,6 +31,8 @@ pub(crate) const ALLOWANCE: usize = 32 << 10;
 pub(crate) const PIPELINE_BYTES: usize = 30 << 20;
 /// What a connection may hold in input that it has read ahead, and not parsed.
 pub(crate) const BACKLOG_BYTES: usize = 32 << 20;
+/// How much it reads ahead only to learn when its commands came, and whether its peer has closed.
+pub(crate) const LOOKOUT_BYTES: usize = 8 << 20;
 /// What a connection may hold in all.
 pub(crate) const CONNECTION_BYTES: usize = 64 << 20;
 /// What all connections may hold beyond their allowances.

@@ -86,7 +86,7 @@ async fn serve(
         timeout: limit,
         password: security.password,
         in_flight: Arc::default(),
-        abandoned: Arc::default(),
+        unanswered: Arc::default(),
         strangers: Strangers::default(),
         budget: Budget::new(SHARED_BYTES),
         metrics: Metrics::new(&mut registry),

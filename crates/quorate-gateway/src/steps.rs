@@ -10,12 +10,12 @@ use foldhash::HashMap;
 use quorate_client::Provenance;
 use tokio::time::Instant;
 
-use crate::abandoned::AbandonedWrite;
 use crate::action::{Action, Method};
 use crate::batch::Batch;
 use crate::reading::Reading;
 use crate::resp::Reply;
 use crate::store::Failure;
+use crate::unanswered::Ticket;
 
 /// Numbers a connection's steps from 0.
 pub(crate) type StepId = u64;
@@ -39,8 +39,8 @@ pub(crate) struct Step {
     pub(crate) is_fenced: bool,
     /// That of the value that it read.
     pub(crate) provenance: Option<Provenance>,
-    /// Present in an unanswered write of a connection that has ended.
-    pub(crate) abandoned: Option<AbandonedWrite>,
+    /// Present in a write or a settle, until it ends.
+    pub(crate) ticket: Option<Box<Ticket>>,
 }
 
 impl Step {
@@ -142,7 +142,7 @@ impl Steps {
     pub(crate) fn end(&mut self, id: StepId, outcome: Outcome) -> Option<StepId> {
         self.reply_bytes += size(&outcome);
         let step = &mut self[id];
-        (step.state, step.abandoned) = (State::Ended(outcome), None);
+        (step.state, step.ticket) = (State::Ended(outcome), None);
         step.next
     }
 

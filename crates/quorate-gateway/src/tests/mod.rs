@@ -9,6 +9,7 @@ mod limits;
 mod mends;
 mod ordering;
 mod refusals;
+mod remedies;
 mod transactions;
 
 use std::collections::{HashMap, VecDeque};
@@ -206,7 +207,7 @@ impl Gateway {
             timeout: DEFAULT_TIMEOUT,
             password: None,
             in_flight: Arc::default(),
-            abandoned: Arc::default(),
+            unanswered: Arc::default(),
             strangers: Default::default(),
             budget: Budget::new(SHARED_BYTES),
             metrics: Metrics::new(&mut Default::default()),

@@ -2,6 +2,7 @@
 
 mod forwarding;
 mod given_up;
+mod remedies;
 mod stopping;
 
 use std::fs;
