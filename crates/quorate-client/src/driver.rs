@@ -23,7 +23,7 @@ use crate::config::Options;
 use crate::doubts::{Doubts, Sharer};
 use crate::health::Monitor;
 use crate::keys::{Access, system_rng};
-use crate::link::{self, Completion, Inbox, Link, Submission};
+use crate::link::{self, Charge, Completion, Inbox, Link, Submission};
 use crate::seal::{Namer, Sealer};
 
 /// How stale the published reputations may get.
@@ -114,11 +114,11 @@ struct Driver {
     inbox: Inbox,
     map_cache_file: Option<PathBuf>,
     certificate_log: Option<CertificateLog>,
-    /// Indexed by a token's low half, with the size of each operation's arguments.
-    in_flight: Slab<(Completion, usize)>,
+    /// Indexed by a token's low half.
+    in_flight: Slab<(Completion, Charge)>,
     /// A token's high half, so that a reused index makes a new token.
     submitted: u32,
-    ended: Vec<(Completion, usize, Result<Success, Failure>)>,
+    ended: Vec<(Completion, Charge, Result<Success, Failure>)>,
     /// Set by any activity, so that an idle client has no timer. A busy one needs none either,
     /// since its rounds wake it.
     review_at: Option<Micros>,
@@ -184,18 +184,21 @@ impl Driver {
         };
         let mut woke = None;
         self.endpoint.poll(timeout, |event| {
-            let Some(event) = client_event(event) else { return };
             let now = *woke.get_or_insert_with(Now::read);
+            if let quorate_net::Event::Receiving(node) = event {
+                return self.machine.receiving(now, node);
+            }
+            let Some(event) = client_event(event) else { return };
             self.monitor.saw(now.steady, &event);
             self.machine.handle(now, event);
         })?;
         Ok(Now::read())
     }
 
-    fn begin(&mut self, now: Now, submission: Submission) {
-        let Submission { id, mut operation, deadlines, bytes, completion } = submission;
+    fn begin(&mut self, now: Now, (submission, charge): (Submission, Charge)) {
+        let Submission { id, mut operation, deadlines, completion, .. } = submission;
         self.submitted = self.submitted.wrapping_add(1);
-        let index = self.in_flight.insert((completion, bytes));
+        let index = self.in_flight.insert((completion, charge));
         let token = Token::from(self.submitted) << 32 | index as Token;
         self.executor.follow(now, token, (id, &mut operation), &deadlines);
         self.sharer.precede(&mut self.machine, id, &operation);
@@ -218,8 +221,8 @@ impl Driver {
                 Output::NewMap(map) => new_map = Some(map),
                 Output::InDoubt(id, _) => self.sharer.review(&self.machine, id),
                 Output::Done(token, result) => {
-                    let (completion, bytes) = self.in_flight.remove(token as u32 as usize);
-                    self.ended.push((completion, bytes, result));
+                    let (completion, charge) = self.in_flight.remove(token as u32 as usize);
+                    self.ended.push((completion, charge, result));
                 }
             }
         }
@@ -245,7 +248,7 @@ impl Driver {
         {
             tracing::warn!(%error, "can't cache the map; a restart will begin from an older one");
         }
-        self.inbox.report().map = map;
+        self.inbox.set_map(map);
     }
 
     fn publish(&mut self, now: Now) {

@@ -1,6 +1,8 @@
 //! What a client's handles share with its thread: submissions one way, and results and a
 //! report the other.
 
+mod budget;
+
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -16,6 +18,8 @@ use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::Micros;
 use slab::Slab;
 
+use self::budget::Budget;
+pub(crate) use self::budget::Charge;
 use crate::error::{Error, Reason};
 use crate::health::Health;
 
@@ -81,29 +85,27 @@ impl Report {
     }
 }
 
-#[derive(Default)]
+/// Callers' functions and wakers may call the client as they are dropped, so none is dropped while
+/// this is locked.
 struct Queue {
-    submissions: Vec<Submission>,
+    submissions: Vec<(Submission, Charge)>,
     /// Present if the thread may be blocked: how many submissions it is to be woken for.
     wake_at: Option<usize>,
     /// One side has gone.
     closed: bool,
     mailboxes: Slab<Mailbox>,
-    bytes_in_flight: usize,
+    budget: Budget,
 }
 
 impl Queue {
-    fn push(&mut self, submission: Submission, budget: usize) -> Result<(), Reason> {
+    /// Charges for a submission, unless it must be refused.
+    fn admit(&mut self, submission: &Submission) -> Result<Charge, Reason> {
         if self.closed {
             return Err(Reason::Stopped);
         }
-        if self.bytes_in_flight >= budget && !matches!(submission.operation, Operation::Admitted(_))
-        {
-            return Err(Reason::Protocol(Cause::Overloaded));
-        }
-        self.bytes_in_flight += submission.bytes + OVERHEAD;
-        self.submissions.push(submission);
-        Ok(())
+        let has_begun = matches!(submission.operation, Operation::Admitted(_));
+        let charge = self.budget.charge(&submission.id, submission.bytes + OVERHEAD, has_begun);
+        charge.ok_or(Reason::Protocol(Cause::Overloaded))
     }
 }
 
@@ -119,6 +121,13 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// Makes both ends.
 pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
     let (counters, traffic, cpu_time) = Default::default();
+    let queue = Mutex::new(Queue {
+        submissions: Vec::new(),
+        wake_at: None,
+        closed: false,
+        mailboxes: Slab::new(),
+        budget: Budget::new(map.clone(), budget),
+    });
     let report = Mutex::new(Report {
         map,
         maps: VecDeque::new(),
@@ -129,21 +138,21 @@ pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
         traffic,
         cpu_time,
     });
-    let shared = Arc::new(Shared { queue: Mutex::default(), report });
-    (Link { shared: shared.clone(), waker, budget }, Inbox(shared))
+    let shared = Arc::new(Shared { queue, report });
+    (Link { shared: shared.clone(), waker }, Inbox(shared))
 }
 
 /// The handles' end.
 pub(crate) struct Link {
     shared: Arc<Shared>,
     waker: Waker,
-    budget: usize,
 }
 
 impl Link {
     pub(crate) fn submit(&self, submission: Submission) -> Result<(), Reason> {
         let mut queue = lock(&self.shared.queue);
-        queue.push(submission, self.budget)?;
+        let charge = queue.admit(&submission)?;
+        queue.submissions.push((submission, charge));
         self.wake_if_wanted(queue);
         Ok(())
     }
@@ -153,12 +162,14 @@ impl Link {
     }
 
     pub(crate) fn close_mailbox(&self, number: usize) {
-        let mailboxes = &mut lock(&self.shared.queue).mailboxes;
-        let running = mailboxes[number].running;
-        mailboxes[number] = Mailbox { running, is_closed: true, ..Mailbox::default() };
+        let mut queue = lock(&self.shared.queue);
+        let running = queue.mailboxes[number].running;
+        let closed = Mailbox { running, is_closed: true, ..Mailbox::default() };
+        let _open = std::mem::replace(&mut queue.mailboxes[number], closed);
         if running == 0 {
-            mailboxes.remove(number);
+            queue.mailboxes.remove(number);
         }
+        drop(queue);
     }
 
     /// Submits a mailbox's operations, and adds its results to `ended`. Returns false if the thread has
@@ -170,17 +181,24 @@ impl Link {
         ended: &mut Vec<Ended>,
         waker: &task::Waker,
     ) -> bool {
+        let (mut refused, waker) = (Vec::new(), waker.clone());
         let (mut queue, mut started) = (lock(&self.shared.queue), 0);
         for submission in submissions.drain(..) {
             let Completion::Queue { slot, .. } = submission.completion else { unreachable!() };
-            match queue.push(submission, self.budget) {
-                Ok(()) => started += 1,
-                Err(reason) => ended.push((slot, Err(Error::NotApplied(reason)))),
+            match queue.admit(&submission) {
+                Ok(charge) => {
+                    queue.submissions.push((submission, charge));
+                    started += 1;
+                }
+                Err(reason) => {
+                    ended.push((slot, Err(Error::NotApplied(reason))));
+                    refused.push(submission);
+                }
             }
         }
         let (is_running, mailbox) = (!queue.closed, &mut queue.mailboxes[mailbox]);
         mailbox.running += started;
-        mailbox.waker = Some(waker.clone());
+        let _last_waker = mailbox.waker.replace(waker);
         std::mem::swap(ended, &mut mailbox.ended);
         ended.append(&mut mailbox.ended);
         self.wake_if_wanted(queue);
@@ -220,22 +238,21 @@ impl Inbox {
     }
 
     /// Swaps the queue for `empty`. Returns whether every handle has been dropped.
-    pub(crate) fn take(&self, empty: &mut Vec<Submission>) -> bool {
+    pub(crate) fn take(&self, empty: &mut Vec<(Submission, Charge)>) -> bool {
         let mut queue = lock(&self.0.queue);
         queue.wake_at = None;
         std::mem::swap(&mut queue.submissions, empty);
         queue.closed
     }
 
-    /// Hands over the results of operations, each with the size of its arguments, and gives back their
-    /// budget. Each queue is woken once.
-    pub(crate) fn deliver(&self, ended: &mut Vec<(Completion, usize, Result<Success, Failure>)>) {
+    /// Hands over the results of operations, and gives back their budget. Each queue is woken once.
+    pub(crate) fn deliver(&self, ended: &mut Vec<(Completion, Charge, Result<Success, Failure>)>) {
         if ended.is_empty() {
             return;
         }
         let (mut queue, mut wakers) = (lock(&self.0.queue), Vec::new());
-        for (completion, bytes, result) in ended.iter_mut() {
-            queue.bytes_in_flight -= *bytes + OVERHEAD;
+        for (completion, charge, result) in ended.iter_mut() {
+            queue.budget.refund(*charge);
             let Completion::Queue { mailbox: number, slot } = *completion else { continue };
             let mailbox = &mut queue.mailboxes[number];
             mailbox.running -= 1;
@@ -254,6 +271,12 @@ impl Inbox {
                 _ = sender.send(result);
             }
         }
+    }
+
+    /// Has the handles go by a newer map.
+    pub(crate) fn set_map(&self, map: Map) {
+        lock(&self.0.queue).budget.map = map.clone();
+        self.report().map = map;
     }
 
     /// The report, to change. A map that the thread replaces stays in [`Report::map_of`].

@@ -309,4 +309,6 @@ pub struct Counters {
     pub prepares: u64,
     /// Signatures checked, on votes and on records.
     pub signatures: u64,
+    /// Times that it went over a round's answers to see whether they decide it.
+    pub reviews: u64,
 }

@@ -496,6 +496,7 @@ impl<C: Cipher> Client<C> {
             }
             _ => {}
         }
+        link.answers.received();
         let counts = link.counts();
         let bytes = policy::retention::weight(&reply);
         link.retained += bytes;
@@ -510,11 +511,14 @@ impl<C: Cipher> Client<C> {
         }
         let task = self.tasks.get_mut(&request).filter(|task| counts && task.round.group == group);
         if let Some(task) = task {
-            match number {
+            let is_news = match number {
                 Some(number) => task.hear_follow_up(&mut self.cx, (place, number), reply),
                 None => task.hear(&mut self.cx, place, reply),
+            };
+            // Going over a round costs far more than a small frame costs a liar.
+            if is_news {
+                self.advance(request, false);
             }
-            self.advance(request, false);
             if may_be_over {
                 self.shed_replies(group, place);
             }
@@ -523,6 +527,7 @@ impl<C: Cipher> Client<C> {
 
     fn advance(&mut self, request: RequestId, late: bool) {
         let Some(task) = self.tasks.get_mut(&request) else { return };
+        self.cx.counters.reviews += 1;
         let progress = task.advance(&mut self.cx, late);
         let leavers = std::mem::take(&mut self.cx.leavers);
         if progress == Progress::Finished {

@@ -15,7 +15,10 @@ use super::Runtime;
 use crate::client::{Operation, Success};
 use crate::error::Error;
 use crate::record::Id;
-use crate::time::Micros;
+use crate::time::{MILLISECOND, Micros, SECOND};
+
+const FIRST_NAP: Micros = 50 * MILLISECOND;
+const LONGEST_NAP: Micros = 2 * SECOND;
 
 type Plaintext = Option<Vec<u8>>;
 
@@ -48,6 +51,34 @@ fn operation(exchange: Arc<Mutex<Exchange>>) -> Operation {
     }))
 }
 
+fn admitted(operation: Operation) -> Operation {
+    Operation::Admitted(Box::new(operation))
+}
+
+/// Waits for `future` until `deadline`.
+///
+/// A timer can't be cancelled, and has a place in the client until it ends. So each is about as long
+/// as the wait has been so far, and those that outlive their calls never outnumber the calls by much.
+async fn by_deadline<T>(
+    runtime: &mut impl Runtime,
+    (id, deadline): (Id, Micros),
+    mut future: impl Future<Output = T> + Unpin,
+) -> Result<T, Error> {
+    let mut nap = FIRST_NAP;
+    loop {
+        let until = deadline.min(runtime.now() + nap);
+        let timer = runtime.start_until(id, admitted(Operation::Sleep), until);
+        match select(&mut future, timer).await {
+            Either::Left((output, _)) => return Ok(output),
+            // A timer ends early if its client has stopped.
+            Either::Right((ended, _)) if until == deadline || runtime.now() < until => {
+                return Err(Error::NotApplied(ended.expect_err("a sleep fails").reason().clone()));
+            }
+            Either::Right(_) => nap = LONGEST_NAP.min(2 * nap),
+        }
+    }
+}
+
 /// Passes the key's plaintext to `function`, and writes what that returns directly after it, at most
 /// once. Returns the other result of the function's last call, which is the one that counted.
 ///
@@ -58,7 +89,6 @@ pub async fn update<T>(
     mut function: impl AsyncFnMut(Plaintext) -> (Plaintext, T),
 ) -> Result<(T, Success), Error> {
     let exchange = Arc::<Mutex<Exchange>>::default();
-    let admitted = |operation| Operation::Admitted(Box::new(operation));
     let (mut call, mut result) = (runtime.start(id, operation(exchange.clone())), None);
     loop {
         let question = poll_fn(|context| {
@@ -82,14 +112,7 @@ pub async fn update<T>(
             Either::Left((decision, _)) => (decision, false),
             Either::Right((ended, _)) => {
                 ended?;
-                let timer = runtime.start_until(id, admitted(Operation::Sleep), deadline);
-                match select(running, timer).await {
-                    Either::Left((decision, _)) => (decision, true),
-                    Either::Right((ended, _)) => {
-                        let reason = ended.expect_err("a sleep fails").reason().clone();
-                        return Err(Error::NotApplied(reason));
-                    }
-                }
+                (by_deadline(runtime, (id, deadline), running).await?, true)
             }
         };
         result = Some(output);

@@ -61,8 +61,9 @@ pub(crate) enum Pursued {
 enum Promise {
     Given {
         proposals: Vec<Proposal>,
-        /// The one that the member has voted for, on a base that its record does not exceed.
-        accepted: Option<Bid>,
+        /// The index of the one that the member has voted for, on a base that its record does not
+        /// exceed. A liar may show very many, so it is looked for only once.
+        accepted: Option<usize>,
     },
     Forgotten,
     /// It showed something that no honest member would.
@@ -100,7 +101,10 @@ impl Promises {
         let promise = match (is_sound, is_forgotten) {
             (false, _) => Promise::Invalid,
             (true, true) => Promise::Forgotten,
-            (true, false) => Promise::Given { proposals, accepted },
+            (true, false) => {
+                let accepted = proposals.iter().position(|proposal| Some(proposal.bid) == accepted);
+                Promise::Given { proposals, accepted }
+            }
         };
         self.promises.insert(member, promise);
         is_sound
@@ -117,9 +121,10 @@ impl Promises {
         !self.promisers().any(|other| other == member) || self.records.add(member, answer)
     }
 
-    /// Takes a member's word that it has stored this successor of the pursued base.
-    pub(crate) fn add_decision(&mut self, member: usize, successor: Stamp) {
-        self.decided.insert(member, successor);
+    /// Takes a member's word that it has stored this successor of the pursued base. Returns whether
+    /// it is the member's first.
+    pub(crate) fn add_decision(&mut self, member: usize, successor: Stamp) -> bool {
+        self.decided.insert(member, successor).is_none()
     }
 
     pub(crate) fn has_answered(&self, member: usize) -> bool {
@@ -131,7 +136,7 @@ impl Promises {
         self.shown().map(|(member, ..)| member)
     }
 
-    fn shown(&self) -> impl Iterator<Item = (usize, &[Proposal], Option<Bid>)> {
+    fn shown(&self) -> impl Iterator<Item = (usize, &[Proposal], Option<usize>)> {
         self.promises.iter().filter_map(|(&member, promise)| match promise {
             Promise::Given { proposals, accepted } => Some((member, &proposals[..], *accepted)),
             Promise::Forgotten | Promise::Invalid => None,
@@ -161,9 +166,8 @@ impl Promises {
 
     /// The proposals that members say they have accepted, each with its member.
     fn accepts(&self) -> impl Iterator<Item = (usize, &Proposal)> {
-        self.shown().filter_map(|(member, proposals, accepted)| {
-            Some((member, proposals.iter().find(|proposal| Some(proposal.bid) == accepted)?))
-        })
+        self.shown()
+            .filter_map(|(member, proposals, accepted)| Some((member, &proposals[accepted?])))
     }
 
     fn acceptors(&self, proposal: &Proposal) -> impl Iterator<Item = usize> {

@@ -181,7 +181,7 @@ fn a_pursuit_ends_only_on_an_honest_members_word() {
         ("2 2? 2?", 0, Some(Pursued::Forgotten)),
     ] {
         let mut promises = promises(words);
-        (0..tellers).for_each(|member| promises.add_decision(member, successor));
+        (0..tellers).for_each(|member| _ = promises.add_decision(member, successor));
         assert_eq!(promises.pursue(&mut Group, pursuit), expected, "{words}");
     }
 }

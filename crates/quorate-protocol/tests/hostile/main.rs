@@ -4,6 +4,7 @@
 mod audits;
 mod backlog;
 mod catch_up;
+mod chatter;
 mod cold;
 mod commits;
 mod credentials;
@@ -37,8 +38,10 @@ mod rivals;
 mod rotations;
 mod rounds;
 mod shares;
+mod slow_clients;
 mod slow_links;
 mod space;
 mod stray_puts;
 mod swaps;
 mod unreadable_batches;
+mod wired;

@@ -213,6 +213,7 @@ pub fn chosen_long_ago(world: &mut World) {
 
 /// A liar offers a proposal with a value that no writer signed.
 pub fn invented_offer(world: &mut World) {
+    world.server(L).liar = true;
     world.abandon(&[(0, &[L])]);
     let ciphertext = forged(world.keys[0].id, 7);
     world.offer(L, Proposal { ciphertext, ..world.proposal_at(L, 0) });

@@ -21,6 +21,7 @@ use crate::client::jobs::Completion;
 use crate::client::{Cipher, Client};
 use crate::credential::Role;
 use crate::map::NodeId;
+use crate::offence::Offence;
 use crate::proposal::{Ballot, Bid, Proposal, Reserve, first_bytes};
 use crate::record::{Id, Stamp};
 use crate::rules::proposer::{Base, Pursued, Successor};
@@ -31,6 +32,8 @@ use crate::wire::Pursuit;
 const LIFETIME: Micros = 60 * SECOND;
 /// Each offer may start a round, so even the smallest is not free.
 const LEAST_COST: Micros = 100;
+/// How many of an offer's signatures are checked together. A forged one wastes no more than these.
+const CHECKED_TOGETHER: usize = 32;
 
 /// What comes next for an adoption.
 enum Next {
@@ -170,7 +173,10 @@ impl Offerer {
         offer.retain(|offered| std::mem::take(&mut is_oldest) || !is_running(offered));
         let mut earlier = std::mem::take(&mut self.running);
         (self.deadline, self.next_offer) = (cx.now.steady + LIFETIME, cx.now.steady);
-        cx.verifier.expect_proposals(offer.iter(), &mut cx.rng);
+        if cx.is_forged(member, &offer) {
+            self.next_offer += cx.tuning.limits.abandoned_after;
+            offer.clear();
+        }
         for (index, offered) in offer.into_iter().enumerate() {
             let (id, reserve) = (offered.key.id, Reserve { member, is_oldest: index == 0 });
             self.next_offer += cost(cx, &offered);
@@ -208,14 +214,28 @@ impl Offerer {
 }
 
 impl<C: Cipher> Context<C> {
-    /// Whether a writer of its namespace signed `offered`, on a key that `member` votes on.
-    fn may_adopt(&mut self, member: NodeId, offered: &Proposal) -> bool {
+    /// Whether `offered` names a writer of its namespace, and a key that `member` votes on. The
+    /// signature is [checked apart](Self::is_forged).
+    fn may_adopt(&self, member: NodeId, offered: &Proposal) -> bool {
         let id = offered.key.id;
         self.credential.grant.body.role == Role::Writer
             && offered.key == self.key_of(id)
             && self.links.map.layout.members(self.group_of(&id)).contains(&member)
             && !self.generations.is_old(&offered.version)
-            && self.verifier.proposal(offered)
+            && self.verifier.admits(&offered.key, offered.proof.signer, &offered.version)
+    }
+
+    /// Whether `offer` has a forgery among the proposals that it may adopt. If so, it blames `member`.
+    fn is_forged(&mut self, member: NodeId, offer: &[Proposal]) -> bool {
+        let adoptable = Vec::from_iter(offer.iter().filter(|it| self.may_adopt(member, it)));
+        let is_forged = adoptable.chunks(CHECKED_TOGETHER).any(|some| {
+            self.verifier.expect_proposals(some.iter().copied(), &mut self.rng);
+            !some.iter().all(|offered| self.verifier.proposal(offered))
+        });
+        if let Some((_, _, link)) = self.links.find(member).filter(|_| is_forged) {
+            link.score.lied(Offence::ForgedProposal);
+        }
+        is_forged
     }
 }
 
@@ -258,6 +278,8 @@ impl Adoptions {
             if matches!(completion, Completion::Chosen(_)) {
                 offerer.next_offer = offerer.next_offer.saturating_sub(cost(cx, &adoption.offered));
             }
+            let (is_saved, base) =
+                (matches!(completion, Completion::Saved(_)), adoption.offered.bid.base);
             match adoption.hear(cx, completion) {
                 Next::Wait => {}
                 Next::Prepare(attempt) => attempts.push(attempt),
@@ -266,6 +288,15 @@ impl Adoptions {
                     offerer.queued.insert(id, (now, above));
                 }
                 Next::Done => offerer.running.remove(&id).into_iter().for_each(|mut a| a.end(cx)),
+            }
+            // The other members' offers of the instance would each fetch its value and store it again.
+            for other in self.offerers.values_mut().filter(|_| is_saved) {
+                let same = |_: &Id, queued: &mut Adoption| queued.offered.bid.base == base;
+                if let Some((_, mut queued)) = other.running.extract_if(id..=id, same).next() {
+                    queued.end(cx);
+                    other.queued.remove(&id);
+                    other.next_offer = other.next_offer.saturating_sub(cost(cx, &queued.offered));
+                }
             }
         }
         for member in Vec::from_iter(self.offerers.keys().copied()) {

@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::task::Task;
 use crate::batch::{Item, MAX_ITEMS};
 use crate::client::context::Context;
 use crate::client::jobs::{Completion, Job, JobId};
@@ -22,10 +23,11 @@ use crate::map::GroupId;
 use crate::record::{Height, Id, Version};
 use crate::table::{Table, table};
 use crate::time::{MILLISECOND, Micros, Now, SECOND};
+use crate::wire::RequestId;
 
 /// A batch that is refused is sent several times, so it is kept small.
 const BATCH_BYTES: usize = 256 << 10;
-/// A batch that has had no answer for this long makes way for the next.
+/// After this long a batch makes way for the next, unless the answers that it is owed could save it.
 const BATCH_TIMEOUT: Micros = 5 * SECOND;
 /// The pause after a refused batch. It doubles, up to `MAX_DOUBLINGS` times.
 const FIRST_PAUSE: Micros = 250 * MILLISECOND;
@@ -60,6 +62,8 @@ struct Backlog {
     bytes: [usize; 2],
     /// The job of the batch that is under way.
     resend: Option<JobId>,
+    /// The round that carries it.
+    request: RequestId,
     /// When that batch times out, or the next is due.
     due: Micros,
     /// Batches in a row that were refused.
@@ -220,14 +224,26 @@ impl<C: Cipher> Client<C> {
 
     /// Sends the puts in doubt again, one batch at a time for each group.
     pub(crate) fn resend_puts(&mut self) {
-        let Context { now, jobs, in_doubt, .. } = &mut self.cx;
+        let Context { now, jobs, in_doubt, links, .. } = &mut self.cx;
         for (group, was_saved) in jobs.resent.drain(..) {
             in_doubt.resent(now.steady, group, was_saved);
         }
-        let overdue = in_doubt.backlogs.values_mut().filter(|backlog| backlog.due <= now.steady);
-        overdue.filter_map(|backlog| backlog.resend.take()).for_each(|job| jobs.cancel(job));
+        for backlog in in_doubt.backlogs.values_mut().filter(|backlog| backlog.due <= now.steady) {
+            // A session delivers its requests or ends, so another copy could only wait behind this one.
+            let may_be_saved =
+                self.tasks.get(&backlog.request).is_some_and(|Task { round, .. }| {
+                    let asked = round.members.iter().filter(|member| member.asked);
+                    round.is_waiting() && asked.count() >= links.map.quorum()
+                });
+            if may_be_saved && backlog.resend.is_some() {
+                backlog.due = now.steady + BATCH_TIMEOUT;
+            } else if let Some(job) = backlog.resend.take() {
+                jobs.cancel(job);
+            }
+        }
         while let Some((group, items)) = self.cx.next_resend() {
             self.start_write(group, items);
+            self.cx.in_doubt.backlogs.entry(group).or_default().request = self.last_request;
         }
     }
 }

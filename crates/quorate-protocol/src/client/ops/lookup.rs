@@ -187,21 +187,22 @@ impl Lookup {
         fits
     }
 
-    /// Takes in a value that the member had deferred, or its refusal to give it.
+    /// Takes in a value that the member had deferred, or its refusal to give it. Returns whether it was
+    /// awaited.
     pub(crate) fn follow_up(
         &mut self,
         cx: &mut Context<impl Cipher>,
         round: &mut Round,
         (place, number): (usize, usize),
         reply: Reply,
-    ) {
+    ) -> bool {
         let is_open = self.readers.get(number).is_some_and(|readers| !readers.is_empty());
         let Some(Column { found, .. }) = self.columns[place].as_mut().filter(|_| is_open) else {
-            return;
+            return false;
         };
         let Some(at) = found.position(number).filter(|&at| found.cells[at].1 == Cell::Deferred)
         else {
-            return;
+            return false;
         };
         let now = cx.now.steady;
         cx.link(round.group, place).deferrals.sample(now, now - self.sent);
@@ -223,6 +224,7 @@ impl Lookup {
             None => drop(found.cells.remove(at)),
         }
         self.follow_ups.iter_mut().for_each(|numbers| numbers.push(number as u16));
+        true
     }
 
     fn ask(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) {

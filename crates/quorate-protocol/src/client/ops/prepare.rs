@@ -6,6 +6,7 @@ use super::round::Round;
 use crate::client::context::Context;
 use crate::client::jobs::{Completion, JobId};
 use crate::client::links::Link;
+use crate::client::policy::copies::{Ask, Copies};
 use crate::client::{Cause, Cipher, Progress};
 use crate::fact::Fact;
 use crate::map::GroupId;
@@ -91,6 +92,7 @@ pub(crate) struct Prepare {
     outbid: BTreeMap<usize, (Ballot, Option<Box<Fact>>)>,
     asked_for_record: BTreeSet<usize>,
     asked_for_value: bool,
+    copies: Copies,
     /// Who was asked for it, until that is found not to have been enough.
     source: Option<usize>,
     /// When 2f+1 had first replied.
@@ -120,6 +122,7 @@ impl Prepare {
             outbid: BTreeMap::new(),
             asked_for_record: BTreeSet::new(),
             asked_for_value: false,
+            copies: Copies::default(),
             source: None,
             quorate_at: None,
             back_off,
@@ -174,16 +177,17 @@ impl Prepare {
         is_sound
     }
 
-    /// A notice is believed once f+1 have given it, since one of those is honest.
+    /// A notice is believed once f+1 have given it, since one of those is honest. Returns whether it
+    /// could decide the round.
     pub(crate) fn notice(
         &mut self,
         cx: &mut Context<impl Cipher>,
         (group, place): (GroupId, usize),
         notice: Notice,
-    ) {
+    ) -> bool {
         let wire::Prepare { id, ballot, .. } = self.request;
         match notice {
-            Notice::Decided(stamp) => self.promises.add_decision(place, stamp),
+            Notice::Decided(stamp) => return self.promises.add_decision(place, stamp),
             Notice::Moving => {
                 self.moving.insert(place);
                 cx.send(group, place, Request::Waiting { id, ballot });
@@ -193,6 +197,7 @@ impl Prepare {
             self.moving.clear();
             cx.jobs.advancing.push(self.request.id);
         }
+        false
     }
 
     /// Whether the group counts as full only by the earlier word of members that have yet to answer.
@@ -240,17 +245,24 @@ impl Prepare {
             let mut prepare = self.request;
             if index == chosen && !std::mem::replace(&mut self.asked_for_value, true) {
                 (prepare.want, self.source) = (prepare.want.max(Want::Value), Some(place));
+                self.copies.asked(cx.now.steady, place);
             }
             round.ask(cx, place, Request::Prepare { request: round.request, prepare });
         }
     }
 
     fn ask_for_records(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) {
+        let only = match self.copies.next(cx, round, &self.promises.records) {
+            Ask::Nobody => return,
+            Ask::One(place) => Some(place),
+            Ask::Everyone => None,
+        };
         if let Some(place) = self.source.take() {
             cx.link(round.group, place).score.was_no_help();
         }
         for place in self.promises.promisers() {
-            if self.asked_for_record.insert(place) {
+            if only.is_none_or(|only| only == place) && self.asked_for_record.insert(place) {
+                self.copies.asked(cx.now.steady, place);
                 let (request, id) = (round.request, self.request.id);
                 round.ask(cx, place, Request::Read { request, id, want: Want::Record });
             }

@@ -7,6 +7,7 @@ use super::round::Round;
 use crate::client::context::Context;
 use crate::client::jobs::{Completion, JobId};
 use crate::client::policy::contended;
+use crate::client::policy::copies::{Ask, Copies};
 use crate::client::{Cipher, Progress};
 use crate::credential::Role;
 use crate::record::{Id, Record, Stamp};
@@ -27,6 +28,7 @@ pub(crate) struct Read {
     pub(crate) responses: Responses,
     /// The most that each member has been asked for or has shown.
     asked: SmallVec<[Want; 16]>,
+    copies: Copies,
     /// The places that records have been written back to, and their stamps.
     written: Vec<(usize, Stamp)>,
     /// How many members showed a whole record unasked, as they do just after a write.
@@ -52,6 +54,7 @@ impl Read {
             jobs,
             responses: Responses::new(cx.key_of(id), cx.generations),
             asked: smallvec![Want::Fingerprint; round.members.len()],
+            copies: Copies::default(),
             written: Vec::new(),
             volunteered: 0,
             rounds: 1,
@@ -83,6 +86,9 @@ impl Read {
 
     fn ask(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round, place: usize, want: Want) {
         self.asked[place] = self.asked[place].max(want);
+        if want >= Want::Value {
+            self.copies.asked(cx.now.steady, place);
+        }
         round.ask(
             cx,
             place,
@@ -159,7 +165,11 @@ impl Read {
     }
 
     fn ask_for_records(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round) -> bool {
-        let mut places = cx.group(round.group).ranking.places.clone();
+        let mut places = match self.copies.next(cx, round, &self.responses) {
+            Ask::Nobody => return false,
+            Ask::One(place) => vec![place],
+            Ask::Everyone => cx.group(round.group).ranking.places.clone(),
+        };
         places.retain(|&place| self.asked[place] < Want::Record && !round.has_refused(place));
         places.iter().for_each(|&place| self.ask(cx, round, place, Want::Record));
         !places.is_empty()

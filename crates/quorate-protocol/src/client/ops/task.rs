@@ -66,20 +66,26 @@ impl Task {
     }
 
     /// Takes a deferred value from a member whose answers count. `cell` is its place and the key's number.
+    /// Returns whether it could decide anything.
     pub(crate) fn hear_follow_up(
         &mut self,
         cx: &mut Context<impl Cipher>,
         cell: (usize, usize),
         reply: Reply,
-    ) {
+    ) -> bool {
         self.sync(cx);
-        if let Phase::Lookup(lookup) = &mut self.phase {
-            lookup.follow_up(cx, &mut self.round, cell, reply);
-        }
+        let Phase::Lookup(lookup) = &mut self.phase else { return false };
+        lookup.follow_up(cx, &mut self.round, cell, reply)
     }
 
-    /// Takes a reply from a member whose answers count.
-    pub(crate) fn hear(&mut self, cx: &mut Context<impl Cipher>, place: usize, reply: Reply) {
+    /// Takes a reply from a member whose answers count. Returns whether it could decide anything, which
+    /// only a few can beyond those that were asked for.
+    pub(crate) fn hear(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        place: usize,
+        reply: Reply,
+    ) -> bool {
         self.sync(cx);
         if let (Phase::Prepare(prepare), Reply::Notice { notice, .. }) = (&mut self.phase, &reply) {
             return prepare.notice(cx, (self.round.group, place), *notice);
@@ -88,10 +94,10 @@ impl Task {
             if let Phase::Write(write) = &mut self.phase {
                 write.note_unreadable(place, items);
             }
-            return;
+            return false;
         }
         if !self.round.replied(place) {
-            return;
+            return false;
         }
         if !matches!(reply, Reply::Refused { .. }) {
             self.round.helped(place);
@@ -148,6 +154,7 @@ impl Task {
         if !is_sound {
             cx.link(self.round.group, place).score.lied(Offence::UnfitReply);
         }
+        true
     }
 
     /// Sends what is to be sent, and reports if the round is decided. `late` says that its time to

@@ -273,6 +273,7 @@ impl<C: Cipher> Client<C> {
             })
         } else if admitted_reads > 0 && self.tasks.len() > FEW
             || self.cx.queue(group).flow.writes_begun() > FEW
+            || self.cx.queue(group).flow.is_at_limit()
         {
             // An empty lookup is answered at once, so the window never waits for a disk or a key's line.
             self.last_request += 1;

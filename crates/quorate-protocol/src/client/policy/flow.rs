@@ -31,6 +31,8 @@ const QUEUES_A_TIMEOUT: Micros = 16;
 /// A least delay may rise by one part in this many of the time that passes, so that a longer route is
 /// learned.
 const DRIFT: Micros = 1000;
+/// A reply counts as arriving for this long after its last bytes.
+const LONGEST_LULL: Micros = 500 * MILLISECOND;
 /// How many unanswered requests are timed for one member.
 const MAX_OWED: usize = 256;
 
@@ -40,6 +42,7 @@ pub(crate) struct Delay {
     least: Micros,
     smoothed: Micros,
     heard: Option<Micros>,
+    arriving_until: Micros,
     /// The requests that it has yet to answer, oldest first, and when each was sent.
     owed: VecDeque<(RequestId, Micros)>,
 }
@@ -59,6 +62,20 @@ impl Delay {
         self.owed.drain(..self.owed.partition_point(|owed| owed.0 <= request));
         self.sample(now, now - sent);
         true
+    }
+
+    /// Notes that part of a reply has come.
+    pub(crate) fn receiving(&mut self, now: Micros) {
+        self.arriving_until = now + LONGEST_LULL;
+    }
+
+    /// Notes that a whole reply has come.
+    pub(crate) fn received(&mut self) {
+        self.arriving_until = 0;
+    }
+
+    pub(crate) fn is_arriving(&self, now: Micros) -> bool {
+        now < self.arriving_until
     }
 
     /// A refusal says nothing of how long an answer takes.
@@ -232,6 +249,11 @@ impl Flow {
 
     pub(crate) fn writes_begun(&self) -> usize {
         self.writes.begun
+    }
+
+    /// Whether a limit has been reached since it was last adjusted. Only an answered batch raises it.
+    pub(crate) fn is_at_limit(&self) -> bool {
+        self.operations.was_reached() || self.writes.was_reached()
     }
 
     /// When a batch that is not full may leave, unless an answer lets it leave sooner.

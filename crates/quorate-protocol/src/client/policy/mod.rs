@@ -1,6 +1,7 @@
 //! When to send, whom to ask and what to keep. Nothing here can change an answer.
 
 pub(super) mod contended;
+pub(super) mod copies;
 pub(super) mod dispatch;
 pub(super) mod fanout;
 pub(super) mod flow;

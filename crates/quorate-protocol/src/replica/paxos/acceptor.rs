@@ -21,6 +21,10 @@ use crate::table::hasher;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::wire::{Prepares, Pursuit};
 
+/// How much longer a promise is kept for each byte of the proposals that it shows. Its proposer must
+/// fetch them from every member and send one back, which takes long on a slow link.
+const MEMORY_PER_BYTE: Micros = 64;
+
 /// For a proposer whose accept overtook its prepare.
 const DEFAULT_TURN: u32 = 100 * MILLISECOND as u32;
 /// Past a namespace's limit on waiting prepares, there is room for this many lines of this length.
@@ -399,8 +403,10 @@ impl Acceptor {
         self.open.sweep();
         self.queued.retain(|_, count| *count > 0);
         let is_crowded = self.lines.len() > self.limits.idle_promises;
-        let memory = if is_crowded { memory.min(SECOND) } else { memory };
         self.lines.retain(|key, line| {
+            let shown = || self.open.of_key(key).map(HeldProposal::weight).sum::<usize>() as Micros;
+            let memory =
+                if is_crowded { memory.min(SECOND) } else { memory + shown() * MEMORY_PER_BYTE };
             let idle = line.len() == 0 && line.turn_ends.max(line.used + memory) <= now;
             if idle {
                 let bounds = self.bounds.entry(key.namespace).or_default();

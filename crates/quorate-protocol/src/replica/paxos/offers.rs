@@ -15,6 +15,18 @@ use crate::storage::Storage;
 use crate::time::Micros;
 use crate::wire::Reply;
 
+/// The time that each byte of an offer has to reach a writer, before that is sent the same again.
+const TIME_PER_BYTE: Micros = 4;
+/// How often that time grows fourfold.
+const MAX_BACK_OFFS: u32 = 2;
+
+/// How often a session has been offered the same oldest proposal, and when it may be again.
+#[derive(Clone, Copy, Default)]
+struct Repeats {
+    count: u32,
+    not_before: Micros,
+}
+
 /// The last offer of one namespace's proposals.
 #[derive(Clone, Copy)]
 struct Offer {
@@ -28,6 +40,9 @@ struct Offer {
 #[derive(Default)]
 struct Backlog {
     offer: Option<Offer>,
+    /// The oldest proposal in the last offer, and the sessions that have been offered it.
+    oldest: Option<Serial>,
+    repeats: BTreeMap<SessionId, Repeats>,
     /// The last session whose prepare found no room. It is alive, and gains by adopting.
     waiting: Option<SessionId>,
     /// The last session that was chosen for being next in turn.
@@ -105,6 +120,8 @@ impl<S: Storage> Replica<S> {
             backlog.offer = None;
             return;
         };
+        let is_same = backlog.oldest.replace(oldest) == Some(oldest);
+        backlog.repeats.retain(|&session, _| is_same && self.may_adopt(session));
         let session = match backlog.offer.filter(|last| self.may_adopt(last.session)) {
             Some(done) if done.last < oldest => Some(done.session),
             Some(pending) if now < pending.until => return,
@@ -117,6 +134,10 @@ impl<S: Storage> Replica<S> {
             offered.map(|(serial, proposal)| (serial, proposal.to_proposal())).unzip();
         let last = serials.last().copied().unwrap_or(oldest);
         backlog.offer = Some(Offer { session, last, until: now + limits.abandoned_after });
+        let bytes = proposals.iter().map(Proposal::weight).sum::<usize>() as Micros;
+        let repeats = backlog.repeats.entry(session).or_default();
+        repeats.not_before = now + ((bytes * TIME_PER_BYTE) << (2 * repeats.count));
+        repeats.count = MAX_BACK_OFFS.min(repeats.count + 1);
         for proposal in &proposals {
             self.sessions.introduce(session, proposal.writer(), &self.verifier);
         }
@@ -137,14 +158,17 @@ impl<S: Storage> Replica<S> {
         backlog: &mut Backlog,
         failed: Option<SessionId>,
     ) -> Option<SessionId> {
+        let (now, repeats) = (self.now.steady, &backlog.repeats);
+        let is_ready = |session| repeats.get(&session).is_none_or(|last| last.not_before <= now);
         if let Some(waiting) = backlog.waiting.take()
+            && is_ready(waiting)
             && Some(waiting) != failed
             && self.may_adopt(waiting)
         {
             return Some(waiting);
         }
         let mut writers = self.sessions.clients_of(namespace);
-        writers.retain(|&session| self.may_adopt(session));
+        writers.retain(|&session| is_ready(session) && self.may_adopt(session));
         let turn = |&session: &SessionId| (session <= backlog.in_turn, session);
         backlog.in_turn = writers.into_iter().min_by_key(turn)?;
         Some(backlog.in_turn)

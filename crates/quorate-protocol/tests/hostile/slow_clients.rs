@@ -1,0 +1,108 @@
+//! A client whose link is slow, for a time or for good.
+
+use quorate_protocol::client::Operation;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::Request;
+
+use crate::group::id;
+use crate::wired::{STEP, Wired};
+
+const LARGE: usize = 1 << 20;
+
+/// The speed at which one large value takes so many milliseconds.
+fn speed(millis: u64) -> usize {
+    LARGE / (millis * MILLISECOND / STEP) as usize
+}
+
+fn assert_serves(wired: &mut Wired) {
+    wired.submit(2, Operation::Get);
+    assert_eq!(wired.finish(2).err(), None);
+}
+
+#[test]
+fn a_put_in_doubt_is_not_sent_again_while_its_last_copy_is_on_its_way() {
+    let mut wired = Wired::new();
+    wired.up.speed = speed(2000);
+    wired.submit(1, Operation::Put(vec![7; LARGE]));
+    assert!(wired.finish(1).unwrap_err().outcome_unknown);
+    wired.run(15 * SECOND);
+    assert!(wired.client.put_in_doubt(&id(1)).is_none());
+    assert_serves(&mut wired);
+}
+
+#[test]
+fn offers_of_a_large_proposal_leave_its_adopter_time_to_finish_it() {
+    let mut wired = Wired::new();
+    (wired.up.speed, wired.down.speed) = (speed(2000), speed(2000));
+    wired.submit(1, Operation::Update(Box::new(|_| Some(vec![7; LARGE]))));
+    assert!(wired.finish(1).unwrap_err().outcome_unknown);
+    wired.run(55 * SECOND);
+    assert_serves(&mut wired);
+    wired.down.speed = usize::MAX;
+    wired.submit(1, Operation::Get);
+    assert_eq!(wired.finish(1).unwrap().found.map(|value| value.len()), Some(LARGE));
+}
+
+#[test]
+fn a_large_value_that_is_arriving_is_not_fetched_from_every_member() {
+    for operation in [Operation::Get, Operation::Update(Box::new(|_| None))] {
+        let mut wired = Wired::new();
+        wired.submit(1, Operation::Put(vec![7; LARGE]));
+        wired.finish(1).unwrap();
+        wired.run(SECOND);
+        wired.down.speed = speed(400);
+        wired.submit(1, operation);
+        assert_eq!(wired.finish(1).unwrap().found.map(|value| value.len()), Some(LARGE));
+        wired.run(3 * SECOND);
+        assert!(wired.down.carried < 3 * LARGE, "{}", wired.down.carried);
+    }
+}
+
+#[test]
+fn a_liar_that_never_ends_its_reply_does_not_stop_a_get() {
+    fn is_read(request: &Request) -> bool {
+        matches!(request, Request::Read { .. })
+    }
+    let liars: [fn(usize, &Request) -> bool; 4] = [
+        |at, it| at == 0 && is_read(it),
+        |at, it| at == 1 && is_read(it),
+        |at, it| at == 2 && is_read(it),
+        |at, it| at == 3 && is_read(it),
+    ];
+    for (liar, is_lost) in liars.into_iter().enumerate() {
+        let mut wired = Wired::new();
+        wired.submit(1, Operation::Put(vec![7; LARGE]));
+        wired.finish(1).unwrap();
+        wired.run(SECOND);
+        (wired.down.speed, wired.is_lost) = (speed(400), is_lost);
+        wired.submit(1, Operation::Get);
+        while wired.ended.is_empty() {
+            wired.client.receiving(wired.group.clock(), wired.group.node(liar));
+            wired.run(STEP);
+        }
+        assert!(wired.finish(1).is_ok());
+    }
+}
+
+#[test]
+fn a_client_that_only_updates_recovers_from_a_slow_spell() {
+    let mut wired = Wired::new();
+    let mut keys = 10..;
+    // Offers 1,500 updates a second, and returns how many were saved in the last.
+    let mut load = |wired: &mut Wired, seconds| {
+        for _ in 0..seconds {
+            wired.ended.clear();
+            for _ in 0..10 {
+                let update = || Operation::Update(Box::new(|_| Some(vec![1])));
+                keys.by_ref().take(150).for_each(|key| wired.submit(key, update()));
+                wired.run(SECOND / 10);
+            }
+        }
+        wired.ended.values().filter(|result| result.is_ok()).count()
+    };
+    wired.delay = 300 * MILLISECOND;
+    load(&mut wired, 25);
+    wired.delay = 0;
+    let saved = load(&mut wired, 6);
+    assert!(saved > 1000, "{saved}");
+}

@@ -1,0 +1,35 @@
+# Large values jammed a client on a slow link
+
+An independent tester of the library, a model, found three forms in 0.2.0, with ten replicas, 10 Mbit/s and one value of 1 MiB. In each, a timer repeated a transfer that was still moving.
+
+| Call | What happened | Cause |
+|---|---|---|
+| A put | It ended as unknown, and every later get timed out | The put in doubt was sent anew every 5 s, and the votes for each earlier copy were ignored |
+| An update | The same | Every replica offered the whole proposal for adoption every 2 s |
+| A get | It never succeeded, though one copy takes 0.84 s | After a few milliseconds it asked all ten members for the record |
+
+## Fix
+
+- A batch of puts in doubt keeps its round while a quorum has answered it or still owes an answer. That is safe from waiting for ever only because the transport now
+  [replaces a dead session](bug-silent-session-is-never-dialled-again.md).
+- A replica repeats an offer to the same session only after 4 s for each MiB, then 16 s, and then 64 s. Other writers get it after 2 s, as before. It can't ask whether the last offer has left, since
+  a proxy hides that, and this way also spares 0.2.0's clients.
+- With fewer offers, the adoption still never ended. Fetching the proposal from every member and sending it back took 17 s, and replicas forgot the promise after 10 s, which outbid the accept.
+  A promise is now kept about a minute longer for each MiB of its key's open proposals. Keeping a promise is always safe.
+- A client that had saved an instance went on to adopt it once more for each other member that had offered it. It now drops those offers.
+- The transport tells the client when part of a reply has come. While a value on which f+1 members agree is arriving, one more holder is asked each second, until f+1 copies are arriving. A prepare
+  had the same mistake, and shares the rule.
+
+Waiting for an arriving copy alone was rejected, since a liar can send its bytes slowly for ever. Offering only headers was rejected, since it needs a new message and would not help 0.2.0's clients.
+
+## Tests and cost
+
+`tests/hostile/slow_clients.rs` shows each form on a link of limited speed, in virtual time.
+
+A liar that drips its reply can add a second to a get that had already missed its first source. A lone writer whose adoption of a large proposal failed gets its next try later.
+
+## What stays
+
+A put that outlasts its timeout is still sent once more, so the link is busy for twice its time. A get still fetches at least two copies, because it leaves its lookup before the first has come.
+An accept of a new proposal that takes over 10 s to arrive is still outbid, whatever the update's timeout. A listing still gives up a member whose page takes longer than the timeout.
+Replicas of 0.2.0 still repeat their offers every 2 s, which no client can stop.
