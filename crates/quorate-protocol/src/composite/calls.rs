@@ -34,6 +34,8 @@ struct Lane {
     urgent: VecDeque<Call>,
     held: VecDeque<Call>,
     running: usize,
+    /// Since when calls have waited for the group with no answer.
+    unanswered_since: Option<Micros>,
 }
 
 pub(super) struct Calls {
@@ -68,11 +70,18 @@ impl Calls {
         self.layout.as_ref().map_or(0, |layout| layout.group_of(id))
     }
 
+    pub(super) fn groups(&self) -> usize {
+        self.layout.as_ref().map_or(1, |layout| layout.groups.len())
+    }
+
+    pub(super) fn unanswered_since(&self, group: GroupId) -> Option<Micros> {
+        self.lanes.get(&group)?.unanswered_since
+    }
+
     /// How many calls each group may have in flight.
     fn share(&self) -> usize {
-        let groups = self.layout.as_ref().map_or(1, |layout| layout.groups.len());
         let by_bytes = BYTES / self.value_bytes.unwrap_or(FIRST_GUESS).max(1);
-        (self.operations.min(by_bytes) / groups).max(1)
+        (self.operations.min(by_bytes) / self.groups()).max(1)
     }
 
     pub(super) fn push(&mut self, call: Call) {
@@ -97,6 +106,7 @@ impl Calls {
             {
                 if !matches!(call.operation, Operation::Get) || !call.caller.is_canceled() {
                     lane.running += 1;
+                    lane.unanswered_since.get_or_insert(now);
                     calls.push((call, Some(group)));
                 }
             }
@@ -125,8 +135,16 @@ impl Calls {
     }
 
     /// Frees the place of a call that has ended.
-    pub(super) fn ended(&mut self, group: GroupId, result: &Ended) {
-        self.lanes.entry(group).or_default().running -= 1;
+    pub(super) fn ended(&mut self, now: Micros, group: GroupId, result: &Ended) {
+        let lane = self.lanes.entry(group).or_default();
+        lane.running -= 1;
+        let cause = result.as_ref().err().map(|failure| &failure.cause);
+        if !matches!(
+            cause,
+            Some(Cause::Deadline { .. } | Cause::Unavailable { .. } | Cause::Overloaded)
+        ) {
+            lane.unanswered_since = (lane.running > 0).then_some(now);
+        }
         let Ok(Success { found, .. }) = result else { return };
         let found = found.as_deref().unwrap_or_default();
         if Envelope::decode(found).is_none_or(|it| it.space == Space::User) {

@@ -4,7 +4,7 @@
 //! the gets and updates that have met an intent. A driver calls the [`Executor`] around its client.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::pin::Pin;
 use std::rc::Rc;
@@ -213,7 +213,7 @@ impl Executor {
     /// have finished. `saved` is shown the certificates of the tasks' writes. Call it after each poll.
     pub fn sift(&mut self, outputs: &mut Vec<Output>, mut saved: impl FnMut(&Certificate)) {
         outputs.retain_mut(|output| {
-            let calls = &self.handle.shared.calls;
+            let (calls, now) = (&self.handle.shared.calls, self.handle.now().steady);
             if let Output::NewMap(map) = output {
                 calls.borrow_mut().set_layout(&map.layout);
             }
@@ -221,7 +221,9 @@ impl Executor {
             let take = |result: &mut Ended| std::mem::replace(result, Ok(Success::default()));
             match self.waiters.remove(token) {
                 Some(Waiter::Task(sender, group)) => {
-                    group.into_iter().for_each(|group| calls.borrow_mut().ended(group, result));
+                    group
+                        .into_iter()
+                        .for_each(|group| calls.borrow_mut().ended(now, group, result));
                     result.iter().flat_map(|success| &success.certificate).for_each(&mut saved);
                     _ = sender.send(take(result));
                 }
@@ -345,6 +347,27 @@ impl Handle {
 
     pub(super) fn id(&self, space: Space, name: &[u8]) -> Id {
         (self.shared.namer)(space, name)
+    }
+
+    pub(super) fn group_of(&self, id: &Id) -> GroupId {
+        self.shared.calls.borrow().group_of(id)
+    }
+
+    /// Whether one of several groups has answered no task for `longest`, although it was asked.
+    pub(super) fn is_silent(&self, group: GroupId, longest: Micros) -> bool {
+        let calls = self.shared.calls.borrow();
+        let since = calls.unanswered_since(group).filter(|_| calls.groups() > 1);
+        since.is_some_and(|since| self.now().steady > since + longest)
+    }
+
+    /// Waits until one of `groups` is silent, if there is more than one.
+    pub(super) async fn until_silent(&self, groups: &BTreeSet<GroupId>, longest: Micros) {
+        if groups.len() < 2 {
+            return std::future::pending().await;
+        }
+        while !groups.iter().any(|&group| self.is_silent(group, longest)) {
+            self.sleep_until(self.now().steady + 1 + longest / 4).await;
+        }
     }
 
     pub(super) fn may_write(&self) -> bool {

@@ -3,19 +3,24 @@
 //! Expiry is a write. A writer that finds a deadline passed deletes that version, and only then takes
 //! the key for absent, so no slower clock can bring it back. A reader can't, and its answer is not final.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::executor::Handle;
 use super::resolve::Seen;
 use super::transaction::intent;
-use crate::client::{Operation, Success, Times};
+use crate::client::{Growth, Operation, Success, Times};
 use crate::envelope::{self, Content, Envelope, Nonce, Space};
 use crate::error::Error;
 use crate::record::{Id, Version};
-use crate::time::{Micros, Now};
+use crate::time::{MILLISECOND, Micros, Now};
 
 /// A bit of a version's step. It tells a reader's "absent" from the record that has expired.
 const EXPIRED: u64 = 1 << 61;
+/// Past this many, a client forgets its [`Absences`].
+const MAX_ABSENCES: usize = 1 << 16;
+const CATCH_UP: Micros = 20 * MILLISECOND;
 
 /// What a read shows of a transaction's keys that may expire together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,25 +50,45 @@ impl Life {
     }
 }
 
+/// For keys that a client has found absent with these marks, the later time soon after it first did.
+pub(super) type Absences = BTreeMap<(Id, Option<Nonce>), Micros>;
+
 /// Checks reads of several keys, each of which has judged its deadline by times of its own. If one key
-/// is absent and another may have expired with it, this gives the times that show so.
+/// is absent and another may have expired with it, this gives the latest deadline that can have.
 ///
-/// Whoever found the first key expired did so before these times, and its earlier time was not ahead
-/// of their later one. So only a deadline that the later time has reached can be the same.
+/// Whoever found the first key expired did so before this client first found it absent, and its earlier
+/// time was not ahead of the later time after that. No transaction has given the key another deadline
+/// while it keeps its mark, so that time holds for later calls too.
 pub(super) async fn partly_expired<'a>(
     handle: &Handle,
-    keys: impl Iterator<Item = (&'a Vec<u8>, Life)> + Clone,
-) -> Result<Option<Times>, Error> {
-    let soonest = keys.clone().filter_map(|(name, life)| Some((life.deadline()?, name))).min();
-    let has_ended = keys.into_iter().any(|(_, life)| life == Life::Ended);
-    let Some((deadline, name)) = soonest.filter(|_| has_ended) else { return Ok(None) };
-    let times = times(handle, handle.id(Space::User, name), handle.now()).await?;
-    Ok((deadline <= times.later).then_some(times))
+    keys: impl Iterator<Item = (&'a Vec<u8>, (Option<Nonce>, Life))> + Clone,
+) -> Result<Option<Micros>, Error> {
+    let soonest = keys.clone().filter_map(|(name, (_, life))| Some((life.deadline()?, name))).min();
+    let Some((deadline, name)) = soonest else { return Ok(None) };
+    let (mut horizon, mut new) = (0, Vec::new());
+    for (name, (mark, _)) in keys.filter(|(_, (_, life))| *life == Life::Ended) {
+        let absence = (handle.id(Space::User, name), mark);
+        match handle.with(|it| it.absences.get(&absence).copied()) {
+            Some(time) => horizon = horizon.max(time),
+            None => new.push(absence),
+        }
+    }
+    if !new.is_empty() {
+        let later = times(handle, handle.id(Space::User, name), handle.now()).await?.later;
+        horizon = horizon.max(later);
+        handle.with(|it| {
+            if it.absences.len() > MAX_ABSENCES {
+                it.absences.clear();
+            }
+            it.absences.extend(new.into_iter().map(|absence| (absence, later)));
+        });
+    }
+    Ok((deadline <= horizon).then_some(horizon))
 }
 
-/// Waits until every deadline that the later of `times` has reached has passed by the earlier too.
-pub(super) async fn catch_up(handle: &Handle, times: Times) -> Result<(), Error> {
-    handle.pause(times.later - times.earlier).await
+/// Waits a little for such a key to expire by the earlier time too, or to get another deadline.
+pub(super) async fn catch_up(handle: &Handle) -> Result<(), Error> {
+    handle.pause(CATCH_UP).await
 }
 
 pub(super) fn deadline_of(found: Option<&[u8]>) -> Option<Micros> {
@@ -88,10 +113,11 @@ pub(super) async fn times(handle: &Handle, key: Id, since: Now) -> Result<Times,
 /// Deletes the key if it has expired by `times`, which were taken before this update's prepare.
 async fn delete(handle: &Handle, key: Id, times: Times) -> Result<(), Error> {
     let update = || {
-        Operation::Update(Box::new(move |found| {
+        let delete = Operation::Update(Box::new(move |found| {
             let is_locked = envelope::unless_plain(found?)?.intent.is_some();
             (!is_locked && has_expired(found, times)).then(|| tombstone(found?))?
-        }))
+        }));
+        Operation::Overdraw(Growth::Enlarge, Box::new(delete))
     };
     let deleted = async {
         intent::write_through(handle, key, handle.start(key, update()).await?, update).await

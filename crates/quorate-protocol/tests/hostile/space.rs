@@ -147,6 +147,58 @@ fn neither_writes_nor_write_backs_nor_repair_take_a_namespace_far_past_its_quota
     assert!(!group.replicas[0].status().standing.behind);
 }
 
+/// A group whose namespace holds the keys below 20, and is past its quota.
+fn over_quota() -> (Group, Writer) {
+    let mut group = group();
+    let writer = group.writer(1);
+    store(&mut group, &writer, 0..4, 0..20);
+    order(&mut group, 0, 1, Terms::Quota(size(VALUE)));
+    group.run(SECOND);
+    (group, writer)
+}
+
+#[test]
+fn a_record_that_shrinks_gives_its_overdraft_back() {
+    let (mut group, writer) = over_quota();
+    for counter in 1..40 {
+        let length = if counter % 2 == 1 { VALUE } else { TOMBSTONE };
+        assert_eq!(write(&mut group, &writer, 0, item(50, counter, length)), Ok(()));
+    }
+}
+
+#[test]
+fn large_records_leave_some_of_the_overdraft_to_small_ones() {
+    let (mut group, writer) = over_quota();
+    assert!((50..60).any(|key| write(&mut group, &writer, 0, item(key, 1, VALUE)).is_err()));
+    assert_eq!(write(&mut group, &writer, 0, item(70, 1, 168)), Ok(()));
+    assert!((71..99).any(|key| write(&mut group, &writer, 0, item(key, 1, 168)).is_err()));
+}
+
+#[test]
+fn a_quota_takes_the_records_of_the_proposals_that_were_accepted_before_it() {
+    let mut group = group();
+    let writer = group.writer(1);
+    store(&mut group, &writer, 0..4, 0..10);
+    let larger = |item| Item { ciphertext: vec![7; 2 * VALUE].into(), ..item };
+    (0..10).for_each(|key| write(&mut group, &writer, 0, larger(update(key).0)).unwrap());
+    order(&mut group, 0, 1, Terms::Quota(size(VALUE)));
+    for key in 0..10 {
+        assert_eq!(write(&mut group, &writer, 0, larger(update(key).1)), Ok(()));
+    }
+}
+
+#[test]
+fn the_padded_delete_of_an_unpadded_record_does_not_grow_it() {
+    let (mut group, writer) = over_quota();
+    // Each is the length of a ciphertext of 0.1.0, and that of the longest delete of its name.
+    for (key, (old, delete)) in (50..).zip([(110, 168), (250, 264)]) {
+        write(&mut group, &writer, 0, item(key, 1, old)).unwrap();
+        assert_eq!(probe(&mut group, 0, key, delete), Ok(()));
+        write(&mut group, &writer, 0, item(key, 2, delete)).unwrap();
+        assert_eq!(probe(&mut group, 0, key, delete + 32), Err(Refusal::OverQuota));
+    }
+}
+
 #[test]
 fn a_merge_takes_what_is_over_the_quota() {
     let mut group = group();

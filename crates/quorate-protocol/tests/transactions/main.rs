@@ -2,6 +2,9 @@
 
 mod cuts;
 mod floods;
+mod full;
+mod groups;
 mod locks;
+mod merging;
 mod reads;
 mod world;

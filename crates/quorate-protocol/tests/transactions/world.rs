@@ -19,6 +19,8 @@ use quorate_protocol::wire::Refusal;
 pub enum Fate {
     Runs,
     Waits,
+    /// It waits, and fails at its deadline.
+    Stalls,
     /// It fails as unknown, and is kept for [`World::adopt`].
     Dangles,
     /// The client's clock is too far off to give times.
@@ -68,6 +70,10 @@ pub fn is_status(id: Id) -> bool {
 
 pub fn names(names: &str) -> Vec<Vec<u8>> {
     names.split(' ').map(Vec::from).collect()
+}
+
+pub fn declare(keys: &str) -> Vec<Declared> {
+    names(keys).into_iter().map(|name| Declared { name, may_write: true, required: None }).collect()
 }
 
 impl World {
@@ -124,10 +130,9 @@ impl World {
         keys: &str,
         (value, deadline): (u8, Option<Micros>),
     ) -> Spawned<Option<Committed<()>>> {
-        let declare = |name| Declared { name, may_write: true, required: None };
         let content = Some(Content { deadline, ..Content::string(vec![value]) });
-        let keys = names(keys).into_iter().map(declare).collect();
-        client.transact_declared(self.deadline(), keys, move |all| all.fill(content.clone()))
+        client
+            .transact_declared(self.deadline(), declare(keys), move |all| all.fill(content.clone()))
     }
 
     /// The key's record as it is.
@@ -149,6 +154,11 @@ impl World {
             &mut Operation::Put(plaintext),
             Growth::Create,
         );
+    }
+
+    /// Gives a key a record that no client writes.
+    pub fn spoil(&mut self, id: Id) {
+        _ = self.apply(id, &mut Operation::Put(vec![0]), Growth::Create);
     }
 
     pub fn is_locked(&self, name: &str) -> bool {
@@ -198,7 +208,11 @@ impl World {
                 Fate::Runs if let Poll::Ready(ended) = self.apply(id, &mut operation, growth) => {
                     ended
                 }
-                Fate::Runs | Fate::Waits => {
+                Fate::Stalls if deadline <= self.time => {
+                    let cause = Cause::Deadline { group: 1, unanswered: Vec::new() };
+                    Err(Failure { outcome_unknown: false, cause })
+                }
+                Fate::Runs | Fate::Waits | Fate::Stalls => {
                     self.started.push(Started { client, token, id, operation, growth, deadline });
                     continue;
                 }

@@ -1,23 +1,27 @@
 //! One attempt to commit: lock, run the members' functions, validate, commit and clean up.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+mod members;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 
-use futures_util::future::{Either, select, try_join};
+use futures_util::future::{Either, join_all, select, try_join};
 
-use super::intent::{self, intent_of, is_under_intent};
-use super::scheduler::{Claim, Ending, Member, Progress};
+use super::intent::{self, intent_of, is_under_intent, put_of};
+use super::scheduler::{Claim, Ending, Member, Progress, Retries};
 use super::status::{self, Entry, Listed, Place, Status, Updated, Writes};
 use super::{MAX_TRANSACTION_BYTES, recovery};
 use crate::certificate::Certificate;
-use crate::client::{Cause, Operation, Success};
+use crate::client::{Growth, Operation, Success};
 use crate::composite::executor::{Handle, all};
 use crate::composite::expiry::{self, Life};
-use crate::composite::resolve::{self, Seen};
+use crate::composite::resolve::Seen;
 use crate::envelope::{Content, Envelope, Space, TransactionId};
 use crate::error::{Error, ErrorKind, Reason};
+use crate::map::GroupId;
 use crate::record::Id;
 use crate::time::{Micros, Now};
 
@@ -26,16 +30,27 @@ const DEADLOCK_ROUNDS: u64 = 8;
 /// After this many failures, a transaction also locks the keys that it only reads.
 const OPTIMISTIC_ATTEMPTS: u32 = 2;
 
-/// Why an attempt has not committed.
+/// Why an attempt has not committed, or has gone on without a member.
+#[derive(Clone)]
 enum Halt {
     /// Another write got in its way.
     Conflict,
+    /// This key failed validation. No lock keeps a put away.
+    Disturbed { key: Id, by_put: bool },
     /// It gave way to the transaction that holds this key.
     GaveWay(Id, TransactionId),
     /// Its entry or an intent is gone, most often because another client has aborted it.
     Aborted,
     /// A key lacks its required version.
     Changed,
+    /// A key that is not locked has expired.
+    Expired,
+    /// A key may have expired with one that is absent.
+    Expiring,
+    /// This group does not answer.
+    Stalled(GroupId),
+    /// A full namespace has refused a lock.
+    NoRoom(Error),
     /// It will never commit.
     Failed(Error),
     /// It may have committed, or may yet.
@@ -53,19 +68,30 @@ struct Key {
     /// Whether the attempt's intent may be there.
     may_hold: Cell<bool>,
     certificate: Option<Certificate>,
+    /// Why no member that claims it can commit in this attempt.
+    fault: RefCell<Option<Halt>>,
+    /// Whether the members take it for absent, so that the commit must delete it.
+    has_expired: bool,
+}
+
+impl Key {
+    fn deadline(&self) -> Option<Micros> {
+        self.claim.seen.as_ref()?.content.as_ref()?.deadline
+    }
 }
 
 struct Attempt {
     handle: Handle,
     keys: BTreeMap<Id, Key>,
+    groups: BTreeSet<GroupId>,
+    /// How long a group may answer nothing before it counts as stalled.
+    longest_silence: Micros,
     /// The members that it may yet commit, each with whether it has written.
     members: Vec<(Member, bool)>,
     /// The members that it has left for a later attempt.
-    deferred: Vec<Member>,
+    retries: Retries,
     writes: Writes,
     place: Option<Place>,
-    /// The names of the keys that it has found expired.
-    expired: Vec<Vec<u8>>,
 }
 
 pub(super) async fn run(handle: Handle, members: Vec<Member>) {
@@ -73,105 +99,206 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
     let mut attempt = Attempt::new(&handle, members);
     let result = attempt.commit().await;
     let is_reported = attempt.report(&result);
+    let (retries, groups) = (std::mem::take(&mut attempt.retries), attempt.groups.clone());
     // The client's next attempt waits for the cleanup, so that other clients get the keys in between.
-    attempt.clean_up(&result, is_reported).await;
-    // These gets delete the keys. If one fails, the next attempt finds its key expired again.
-    _ = all(attempt.expired.iter().map(|name| resolve::get(&handle, name))).await;
+    // But a group that has stalled must not keep the keys of the others.
+    let stall = pin!(handle.until_silent(&groups, attempt.longest_silence));
+    let cleanup = pin!(attempt.clean_up(&result, is_reported));
+    let rest = match select(cleanup, stall).await {
+        Either::Left(_) => None,
+        Either::Right((_, cleanup)) => Some(cleanup),
+    };
     if let Err(Halt::GaveWay(key, holder)) = result {
         // It holds nothing now, so it can wait long enough to abort a holder that has crashed.
         _ = intent::clear(&handle, key, holder).await;
-    } else if !attempt.deferred.is_empty() {
+    } else if !retries.is_empty() {
         let round = handle.with(|it| it.statuses.round);
         handle.sleep_until(handle.now().steady + 1 + handle.random() % (round + 1)).await;
     }
-    handle.with(|it| it.scheduler.release(&handle, &taken, attempt.deferred));
+    handle.with(|it| it.scheduler.release(&handle, &taken, retries));
+    if let Some(cleanup) = rest {
+        cleanup.await;
+    }
 }
 
 fn size(content: &Option<Content>) -> usize {
     content.as_ref().map_or(0, |content| content.bytes.len())
 }
 
+/// Whether `new` takes a longer record than `old`, once both have a mark.
+fn grows(name: &[u8], old: &Option<Content>, new: &Option<Content>) -> bool {
+    let length = |content: &Option<Content>| {
+        let content = content.as_ref().map(Content::borrowed);
+        Envelope { content, mark: Some(0), ..Envelope::plain(name, None) }.encode().len()
+    };
+    length(new) > length(old)
+}
+
 impl Attempt {
     fn new(handle: &Handle, mut members: Vec<Member>) -> Self {
         members.sort_by_key(|member| member.turn);
-        let mut keys = BTreeMap::new();
-        for claim in members.iter().flat_map(|member| &member.claims) {
-            let new = || Key { claim: claim.clone(), may_hold: false.into(), certificate: None };
-            keys.entry(claim.id).or_insert_with(new).claim.locks |= claim.locks;
-        }
         let members = members.into_iter().map(|member| (member, false)).collect();
-        let (deferred, writes, place, expired) = Default::default();
-        Self { handle: handle.clone(), keys, members, deferred, writes, place, expired }
+        let third = handle.deadline.saturating_sub(handle.now().steady) / 3;
+        let longest_silence = handle.with(|it| it.statuses.patience_up_to(third));
+        let (keys, groups, retries, writes, place) = Default::default();
+        let handle = handle.clone();
+        let mut attempt =
+            Self { handle, keys, groups, longest_silence, members, retries, writes, place };
+        attempt.excuse_stalled();
+        for claim in attempt.members.iter().flat_map(|(member, _)| &member.claims) {
+            let (may_hold, certificate, fault, has_expired) = Default::default();
+            let new = || Key { claim: claim.clone(), may_hold, certificate, fault, has_expired };
+            attempt.keys.entry(claim.id).or_insert_with(new).claim.locks |= claim.locks;
+            attempt.groups.insert(attempt.handle.group_of(&claim.id));
+        }
+        attempt
+    }
+
+    /// The keys of the members that are left. What becomes of any other key is nothing to them.
+    fn claimed(&self) -> BTreeSet<Id> {
+        self.members.iter().flat_map(|(member, _)| &member.claims).map(|claim| claim.id).collect()
     }
 
     /// Gives the certificate of the decision, if there is anything to decide.
     async fn commit(&mut self) -> Result<Option<Certificate>, Halt> {
         let seniorities = || self.members.iter().map(|(member, _)| member.seniority);
-        let birth = seniorities().map(|it| it.birth).min().unwrap_or(0);
+        let birth = seniorities().map(|it| it.birth).min().ok_or(Halt::Conflict)?;
         let aborts = seniorities().map(|it| it.aborts).max().unwrap_or(0);
-        let (handle, began) = (self.handle.clone(), self.handle.now());
-        let place = async { Ok(Place::take(&handle, birth, aborts).await?) };
-        let (place, ()) = try_join(place, self.read()).await?;
-        let id = self.place.insert(place).id;
+        let began = self.handle.now();
+        let place = async { Ok(Place::take(&self.handle, &self.groups, birth, aborts).await?) };
+        let reads = all(self.keys.values().map(|key| self.for_key(key, self.read(key))));
+        let (place, reads) = self.unless_stalled(try_join(place, reads)).await?;
+        let id = self.place.insert(place.ok_or(Halt::Conflict)?).id;
+        for (Key { claim, .. }, seen) in self.keys.values_mut().zip(reads) {
+            claim.seen = seen.flatten();
+            let version = claim.seen.as_ref().and_then(|seen| seen.version);
+            // That intent could commit without changing the version, so only a lock will do.
+            claim.locks |= version.is_some_and(is_under_intent);
+        }
+        self.excuse()?;
+        let claimed = self.claimed();
+        self.keys.retain(|id, _| claimed.contains(id));
 
-        let locked = self.keys.values().filter(|key| key.claim.locks);
-        let locks = all(locked.map(|key| self.lock(id, key)));
-        let (locks, ()) = try_join(locks, self.open(id)).await?;
+        let locks = {
+            let locked = self.keys.values().filter(|key| key.claim.locks);
+            let locks = all(locked.map(|key| self.for_key(key, self.lock(id, key))));
+            let both = try_join(locks, self.open(id));
+            self.unless_stalled(both).await?.0
+        };
         for (key, lock) in self.keys.values_mut().filter(|key| key.claim.locks).zip(locks) {
+            let Some(lock) = lock else { continue };
             key.claim.seen = Some(Seen::new(&key.claim.name, &lock)?);
             key.certificate = lock.certificate;
         }
+        self.excuse()?;
 
         self.check_deadlines(began).await?;
         self.run_functions(id).await;
+        let claimed = self.claimed();
+        for (&id, _) in self.keys.iter().filter(|(id, key)| key.has_expired && claimed.contains(id))
+        {
+            self.writes.entry(id).or_insert(None);
+        }
         if self.writes.is_empty() {
             return self.validate(id).await.map(|()| None);
         }
         self.decide(id).await
     }
 
-    /// Reads the keys that it does not lock or that have a required version, unless a member has.
-    async fn read(&mut self) -> Result<(), Halt> {
-        let handle = &self.handle;
-        let read = async |claim: &mut Claim| {
-            let is_known = claim.seen.as_ref().is_some_and(|seen| seen.version.is_some());
-            if claim.required.is_some() || !claim.locks && !is_known {
-                let found = handle.start(claim.id, Operation::Get).await?;
-                claim.seen =
-                    Some(Seen::new(&claim.name, &intent::unlocked(claim.id, found, None))?);
-            }
-            let version = claim.seen.as_ref().and_then(|seen| seen.version);
-            // That intent could commit without changing the version, so only a lock will do.
-            claim.locks |= version.is_some_and(is_under_intent);
-            if claim.required.is_none_or(|it| Some(it) == version) {
-                Ok(())
-            } else {
-                Err(Halt::Changed)
-            }
-        };
-        all(self.keys.values_mut().map(|key| read(&mut key.claim))).await.map(drop)
+    async fn unless_stalled<T>(
+        &self,
+        step: impl Future<Output = Result<T, Halt>>,
+    ) -> Result<T, Halt> {
+        match select(pin!(step), pin!(self.stall())).await {
+            Either::Left((result, _)) => result,
+            Either::Right((halt, _)) => Err(halt),
+        }
     }
 
-    /// Gives up if a key has expired, since that counts as absent only once its delete is saved. It
-    /// also does if a key may have expired with another that is absent.
+    /// Runs a step on one key. If that key is to blame for its failure, the attempt goes on.
+    async fn for_key<T>(
+        &self,
+        key: &Key,
+        step: impl Future<Output = Result<T, Halt>>,
+    ) -> Result<Option<T>, Halt> {
+        let fault = match step.await {
+            Ok(output) => return Ok(Some(output)),
+            Err(Halt::Failed(error)) if error.kind() == ErrorKind::NoRoom => Halt::NoRoom(error),
+            Err(Halt::Failed(error))
+                if error.kind() == ErrorKind::Unavailable && self.groups.len() > 1 =>
+            {
+                Halt::Failed(error)
+            }
+            Err(Halt::Failed(error)) if error.kind() == ErrorKind::BadRecord => Halt::Failed(error),
+            Err(Halt::Changed) => Halt::Changed,
+            Err(halt) => return Err(halt),
+        };
+        if self.members.len() == 1 && !matches!(fault, Halt::NoRoom(_)) {
+            return Err(fault);
+        }
+        key.fault.replace(Some(fault));
+        Ok(None)
+    }
+
+    /// Reads a key that it does not lock or that has a required version, unless a member has.
+    async fn read(&self, Key { claim, .. }: &Key) -> Result<Option<Seen>, Halt> {
+        let is_known = claim.seen.as_ref().is_some_and(|seen| seen.version.is_some());
+        if claim.required.is_none() && (claim.locks || is_known) {
+            return Ok(claim.seen.clone());
+        }
+        let found = self.handle.start(claim.id, Operation::Get).await?;
+        let seen = Seen::new(&claim.name, &intent::unlocked(claim.id, found, None))?;
+        let has_changed = claim.required.is_some() && claim.required != seen.version;
+        if has_changed { Err(Halt::Changed) } else { Ok(Some(seen)) }
+    }
+
+    /// Takes the locked keys that have expired for absent. That is right once the commit has deleted
+    /// them, since validation comes after these times. It excuses the members of other expired keys,
+    /// and those that have a key which may have expired with another that is absent.
     async fn check_deadlines(&mut self, began: Now) -> Result<(), Halt> {
-        let mut times = None;
-        for Key { claim, .. } in self.keys.values() {
-            let content = claim.seen.as_ref().and_then(|seen| seen.content.as_ref());
-            let Some(deadline) = content.and_then(|content| content.deadline) else { continue };
-            if times.is_none() {
-                times = Some(expiry::times(&self.handle, claim.id, began).await?);
-            }
-            if times.is_some_and(|times| times.has_passed(deadline)) {
-                self.expired.push(claim.name.clone());
+        let claimed = self.claimed();
+        let is_timed = |id: &&Id| self.keys[id].deadline().is_some();
+        let Some(&timed) = claimed.iter().find(is_timed) else { return Ok(()) };
+        let lives = |member: &Member| {
+            let claims = member.claims.iter().map(|claim| &self.keys[&claim.id].claim);
+            let life = |seen: &Seen| (seen.mark, Life::of(seen));
+            Vec::from_iter(claims.filter_map(|it| Some((it.name.clone(), life(it.seen.as_ref()?)))))
+        };
+        let lives = Vec::from_iter(self.members.iter().map(|(member, _)| lives(member)));
+        let horizons = join_all(lives.iter().map(|lives| {
+            expiry::partly_expired(&self.handle, lives.iter().map(|(name, life)| (name, *life)))
+        }))
+        .await;
+        let times = expiry::times(&self.handle, timed, began).await;
+        let mut members = std::mem::take(&mut self.members).into_iter();
+        for ((lives, horizon), member) in lives.iter().zip(horizons).zip(&mut members) {
+            let deadlines = || lives.iter().filter_map(|(_, (_, life))| life.deadline());
+            match (horizon, &times) {
+                (Ok(Some(horizon)), Ok(times))
+                    if deadlines().any(|it| it <= horizon && !times.has_passed(it)) =>
+                {
+                    self.dismiss(member, &Halt::Expiring);
+                }
+                (Err(error), _) => _ = self.dismiss(member, &error.into()),
+                _ => self.members.push(member),
             }
         }
-        let claims = self.keys.values().map(|key| &key.claim);
-        let lives = claims.filter_map(|claim| Some((&claim.name, Life::of(claim.seen.as_ref()?))));
-        if self.expired.is_empty() && expiry::partly_expired(&self.handle, lives).await?.is_none() {
-            return Ok(());
+        for key in self.keys.values_mut().filter(|key| key.fault.borrow().is_none()) {
+            let Some(deadline) = key.deadline() else { continue };
+            *key.fault.get_mut() = match &times {
+                Err(error) => Some(error.clone().into()),
+                Ok(times) if !times.has_passed(deadline) => None,
+                Ok(_) if key.claim.required.is_some() => Some(Halt::Changed),
+                Ok(_) if !key.claim.locks => Some(Halt::Expired),
+                Ok(_) => {
+                    let mark = key.claim.seen.as_ref().and_then(|seen| seen.mark);
+                    (key.claim.seen, key.has_expired) =
+                        (Some(Seen { mark, ..Seen::default() }), true);
+                    None
+                }
+            };
         }
-        Err(Halt::Conflict)
+        self.excuse()
     }
 
     /// Places an intent. It does so at most once, so a lock of unknown outcome ends the attempt.
@@ -183,10 +310,11 @@ impl Attempt {
                 old.intent.is_none().then(|| Envelope { intent: Some(id), ..old }.encode())
             });
             key.may_hold.set(true);
-            match key.claim.required {
+            let lock = match key.claim.required {
                 Some(version) => Operation::Swap(Box::new((version, lock))),
                 None => Operation::Update(lock),
-            }
+            };
+            Operation::Overdraw(Growth::Enlarge, Box::new(lock))
         };
         let mut success = self.handle.start(key.claim.id, operation()).await?;
         while success.certificate.is_none() {
@@ -233,11 +361,12 @@ impl Attempt {
     async fn open(&self, id: TransactionId) -> Result<(), Halt> {
         let (handle, entry, began) = (&self.handle, self.entry(id), self.handle.now().steady);
         let open = move |status: &mut Status| Poll::Ready(status.open(&entry));
+        let opened = status::update(handle, (id.status, false), open).await;
         let Updated { found, certificate } =
-            status::update(handle, (id.status, false), open).await?;
+            status::unless_unreadable(handle, id.status, opened)?.ok_or(Halt::Conflict)?;
         handle.with(|it| it.statuses.time_round((handle.now().steady - began) / 3));
         if certificate.is_none() && !found.is_closed_to(id) {
-            handle.with(|it| it.statuses.move_home());
+            status::shun(handle, id.status);
         }
         certificate.map(drop).ok_or(Halt::Conflict)
     }
@@ -246,10 +375,10 @@ impl Attempt {
     /// the transaction's patience, so that one whose caller is slow does not have them all aborted.
     async fn run_functions(&mut self, id: TransactionId) {
         let end = self.handle.deadline.min(self.handle.now().steady + id.patience() / 2);
-        let mut room = MAX_TRANSACTION_BYTES;
+        let (mut room, mut shortages) = (MAX_TRANSACTION_BYTES, BTreeMap::new());
         for (mut member, _) in std::mem::take(&mut self.members) {
             if member.caller.is_canceled() || self.handle.now().steady >= end {
-                self.defer(member);
+                self.defer(member, true);
                 continue;
             }
             let seen = |claim: &Claim| match (
@@ -280,12 +409,25 @@ impl Attempt {
             };
             let changes = member.claims.iter().zip(seen).zip(contents);
             let changes = changes.filter(|((_, seen), content)| seen.content != *content);
-            let changes = Vec::from_iter(changes.map(|((claim, _), content)| (claim.id, content)));
+            let changes = Vec::from_iter(changes);
+            let mut refusal = None;
+            for ((claim, seen), content) in &changes {
+                refusal = refusal.or(self
+                    .check_room(claim, (&seen.content, content), &mut shortages)
+                    .await
+                    .err());
+            }
+            if let Some(error) = refusal {
+                _ = member.caller.send(Err(error));
+                continue;
+            }
+            let changes =
+                Vec::from_iter(changes.into_iter().map(|((claim, _), new)| (claim.id, new)));
             match changes.iter().map(|(_, content)| size(content)).sum::<usize>() {
                 bytes if bytes > MAX_TRANSACTION_BYTES => {
                     _ = member.caller.send(Err(Error::NotApplied(Reason::TransactionTooLarge)));
                 }
-                bytes if bytes > room => self.defer(member),
+                bytes if bytes > room => self.defer(member, true),
                 bytes => {
                     room -= bytes;
                     self.members.push((member, !changes.is_empty()));
@@ -295,19 +437,46 @@ impl Attempt {
         }
     }
 
+    /// Refuses a change that would grow a full namespace. What the attempt itself writes is refused
+    /// for that by no client, since it is given back. `known` has the answers so far.
+    async fn check_room(
+        &self,
+        claim: &Claim,
+        (old, new): (&Option<Content>, &Option<Content>),
+        known: &mut BTreeMap<GroupId, Result<(), Error>>,
+    ) -> Result<(), Error> {
+        if let Some(refusal) = claim.refusal.clone().filter(|_| !self.keys[&claim.id].claim.locks) {
+            return Err(refusal);
+        }
+        let group = self.handle.group_of(&claim.id);
+        if known.get(&group) == Some(&Ok(())) || !grows(&claim.name, old, new) {
+            return Ok(());
+        }
+        if let btree_map::Entry::Vacant(unknown) = known.entry(group) {
+            let check = Operation::Admitted(Box::new(Operation::CheckRoom));
+            unknown.insert(self.handle.start(claim.id, check).await.map(drop));
+        }
+        known[&group].clone()
+    }
+
     /// Checks that no put has erased an intent, and that the keys that were only read are unchanged.
     async fn validate(&self, id: TransactionId) -> Result<(), Halt> {
-        let check = async |Key { claim, .. }: &Key| {
+        let check = async |Key { claim, certificate, .. }: &Key| {
             let now =
                 self.handle.start(claim.id, Operation::Admitted(Box::new(Operation::Get))).await?;
             let is_valid = match claim.locks {
                 true => intent_of(&now) == Some(id),
                 false => claim.seen.as_ref().is_some_and(|seen| seen.version == now.version),
             };
-            let halt = if claim.locks { Halt::Aborted } else { Halt::Conflict };
-            if is_valid { Ok(()) } else { Err(halt) }
+            let locked = certificate.as_ref().map(|it| it.stamp.version);
+            let before = locked.or_else(|| claim.seen.as_ref()?.version);
+            match put_of(now.version) != put_of(before) {
+                _ if is_valid => Ok(()),
+                false if claim.locks => Err(Halt::Aborted),
+                by_put => Err(Halt::Disturbed { key: claim.id, by_put }),
+            }
         };
-        all(self.keys.values().map(check)).await.map(drop)
+        all(self.claimed().iter().map(|id| check(&self.keys[id]))).await.map(drop)
     }
 
     /// Validates and commits. The commit's prepare overlaps the validation, and waits for its verdict.
@@ -352,7 +521,7 @@ impl Attempt {
                 // The first update may have given up its turn before the verdict came.
                 Ok(_) if is_first => None,
                 Ok(_) => {
-                    handle.with(|it| it.statuses.move_home());
+                    status::shun(handle, id.status);
                     Some(Halt::Conflict)
                 }
                 Err(error) => {
@@ -365,62 +534,6 @@ impl Attempt {
             }
             (result, is_first) = (commit().await, false);
         }
-    }
-
-    /// Leaves a member for the next attempt, if it has time for one.
-    fn defer(&mut self, mut member: Member) {
-        member.progress.take();
-        if self.handle.now().steady >= member.deadline {
-            _ = member.caller.send(Err(Cause::Locked.into()));
-            return;
-        }
-        for claim in &mut member.claims {
-            claim.locks |= member.seniority.failures >= OPTIMISTIC_ATTEMPTS;
-            claim.seen.take_if(|_| !claim.locks);
-        }
-        self.deferred.push(member);
-    }
-
-    /// Answers or defers each member. Returns whether every caller whose writes are in it has heard.
-    fn report(&mut self, result: &Result<Option<Certificate>, Halt>) -> bool {
-        let (is_merged, mut is_reported) = (self.members.len() > 1, true);
-        if let Err(Halt::Failed(error)) = result
-            && *error == Cause::BadStatus.into()
-        {
-            self.handle.with(|it| it.statuses.move_home());
-        }
-        for (mut member, has_written) in std::mem::take(&mut self.members) {
-            let answer = match (result, &self.place) {
-                (Ok(decision), _) => {
-                    let intents = member.locked().map(|id| &self.keys[&id].certificate);
-                    let certificates = intents.chain([decision]).flatten().filter(|_| has_written);
-                    Some(Ok(Ending::Committed(certificates.cloned().collect())))
-                }
-                (Err(Halt::Changed), _) => Some(Ok(Ending::Changed)),
-                (Err(Halt::Unknown(error)), Some(place)) if has_written => {
-                    Some(Err(Error::undecided(place.id, error.clone())))
-                }
-                // One member's key may be to blame, so each tries again by itself.
-                (Err(Halt::Failed(error)), _)
-                    if is_merged
-                        && matches!(error.kind(), ErrorKind::BadRecord | ErrorKind::Clock) =>
-                {
-                    member.is_alone = true;
-                    None
-                }
-                (Err(Halt::Failed(error)), _) => Some(Err(error.clone())),
-                (Err(halt), _) => {
-                    member.seniority.failures += u32::from(!matches!(halt, Halt::GaveWay(..)));
-                    member.seniority.aborts += u32::from(matches!(halt, Halt::Aborted));
-                    None
-                }
-            };
-            match answer {
-                Some(answer) => is_reported &= member.caller.send(answer).is_ok() || !has_written,
-                None => self.defer(member),
-            }
-        }
-        is_reported
     }
 
     async fn clean_up(&mut self, result: &Result<Option<Certificate>, Halt>, is_reported: bool) {
@@ -439,7 +552,8 @@ impl Attempt {
                     recovery::clean_all(handle, id, held().map(|key| key.claim.id), None).await;
                 // A lock that was cut short may be an open proposal. A cleanup that finds no intent
                 // writes nothing, and so does not end it.
-                let was_cut_short = matches!(result, Err(Halt::Failed(_)))
+                let was_cut_short = matches!(result, Err(Halt::Failed(_) | Halt::Stalled(_)))
+                    || held().any(|key| matches!(*key.fault.borrow(), Some(Halt::Failed(_))))
                     || handle.now().steady >= handle.deadline;
                 if !is_clean || was_cut_short && held().any(|key| key.certificate.is_none()) {
                     _ = recovery::abort(&recovery::in_background(handle), id).await;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use super::recovery;
 use super::sharing::share;
 use super::status::{self, Entry, Listed, Status, Writes};
-use crate::client::{Operation, Success};
+use crate::client::{Growth, Operation, Success};
 use crate::composite::executor::{Handle, all};
 use crate::composite::expiry;
 use crate::envelope::{self, Envelope, Space, TransactionId};
@@ -25,6 +25,11 @@ pub(in crate::composite) fn intent_of(success: &Success) -> Option<TransactionId
 
 pub(super) fn is_under_intent(version: Version) -> bool {
     version.step & UNDER_INTENT != 0
+}
+
+/// The version of the put, or the absence, that this one follows by updates.
+pub(super) fn put_of(version: Option<Version>) -> Option<Version> {
+    version.map(|it| Version { step: 0, ..it })
 }
 
 /// The plaintext that replaces an intent, given the key's new content if it has one.
@@ -58,7 +63,8 @@ pub(super) fn clean(
         let locked = envelope::unless_plain(found?).filter(|found| found.intent == Some(id))?;
         Some(replacement(locked, written.as_ref()))
     };
-    handle.start(key, Operation::Update(Box::new(replace)))
+    let cleanup = Operation::Update(Box::new(replace));
+    handle.start(key, Operation::Overdraw(Growth::Enlarge, Box::new(cleanup)))
 }
 
 /// A wait for a transaction's decision.
@@ -141,9 +147,10 @@ async fn is_undisturbed(
 async fn changed_keys(handle: &Handle, entry: &Entry) -> Result<Rc<[Id]>, Error> {
     let check = async |listed: &Listed| {
         let now = handle.start(listed.id, Operation::Get).await?;
-        let put = |version: Option<Version>| version.map(|it| Version { step: 0, ..it });
         let is_same = match listed.is_locked {
-            true => intent_of(&now) == Some(entry.id) || put(now.version) == put(listed.version),
+            true => {
+                intent_of(&now) == Some(entry.id) || put_of(now.version) == put_of(listed.version)
+            }
             false => now.version == listed.version,
         };
         Ok::<_, Error>((!is_same).then_some(listed.id))

@@ -61,9 +61,15 @@ impl Transaction {
         self.read(names.into_iter().map(|name| name.as_ref().to_vec()).collect())
     }
 
-    /// Writes `value` if the transaction commits.
+    /// Writes `value` if the transaction commits. If this run has read the key, it keeps its deadline,
+    /// as in an update. Otherwise it has none, as after a put.
     pub fn set(&mut self, name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
-        self.writes.insert(name.as_ref().to_vec(), Some(Content::string(value.as_ref().to_vec())));
+        let name = name.as_ref();
+        let read = self.known.get(name).filter(|_| self.reads.contains(name));
+        let old = self.writes.get(name).or(read.map(|seen| &seen.content));
+        let deadline = old.and_then(|content| content.as_ref()?.deadline);
+        let content = Content { deadline, ..Content::string(value.as_ref().to_vec()) };
+        self.writes.insert(name.to_vec(), Some(content));
     }
 
     /// Deletes the key if the transaction commits.

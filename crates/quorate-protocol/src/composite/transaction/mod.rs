@@ -34,6 +34,7 @@ use self::scheduler::{Claim, Ending, Function, Scheduler, Seniority, Turn};
 use self::sharing::Waiters;
 use self::status::{Status, Statuses};
 use super::executor::{Handle, Spawned, Spawner};
+use super::expiry::Absences;
 use super::resolve::Seen;
 use crate::certificate::Certificate;
 use crate::envelope::{Content, Nonce, TransactionId};
@@ -50,6 +51,7 @@ pub const PATIENCE: Micros = 250 * MILLISECOND;
 
 /// What the transactions of one client share.
 pub(super) struct Transactions {
+    pub(super) absences: Absences,
     scheduler: Scheduler,
     statuses: Statuses,
     /// Who waits for a status record, for the keys that have changed under a transaction, and for an abort.
@@ -61,8 +63,8 @@ pub(super) struct Transactions {
 impl Transactions {
     pub(super) fn new(seed: u64, patience: Micros) -> Self {
         let (scheduler, statuses) = (Scheduler::new(seed), Statuses::new(seed as u8, patience));
-        let (reads, checks, aborts) = Default::default();
-        Self { scheduler, statuses, reads, checks, aborts }
+        let (absences, reads, checks, aborts) = Default::default();
+        Self { absences, scheduler, statuses, reads, checks, aborts }
     }
 }
 

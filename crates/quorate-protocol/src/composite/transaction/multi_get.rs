@@ -72,8 +72,6 @@ pub(super) async fn mend(
         |(name, provenance)| Key { name, provenance, seen: None, is_stale: false, is_hot: false };
     let mut keys = Vec::from_iter(reads.into_iter().map(key));
     let (mut marks, mut generation, mut were_locked) = (BTreeSet::new(), 0, false);
-    // The check for expiry, until a new mark or generation has keys read again.
-    let mut checked = None;
     for pass in 0.. {
         let shown = keys.iter().filter_map(|key| key.provenance.mark);
         let new_marks = BTreeSet::from_iter(shown.filter(|&mark| marks.insert(mark)));
@@ -85,21 +83,14 @@ pub(super) async fn mend(
             key.is_hot |= pass > 0 && own.is_some();
         }
         generation = generation.max(latest);
-        if keys.iter().any(|key| key.is_stale) {
-            checked = None;
-        } else {
-            if checked.is_none() {
-                let lives = keys.iter().map(|key| (&key.name, key.provenance.life));
-                checked = expiry::partly_expired(&handle, lives).await?;
-            }
-            let Some(times) = checked else { break };
+        if !keys.iter().any(|key| key.is_stale) {
+            let lives =
+                keys.iter().map(|key| (&key.name, (key.provenance.mark, key.provenance.life)));
+            let Some(horizon) = expiry::partly_expired(&handle, lives).await? else { break };
             for key in &mut keys {
-                key.is_stale = key.provenance.life.deadline().is_some_and(|it| it <= times.later);
+                key.is_stale = key.provenance.life.deadline().is_some_and(|it| it <= horizon);
             }
-            if !keys.iter().any(|key| key.is_stale) {
-                break;
-            }
-            expiry::catch_up(&handle, times).await?;
+            expiry::catch_up(&handle).await?;
         }
 
         let hot = || keys.iter().filter(|key| key.is_hot);

@@ -7,7 +7,7 @@ use futures_util::future::{join_all, select};
 
 use super::intent::clean;
 use super::status::{self, Entry, Writes};
-use crate::client::{Cause, Operation};
+use crate::client::{Cause, Growth, Operation};
 use crate::composite::executor::Handle;
 use crate::crypto::encode;
 use crate::envelope::{Envelope, Space, TransactionId};
@@ -64,7 +64,9 @@ pub(super) async fn finish(handle: &Handle, entry: &Entry, is_reported: bool) {
 async fn save_receipt(handle: &Handle, id: TransactionId) -> bool {
     let name = encode(&id);
     let receipt = Envelope { space: Space::Receipt, ..Envelope::plain(&name, Some(b"")) }.encode();
-    handle.start(handle.id(Space::Receipt, &name), Operation::Put(receipt)).await.is_ok()
+    let create = Operation::Update(Box::new(move |found| found.is_none().then(|| receipt.clone())));
+    let create = Operation::Overdraw(Growth::Create, Box::new(create));
+    handle.start(handle.id(Space::Receipt, &name), create).await.is_ok()
 }
 
 pub(super) async fn has_receipt(handle: &Handle, id: TransactionId) -> Result<bool, Error> {

@@ -5,7 +5,7 @@
 //! attempt, so a hot key is locked once for hundreds of them.
 
 use std::cell::Cell;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use futures_channel::oneshot;
@@ -16,8 +16,9 @@ use crate::certificate::Certificate;
 use crate::client::Cause;
 use crate::composite::executor::Handle;
 use crate::composite::resolve::Seen;
-use crate::envelope::{Content, Space, TransactionId};
+use crate::envelope::{Content, Nonce, Space, TransactionId};
 use crate::error::{Error, Reason};
+use crate::map::GroupId;
 use crate::record::{Id, Version};
 use crate::table::{Table, table};
 use crate::time::Micros;
@@ -38,12 +39,21 @@ pub(super) struct Claim {
     pub(super) required: Option<Version>,
     /// What an earlier read has found, if there was one.
     pub(super) seen: Option<Seen>,
+    /// Why it is not locked, although it may be written: a full namespace has no room for its record.
+    pub(super) refusal: Option<Error>,
 }
 
 impl Claim {
     pub(super) fn new(handle: &Handle, key: Declared, seen: Option<Seen>) -> Self {
         let Declared { name, may_write, required } = key;
-        Self { id: handle.id(Space::User, &name), name, locks: may_write, required, seen }
+        Self {
+            id: handle.id(Space::User, &name),
+            name,
+            locks: may_write,
+            required,
+            seen,
+            refusal: None,
+        }
     }
 }
 
@@ -83,20 +93,49 @@ pub(super) enum Turn {
     InOrder,
 }
 
+/// Only members of one cohort are merged, so that what keeps failing some does not fail the others.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cohort {
+    Open,
+    /// They failed validation together in this attempt. Newcomers could make that happen for ever.
+    Retry(Nonce),
+    /// A put of this key, which they claim, has failed a validation.
+    Overwritten(Id),
+    /// They have waited for this group, which has answered since.
+    Slow(GroupId),
+}
+
+/// The members that an attempt has left, by whether they go before or behind those that wait.
+#[derive(Default)]
+pub(super) struct Retries {
+    pub(super) first: Vec<Member>,
+    pub(super) last: Vec<Member>,
+}
+
+impl Retries {
+    pub(super) fn is_empty(&self) -> bool {
+        self.first.is_empty() && self.last.is_empty()
+    }
+}
+
 pub(super) struct Member {
     pub(super) claims: Vec<Claim>,
     pub(super) function: Function,
     pub(super) turn: Turn,
     pub(super) deadline: Micros,
     pub(super) seniority: Seniority,
-    /// Whether it must have an attempt to itself.
-    pub(super) is_alone: bool,
+    pub(super) cohort: Cohort,
     pub(super) progress: Rc<Cell<Progress>>,
     /// It is closed once the caller has been answered at its deadline.
     pub(super) caller: oneshot::Sender<Result<Ending, Error>>,
 }
 
 impl Member {
+    /// Whether its attempts wait for a group however slow that is.
+    pub(super) fn is_patient(&self) -> bool {
+        matches!(self.cohort, Cohort::Slow(_))
+    }
+
     pub(super) fn locked(&self) -> impl Iterator<Item = Id> {
         self.claims.iter().filter(|claim| claim.locks).map(|claim| claim.id)
     }
@@ -118,6 +157,19 @@ impl Scheduler {
         !self.taken.contains_key(&id) && !self.wanted.contains_key(&id)
     }
 
+    pub(super) fn is_wanted(&self, id: &Id) -> bool {
+        self.wanted.contains_key(id)
+    }
+
+    /// Starts an attempt for `member`, or has it wait for its keys.
+    pub(super) fn admit(&mut self, handle: &Handle, member: Member) {
+        if member.locked().all(|id| self.is_free(id)) {
+            self.start(handle, vec![member]);
+        } else {
+            self.enqueue(member);
+        }
+    }
+
     fn enqueue(&mut self, mut member: Member) {
         // What it has only read would be stale by its turn, and fail the whole attempt.
         member.claims.iter_mut().filter(|claim| !claim.locks).for_each(|claim| claim.seen = None);
@@ -135,17 +187,28 @@ impl Scheduler {
 
     /// Takes the members that can go on together, and leaves the others in their order.
     fn next_members(&mut self) -> Vec<Member> {
-        let (mut members, mut keys) = (Vec::<Member>::new(), BTreeSet::new());
+        // Each of their keys, with whether it is locked and the version that it must have.
+        let (mut members, mut keys) = (Vec::<Member>::new(), BTreeMap::new());
         self.wanted.clear();
         for member in std::mem::take(&mut self.waiting) {
             let fits = members.first().is_none_or(|first| {
-                let has_room = keys.len() + member.claims.len() <= MAX_TRANSACTION_KEYS;
-                has_room && !first.is_alone && !member.is_alone
+                keys.len() + member.claims.len() <= MAX_TRANSACTION_KEYS
+                    && first.cohort == member.cohort
             });
+            let may_join = |claim: &Claim| match keys.get(&claim.id) {
+                // A version stands for the key before the attempt, so no other member may write it.
+                Some(&(locks, required)) if claim.required.or(required).is_some() => {
+                    claim.required == required && !claim.locks && !locks
+                }
+                Some((true, _)) => true,
+                _ => !claim.locks || self.is_free(claim.id),
+            };
             if member.caller.is_canceled() {
                 continue;
-            } else if fits && member.locked().all(|id| self.is_free(id)) {
-                keys.extend(member.claims.iter().map(|claim| claim.id));
+            } else if fits && member.claims.iter().all(may_join) {
+                for claim in &member.claims {
+                    keys.entry(claim.id).or_insert((false, claim.required)).0 |= claim.locks;
+                }
                 members.push(member);
             } else {
                 self.enqueue(member);
@@ -154,13 +217,14 @@ impl Scheduler {
         members
     }
 
-    /// Frees the keys of an attempt that has ended. Its members that must try again go first.
-    pub(super) fn release(&mut self, handle: &Handle, keys: &[Id], retries: Vec<Member>) {
+    /// Frees the keys of an attempt that has ended.
+    pub(super) fn release(&mut self, handle: &Handle, keys: &[Id], retries: Retries) {
         keys.iter().for_each(|id| _ = self.taken.remove(id));
         if retries.is_empty() && keys.iter().all(|&id| self.is_free(id)) {
             return;
         }
-        retries.into_iter().rev().for_each(|member| self.waiting.push_front(member));
+        self.waiting.extend(retries.last);
+        retries.first.into_iter().rev().for_each(|member| self.waiting.push_front(member));
         while let members = self.next_members()
             && !members.is_empty()
         {
@@ -180,8 +244,6 @@ pub(super) async fn submit(
         seniority.birth = handle.now().wall;
     }
     let ((caller, ending), progress) = (oneshot::channel(), Rc::<Cell<Progress>>::default());
-    // A required version is checked by the lock, which no other member can then share.
-    let is_alone = claims.iter().any(|claim| claim.required.is_some());
     let deadline = handle.deadline;
     let member = Member {
         claims,
@@ -189,19 +251,15 @@ pub(super) async fn submit(
         turn,
         deadline,
         seniority,
-        is_alone,
+        cohort: Cohort::Open,
         progress: progress.clone(),
         caller,
     };
     handle.with(|it| match &mut it.scheduler {
         _ if !handle.may_write() => Err(Cause::ReadOnly),
         scheduler if scheduler.waiting.len() >= MAX_WAITING => Err(Cause::Overloaded),
-        scheduler if member.locked().all(|id| scheduler.is_free(id)) => {
-            scheduler.start(handle, vec![member]);
-            Ok(())
-        }
         scheduler => {
-            scheduler.enqueue(member);
+            scheduler.admit(handle, member);
             Ok(())
         }
     })?;

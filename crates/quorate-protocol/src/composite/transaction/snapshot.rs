@@ -32,8 +32,9 @@ pub(super) async fn expire_alike(
     names: &[Vec<u8>],
     seen: &[Seen],
 ) -> Result<bool, Error> {
-    match expiry::partly_expired(handle, names.iter().zip(seen.iter().map(Life::of))).await? {
-        Some(times) => expiry::catch_up(handle, times).await.map(|()| false),
+    let lives = seen.iter().map(|seen| (seen.mark, Life::of(seen)));
+    match expiry::partly_expired(handle, names.iter().zip(lives)).await? {
+        Some(_) => expiry::catch_up(handle).await.map(|()| false),
         None => Ok(true),
     }
 }

@@ -3,7 +3,7 @@
 //! A namespace has 256, in a hidden space. Each has an abort count, and an entry for each unfinished
 //! transaction that chose it. Only updates ever write one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -14,11 +14,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::recovery;
 use super::sharing::share;
 use crate::certificate::Certificate;
-use crate::client::{Cause, Operation};
+use crate::client::{Cause, Growth, Operation};
 use crate::composite::executor::Handle;
 use crate::crypto::encode;
 use crate::envelope::{Content, Envelope, Nonce, Space, TransactionId};
 use crate::error::Error;
+use crate::map::GroupId;
 use crate::record::{Id, MAX_VALUE, Version};
 use crate::time::{MILLISECOND, Micros, Now, SECOND};
 
@@ -30,6 +31,8 @@ const PATIENCE_ROUNDS: u64 = 10;
 const LONGEST_ROUND: Micros = 500 * MILLISECOND;
 /// The most that aborts raise a patience to, and so the longest that a crashed client holds a key.
 const LONGEST_PATIENCE: Micros = 10 * SECOND;
+/// How long a client passes over a record that was full or unreadable.
+const SHUNNED: Micros = 10 * SECOND;
 /// An entry whose transaction began this long ago is stale at first sight, if the clocks agree.
 const ANCIENT: Micros = 60 * SECOND;
 
@@ -107,7 +110,7 @@ impl Status {
 
 /// What one client knows of the status records.
 pub(super) struct Statuses {
-    /// The first of the records that it uses.
+    /// Where its search for a record begins.
     home: u8,
     records: BTreeMap<u8, Known>,
     /// When it began to wait for each transaction that has kept it long, and when it last forgot some.
@@ -120,6 +123,8 @@ pub(super) struct Statuses {
 
 #[derive(Default)]
 struct Known {
+    id: Option<Id>,
+    shunned_until: Micros,
     aborts: Option<u32>,
     /// The client's attempts that are under way there.
     running: Vec<Nonce>,
@@ -141,6 +146,11 @@ impl Statuses {
 
     pub(super) fn patience(&self) -> Micros {
         self.least_patience.max(PATIENCE_ROUNDS * self.round)
+    }
+
+    /// The patience, but no more than `most` unless that is less than the least.
+    pub(super) fn patience_up_to(&self, most: Micros) -> Micros {
+        self.patience().min(most).max(self.least_patience)
     }
 
     pub(super) fn time_round(&mut self, sample: Micros) {
@@ -171,9 +181,22 @@ impl Statuses {
         waited >= id.patience() || is_old && waited >= self.least_patience
     }
 
-    /// Leaves records that are full or unreadable.
-    pub(super) fn move_home(&mut self) {
-        self.home = self.home.wrapping_add(SPREAD);
+    /// The record for an attempt on keys of `groups`. It lies in one of those if it can, so that the
+    /// attempt needs no other group.
+    fn choose(&mut self, handle: &Handle, groups: &BTreeSet<GroupId>) -> u8 {
+        let (home, now, patience) = (self.home, handle.now().steady, self.patience());
+        let mut least_busy = |is_suited: &dyn Fn(GroupId) -> bool| {
+            let suited = (0..=u8::MAX).filter_map(|offset| {
+                let number = home.wrapping_add(offset);
+                let known = self.of(number);
+                let group = handle.group_of(known.id.get_or_insert_with(|| id_of(handle, number)));
+                (known.shunned_until <= now && is_suited(group))
+                    .then_some((number, known.running.len()))
+            });
+            suited.take(SPREAD.into()).min_by_key(|(_, running)| *running).map(|(number, _)| number)
+        };
+        let near = least_busy(&|group| groups.contains(&group));
+        near.or_else(|| least_busy(&|group| !handle.is_silent(group, patience))).unwrap_or(home)
     }
 }
 
@@ -191,13 +214,18 @@ pub(super) struct Place {
 }
 
 impl Place {
-    /// Each of the transaction's `aborts` so far doubles its patience, up to a point.
-    pub(super) async fn take(handle: &Handle, birth: Micros, aborts: u32) -> Result<Self, Error> {
+    /// Each of the transaction's `aborts` so far doubles its patience, up to a point. Gives `None` if
+    /// the record that it chose is unreadable.
+    pub(super) async fn take(
+        handle: &Handle,
+        groups: &BTreeSet<GroupId>,
+        birth: Micros,
+        aborts: u32,
+    ) -> Result<Option<Self>, Error> {
         let nonce = handle.random();
         let (status, known) = handle.with(|it| {
-            let (home, statuses) = (it.statuses.home, &mut it.statuses);
-            let numbers = (0..SPREAD).map(|offset| home.wrapping_add(offset));
-            let number = numbers.min_by_key(|&n| statuses.of(n).running.len()).unwrap_or(home);
+            let statuses = &mut it.statuses;
+            let number = statuses.choose(handle, groups);
             statuses.of(number).running.push(nonce);
             (number, statuses.of(number).aborts)
         });
@@ -205,13 +233,15 @@ impl Place {
         let mut place = Self { handle: handle.clone(), id };
         if known.is_none() {
             let began = handle.now().steady;
-            place.id.aborts = read(handle, status).await?.aborts;
+            let found = unless_unreadable(handle, status, read(handle, status).await)?;
+            let Some(found) = found else { return Ok(None) };
+            place.id.aborts = found.aborts;
             handle.with(|it| it.statuses.time_round(handle.now().steady - began));
         }
         let patience =
             (handle.with(|it| it.statuses.patience()) << aborts.min(3)).min(LONGEST_PATIENCE);
         place.id.patience = patience.div_ceil(MILLISECOND).try_into().unwrap_or(u16::MAX);
-        Ok(place)
+        Ok(Some(place))
     }
 }
 
@@ -224,6 +254,26 @@ impl Drop for Place {
 
 pub(super) fn id_of(handle: &Handle, number: u8) -> Id {
     handle.id(Space::Status, &[number])
+}
+
+/// Has the client's attempts pass over a record for a while.
+pub(super) fn shun(handle: &Handle, number: u8) {
+    handle.with(|it| it.statuses.of(number).shunned_until = handle.now().steady + SHUNNED);
+}
+
+/// Takes the result of an operation on a record. If that is unreadable, this shuns it and gives `None`.
+pub(super) fn unless_unreadable<T>(
+    handle: &Handle,
+    number: u8,
+    result: Result<T, Error>,
+) -> Result<Option<T>, Error> {
+    match result {
+        Err(error) if error.reason().is_unreadable_record() || error == Cause::BadStatus.into() => {
+            shun(handle, number);
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
 }
 
 pub(super) async fn read(handle: &Handle, number: u8) -> Result<Rc<Status>, Error> {
@@ -305,6 +355,7 @@ pub(super) fn update<F: Fn(&mut Status) -> Poll<bool> + Send + 'static>(
             Envelope { space: Space::Status, ..Envelope::plain(&[number], Some(&value)) }.encode()
         }))
     }));
+    let operation = Operation::Overdraw(Growth::Create, Box::new(operation));
     let operation = if is_admitted { Operation::Admitted(Box::new(operation)) } else { operation };
     let (call, handle) = (handle.start(id_of(handle, number), operation), handle.clone());
     async move {

@@ -1,0 +1,60 @@
+//! A group that stalls fails only the transactions that have a key in it.
+
+use quorate_protocol::composite::PATIENCE;
+use quorate_protocol::envelope::Space;
+use quorate_protocol::map::{SLOTS, slot};
+use quorate_protocol::time::{MILLISECOND, SECOND};
+
+use crate::world::{Fate, World, id};
+
+/// Group 1 has the keys that begin with `s`, and half of the status records.
+fn two_groups() -> World {
+    let mut world = World::new();
+    world.layout.groups.insert(1, Vec::new());
+    world.layout.slots = (0..SLOTS).map(|slot| (slot % 2) as _).collect();
+    assert_eq!([b"hot", b"sad"].map(|name| slot(&id(Space::User, name)) % 2), [0, 1]);
+    world
+}
+
+fn stall(world: &mut World) {
+    world.fate = Box::new(|id, _| if slot(&id) % 2 == 1 { Fate::Stalls } else { Fate::Runs });
+}
+
+#[test]
+fn a_transaction_needs_no_group_that_has_none_of_its_keys() {
+    let mut world = two_groups();
+    stall(&mut world);
+    for _ in 0..16 {
+        let client = world.client(true, PATIENCE);
+        world.wait(world.set(&client, "a b", (1, None))).unwrap();
+    }
+}
+
+#[test]
+fn payments_from_a_stalled_group_fail_no_other_payment_to_their_merchant() {
+    let mut world = two_groups();
+    let client = world.client(true, PATIENCE);
+    world.wait(world.set(&client, "hot sad", (1, None))).unwrap();
+    stall(&mut world);
+    let mut calls = Vec::new();
+    for turn in 0..100 {
+        let pay = |payer| world.set(&client, &format!("hot {payer}{turn}"), (1, None));
+        calls.push([pay("s"), pay("a")]);
+        world.pass(30 * MILLISECOND);
+    }
+    for [stalled, healthy] in calls {
+        world.wait(healthy).unwrap();
+        assert!(world.wait(stalled).unwrap_err().to_string().contains("group 1"));
+    }
+}
+
+#[test]
+fn a_transaction_that_has_waited_for_its_group_commits_once_that_is_back() {
+    let mut world = two_groups();
+    let client = world.client(true, PATIENCE);
+    stall(&mut world);
+    let calls = ["hot sad", "hot a"].map(|keys| world.set(&client, keys, (1, None)));
+    world.pass(SECOND);
+    world.heal();
+    calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());
+}

@@ -1,0 +1,138 @@
+//! What belongs to one key holds up only the members that claim it, and starves none.
+
+use quorate_protocol::client::Operation;
+use quorate_protocol::composite::{Declared, PATIENCE, Spawner};
+use quorate_protocol::envelope::{Content, Envelope, Space};
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
+
+use crate::world::{Fate, World, declare, id, names};
+
+fn stored(world: &World, name: &str) -> Option<Content> {
+    let found = world.read(id(Space::User, name.as_bytes())).found?;
+    Some(Envelope::decode(&found)?.content?.owned())
+}
+
+/// Gives each of `count` keys the deadline that its number maps to.
+fn with_lifetimes(count: u64, deadline: impl Fn(u64) -> Micros) -> (World, Spawner) {
+    let mut world = World::new();
+    let (client, began) = (world.client(true, PATIENCE), world.time);
+    let write = |key| world.set(&client, &format!("k{key}"), (1, Some(began + deadline(key))));
+    Vec::from_iter((0..count).map(write)).into_iter().for_each(|it| _ = world.wait(it).unwrap());
+    world.pass(SECOND);
+    (world, client)
+}
+
+#[test]
+fn members_that_each_have_an_expired_key_commit() {
+    for may_write in [true, false] {
+        let (mut world, client) = with_lifetimes(400, |_| SECOND);
+        let mut calls = Vec::new();
+        for key in 0..400 {
+            let mut keys = declare(&format!("hot k{key}"));
+            keys[1].may_write = may_write;
+            calls.push(client.transact_declared(world.deadline(), keys, |all| all[1].clone()));
+            world.pass(5 * MILLISECOND);
+        }
+        for call in calls {
+            assert_eq!(world.wait(call).unwrap().unwrap().value, None);
+        }
+        world.pass(SECOND);
+        assert!((0..400).all(|key| stored(&world, &format!("k{key}")).is_none()), "not deleted");
+    }
+}
+
+#[test]
+fn a_transaction_commits_while_its_keys_keep_expiring() {
+    let (mut world, client) = with_lifetimes(600, |key| SECOND + 4 * key * MILLISECOND);
+    let keys = Vec::from_iter((0..600).map(|key| format!("k{key}"))).join(" ");
+    world.wait(client.snapshot(world.deadline(), names("k0"))).unwrap();
+    world.wait(world.set(&client, &keys, (2, None))).unwrap();
+}
+
+#[test]
+fn steady_puts_of_a_key_starve_no_member_that_does_not_claim_it() {
+    let mut world = World::new();
+    let (client, mut calls) = (world.client(true, PATIENCE), Vec::new());
+    for turn in 0..3000 {
+        if turn % 100 == 0 {
+            let mut keys = declare("hot price");
+            keys[1].may_write = false;
+            drop(client.transact_declared(world.deadline(), keys, |all| all[0] = all[1].clone()));
+            calls.push(world.set(&client, &format!("hot k{turn}"), (1, None)));
+        }
+        world.put("price", turn.to_string().into());
+        world.pass(MILLISECOND);
+    }
+    calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());
+}
+
+#[test]
+fn a_short_lifetime_starves_no_call_that_also_reads_a_deleted_key() {
+    let mut world = World::new();
+    let (renewer, client) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
+    world.wait(world.set(&renewer, "gone", (1, None))).unwrap();
+    let delete = renewer.transact_declared(world.deadline(), declare("gone"), |all| all.fill(None));
+    world.wait(delete).unwrap();
+    world.lag = 1200 * MILLISECOND;
+    let mut calls = Vec::new();
+    for _ in 0..20 {
+        drop(world.set(&renewer, "lease", (1, Some(world.time - 200 * MILLISECOND))));
+        world.pass(200 * MILLISECOND);
+        let read = client.transact_declared(world.deadline(), declare("n lease gone"), |_| ());
+        calls.push((read, client.snapshot(world.deadline(), names("lease gone"))));
+    }
+    for (read, snapshot) in calls.into_iter().take(10) {
+        world.wait(read).unwrap();
+        assert!(world.wait(snapshot).unwrap()[0].content.is_some());
+    }
+}
+
+#[test]
+fn members_that_watch_keys_of_their_own_are_merged_and_fail_alone() {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE);
+    let mut watch = |key: usize| {
+        let name = format!("k{key}").into_bytes();
+        let required = Some(world.wait(client.watch(world.deadline(), name.clone())).unwrap());
+        [declare("hot"), vec![Declared { name, may_write: true, required }]].concat()
+    };
+    // The last one watches the same key as the one before it.
+    let all = Vec::from_iter((0..400).chain([399]).map(&mut watch));
+    let write = |all: &mut [Option<Content>]| all.fill(Some(Content::string(vec![1])));
+    let start = |keys| client.transact_declared(world.deadline(), keys, write);
+    let calls = Vec::from_iter(all.into_iter().map(start));
+    // One key changes before its member's read, and another between that and its lock.
+    world.put("k7", vec![7]);
+    world.fate = Box::new(|key, operation| match operation {
+        Operation::Swap(_) if key == id(Space::User, b"k9") => Fate::Waits,
+        _ => Fate::Runs,
+    });
+    world.pass(100 * MILLISECOND);
+    world.put("k9", vec![9]);
+    world.heal();
+    for (key, call) in calls.into_iter().enumerate() {
+        assert_eq!(world.wait(call).unwrap().is_none(), [7, 9, 400].contains(&key), "member {key}");
+    }
+    world.pass(SECOND);
+    assert_eq!(["k7", "k8", "k9"].map(|key| stored(&world, key).unwrap().bytes[0]), [7, 1, 9]);
+}
+
+#[test]
+fn a_transaction_keeps_the_deadline_of_a_key_that_it_has_read() {
+    let (mut world, client) = with_lifetimes(2, |_| 60 * SECOND);
+    let before = stored(&world, "k0").unwrap().deadline;
+    let write = client.transact((world.deadline(), true), async |tx| {
+        tx.get("k0").await.map(|_| ["k0", "k1"].map(|key| tx.set(key, "new")))
+    });
+    world.wait(write).unwrap();
+    world.pass(SECOND);
+    assert_eq!(["k0", "k1"].map(|key| stored(&world, key).unwrap().deadline), [before, None]);
+}
+
+#[test]
+fn an_unreadable_status_record_fails_no_transaction() {
+    let mut world = World::new();
+    (1..=u8::MAX).for_each(|number| world.spoil(id(Space::Status, &[number])));
+    let client = world.client(true, PATIENCE);
+    world.wait(world.set(&client, "a", (1, None))).unwrap();
+}
