@@ -186,7 +186,7 @@ impl Carry {
 
     /// Blocks this thread for the next key.
     pub fn wait_next(&mut self) -> Option<Result<(), Error>> {
-        futures_executor::block_on(self.next())
+        pollster::block_on(self.next())
     }
 }
 

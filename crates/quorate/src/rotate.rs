@@ -14,10 +14,12 @@ use quorate_files::Cause;
 use quorate_protocol::crypto::PublicKey;
 
 use crate::bulk::Progress;
+use serde_json::json;
+
 use crate::cli::Global;
 use crate::holders::Target;
 use crate::lock;
-use crate::output::{note, say};
+use crate::output::{note, report};
 
 const RECORD_FILE: &str = "rotation";
 /// For one key, which waits behind thousands of others.
@@ -89,6 +91,7 @@ struct Session {
     /// Whether that is of a generation that the record did not know.
     is_news: bool,
     rotator: Rotator,
+    json: bool,
     _lock: lock::Lock,
 }
 
@@ -107,7 +110,8 @@ impl Session {
         let options = Options { timeout: TIMEOUT, ..Options::default() };
         let rotator = Rotator::open(&owner, target.map(global)?, options, decree.as_ref())
             .with_context(|| format!("opening the namespace with {}", path.display()))?;
-        let mut session = Self { owner, path, decree, is_news: false, rotator, _lock };
+        let mut session =
+            Self { owner, path, decree, is_news: false, rotator, json: global.json, _lock };
         let recorded = session.generation();
         session.catch_up()?;
         session.is_news = session.generation() > recorded;
@@ -178,7 +182,8 @@ impl Session {
         }
         self.rotator.confirm_carried(&begun).context(STOPPED)?;
         let generation = begun.generation;
-        Ok(say(format_args!("rotated to generation {generation}; this run covered {keys} keys"))?)
+        let text = format!("rotated to generation {generation}; this run covered {keys} keys");
+        Ok(report(self.json, json!({ "generation": generation, "keys": keys }), text)?)
     }
 }
 
@@ -203,7 +208,8 @@ pub(crate) fn rotate(
         }
         if last.complete && keep.is_empty() {
             let generation = last.generation;
-            return Ok(say(format_args!("the rotation to generation {generation} stands"))?);
+            let text = format!("the rotation to generation {generation} stands");
+            return Ok(report(global.json, json!({ "generation": generation, "keys": 0 }), text)?);
         }
     }
     let is_all = match &session.decree {
@@ -247,9 +253,11 @@ pub(crate) fn share(target: &Target, with: &[String], global: &Global) -> anyhow
     let with = target.holders(&owner, with)?;
     let mut session = Session::open(owner, &with, target, global)?;
     let Some(last) = &session.decree else {
-        return Ok(say("the data key has never been rotated, so every credential has it")?);
+        let text = "the data key has never been rotated, so every credential has it";
+        return Ok(report(global.json, json!({ "generation": 1 }), text)?);
     };
     let generation = last.generation;
     session.publish(session.owner.share(last, &with)?)?;
-    Ok(say(format_args!("shared the data key of generation {generation}"))?)
+    let text = format!("shared the data key of generation {generation}");
+    Ok(report(global.json, json!({ "generation": generation }), text)?)
 }

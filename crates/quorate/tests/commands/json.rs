@@ -21,6 +21,9 @@ fn the_operators_and_owners_commands_print_json() {
     let signer = backup["signer"].as_str().unwrap();
     dev.run(&format!("check-backup b --identity backup.key --signer {signer}")).ok();
 
+    let rotate = format!("namespace rotate {owner} --keep cluster/client/dev.credential");
+    assert_eq!(run(&rotate)["generation"], 2);
+    assert_eq!(run(&format!("namespace share new.credential {owner}"))["generation"], 2);
     assert_eq!(run(&format!("namespace revoke new.credential {owner}"))["revoked"], key);
     assert_eq!(run("cluster show")["servers"].as_array().unwrap().len(), 4);
     assert_eq!(run("cluster preview")["changed"], false);
