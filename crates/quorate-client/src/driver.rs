@@ -151,7 +151,7 @@ impl Driver {
         sharer.adopt_orphans(machine);
         executor.run(now, |token, id, operation, by| {
             sharer.precede(machine, id, &operation);
-            machine.submit(now, token, id, operation, by);
+            machine.submit_patiently(now, token, id, operation, by);
         });
         machine.poll(now, outputs);
         executor.sift(outputs, |certificate| {

@@ -120,3 +120,28 @@ fn run(seed: u64) -> usize {
 fn no_key_expires_early_or_is_found_late_and_a_writer_deletes_before_it_answers() {
     assert!((0..2000).map(run).sum::<usize>() > 2000);
 }
+
+#[test]
+fn an_update_that_finds_a_deadline_keeps_its_patience_in_line() {
+    let (namer, notify, jobs) = (Arc::new(|_, _: &[u8]| ID), Box::new(|| {}), Spawner::new().1);
+    let setup = Setup { namer, may_write: true, seed: [0; 32], patience: PATIENCE, notify, jobs };
+    let (mut executor, now) = (Executor::new(setup), Now { steady: SECOND, wall: SECOND });
+    let deadlines = 6 * SECOND..=600 * SECOND;
+    executor.follow(now, 0, (ID, &mut Operation::Update(Box::new(|_| None))), &deadlines);
+
+    let content = Some(Content { deadline: Some(900 * SECOND), ..Content::string(&b"1"[..]) });
+    let found = Some(Envelope { content, ..Envelope::plain(b"k", None) }.encode());
+    let mut outputs = vec![Output::Done(0, Ok(Success { found, ..Success::default() }))];
+    executor.sift(&mut outputs, |_| ());
+    executor.run(now, |token, _, _, _| {
+        let times = Some(Box::new(Times { earlier: now.wall, later: now.wall }));
+        outputs.push(Output::Done(token, Ok(Success { times, ..Success::default() })));
+    });
+    executor.sift(&mut outputs, |_| ());
+
+    let mut started = Vec::new();
+    executor.run(now, |_, _, operation, by| {
+        started.push((matches!(operation, Operation::Update(_)), by));
+    });
+    assert_eq!(started, [(true, deadlines)]);
+}

@@ -162,7 +162,7 @@ impl Bank {
             executor.follow(now, token, (id, &mut operation), &(deadline..=deadline));
             submit(token, id, operation, deadline);
         }
-        executor.run(now, submit);
+        executor.run(now, |token, id, operation, by| submit(token, id, operation, *by.start()));
     }
 
     /// Takes its own results out of `outputs`, and polls the user's calls.

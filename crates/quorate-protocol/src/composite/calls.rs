@@ -24,6 +24,8 @@ pub(super) struct Call {
     pub(super) id: Id,
     pub(super) operation: Operation,
     pub(super) deadline: Micros,
+    /// How far a line that moves may put off the deadline of an update.
+    pub(super) latest: Micros,
     pub(super) caller: oneshot::Sender<Ended>,
 }
 

@@ -164,7 +164,7 @@ impl Executor {
             timers_made,
         });
         Self {
-            handle: Handle { shared, deadline: 0 },
+            handle: Handle { shared, deadline: 0, latest: 0 },
             jobs,
             tasks: FuturesUnordered::new(),
             waiters: SerialTable::default(),
@@ -194,18 +194,22 @@ impl Executor {
         }
     }
 
-    /// Runs the tasks, and passes `submit` the operations that they start, each with its deadline. Call
+    /// Runs the tasks, and passes `submit` the operations that they start, each with its deadlines. Call
     /// it before each poll of the client.
-    pub fn run(&mut self, now: Now, mut submit: impl FnMut(Token, Id, Operation, Micros)) {
+    pub fn run(
+        &mut self,
+        now: Now,
+        mut submit: impl FnMut(Token, Id, Operation, RangeInclusive<Micros>),
+    ) {
         self.signal.is_polling.store(true, SeqCst);
         self.handle.shared.now.set(now);
         self.run_tasks();
         let calls = self.handle.shared.calls.borrow_mut().take(now.steady);
-        for (Call { id, operation, deadline, caller }, group) in calls {
+        for (Call { id, operation, deadline, latest, caller }, group) in calls {
             self.calls_made = self.calls_made.wrapping_add(1);
             let token = Token::from(self.calls_made) << 32 | OWN | Token::from(self.calls_made);
             self.waiters.insert(token, Waiter::Task(caller, group));
-            submit(token, id, operation, deadline);
+            submit(token, id, operation, deadline..=latest);
         }
     }
 
@@ -295,12 +299,18 @@ impl Drop for Executor {
 pub(super) struct Handle {
     shared: Rc<Shared>,
     pub(super) deadline: Micros,
+    latest: Micros,
 }
 
 impl Handle {
     /// The same, with another deadline.
     pub(super) fn until(&self, deadline: Micros) -> Self {
-        Self { shared: self.shared.clone(), deadline }
+        Self { shared: self.shared.clone(), deadline, latest: deadline }
+    }
+
+    /// The same, for updates that may wait until `latest` in a line that moves.
+    pub(super) fn patient_until(self, latest: Micros) -> Self {
+        Self { latest, ..self }
     }
 
     /// Starts an operation on the record as it is, once the window has room. Dropping the future
@@ -315,6 +325,7 @@ impl Handle {
             id,
             operation,
             deadline: self.deadline,
+            latest: self.latest,
             caller,
         });
         receiver.map(|ended| Ok(ended.expect("the executor outlives its tasks")?))

@@ -100,6 +100,7 @@ impl Sequel {
         found: Success,
     ) -> impl Future<Output = Result<Success, Failure>> + use<> {
         let handle = handle.until(self.latest.min(handle.now().steady + self.timeout));
+        let handle = handle.patient_until(self.latest);
         async move {
             self.finish(&handle, found).await.map_err(|error| Failure {
                 outcome_unknown: error.is_outcome_unknown(),

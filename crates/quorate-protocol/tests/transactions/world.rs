@@ -194,7 +194,8 @@ impl World {
         let earlier = self.started.len();
         for (client, executor) in self.clients.iter_mut().enumerate() {
             let Some(executor) = executor else { continue };
-            executor.run(now, |token, id, operation, deadline| {
+            executor.run(now, |token, id, operation, deadlines| {
+                let deadline = *deadlines.start();
                 let (operation, growth) = operation.bare();
                 self.started.push(Started { client, token, id, operation, growth, deadline });
             });
