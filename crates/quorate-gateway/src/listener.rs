@@ -3,7 +3,7 @@
 use std::fs::{self, Permissions};
 use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileTypeExt, PermissionsExt, chown};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -30,7 +30,8 @@ pub(crate) type Stream = Either<TcpStream, UnixStream>;
 
 pub(crate) enum Listener {
     Tcp(TcpListener),
-    Unix(UnixListener, PathBuf),
+    /// With its path, and the identity of the file that it made there.
+    Unix(UnixListener, PathBuf, (u64, u64)),
 }
 
 impl Listener {
@@ -60,7 +61,7 @@ impl Listener {
                 let mode = if group.is_some() { 0o660 } else { 0o600 };
                 chown(path, None, group)?;
                 fs::set_permissions(path, Permissions::from_mode(mode))?;
-                Ok(Self::Unix(socket.listen(BACKLOG)?, path.clone()))
+                Ok(Self::Unix(socket.listen(BACKLOG)?, path.clone(), identity(path)?))
             }
         }
     }
@@ -68,7 +69,7 @@ impl Listener {
     pub(crate) fn address(&self) -> io::Result<Listen> {
         match self {
             Self::Tcp(listener) => listener.local_addr().map(Listen::Tcp),
-            Self::Unix(_, path) => Ok(Listen::Unix(path.clone())),
+            Self::Unix(_, path, _) => Ok(Listen::Unix(path.clone())),
         }
     }
 
@@ -86,7 +87,7 @@ impl Listener {
     async fn accept(&self) -> io::Result<Stream> {
         Ok(match self {
             Self::Tcp(listener) => Either::Left(listener.accept().await?.0),
-            Self::Unix(listener, _) => Either::Right(listener.accept().await?.0),
+            Self::Unix(listener, ..) => Either::Right(listener.accept().await?.0),
         })
     }
 }
@@ -136,10 +137,18 @@ pub(crate) fn detach(stream: Stream) -> io::Result<impl FnOnce() -> io::Result<S
 
 impl Drop for Listener {
     fn drop(&mut self) {
-        if let Self::Unix(_, path) = self {
+        // A newer gateway may have taken the path.
+        if let Self::Unix(_, path, own) = self
+            && identity(path).is_ok_and(|found| found == *own)
+        {
             let _ = fs::remove_file(path);
         }
     }
+}
+
+/// A file's device and inode, which no other file takes while its socket is open.
+fn identity(path: &Path) -> io::Result<(u64, u64)> {
+    fs::symlink_metadata(path).map(|file| (file.dev(), file.ino()))
 }
 
 /// Whether `path` is a socket that a killed process left behind.
@@ -170,6 +179,17 @@ mod tests {
         fs::write(&path, "data").unwrap();
         assert_eq!(in_use().await, io::ErrorKind::AddrInUse);
         assert_eq!(fs::read(&path).unwrap(), b"data");
+    }
+
+    #[tokio::test]
+    async fn a_listener_leaves_a_newer_ones_socket_at_its_path() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("socket");
+        let old = Listener::bind(&Listen::Unix(path.clone()), None).await.unwrap();
+        fs::remove_file(&path).unwrap();
+        let _new = Listener::bind(&Listen::Unix(path.clone()), None).await.unwrap();
+        drop(old);
+        UnixStream::connect(&path).await.unwrap();
     }
 
     #[tokio::test]
