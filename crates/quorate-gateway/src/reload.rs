@@ -1,8 +1,9 @@
 //! Takes a renewed credential and TLS certificate on SIGHUP. No connection is closed for it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use quorate_client::ClientConfig;
 use quorate_client::keys::Access;
 use tokio::signal::unix::Signal;
@@ -12,6 +13,8 @@ use crate::clients::Clients;
 use crate::probe::probe;
 use crate::security::Tls;
 
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
 /// Reads the files again at each signal. One that can't be used is logged, and changes nothing.
 pub(crate) async fn on_each(
     mut hangups: Signal,
@@ -19,7 +22,8 @@ pub(crate) async fn on_each(
     tls: Option<&Tls>,
     current: &watch::Sender<Arc<Clients>>,
 ) {
-    while hangups.recv().await.is_some() {
+    let mut is_signalled = false;
+    while std::mem::take(&mut is_signalled) || hangups.recv().await.is_some() {
         match tls.map(Tls::reload) {
             Some(Ok(())) => tracing::info!("read the TLS certificate again"),
             Some(Err(error)) => {
@@ -28,7 +32,14 @@ pub(crate) async fn on_each(
             None => {}
         }
         let old = current.borrow().clone();
-        match renewed(config, &old).await {
+        let renewal = tokio::select! {
+            renewal = renewed(config, &old) => renewal,
+            Some(()) = hangups.recv() => {
+                is_signalled = true;
+                continue;
+            }
+        };
+        match renewal {
             Ok(Some(new)) => {
                 current.send_replace(Arc::new(new));
                 tracing::info!("using the new credential");
@@ -41,7 +52,8 @@ pub(crate) async fn on_each(
     }
 }
 
-/// The clients of the credential that is in the file now, unless that is the old one.
+/// The clients of the credential that is in the file now, unless that is the old one. While neither
+/// credential can read, as in an outage, it keeps trying both.
 async fn renewed(config: &ClientConfig, old: &Clients) -> anyhow::Result<Option<Clients>> {
     let access = Access::load(&config.credential_file)?;
     if access.credential == old.credential {
@@ -54,11 +66,15 @@ async fn renewed(config: &ClientConfig, old: &Clients) -> anyhow::Result<Option<
         "the new one has another role; restart the gateway to change that"
     );
     let new = Clients::open(&old.newest_map(), &access, &config.options(), old.all.len())?;
-    // While neither works, as in an outage, the newer is the better guess.
-    if let Err(why) = probe(&new.all[0]).await
-        && probe(&old.all[0]).await.is_ok()
-    {
-        bail!("the new one can't read: {why}");
+    let (mut old_has_read, mut has_warned) = (false, false);
+    while let Err(why) = probe(&new.all[0]).await {
+        // An outage may have begun or ended between two probes, so it takes one on each side.
+        let had_read = std::mem::replace(&mut old_has_read, probe(&old.all[0]).await.is_ok());
+        ensure!(!(had_read && old_has_read), "the new one can't read: {why}");
+        if !old_has_read && !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(cause = %why, "neither credential can read; waiting until one can");
+        }
+        tokio::time::sleep(RETRY_AFTER).await;
     }
     Ok(Some(new))
 }

@@ -3,6 +3,7 @@
 mod forwarding;
 mod given_up;
 mod remedies;
+mod renewal;
 mod stopping;
 
 use std::fs;
