@@ -1,12 +1,13 @@
 //! The operations that span several keys, and how the library runs them.
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use quorate_client::{Client, TransactionId};
 use tokio::time::Instant;
 
 use crate::budget::Reservation;
 use crate::lanes::NO_ROOM;
+use crate::mend::{self, Mend};
 use crate::reading::Reading;
 use crate::resp::Reply;
 use crate::steps::Outcome;
@@ -20,7 +21,8 @@ pub(crate) enum Call {
     Transact(Box<Transaction>),
     Watch(Vec<(Bytes, Watched)>),
     /// Follows the gets of an `MGET` or `EXISTS`, and reads the keys again if those may show half of a transaction.
-    Mend(Vec<Bytes>),
+    /// The first is that command's, and the others are those of its riders.
+    Mend(Vec<Mend>),
     Resolve(TransactionId),
 }
 
@@ -30,7 +32,7 @@ impl Call {
         match self {
             Self::Transact(transaction) => transaction.keys().cloned().collect(),
             Self::Watch(keys) => keys.iter().map(|(key, _)| key.clone()).collect(),
-            Self::Mend(keys) => keys.clone(),
+            Self::Mend(mends) => mends[0].keys.clone(),
             Self::Resolve(_) => Vec::new(),
         }
     }
@@ -80,11 +82,12 @@ impl Call {
                     .for_each(|((_, watched), version)| _ = watched.set(version));
                 Some(Reply::OK)
             }
-            Self::Mend(keys) => {
-                let values = client().multi_get(&keys).await.into_iter();
-                let replies = values.map(|value| Ok(Reply::optional(value?.map(Bytes::from))));
-                Some(Reply::Array(replies.collect::<Result<_, Failure>>()?))
-                    .filter(|it| fits(it.size()))
+            Self::Mend(mends) => {
+                let results = join_all(mends.iter().map(|mend| client().multi_get(&mend.keys)));
+                let results = results.await.into_iter().map(|values| {
+                    values.into_iter().map(|value| Ok(value?.map(Bytes::from))).collect()
+                });
+                Some(mend::reply(&mends, results)?).filter(|it| fits(it.size()))
             }
             Self::Resolve(id) => Some(Reply::Integer(client().resolve(id).await?.into())),
         };

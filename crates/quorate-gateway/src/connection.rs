@@ -33,6 +33,8 @@ use crate::window::{InFlight, Window};
 
 /// Reads in one turn, before other connections get theirs.
 const READS_PER_TURN: usize = 8;
+/// The largest buffer that can hold blank lines or a refused request.
+const MOST_PINNED: usize = 80 << 10;
 /// How long a closing connection discards input.
 const LINGER: Duration = Duration::from_millis(250);
 /// How often a stalled connection that holds memory looks at the clock and the budget.
@@ -84,6 +86,7 @@ pub(crate) async fn serve<S: Store>(
         pipeline: Pipeline::new(lanes),
         parser: Parser::new(),
         input: Input::new(),
+        consumed: 0,
         output: Output::default(),
         stall: Stall::default(),
     };
@@ -124,6 +127,8 @@ struct Connection<'a, T, S: Store> {
     pipeline: Pipeline<S>,
     parser: Parser,
     input: Input,
+    /// The input since the last request. The next one keeps it in memory, blank lines and all.
+    consumed: usize,
     output: Output,
     /// Lasts while the connection waits for its peer to log in, end a request or take a reply.
     stall: Stall,
@@ -290,7 +295,9 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         };
         let sender = self.session.library;
         let refusal = |reply| Some(Plan { command: None, sender, work: Err(reply) });
+        let before = self.input.buffer.len();
         let parsed = self.parser.parse(&mut self.input.buffer, room);
+        self.consumed = MOST_PINNED.min(self.consumed + before - self.input.buffer.len());
         if let Some(name) = self.parser.refused_name.take() {
             self.session.note_refused(&name);
         }
@@ -313,6 +320,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         self.pipeline.lanes.deadlines.library = self.session.library;
         self.pipeline.lanes.received = self.input.received;
         if let Some(plan) = plan {
+            let size = size.max(std::mem::take(&mut self.consumed));
             self.pipeline.push(plan, size, room, self.session.protocol, arrival);
         }
         true

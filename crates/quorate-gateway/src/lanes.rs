@@ -16,7 +16,7 @@ use foldhash::{HashMap, HashSet};
 use quorate_client::{Provenance, may_be_torn};
 use tokio::time::Instant;
 
-use self::mends::Riders;
+use self::mends::Rider;
 use self::remedies::LOOK_EVERY;
 use crate::action::{Action, Cell, Method, Value};
 use crate::alarm::Alarm;
@@ -74,8 +74,8 @@ struct Join {
     end: StepId,
     /// How many of its steps have yet to be first in their lanes.
     missing: usize,
-    /// The later reads that a mend serves too.
-    riders: Riders,
+    /// Present once a mend must read: the later reads that it serves too, in the order of their steps.
+    riders: Option<Vec<Rider>>,
 }
 
 impl<S: Store> Lanes<S> {
@@ -117,6 +117,7 @@ impl<S: Store> Lanes<S> {
             state,
             is_fenced,
             provenance: None,
+            found_bytes: 0,
             ticket: None,
         }) {
             self.idle.push_back(id);
@@ -137,10 +138,7 @@ impl<S: Store> Lanes<S> {
             self.steps[id].may_write = true;
             self.enter(id);
         }
-        self.joins.insert(
-            first,
-            Join { call: Some(call), may_write, end, missing, riders: Riders::default() },
-        );
+        self.joins.insert(first, Join { call: Some(call), may_write, end, missing, riders: None });
         missing
     }
 
@@ -239,12 +237,12 @@ impl<S: Store> Lanes<S> {
         if join.missing > 0 {
             return None;
         }
-        if let Some(Call::Mend(keys)) = &join.call
-            && join.riders.is_empty()
+        if let Some(Call::Mend(mends)) = &join.call
+            && join.riders.is_none()
         {
-            let gets = first - keys.len() as StepId..first;
+            let gets = first - mends[0].keys.len() as StepId..first;
             let is_torn = may_be_torn(gets.filter_map(|get| self.steps[get].provenance));
-            if !self.take_riders(first, hurried, room) && !is_torn {
+            if !self.take_riders(first, is_torn, hurried, room) {
                 self.end_call(first, Ok(Reply::Null));
                 return None;
             }
@@ -369,7 +367,8 @@ impl<S: Store> Lanes<S> {
         (found, provenance): (Option<Value>, Option<Provenance>),
         account: &mut Account,
     ) {
-        self.window.saw(found.as_ref().map_or(0, |value| value.bytes.len()));
+        let found_bytes = found.as_ref().map_or(0, |value| value.bytes.len());
+        self.window.saw(found_bytes);
         if !matches!(run.method, Method::Get) && self.unsettled.len() < MAX_UNSETTLED {
             self.unsettled.remove(&self.steps[first].lane);
         }
@@ -394,7 +393,8 @@ impl<S: Store> Lanes<S> {
                 break;
             }
             let reply = cell.apply(action);
-            self.steps[id].provenance = provenance;
+            let step = &mut self.steps[id];
+            (step.provenance, step.found_bytes) = (provenance, found_bytes);
             next = self.steps.end(id, Ok(reply));
         }
         self.resume(next);

@@ -35,6 +35,7 @@ mod lanes;
 mod library;
 mod limits;
 mod listener;
+mod mend;
 mod metrics;
 mod output;
 mod pipeline;

@@ -13,6 +13,7 @@ use crate::deadlines::Arrival;
 use crate::lanes::{Lanes, NO_ROOM};
 use crate::library::Library;
 use crate::limits::{ALLOWANCE, MAX_DEPTH};
+use crate::mend::Mend;
 use crate::metrics::Metrics;
 use crate::output::Output;
 use crate::resp::{Protocol, Reply};
@@ -142,7 +143,10 @@ impl<S: Store> Pipeline<S> {
                     self.lanes.deadlines.arrived(arrival, action.is_read(), action.is_blind());
                 keys.iter().for_each(|key| self.lanes.push(key, action.clone(), arrived));
                 let may_tear = gather.may_tear(keys);
-                let mend = may_tear.then(|| self.lanes.push_call(Call::Mend(keys.into()), arrived));
+                let mend = may_tear.then(|| {
+                    let mend = Mend { keys: keys.into(), wants_values: action.returns_value() };
+                    self.lanes.push_call(Call::Mend(vec![mend]), arrived)
+                });
                 Shape { gather, own: keys.len(), all: keys.len() + mend.unwrap_or(0) }
             }
             Work::Call(call) => {

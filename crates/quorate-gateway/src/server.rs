@@ -188,7 +188,8 @@ async fn accept(
         threads.spawn(connections, |heartbeat| {
             let (accepted, own) = (Accepted { id, heartbeat, delay }, shared.clone());
             let may_be_stranger = tls.is_some() || shared.password.is_some();
-            let talk = async move { converse(stream?()?, tls, accepted, &own).await };
+            // Each future that wraps this one would hold it twice.
+            let talk = Box::pin(async move { converse(stream?()?, tls, accepted, &own).await });
             let talk = shared.strangers.admit(id, talk);
             if !may_be_stranger {
                 shared.strangers.forget(id);

@@ -216,6 +216,8 @@ impl Session {
         };
         self.check_intent()?;
         self.transaction.check_size()?;
+        // A word is a slice of the input, all of which it would keep in memory.
+        let arguments = &Vec::from_iter(arguments.iter().map(|word| Bytes::copy_from_slice(word)));
         match command.handler {
             Handler::Key(_) => check_keys(&arguments[..1])?,
             Handler::Keys(..) => check_keys(arguments)?,

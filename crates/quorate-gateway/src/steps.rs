@@ -39,6 +39,8 @@ pub(crate) struct Step {
     pub(crate) is_fenced: bool,
     /// That of the value that it read.
     pub(crate) provenance: Option<Provenance>,
+    /// The length of that value.
+    pub(crate) found_bytes: usize,
     /// Present in a write or a settle, until it ends.
     pub(crate) ticket: Option<Box<Ticket>>,
 }

@@ -129,24 +129,33 @@ impl Transaction {
     pub(crate) fn run(
         &self,
         contents: &mut [Option<Content>],
-        fits: impl FnOnce(usize) -> bool,
+        mut fits: impl FnMut(usize) -> bool,
     ) -> Option<Reply> {
         let times = self.reading.as_ref().map(Reading::now);
-        let mut cells: Vec<_> =
-            contents.iter().map(|it| Cell::new(it.clone().map(convert), times)).collect();
-        let replies = self.commands.iter().map(|command| command.run(&mut cells)).collect();
-        // Redis has no such limit, so a program that is right there expects no command to fail for it.
-        if cells.iter().any(|cell| cell.has_overflowed) {
-            let cause = format!("the transaction would make a value longer than {MAX_VALUE} bytes");
-            return Some(Failure::not_applied(&cause).into_reply());
-        }
-        let reply = if self.is_bare { Gather::Only } else { Gather::List }.combine(replies);
-        fits(reply.size()).then(|| {
-            for (content, cell) in contents.iter_mut().zip(cells) {
-                *content = cell.value.map(convert);
+        let mut values = Vec::from_iter(contents.iter_mut().map(|it| it.take().map(convert)));
+        let mut cells = Vec::from_iter(values.iter().map(|value| Cell::new(value.clone(), times)));
+        // Each reply may keep a copy of a value alive, so the first that does not fit ends the run.
+        let mut bytes = 0;
+        let replies = self.commands.iter().map(|command| {
+            let reply = command.run(&mut cells);
+            bytes += size_of::<Reply>() + reply.size();
+            fits(bytes).then_some(reply)
+        });
+        let reply = replies.collect::<Option<Vec<_>>>().map(|replies| {
+            // Redis has no such limit, so a program that is right there expects no command to fail for it.
+            if cells.iter().any(|cell| cell.has_overflowed) {
+                let cause =
+                    format!("the transaction would make a value longer than {MAX_VALUE} bytes");
+                return Failure::not_applied(&cause).into_reply();
             }
-            reply
-        })
+            values = cells.iter_mut().map(|cell| cell.value.take()).collect();
+            if self.is_bare { Gather::Only } else { Gather::List }.combine(replies)
+        });
+        drop(cells);
+        for (content, value) in contents.iter_mut().zip(values) {
+            *content = value.map(convert);
+        }
+        reply
     }
 
     fn place(&mut self, name: &Bytes, may_write: bool) -> usize {

@@ -1,12 +1,11 @@
 //! Lets the reads that wait behind a mend ride on it, so that `MGET`s with a common key don't take turns.
 //!
 //! A mend reads its keys again, so no later read of them may go first. But those that have been sent
-//! may take effect at the same instant. The mend then reads their other keys too, and answers them all.
+//! may take effect at the same instant. The mend then reads each one's keys too, and answers them all.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use bytes::Bytes;
 use foldhash::HashMap;
 use tokio::time::Instant;
 
@@ -14,69 +13,73 @@ use super::Lanes;
 use crate::action::{Action, Cell, Value};
 use crate::budget::Account;
 use crate::call::Call;
+use crate::mend::Mend;
 use crate::resp::Reply;
-use crate::steps::{State, StepId};
+use crate::steps::{State, Step, StepId};
 use crate::store::Store;
 
 /// A mend takes no more riders once it has this many keys.
 const MOST_KEYS: usize = 1024;
 
-/// In the order of their steps.
-#[derive(Default)]
-pub(super) struct Riders {
-    /// How many of the mend's keys are its own command's.
-    own_keys: usize,
-    all: Vec<Rider>,
-}
-
-impl Riders {
-    pub(super) fn is_empty(&self) -> bool {
-        self.all.is_empty()
-    }
-}
-
 /// A read of one key, or a command's gets and the mend that follows them.
-struct Rider {
-    first: StepId,
-    /// For each get, its key's place among those that are read.
-    places: Vec<usize>,
+pub(super) struct Rider {
+    gets: Range<StepId>,
+    /// Its place among the commands that are read. Equal commands share one.
+    place: usize,
     has_mend: bool,
 }
 
 impl<S: Store> Lanes<S> {
-    /// Gives a mend that is first in its lanes the riders whose known values fit in `room`. Returns
-    /// whether it has any. Reads of one key need it only to reach a mend behind them.
-    pub(super) fn take_riders(&mut self, mend: StepId, hurried: Instant, mut room: usize) -> bool {
+    /// Gives a mend that is first in its lanes the riders whose values fit in `room`. Returns whether
+    /// it must read. Reads of one key need it only to reach a mend behind them.
+    pub(super) fn take_riders(
+        &mut self,
+        mend: StepId,
+        is_torn: bool,
+        hurried: Instant,
+        mut room: usize,
+    ) -> bool {
         let join = &self.joins[&mend];
         let mut fronts = BTreeSet::from_iter((mend..join.end).filter_map(|id| self.steps[id].next));
-        let Some(Call::Mend(own)) = &join.call else { return false };
-        if fronts.is_empty() {
+        let Some(Call::Mend(mends)) = &join.call else { return false };
+        if fronts.is_empty() && !is_torn {
             return false;
         }
-        let (own_keys, mut keys, mut all) = (own.len(), own.clone(), Vec::new());
-        let mut places = HashMap::from_iter(own.iter().cloned().zip(0..));
-        room = room.saturating_sub(self.known_bytes(mend - own_keys as StepId..mend));
-        while let Some(&id) = fronts.first().filter(|_| keys.len() < MOST_KEYS) {
+        let (mut mends, mut riders) = (mends.clone(), Vec::new());
+        let mut keys = mends[0].keys.len();
+        let mut places = HashMap::from_iter([(mends[0].clone(), 0)]);
+        // A rider's other gets have ended, or wait for a key that is here.
+        let mut sizes = HashMap::default();
+        let mut size_of = |gets: Range<StepId>| -> usize {
+            let size = |step: &Step| *sizes.entry(step.lane).or_insert(step.found_bytes);
+            gets.map(|get| &self.steps[get]).map(size).sum()
+        };
+        room = room.saturating_sub(size_of(mend - keys as StepId..mend));
+        while let Some(&id) = fronts.first().filter(|_| keys < MOST_KEYS) {
             let (gets, end) = self.command_of(id);
             let within = Vec::from_iter(fronts.extract_if(..end, |_| true));
-            let Some(left) = room.checked_sub(self.known_bytes(gets.clone())) else { break };
             let Some(behind) = self.may_ride(gets.clone(), end, within, hurried) else { continue };
-            let mut place = |key: &Bytes| {
-                *places.entry(key.clone()).or_insert_with(|| {
-                    keys.push(key.clone());
-                    keys.len() - 1
-                })
+            let own = Mend {
+                keys: gets.clone().map(|get| self.steps[get].key.clone()).collect(),
+                wants_values: self.steps[gets.start].action != Action::Exists,
             };
-            let places = gets.clone().map(|get| place(&self.steps[get].key)).collect();
-            all.push(Rider { first: gets.start, places, has_mend: gets.end < end });
+            let place = *places.entry(own.clone()).or_insert(mends.len());
+            if place == mends.len() {
+                let Some(left) = room.checked_sub(size_of(gets.clone())) else { break };
+                (room, keys) = (left, keys + own.keys.len());
+                mends.push(own);
+            }
+            riders.push(Rider { has_mend: gets.end < end, gets, place });
             fronts.extend(behind);
-            room = left;
         }
-        let is_needed = all.iter().any(|rider| rider.has_mend);
-        if let Some(join) = self.joins.get_mut(&mend).filter(|_| is_needed) {
-            (join.call, join.riders) = (Some(Call::Mend(keys)), Riders { own_keys, all });
+        let is_needed = riders.iter().any(|rider| rider.has_mend);
+        if !is_needed {
+            mends.truncate(1);
+            riders.clear();
         }
-        is_needed
+        let join = self.joins.get_mut(&mend).expect("it has a call");
+        (join.call, join.riders) = (Some(Call::Mend(mends)), Some(riders));
+        is_needed || is_torn
     }
 
     /// The gets of the mended command that step `id` belongs to, and the end of its mend. Any other step
@@ -85,22 +88,14 @@ impl<S: Store> Lanes<S> {
         let around =
             self.joins.range(..=id).next_back().into_iter().chain(self.joins.range(id..).next());
         let mut commands = around.filter_map(|(&first, join)| match &join.call {
-            Some(Call::Mend(keys)) if join.riders.is_empty() => {
-                Some((first - keys.len() as StepId..first, join.end))
+            Some(Call::Mend(mends)) if join.riders.is_none() => {
+                Some((first - mends[0].keys.len() as StepId..first, join.end))
             }
             _ => None,
         });
         commands
             .find(|(gets, end)| (gets.start..*end).contains(&id))
             .unwrap_or((id..id + 1, id + 1))
-    }
-
-    fn known_bytes(&self, gets: Range<StepId>) -> usize {
-        let size = |get| match &self.steps[get].state {
-            State::Ended(Ok(reply)) => reply.size(),
-            _ => 0,
-        };
-        gets.map(size).sum()
     }
 
     /// The steps that follow a command in its lanes, if it waits for nothing but the mend and its riders.
@@ -129,22 +124,21 @@ impl<S: Store> Lanes<S> {
         (gets.end == end || self.joins[&gets.end].missing == missing).then_some(fronts)
     }
 
-    /// Ends a call with its reply, and then its riders for as long as their replies fit.
+    /// Ends a call with its reply, and then its riders for as long as they have replies that fit.
     pub(super) fn end_with_riders(&mut self, first: StepId, reply: Reply, account: &mut Account) {
-        let Riders { own_keys, all } =
-            std::mem::take(&mut self.joins.get_mut(&first).expect("it has a call").riders);
-        let values = match reply {
-            Reply::Array(values) if !all.is_empty() => values,
-            reply => return self.end_call(first, Ok(reply)),
+        let riders = self.joins.get_mut(&first).expect("it has a call").riders.take();
+        let (riders, replies) = match (riders, reply) {
+            (Some(riders), Reply::Array(replies)) => (riders, replies),
+            (_, reply) => return self.end_call(first, Ok(reply)),
         };
-        self.end_call(first, Ok(Reply::Array(values[..own_keys].to_vec())));
-        for Rider { first, places, has_mend } in all {
-            let own = Vec::from_iter(places.iter().map(|&place| values[place].clone()));
+        self.end_call(first, Ok(replies[0].clone()));
+        for Rider { gets, place, has_mend } in riders {
+            let Some(Reply::Array(own)) = replies.get(place) else { return };
             if !account.take(own.iter().map(Reply::size).sum(), false) {
                 return self.deadlines.hold_back(self.steps.ids().end);
             }
-            let mend = first + own.len() as StepId;
-            for (get, value) in (first..mend).zip(&own) {
+            let mend = gets.end;
+            for (get, value) in gets.zip(own) {
                 if self.leave_line(get) {
                     // Under a mend, a get's own reply is not used.
                     let bytes = if let (Reply::Bulk(bytes), false) = (value, has_mend) {
@@ -160,7 +154,7 @@ impl<S: Store> Lanes<S> {
             }
             if has_mend {
                 (mend..self.joins[&mend].end).for_each(|id| _ = self.leave_line(id));
-                self.end_call(mend, Ok(Reply::Array(own)));
+                self.end_call(mend, Ok(Reply::Array(own.clone())));
             }
         }
     }

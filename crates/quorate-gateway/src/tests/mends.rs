@@ -42,3 +42,14 @@ async fn the_riders_of_a_mend_that_fails_read_for_themselves() {
     let replies = gateway.connect().ask("MGET a b|MGET a c").await;
     assert_eq!(replies, "-NOTAPPLIED no  quorum|*2|$-1|$-1|");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_mend_reads_no_more_values_for_exists_than_the_pipeline_has_room_for() {
+    let gateway = Gateway::new();
+    gateway.fill(300, 1 << 20);
+    gateway.script([Fate::After(500)]);
+    let mut peer = gateway.connect();
+    peer.send(super::each("EXISTS common", 300)).await;
+    assert_eq!(peer.first_lines(300).await, [":1"; 300]);
+    assert!(gateway.state().most_mended <= 32, "{}", gateway.state().most_mended);
+}

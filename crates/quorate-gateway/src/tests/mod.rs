@@ -6,6 +6,7 @@ mod failed_exec;
 mod given_up;
 mod lifetimes;
 mod limits;
+mod memory;
 mod mends;
 mod ordering;
 mod refusals;
@@ -33,6 +34,7 @@ use crate::call::Call;
 use crate::connection::{self, Accepted, Shared};
 use crate::heartbeat::Heartbeat;
 use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
+use crate::mend;
 use crate::metrics::Metrics;
 use crate::reading::Reading;
 use crate::resp::{Protocol, Reply};
@@ -84,6 +86,8 @@ struct State {
     usual_fate: Option<Fate>,
     in_flight: usize,
     most_in_flight: usize,
+    /// The most commands that one mend has read.
+    most_mended: usize,
     started: Vec<&'static str>,
 }
 
@@ -152,6 +156,10 @@ impl Queue for Calls {
             Operation::Clock => "clock",
             Operation::Call(..) => "call",
         };
+        if let Operation::Call(Call::Mend(mends), _) = &operation {
+            let most = &mut self.0.0.lock().unwrap().most_mended;
+            *most = mends.len().max(*most);
+        }
         let call = self.0.run(kind, key, deadline, |values, key| {
             let found = values.get(&key).cloned().flatten();
             match operation {
@@ -174,11 +182,10 @@ impl Queue for Calls {
                     );
                     return Done::Reply(reply);
                 }
-                Operation::Call(Call::Mend(keys), _) => {
-                    let read = |key| {
-                        Reply::optional(values.get(key).cloned().flatten().map(|it| it.bytes))
-                    };
-                    return Done::Reply(Reply::Array(keys.iter().map(read).collect()));
+                Operation::Call(Call::Mend(mends), _) => {
+                    let read = |key| values.get(key).cloned().flatten().map(|it| it.bytes);
+                    let results = mends.iter().map(|mend| Ok(mend.keys.iter().map(read).collect()));
+                    return Done::Reply(mend::reply(&mends, results).unwrap());
                 }
                 Operation::Call(..) => unimplemented!("only a cluster has versions and marks"),
             }

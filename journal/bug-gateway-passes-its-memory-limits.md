@@ -1,0 +1,18 @@
+# A gateway took gigabytes more than its limits
+
+Independent testers of the gateway, of overload and of transactions, all models, found the routes in 0.2.0.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `APPEND` and `GET` of a 200 kB key, 6,000 times in one `EXEC`, took over 1 GiB | The whole reply was built before its size was checked, and each `APPEND` copied the value that the last `GET` held | The run ends at the first reply that does not fit. It also no longer copies every value first |
+| An idle connection inside `MULTI` held 700 MiB, counted as 4 | A queued word was a slice of its input buffer, and kept all of that alive | Queued words are copied. In a pipeline, a command is charged for the blank lines and refused input before it |
+| 16,000 idle connections took 103 KiB each | Each future that wrapped the connection's held it twice | It is boxed, and a connection takes 23 KiB |
+
+Copying every word in the parser was rejected. It would cost an allocation for each word of each command, and a pipeline frees its buffers in order anyway.
+
+The gateway's tests `memory` show the first two, and failed before. The third was measured on a real process, and has no test in the suite.
+Queueing a command now copies it once more.
+
+## What is left
+
+A transaction holds the values of all its keys, and so does an `MGET` or `EXISTS` that must read them again. Their sizes are known only once they have been read, in the library, so the gateway can't bound them.
