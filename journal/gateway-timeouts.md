@@ -94,6 +94,10 @@ Each serving thread notes the time every 50 ms. The cost is that a fresh write i
 safe to repeat. Three places needed more than that rule: connections still in the accept queue, a request that is half read, and the library's own
 queue, where a timeout used to begin only when the client's thread took the operation.
 
+Two delays stay unseen. A write that a proxy held has the same bytes as a new one, since the protocol carries no time of sending, so no server can refuse one and take the other. And a virtual machine whose clocks all
+stood still can't tell from them. It could ask the replicas for the time, but its own clock may be wrong by any amount, so only a change in the difference would show the pause. Each write would need such a reading after it was
+parsed and again before it was signed, and the machine could still stop just after that. A system suspend does show in `CLOCK_BOOTTIME`. The library's deadlines would have to follow that clock too, and it was not tried, for want of a machine to suspend.
+
 ## Refused commands
 
 Closing the connection after a refused `SELECT` would make ioredis reconnect in a loop, and hide the cause. So the connection stays, and each
