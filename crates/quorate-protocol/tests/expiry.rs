@@ -128,6 +128,7 @@ fn an_update_that_finds_a_deadline_keeps_its_patience_in_line() {
     let (mut executor, now) = (Executor::new(setup), Now { steady: SECOND, wall: SECOND });
     let deadlines = 6 * SECOND..=600 * SECOND;
     executor.follow(now, 0, (ID, &mut Operation::Update(Box::new(|_| None))), &deadlines);
+    executor.run(now, |_, _, _, _| {});
 
     let content = Some(Content { deadline: Some(900 * SECOND), ..Content::string(&b"1"[..]) });
     let found = Some(Envelope { content, ..Envelope::plain(b"k", None) }.encode());
