@@ -3,40 +3,42 @@
 ## Found
 
 Two independent testers, both models, revoked a gateway that had a put in doubt. A replica that was then wiped, or had merely been stopped, took the put when it came back. Repair spread it over a saved update.
-A third showed the same with a replica that kept running while it was cut off from its peers and from `revoke`.
 
 ## Cause
 
-A replica admitted credentials by whatever revocations it had, however old its knowledge was, and took copies before it had any. It also listed a peer's facts only after it had read that peer's whole feed.
+A replica admitted credentials by whatever revocations it had, and took copies before it had any. It also listed a peer's facts only after it had read that peer's whole feed.
 
 ## Fix
 
-A replica takes a write, a copy or a write-back only while 2f voting peers have listed their revocations in the last 10 s. A revocation is on f+1 honest members, so any 2f of the other 3f include one.
-A replica that does not vote needs 2f+1, since it may have lost its own copy. A revocation that misses a server waits for those 10 s before it returns. This also covers a replica that was paused
-with the put in its socket.
+After a start, a replica takes no write, copy or write-back until it has merged, or has listed the facts of 2f voting peers. A revocation is on f+1 honest members, so any 2f of the other 3f include one.
+Waiting for 2f+1 was rejected, since with f silent the replica would never write again, but 2f others vote whenever its own vote is of use. A replica that does not vote needs 2f+1, since it may
+have lost its own copy. Facts are listed before the first page, and between pages.
 
-The listing runs beside the follower's pass, since a pass may wait for minutes on a slow page or a full disk.
+## What is left
 
-| Rejected | Why |
+A replica that keeps running while it is cut off from its peers and from `revoke`, but not from the revoked writer, still takes that writer's records. It can't tell that from a quiet group. Its peers can't
+refuse the record later, since it may be a saved one from before the revocation. Asking peers before each write would close the gap, at the price of a round between servers in every put.
+
+That would not close it fully either. A put that the replica stored just before the revocation spreads in the same way, and nobody outside can tell the two apart. Only a rotation ends both.
+
+## A lease, which was built and undone
+
+Every 2 s a replica listed each voting peer's revocations. An answer granted a lease of 10 s from the request, and the replica took records only with leases from 2f peers. A `revoke` that missed a server waited
+out those 10 s. The tester's script passed, and so did 3,500 seeds. Within the hour another independent tester, a model, stopped all writes with ordinary faults in three ways.
+
+| Fault | Why writes stopped |
 |---|---|
-| Asking only once, after a start | This was the first fix. A running replica can't tell a cut from a quiet group |
-| Waiting for 2f+1 peers | With f silent the replica would never write again. 2f others vote whenever its own vote is of use |
-| Asking the peers before each write | It needs no clock, but adds a round between servers to every put |
-| Peers refuse the record later | It may be a saved one from before the revocation, or hide one |
-| Ending the follower's pass when a list of revocations is unfit | It granted no lease anyway, and a liar that had been of use to a merge no longer was |
+| One server could not dial one peer, and a third was stopped with the approval of `can-stop` | The first had one lease |
+| A replica caught up at 100 kB/s while one server was down | Each renewal waited behind a fetch of 1 MiB, and had expired when it came |
+| A proxy forgot the sessions to peers of 0.2.0 | Dialling again took longer than the lease |
 
-## What no fix can change
-
-A put that a replica stored before `revoke` returned has an unknown outcome, and repair may spread it later. Its peers can't tell it from a saved one. A rotation ends it.
-
-The lease rests on the rate of the replica's clock. A suspended machine whose clock stands still keeps its lease, and so does a replica of 0.2.0, which has none.
+A second session for renewals would mend the second, and faster dialling the third. The first is the rule itself: a replica that hears only f peers can't know that they are honest, so it must either stop or
+take the risk. A revoked writer can plant the same put through one liar until a rotation, so the lease bought little for those outages. The simulator missed them, since it demands progress only once the faults have ended.
 
 ## Cost
 
-A restarted or long paused replica refuses writes for a round trip to its peers. A group whose servers can't reach each other, though clients reach them all, stops taking writes after 10 s. It used to go on.
-Each replica sends each peer one small request every 2 s. With a server down, `revoke` takes 10 s longer.
+A restarted replica refuses writes for a round trip to its peers, and for as long as it reaches fewer than 2f of them.
 
 ## Tests
 
-The tests in `tests/hostile/returns.rs` failed before the fixes, except `a_follower_that_waits_for_a_page_renews_its_lease`, which guards against the lease's own cost.
-`a_revocation_that_misses_a_server_outwaits_its_lease` covers the wait.
+The three tests in `tests/hostile/returns.rs` failed before the fix.

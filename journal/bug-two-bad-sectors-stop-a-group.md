@@ -14,6 +14,8 @@ that one give up too. Two lost disks are more than f, though each key had three 
 The limit of f lost disks protects each key by itself. A replica that is lost only through discards now names those keys when a peer fences with it, and a merge from every member counts the losses of each key.
 Any further loss begins a new incarnation or comes with a new map, and so needs a new fence. A liar that names too few keys does no more than one that claims to vote.
 
+At first every new map made it count as lost for all keys, and a second tester stopped a group with two bad sectors during `apply`. Only a map that shows the disk to be old does so now.
+
 The cause is kept in memory only. A lost disk proves nothing by its marker, so after a restart the replica can't rule out a rollback, and counts as lost for every key.
 
 | Rejected | Why |

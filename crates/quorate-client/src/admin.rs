@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 
 use quorate_net::{Endpoint, Event};
 use quorate_protocol::audit::{Challenge, Testimony};
-use quorate_protocol::credential::{Credential, Revocation};
+use quorate_protocol::credential::Credential;
 use quorate_protocol::crypto::{SecretKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Override;
@@ -42,8 +42,6 @@ pub use checkup::{Checkup, Fault, Finding};
 
 /// The pause before asking a replica again.
 const RETRY: Duration = Duration::from_millis(10);
-/// How much a replica's clock may lose against this one during a lease.
-const CLOCK_DRIFT: Duration = Duration::from_millis(100);
 
 /// Why a replica did not do as asked.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -185,18 +183,8 @@ impl Admin {
     }
 
     /// Delivers a lasting fact, such as a revocation, to every server.
-    ///
-    /// If a revocation reaches 2f+1 of each group but not every server, the call takes another
-    /// [`Revocation::LEASE`]. By then the others have heard of it, or take no client's records.
     pub fn deliver(&mut self, fact: &Fact, timeout: Duration) -> Answers<Delivery> {
-        let answers = self.in_newest_map(|admin| admin.deliver_once(fact, timeout));
-        if matches!(fact, Fact::Revoked(_))
-            && answers.values().any(Result::is_err)
-            && quorums::check_quorums(&self.map, &answers).is_ok()
-        {
-            std::thread::sleep(Duration::from_micros(Revocation::LEASE) + CLOCK_DRIFT);
-        }
-        answers
+        self.in_newest_map(|admin| admin.deliver_once(fact, timeout))
     }
 
     fn deliver_once(&mut self, fact: &Fact, timeout: Duration) -> Answers<Delivery> {

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::crypto::{Cluster, Digest, PublicKey, Signed, Statement, Verified};
 use crate::map::NodeId;
 use crate::record::Namespace;
-use crate::time::{Micros, SECOND};
+use crate::time::Micros;
 
 /// The operator's statement that a namespace exists.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -116,11 +116,6 @@ pub enum Caller {
 /// An owner's statement that a key's sessions end. Its signatures stay valid.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Revocation(pub Holder);
-
-impl Revocation {
-    /// How long after 2f+1 members have a revocation another may still take that writer's records.
-    pub const LEASE: Micros = 10 * SECOND;
-}
 
 impl Statement for Revocation {
     const DOMAIN: &'static str = "quorate/1/revocation";

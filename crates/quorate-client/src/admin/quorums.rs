@@ -15,7 +15,7 @@ const GRACE: Duration = Duration::from_millis(500);
 const RETRY_GAP: Duration = Duration::from_millis(100);
 
 /// Fails with a group in which fewer than 2f+1 have answered.
-pub(super) fn check_quorums<T>(map: &Map, answers: &Answers<T>) -> Result<(), Cause> {
+fn check_quorums<T>(map: &Map, answers: &Answers<T>) -> Result<(), Cause> {
     for (&group, members) in &map.layout.groups {
         let obstacle = |node| {
             let obstacle = match answers.get(node)?.as_ref().err()? {

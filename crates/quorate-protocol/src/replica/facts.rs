@@ -158,9 +158,8 @@ impl<S: Storage> Replica<S> {
 
     pub(crate) fn stage_map(&mut self, map: Map) {
         let condition = self.next.identity.condition;
-        self.next.install(map);
-        // The map may show that the disk is an old copy.
-        self.mending.is_only_loss = false;
+        let is_old_disk = self.next.install(map);
+        self.mending.is_only_loss &= !is_old_disk;
         self.staging.note(self.now.steady, Name::Map.set(self.next.map.signed()));
         // Until the map takes effect, reads may still need the slots that it gives up.
         self.staging.keep_only(self.kept.union(&self.next.kept()));

@@ -214,8 +214,9 @@ impl State {
     /// Moves to a newer map. Slots that it has not held throughout no longer count as merged.
     ///
     /// No change ends before each new owner has merged. So a disk that finds itself established on slots
-    /// that it never merged is a copy from before a change, and counts as lost.
-    pub(crate) fn install(&mut self, map: Map) {
+    /// that it never merged is a copy from before a change, and counts as lost. Returns whether the
+    /// map shows the disk to be lost, for that reason or by giving it a new id.
+    pub(crate) fn install(&mut self, map: Map) -> bool {
         let since = |map: &Map| match map.phase {
             Phase::Switching { since, .. } => Some(since),
             _ => None,
@@ -223,12 +224,14 @@ impl State {
         let same_switch = since(&map).is_some() && since(&map) == since(&self.map);
         let held = self.established().union(&self.identity.merged);
         *self = Self::new(map, self.identity.clone());
-        if !held.covers(&self.established()) {
+        let is_old = !held.covers(&self.established());
+        if is_old {
             self.identity.condition = Condition::Lost;
         }
         if !same_switch {
             self.identity.merged = self.identity.merged.intersection(&self.established());
         }
+        is_old || self.has_new_id()
     }
 }
 

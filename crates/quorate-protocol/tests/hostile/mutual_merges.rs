@@ -1,12 +1,13 @@
 //! Members that must merge at once, and so can only merge from every member.
 
 use quorate_protocol::fact::Fact;
+use quorate_protocol::map::Map;
 use quorate_protocol::record::Key;
 use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::Request;
 
-use crate::group::{Group, id, key};
+use crate::group::{Group, OPERATOR, id, key};
 use crate::passes::{NEVER, held, put, write};
 
 #[test]
@@ -88,4 +89,19 @@ fn a_member_that_gives_up_a_key_and_proves_to_be_an_old_disk_has_lost_every_key(
     group.send(peer, Request::Learn(Fact::Incarnation(group.incarnation(1, 100))));
     group.run(20 * SECOND);
     assert!(needs_salvage(&group, 0) && needs_salvage(&group, 1));
+}
+
+#[test]
+fn a_new_map_does_not_make_two_members_lose_every_key() {
+    let mut group = damage_replaced_records([0, 1]);
+    while group.is_voting(0) || group.is_voting(1) {
+        group.run(MILLISECOND);
+    }
+    let map = Map::sign(group.map.draft_next(), &key(OPERATOR)).unwrap();
+    for member in 0..4 {
+        let operator = group.call(member, key(OPERATOR).public(), None);
+        group.send(operator, Request::Map(map.signed().clone()));
+    }
+    group.run(20 * SECOND);
+    assert!((0..4).all(|member| group.is_voting(member)));
 }

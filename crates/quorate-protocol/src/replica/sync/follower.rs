@@ -12,7 +12,7 @@ use super::intake::GRACE;
 use super::mend::MAX_DISCARDED;
 use super::peers::{Follower, Pass, Step};
 use crate::fact::{Fact, Topic};
-use crate::incarnation::Standing;
+use crate::incarnation::{Condition, Standing};
 use crate::map::NodeId;
 use crate::offence::Offence;
 use crate::replica::paxos::requests::Merged;
@@ -116,7 +116,6 @@ impl<S: Storage> Replica<S> {
         let is_honest = match reply {
             Reply::Standing(standing) if !follower.allowance.take(now, &self.state.map) => {
                 (follower.standing, follower.postponed) = (None, Some(standing));
-                follower.lease.interrupt();
                 follower.abandon(now + RETRY);
                 true
             }
@@ -137,19 +136,10 @@ impl<S: Storage> Replica<S> {
                 }
                 true
             }
-            reply if follower.lease.awaits(&reply) => {
-                if !self.revocations_listed(follower, reply)? {
-                    follower.accuse(offence);
-                }
-                true
-            }
             reply => {
                 let is_awaited = |(asked, _): &mut (RequestId, _)| Some(*asked) == reply.request();
                 let Some((_, sent)) = follower.asked.take_if(is_awaited) else { return Ok(()) };
                 follower.pace.answered(now - sent);
-                if let Reply::Page { page, .. } = &reply {
-                    follower.facts_offered = Some(page.facts);
-                }
                 self.step_answered(follower, reply)?
             }
         };
@@ -185,7 +175,6 @@ impl<S: Storage> Replica<S> {
         }
         let essence = |s: &Standing| (s.map, s.condition, s.number(peer));
         if follower.standing.as_deref().map(essence) != Some(essence(&standing)) {
-            follower.lease.interrupt();
             follower.abandon(0);
         }
         (follower.standing, follower.postponed) = (Some(standing.clone()), None);
@@ -259,6 +248,8 @@ impl<S: Storage> Replica<S> {
                 }
                 follower.facts_listed = follower.facts_offered;
                 follower.has_listed = true;
+                follower.has_listed_voter |=
+                    follower.pass.is_some_and(|pass| pass.condition == Condition::Voting);
                 follower.lacks_facts &= follower.has_skipped;
                 if self.should_recall(follower) {
                     self.begin_recall(follower);
@@ -332,7 +323,7 @@ impl<S: Storage> Replica<S> {
         match std::mem::replace(&mut follower.step, Step::Idle) {
             Step::Expecting(page) => self.review_receipts(follower, page, false),
             Step::Taking(intake) => self.take_in(follower, intake)?,
-            // A decree or an order must not wait for the end of a long feed.
+            // A revocation must not wait for the end of a long feed.
             Step::Pulling if !self.is_merging() && follower.has_facts_to_list() => {
                 self.list(follower, None);
             }
@@ -447,6 +438,7 @@ impl<S: Storage> Replica<S> {
             (bookmark.cursor, bookmark.whole) = (page.next, whole);
             self.staging.note(now, Name::Bookmark(follower.peer).set(bookmark));
         }
+        follower.facts_offered = Some(page.facts);
         if page.remaining > 0 {
             let gap = match (has_moved, !follower.pace.is_trailing || self.is_merging()) {
                 (true, true) => 0,

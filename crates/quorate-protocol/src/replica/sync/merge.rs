@@ -169,7 +169,10 @@ impl<S: Storage> Replica<S> {
             return;
         }
         if !self.state.is_voting() {
-            if self.unrecovered().is_empty() || (self.followers.vouched && self.is_fenced()) {
+            let has_merged = self.unrecovered().is_empty();
+            // The merge has brought its peers' facts, even if none of them votes yet.
+            self.followers.is_informed |= has_merged;
+            if has_merged || (self.followers.vouched && self.is_fenced()) {
                 self.resume_voting();
             }
         } else if self.unadopted().is_empty() && self.finish_recall() {

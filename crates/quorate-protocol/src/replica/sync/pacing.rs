@@ -141,7 +141,6 @@ impl Follower {
         if self.asked.is_some() {
             self.wake = self.wake.max(now + self.pace.timeout());
         }
-        self.lease.receiving(now);
     }
 }
 
@@ -211,7 +210,6 @@ impl<S: Storage> Replica<S> {
                 (false, true) => 6 * SLICE,
                 (false, false) => SLICE,
             };
-        self.renew_leases();
         let due = self.followers.iter().filter(|f| f.wake <= now).map(|f| (f.wake, f.peer));
         for (_, peer) in due.collect::<BTreeSet<_>>() {
             if self.followers.schedule.effort_left > 0 {

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use super::follower::PENALTY;
 use super::intake::Intake;
 use super::pacing::{Pace, Schedule};
-use super::revocations::Lease;
 use super::skipped::Skipped;
 use crate::allowance::Allowance;
 use crate::fact::{Fact, Topic};
@@ -97,9 +96,9 @@ pub(crate) struct Follower {
     /// How far its lasting facts went when it gave its last page, and how far they have been listed.
     pub(crate) facts_offered: Option<Cursor>,
     pub(crate) facts_listed: Option<Cursor>,
-    /// Whether it has listed the peer's facts since this replica started.
+    /// Whether it has listed the peer's facts since this replica started, and while the peer voted.
     pub(crate) has_listed: bool,
-    pub(super) lease: Lease,
+    pub(super) has_listed_voter: bool,
     /// Whether its bookmark stays before a record that there was no room for.
     pub(crate) has_skipped: bool,
     /// Whether it stays before a record that could not be checked, or that an orphan outranked.
@@ -138,7 +137,7 @@ impl Follower {
             facts_offered: None,
             facts_listed: None,
             has_listed: false,
-            lease: Lease::default(),
+            has_listed_voter: false,
             has_skipped: false,
             has_passed_over: false,
             lacks_facts: false,
@@ -174,7 +173,8 @@ impl Follower {
 
     /// Whether the peer may have lasting facts that it has not listed.
     pub(crate) fn has_facts_to_list(&self) -> bool {
-        self.facts_listed != self.facts_offered || !self.has_listed
+        let is_voter = self.pass.is_some_and(|pass| pass.condition == Condition::Voting);
+        self.facts_listed != self.facts_offered || (is_voter && !self.has_listed_voter)
     }
 
     /// Where its next page starts.
@@ -237,6 +237,8 @@ pub(crate) struct Followers {
     pub(crate) vouched: bool,
     /// Whether the operator has let it merge from what is left, in this wait.
     pub(crate) salvaging: bool,
+    /// Whether it has heard of the [revocations](super::revocations) from before it started.
+    pub(crate) is_informed: bool,
 }
 
 impl Followers {
@@ -260,6 +262,7 @@ impl Followers {
             skipped: Skipped::default(),
             vouched: false,
             salvaging: false,
+            is_informed: false,
         }
     }
 
