@@ -5,7 +5,7 @@ use std::task::{Context, Poll};
 
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
-use quorate_protocol::composite::{self, Committed, Seen, Transaction};
+use quorate_protocol::composite::{self, Commitment, Committed, Seen, Transaction};
 use quorate_protocol::credential::Role;
 use quorate_protocol::envelope::{Content, TransactionId};
 use quorate_protocol::time::{Micros, Now};
@@ -18,9 +18,16 @@ pub type Declared = composite::Declared<Version>;
 /// A call on several keys that is already under way. Await it under any runtime, or call
 /// [`Running::wait`]. Dropping it discards the result and nothing else.
 #[must_use = "only the result says whether the operation took effect"]
-pub struct Running<T>(BoxFuture<'static, Result<T, Error>>);
+pub struct Running<T>(BoxFuture<'static, Result<T, Error>>, Option<Commitment>);
 
 impl<T> Running<T> {
+    /// Ends a declared transaction at once, even if the client's thread is late. The error says that
+    /// it is not applied, or has the id to resolve. Any other call, and a transaction whose result
+    /// is already on the way, is given back.
+    pub fn give_up(self) -> Result<Error, Self> {
+        self.1.as_ref().and_then(Commitment::give_up).ok_or(self)
+    }
+
     /// Blocks this thread until the call ends.
     pub fn wait(self) -> Result<T, Error> {
         pollster::block_on(self)
@@ -87,7 +94,9 @@ impl Client {
         let keys = keys.into_iter().map(|Declared { name, may_write, required }| {
             composite::Declared { name, may_write, required: required.map(|version| version.0) }
         });
-        Running(self.spawner().transact_declared(self.deadline(), keys.collect(), function).boxed())
+        let (call, commitment) =
+            self.spawner().transact_revocably(self.deadline(), keys.collect(), function);
+        Running(call.boxed(), Some(commitment))
     }
 
     /// Reads keys as they all were at one instant. A reader's credential is enough.
@@ -97,27 +106,27 @@ impl Client {
     ) -> Running<Vec<Option<Vec<u8>>>> {
         let names = names.into_iter().map(|name| name.as_ref().to_vec()).collect();
         let seen = self.spawner().snapshot(self.deadline(), names);
-        Running(seen.map_ok(|seen| seen.into_iter().map(value).collect()).boxed())
+        Running(seen.map_ok(|seen| seen.into_iter().map(value).collect()).boxed(), None)
     }
 
     /// The key's version, for a transaction to require. Unlike [`get_versioned`](Self::get_versioned),
     /// it first cleans up for a transaction that has just written the key, which changes the version.
     pub fn watch(&self, name: impl AsRef<[u8]>) -> Running<Version> {
         let version = self.spawner().watch(self.deadline(), name.as_ref().to_vec());
-        Running(version.map_ok(Version).boxed())
+        Running(version.map_ok(Version).boxed(), None)
     }
 
     /// Whether a transaction whose outcome was unknown has committed. If not, it never will. Any
     /// writer of the namespace may ask, at any later time.
     pub fn resolve(&self, id: TransactionId) -> Running<bool> {
-        Running(self.spawner().resolve(self.deadline(), id).boxed())
+        Running(self.spawner().resolve(self.deadline(), id).boxed(), None)
     }
 
     /// Looks for transactions that crashed clients have left, and finishes or aborts those that an
     /// earlier call also found, before it returns. Gateways do so once a second.
     /// It does nothing for a reader.
     pub fn sweep(&self) -> Running<()> {
-        Running(self.spawner().sweep(self.deadline()).boxed())
+        Running(self.spawner().sweep(self.deadline()).boxed(), None)
     }
 
     fn deadline(&self) -> Micros {

@@ -3,6 +3,7 @@
 mod cuts;
 mod floods;
 mod full;
+mod giving_up;
 mod groups;
 mod locks;
 mod merging;

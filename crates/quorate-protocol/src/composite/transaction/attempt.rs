@@ -11,7 +11,7 @@ use std::task::Poll;
 use futures_util::future::{Either, join_all, select, try_join};
 
 use super::intent::{self, intent_of, is_under_intent, put_of};
-use super::scheduler::{Claim, Ending, Member, Progress, Retries};
+use super::scheduler::{Claim, Ending, Member, Retries};
 use super::status::{self, Entry, Listed, Place, Status, Updated, Writes};
 use super::{MAX_TRANSACTION_BYTES, recovery};
 use crate::certificate::Certificate;
@@ -377,7 +377,7 @@ impl Attempt {
         let end = self.handle.deadline.min(self.handle.now().steady + id.patience() / 2);
         let (mut room, mut shortages) = (MAX_TRANSACTION_BYTES, BTreeMap::new());
         for (mut member, _) in std::mem::take(&mut self.members) {
-            if member.caller.is_canceled() || self.handle.now().steady >= end {
+            if member.commitment.is_given_up() || self.handle.now().steady >= end {
                 self.defer(member, true);
                 continue;
             }
@@ -493,10 +493,10 @@ impl Attempt {
         };
         let first = commit();
         let mut valid = self.validate(id).await;
-        let writers = || self.members.iter().filter(|(_, has_written)| *has_written);
-        // A caller that was answered at its deadline has been told that nothing was applied.
-        if writers().any(|(member, _)| member.caller.is_canceled()) {
-            valid = valid.and(Err(Halt::Conflict));
+        let mut writers = self.members.iter().filter(|(_, has_written)| *has_written);
+        // A caller that has given up has been told that nothing was applied.
+        if valid.is_ok() && writers.any(|(member, _)| !member.commitment.begin(id)) {
+            valid = Err(Halt::Conflict);
         }
         verdict.get_or_init(|| valid.is_ok().then(|| self.writes.clone()));
         drop(handle.start(
@@ -504,9 +504,6 @@ impl Attempt {
             Operation::Admitted(Box::new(Operation::Wake)),
         ));
         valid?;
-        for (Member { progress, .. }, _) in writers() {
-            progress.set(Progress { committing: Some(id), ..progress.get() });
-        }
 
         let (mut result, mut is_first, mut doubt) = (first.await, true, None);
         loop {

@@ -162,7 +162,13 @@ impl Transaction {
                     run.iter().zip(seen).map(|((_, new), old)| new.clone().unwrap_or(old.content));
                 future::ready(Ok(Some(contents.collect()))).boxed_local()
             });
-            scheduler::submit(&handle, claims, (function, Turn::InOrder), seniority).await
+            scheduler::submit(
+                &handle,
+                claims,
+                (function, Turn::InOrder),
+                (seniority, Default::default()),
+            )
+            .await
         })
     }
 

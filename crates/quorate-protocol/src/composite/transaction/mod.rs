@@ -10,6 +10,7 @@
 //! the first change to a key that it has validated.
 
 mod attempt;
+mod commitment;
 mod cut;
 pub(super) mod intent;
 mod interactive;
@@ -27,6 +28,7 @@ use std::rc::Rc;
 
 use futures_util::{FutureExt, future};
 
+pub use self::commitment::Commitment;
 pub use self::cut::{Copied, Decisions, Round, has_same_put};
 pub use self::interactive::Transaction;
 pub use self::multi_get::{Provenance, may_be_torn};
@@ -107,7 +109,20 @@ impl Spawner {
         keys: Vec<Declared>,
         function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
     ) -> Spawned<Option<Committed<T>>> {
-        self.run((deadline, Error::OutcomeUnknown), |handle| declared(handle, keys, function))
+        self.transact_revocably(deadline, keys, function).0
+    }
+
+    /// The same, with the means to give it up.
+    pub fn transact_revocably<T: Send + 'static>(
+        &self,
+        deadline: Micros,
+        keys: Vec<Declared>,
+        function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
+    ) -> (Spawned<Option<Committed<T>>>, Commitment) {
+        let commitment = Commitment::default();
+        let own = commitment.clone();
+        let task = |handle| declared(handle, (keys, own), function);
+        (self.run((deadline, Error::OutcomeUnknown), task), commitment)
     }
 
     /// Reads `names` as they all were at one instant.
@@ -150,7 +165,7 @@ impl Spawner {
 
 async fn declared<T: 'static>(
     handle: Handle,
-    keys: Vec<Declared>,
+    (keys, commitment): (Vec<Declared>, Commitment),
     mut function: impl FnMut(&mut [Option<Content>]) -> T + 'static,
 ) -> Result<Option<Committed<T>>, Error> {
     check_names(keys.iter().map(|key| &key.name))?;
@@ -169,8 +184,13 @@ async fn declared<T: 'static>(
     let certificates = if keys.iter().any(|key| key.may_write) {
         let function: Function = Box::new(move |seen| future::ready(run(seen)).boxed_local());
         let claims = keys.into_iter().map(|key| Claim::new(&handle, key, None)).collect();
-        match scheduler::submit(&handle, claims, (function, Turn::InOrder), Seniority::default())
-            .await?
+        match scheduler::submit(
+            &handle,
+            claims,
+            (function, Turn::InOrder),
+            (Seniority::default(), commitment),
+        )
+        .await?
         {
             Ending::Committed(certificates) => certificates,
             Ending::Changed | Ending::Withdrawn(_) => return Ok(None),

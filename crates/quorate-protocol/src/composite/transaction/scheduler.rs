@@ -11,12 +11,12 @@ use std::rc::Rc;
 use futures_channel::oneshot;
 use futures_util::future::{Either, LocalBoxFuture, select};
 
-use super::{Declared, MAX_TRANSACTION_KEYS, attempt};
+use super::{Commitment, Declared, MAX_TRANSACTION_KEYS, attempt};
 use crate::certificate::Certificate;
 use crate::client::Cause;
 use crate::composite::executor::Handle;
 use crate::composite::resolve::Seen;
-use crate::envelope::{Content, Nonce, Space, TransactionId};
+use crate::envelope::{Content, Nonce, Space};
 use crate::error::{Error, Reason};
 use crate::map::GroupId;
 use crate::record::{Id, Version};
@@ -76,15 +76,6 @@ pub(super) enum Ending {
     Withdrawn(Seniority),
 }
 
-/// Where a member is, for the task that answers at its deadline.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Progress {
-    /// The deadline of the attempt that it is in, if any.
-    pub(super) running_until: Option<Micros>,
-    /// Present while that attempt may commit its writes.
-    pub(super) committing: Option<TransactionId>,
-}
-
 /// When a member's function runs, among those of its attempt.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Turn {
@@ -125,8 +116,9 @@ pub(super) struct Member {
     pub(super) deadline: Micros,
     pub(super) seniority: Seniority,
     pub(super) cohort: Cohort,
-    pub(super) progress: Rc<Cell<Progress>>,
-    /// It is closed once the caller has been answered at its deadline.
+    /// The deadline of the attempt that it is in, if any.
+    pub(super) running_until: Rc<Cell<Option<Micros>>>,
+    pub(super) commitment: Commitment,
     pub(super) caller: oneshot::Sender<Result<Ending, Error>>,
 }
 
@@ -180,8 +172,7 @@ impl Scheduler {
     fn start(&mut self, handle: &Handle, members: Vec<Member>) {
         self.taken.extend(members.iter().flat_map(Member::locked).map(|id| (id, ())));
         let deadline = members.iter().map(|member| member.deadline).max().unwrap_or(0);
-        let progress = Progress { running_until: Some(deadline), committing: None };
-        members.iter().for_each(|member| member.progress.set(progress));
+        members.iter().for_each(|member| member.running_until.set(Some(deadline)));
         handle.spawn(attempt::run(handle.until(deadline), members));
     }
 
@@ -203,7 +194,7 @@ impl Scheduler {
                 Some((true, _)) => true,
                 _ => !claim.locks || self.is_free(claim.id),
             };
-            if member.caller.is_canceled() {
+            if member.commitment.is_given_up() {
                 continue;
             } else if fits && member.claims.iter().all(may_join) {
                 for claim in &member.claims {
@@ -238,12 +229,12 @@ pub(super) async fn submit(
     handle: &Handle,
     claims: Vec<Claim>,
     (function, turn): (Function, Turn),
-    mut seniority: Seniority,
+    (mut seniority, commitment): (Seniority, Commitment),
 ) -> Result<Ending, Error> {
     if seniority.birth == 0 {
         seniority.birth = handle.now().wall;
     }
-    let ((caller, ending), progress) = (oneshot::channel(), Rc::<Cell<Progress>>::default());
+    let ((caller, ending), running_until) = (oneshot::channel(), Rc::<Cell<_>>::default());
     let deadline = handle.deadline;
     let member = Member {
         claims,
@@ -252,7 +243,8 @@ pub(super) async fn submit(
         deadline,
         seniority,
         cohort: Cohort::Open,
-        progress: progress.clone(),
+        running_until: running_until.clone(),
+        commitment: commitment.clone(),
         caller,
     };
     handle.with(|it| match &mut it.scheduler {
@@ -263,14 +255,15 @@ pub(super) async fn submit(
             Ok(())
         }
     })?;
-    let ended = match (select(ending, handle.sleep_until(deadline)).await, progress.get()) {
-        (Either::Left((ended, _)), _) => ended,
+    let ended = match select(ending, handle.sleep_until(deadline)).await {
+        Either::Left((ended, _)) => ended,
         // The attempt is about to fail, and can say why.
-        (Either::Right((_, ending)), at) if at.running_until == Some(deadline) => ending.await,
-        (_, Progress { committing: Some(id), .. }) => {
-            return Err(Error::undecided(id, Cause::Locked.into()));
-        }
-        _ => return Err(Cause::Locked.into()),
+        Either::Right((_, ending)) if running_until.get() == Some(deadline) => ending.await,
+        Either::Right((_, ending)) => match commitment.give_up() {
+            Some(error) => return Err(error),
+            None => ending.await,
+        },
     };
-    ended.expect("a member is answered before it is dropped")
+    // Only a member that was given up is dropped unanswered.
+    ended.unwrap_or_else(|_| Err(Cause::Locked.into()))
 }

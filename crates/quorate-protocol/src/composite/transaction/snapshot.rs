@@ -7,7 +7,7 @@ use std::rc::Rc;
 use futures_util::{FutureExt, future};
 
 use super::Declared;
-use super::scheduler::{self, Claim, Seniority, Turn};
+use super::scheduler::{self, Claim, Turn};
 use crate::composite::executor::{Handle, all};
 use crate::composite::expiry::{self, Life};
 use crate::composite::resolve::{self, Seen};
@@ -77,7 +77,7 @@ pub(super) async fn read_locked(handle: &Handle, names: &[Vec<u8>]) -> Result<Ve
         own.set(seen);
         future::ready(Ok(Some(contents))).boxed_local()
     };
-    scheduler::submit(handle, claims, (Box::new(function), Turn::First), Seniority::default())
+    scheduler::submit(handle, claims, (Box::new(function), Turn::First), Default::default())
         .await?;
     distinct.values_mut().zip(last.take()).for_each(|(place, seen)| *place = seen);
     Ok(names.iter().map(|name| distinct[name].clone()).collect())

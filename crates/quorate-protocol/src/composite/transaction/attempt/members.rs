@@ -7,7 +7,7 @@ use super::{Attempt, Halt, OPTIMISTIC_ATTEMPTS};
 use crate::certificate::Certificate;
 use crate::client::{Cause, Operation};
 use crate::composite::executor::Handle;
-use crate::composite::transaction::scheduler::{Cohort, Ending, Member, Progress};
+use crate::composite::transaction::scheduler::{Cohort, Ending, Member};
 use crate::error::Error;
 use crate::map::GroupId;
 use crate::record::Id;
@@ -75,7 +75,8 @@ impl Attempt {
     /// Leaves a member for another attempt, if it has time for one. Unless it `is_first`, it goes
     /// behind those that wait.
     pub(super) fn defer(&mut self, mut member: Member, is_first: bool) {
-        member.progress.take();
+        member.running_until.take();
+        member.commitment.reopen();
         if self.handle.now().steady >= member.deadline {
             _ = member.caller.send(Err(Cause::Locked.into()));
             return;
@@ -97,7 +98,7 @@ impl Attempt {
                     let intents = member.locked().map(|id| &self.keys[&id].certificate);
                     let certificates = intents.chain([decision]).flatten().filter(|_| has_written);
                     let ending = Ending::Committed(certificates.cloned().collect());
-                    member.caller.send(Ok(ending)).is_ok()
+                    member.commitment.answer() && member.caller.send(Ok(ending)).is_ok()
                 }
                 Err(halt) => self.dismiss((member, has_written), halt),
             };
@@ -161,12 +162,12 @@ impl Attempt {
 
 /// Keeps a member out of the scheduler until the group of its `key` answers.
 fn await_group(handle: Handle, mut member: Member, key: Id) -> impl Future<Output = ()> {
-    member.progress.set(Progress { running_until: Some(member.deadline), committing: None });
+    member.running_until.set(Some(member.deadline));
     member.cohort = Cohort::Slow(handle.group_of(&key));
     async move {
         match handle.until(member.deadline).start(key, Operation::Get).await {
             Ok(_) if handle.now().steady < member.deadline => {
-                member.progress.take();
+                member.running_until.take();
                 member.claims.iter_mut().for_each(|claim| claim.seen = None);
                 handle.with(|it| it.scheduler.admit(&handle, member));
             }

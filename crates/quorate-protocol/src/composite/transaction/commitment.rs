@@ -1,0 +1,69 @@
+//! Lets a caller on any thread stop waiting for a transaction, and know whether that may have committed.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use crate::client::Cause;
+use crate::envelope::TransactionId;
+use crate::error::Error;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Stage {
+    #[default]
+    Open,
+    /// This attempt may commit its writes.
+    Committing(TransactionId),
+    /// It has committed, and its result is on the way.
+    Answered,
+    GivenUp,
+}
+
+/// How far a transaction has come, as its caller and its attempts agree.
+#[derive(Clone, Default)]
+pub struct Commitment(Arc<Mutex<Stage>>);
+
+impl Commitment {
+    /// Gives the error with which the transaction ends now, and keeps any later attempt from
+    /// committing it. It gives `None` if the result is on the way, or it was given up before.
+    pub fn give_up(&self) -> Option<Error> {
+        let mut stage = self.stage();
+        let error = match *stage {
+            Stage::Open => Cause::Locked.into(),
+            Stage::Committing(id) => Error::undecided(id, Cause::Locked.into()),
+            Stage::Answered | Stage::GivenUp => return None,
+        };
+        *stage = Stage::GivenUp;
+        Some(error)
+    }
+
+    pub(super) fn is_given_up(&self) -> bool {
+        *self.stage() == Stage::GivenUp
+    }
+
+    /// Returns whether the attempt `id` may commit it.
+    pub(super) fn begin(&self, id: TransactionId) -> bool {
+        self.advance(Stage::Committing(id))
+    }
+
+    /// Notes that its attempt will never commit.
+    pub(super) fn reopen(&self) {
+        self.advance(Stage::Open);
+    }
+
+    /// Returns whether its caller will hear of its commit. Otherwise that takes a receipt.
+    pub(super) fn answer(&self) -> bool {
+        self.advance(Stage::Answered)
+    }
+
+    fn advance(&self, next: Stage) -> bool {
+        let mut stage = self.stage();
+        let is_awaited = *stage != Stage::GivenUp;
+        if is_awaited {
+            *stage = next;
+        }
+        is_awaited
+    }
+
+    fn stage(&self) -> MutexGuard<'_, Stage> {
+        self.0.lock().expect("nothing panics while it is held")
+    }
+}
