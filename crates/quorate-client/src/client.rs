@@ -116,12 +116,15 @@ impl Client {
         let room = Room::new(&options.tuning);
         let (spawner, jobs) = Spawner::new();
         let doubts = Doubts::of(map.cluster, namespace);
+        let link =
+            driver::spawn(map, access, (options.clone(), jobs, doubts.clone()), decree, disks)?;
+        let spawner = spawner.within(link.budget(Namer::new(&access.secrets)));
         let shared = Shared {
             access: access.clone(),
-            options: options.clone(),
+            options,
             disks,
             namer: Namer::new(&access.secrets),
-            link: driver::spawn(map, access, (options, jobs, doubts.clone()), decree, disks)?,
+            link,
             doubts,
             spawner,
         };

@@ -12,6 +12,8 @@ use std::time::Duration;
 use futures_channel::oneshot;
 use quorate_net::{Traffic, Waker};
 use quorate_protocol::client::{Cause, Counters, Failure, Operation, Reputation, Success};
+use quorate_protocol::composite;
+use quorate_protocol::envelope::Space;
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::{Id, Version};
 use quorate_protocol::rotation::Decree;
@@ -22,6 +24,7 @@ use self::budget::Budget;
 pub(crate) use self::budget::Charge;
 use crate::error::{Error, Reason};
 use crate::health::Health;
+use crate::seal::Namer;
 
 /// Counted for each operation beyond its name and values, so that reads fill the budget too.
 pub(crate) const OVERHEAD: usize = 256;
@@ -142,6 +145,15 @@ pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
     (Link { shared: shared.clone(), waker }, Inbox(shared))
 }
 
+/// A charge that is refunded when it is dropped.
+struct Loan(Arc<Shared>, Charge);
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        lock(&self.0.queue).budget.refund(self.1);
+    }
+}
+
 /// The handles' end.
 pub(crate) struct Link {
     shared: Arc<Shared>,
@@ -155,6 +167,16 @@ impl Link {
         queue.submissions.push((submission, charge));
         self.wake_if_wanted(queue);
         Ok(())
+    }
+
+    /// The budget for transactions, which reach the thread in another way.
+    pub(crate) fn budget(&self, namer: Namer) -> composite::Budget {
+        let shared = self.shared.clone();
+        Arc::new(move |name, bytes| {
+            let id = namer.id(Space::User, name);
+            let charge = lock(&shared.queue).budget.charge(&id, bytes + OVERHEAD, false)?;
+            Some(Box::new(Loan(shared.clone(), charge)))
+        })
     }
 
     pub(crate) fn open_mailbox(&self) -> usize {

@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
 use quorate_client::{Client, TransactionId};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::budget::Reservation;
-use crate::lanes::NO_ROOM;
+use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::mend::{self, Mend};
 use crate::reading::Reading;
 use crate::resp::Reply;
@@ -46,7 +46,8 @@ impl Call {
         if let Self::Transact(transaction) = self { transaction.bytes() } else { 0 }
     }
 
-    /// Its reply must fit in `room`. A transaction makes sure of that before it writes.
+    /// Its reply must fit in `room`. A transaction makes sure of that before it writes. It ends soon
+    /// after `deadline`, even if the client's thread is late.
     pub(crate) async fn run(
         self,
         client: Client,
@@ -54,6 +55,7 @@ impl Call {
         mut room: Reservation,
     ) -> Outcome {
         let client = || client.with_timeout(deadline - Instant::now());
+        let latest = deadline + (deadline - Instant::now()) / 8;
         let mut fits = move |bytes| {
             room.clear();
             room.grow(bytes, true)
@@ -64,19 +66,27 @@ impl Call {
                     return Ok(Reply::Error(FAILED_WATCH.into()));
                 };
                 if let Some(key) = transaction.timed_key() {
-                    transaction.set_time(Reading::take(client(), key.clone()).await?);
+                    transaction.set_time(by(latest, Reading::take(client(), key.clone())).await??);
                 }
                 if keys.is_empty() {
                     transaction.run(&mut [], fits)
                 } else {
                     let run = move |contents: &mut [_]| transaction.run(contents, &mut fits);
-                    let committed = client().transact_declared(keys, run).await?;
+                    let mut running = client().transact_declared(keys, run);
+                    let committed = match timeout_at(latest, &mut running).await {
+                        Ok(ended) => ended?,
+                        Err(_) => match running.give_up() {
+                            Ok(error) => return Err(error.into()),
+                            Err(running) => running.await?,
+                        },
+                    };
                     committed.map_or(Some(Reply::NullArray), |committed| committed.value)
                 }
             }
             Self::Watch(keys) => {
                 let versions =
-                    try_join_all(keys.iter().map(|(key, _)| client().watch(key))).await?;
+                    by(latest, try_join_all(keys.iter().map(|(key, _)| client().watch(key))))
+                        .await??;
                 keys.iter()
                     .zip(versions)
                     .for_each(|((_, watched), version)| _ = watched.set(version));
@@ -84,13 +94,20 @@ impl Call {
             }
             Self::Mend(mends) => {
                 let results = join_all(mends.iter().map(|mend| client().multi_get(&mend.keys)));
-                let results = results.await.into_iter().map(|values| {
+                let results = by(latest, results).await?.into_iter().map(|values| {
                     values.into_iter().map(|value| Ok(value?.map(Bytes::from))).collect()
                 });
                 Some(mend::reply(&mends, results)?).filter(|it| fits(it.size()))
             }
-            Self::Resolve(id) => Some(Reply::Integer(client().resolve(id).await?.into())),
+            Self::Resolve(id) => {
+                Some(Reply::Integer(by(latest, client().resolve(id)).await??.into()))
+            }
         };
         reply.ok_or_else(|| Failure::not_applied(NO_ROOM))
     }
+}
+
+/// Waits for a step that writes nothing of its caller's.
+async fn by<T>(latest: Instant, step: impl Future<Output = T>) -> Result<T, Failure> {
+    timeout_at(latest, step).await.map_err(|_| Failure::not_applied(OVERDUE))
 }

@@ -32,7 +32,7 @@ use crate::window::{Verdict, Window};
 
 const FENCED: &str = "an earlier write to this key in the pipeline may yet take effect";
 const EXPIRED: &str = "the timeout passed before the gateway could start the command";
-const OVERDUE: &str = "the timeout passed before the replicas answered";
+pub(crate) const OVERDUE: &str = "the timeout passed before the replicas answered";
 pub(crate) const NO_ROOM: &str = "the gateway has no memory left for the reply";
 /// An operation's tag is its first step's id times this, plus its method.
 const METHODS: u64 = Method::ALL.len() as u64;
@@ -428,13 +428,17 @@ impl<S: Store> Lanes<S> {
     }
 
     /// Whether the alarm has rung. If so, it gives up the operations that are overdue: a client's
-    /// thread that is overloaded is late with its own timeouts, and the peer can't wait.
+    /// thread that is overloaded is late with its own timeouts, and the peer can't wait. A call does
+    /// that itself, since only it can name its transaction.
     pub(crate) fn poll_alarm(&mut self, cx: &mut Context) -> bool {
         if !self.alarm.has_rung(cx) {
             return false;
         }
         let (now, margin) = (Instant::now(), self.deadlines.margin());
         for id in self.steps.ids() {
+            if matches!(&self.steps[id].state, State::Running(run) if run.method == Method::Call) {
+                continue;
+            }
             if let Some(run) = self.steps.take_run(id, |run| run.deadline + margin <= now) {
                 let outcome_unknown = !run.method.is_repeatable();
                 self.fail(id, run, Failure { outcome_unknown, cause: OVERDUE.into() }, now);

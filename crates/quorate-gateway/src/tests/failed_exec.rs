@@ -40,6 +40,17 @@ async fn it_is_closed_only_once_its_later_commands_have_ended() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_overdue_exec_is_answered_by_its_call_which_alone_has_its_id() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::After(2000)]);
+    let mut peer = gateway.connect();
+    peer.ask(PAYMENT).await;
+    sleep(Duration::from_secs(2)).await;
+    let replies = peer.replies().await;
+    assert!(replies.starts_with("*2|"), "{replies}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn redis_rs_gets_the_error_for_each_command() {
     for (fate, code) in [(Fate::Unknown, "-UNKNOWN "), (Fate::NotApplied, "-NOTAPPLIED ")] {
         let (replies, _) = failed_exec("CLIENT SETINFO LIB-NAME redis-rs", fate).await;

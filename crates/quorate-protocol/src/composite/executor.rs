@@ -37,6 +37,10 @@ const OWN: Token = 1 << 31;
 /// Gives the id of a name in a space.
 pub type Namer = Arc<dyn Fn(Space, &[u8]) -> Id + Send + Sync>;
 
+/// Takes so many bytes for a transaction on the key of this name, until its result is dropped, or
+/// gives `None` if it has no room.
+pub type Budget = Arc<dyn Fn(&[u8], usize) -> Option<Box<dyn Send>> + Send + Sync>;
+
 type Job = Box<dyn FnOnce(&Handle) + Send>;
 
 /// What an executor is made from. Unlike the executor, it can move to another thread.
@@ -57,7 +61,10 @@ pub struct Setup {
 
 /// Starts tasks on an executor, from any thread.
 #[derive(Clone)]
-pub struct Spawner(mpsc::UnboundedSender<Job>);
+pub struct Spawner {
+    jobs: mpsc::UnboundedSender<Job>,
+    budget: Option<Budget>,
+}
 
 /// The tasks that a [`Spawner`] has sent.
 pub struct Jobs(mpsc::UnboundedReceiver<Job>);
@@ -66,7 +73,29 @@ impl Spawner {
     /// Makes both ends.
     pub fn new() -> (Self, Jobs) {
         let (sender, receiver) = mpsc::unbounded();
-        (Self(sender), Jobs(receiver))
+        (Self { jobs: sender, budget: None }, Jobs(receiver))
+    }
+
+    /// The same, whose transactions count against `budget` until they end.
+    #[must_use]
+    pub fn within(self, budget: Budget) -> Self {
+        Self { budget: Some(budget), ..self }
+    }
+
+    /// Starts a transaction whose arguments have `bytes`, if the budget has room for one on `name`.
+    pub(super) fn run_charged<T: Send + 'static, F: Future<Output = Result<T, Error>> + 'static>(
+        &self,
+        (deadline, name, bytes): (Micros, Vec<u8>, usize),
+        task: impl FnOnce(Handle) -> F + Send + 'static,
+    ) -> Spawned<T> {
+        let charge =
+            self.budget.as_ref().map(|budget| budget(&name, bytes).ok_or(Cause::Overloaded));
+        let charge = charge.transpose();
+        let task = charge.is_ok().then_some(task);
+        self.run((deadline, Error::OutcomeUnknown), async move |handle| {
+            let _charge = charge?;
+            task.expect("it has been charged for")(handle).await
+        })
     }
 
     /// Starts a task at once, with a deadline on the steady clock. Dropping the future cancels nothing.
@@ -77,7 +106,7 @@ impl Spawner {
         task: impl FnOnce(Handle) -> F + Send + 'static,
     ) -> Spawned<T> {
         let (sender, receiver) = oneshot::channel();
-        let sent = self.0.unbounded_send(Box::new(move |handle| {
+        let sent = self.jobs.unbounded_send(Box::new(move |handle| {
             handle.spawn(task(handle.until(deadline)).map(|result| _ = sender.send(result)));
         }));
         Spawned { receiver, stopped: if sent.is_ok() { stopped } else { Error::NotApplied } }

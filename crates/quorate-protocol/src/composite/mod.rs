@@ -15,7 +15,7 @@ mod transaction;
 mod update;
 mod window;
 
-pub use self::executor::{Executor, Jobs, Namer, Setup, Spawned, Spawner};
+pub use self::executor::{Budget, Executor, Jobs, Namer, Setup, Spawned, Spawner};
 pub use self::position::ScanPosition;
 pub use self::resolve::Seen;
 pub use self::scan::{Entry, Listed, Lists, Purpose, Scan};

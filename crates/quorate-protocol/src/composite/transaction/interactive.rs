@@ -11,7 +11,7 @@ use futures_util::{FutureExt, StreamExt};
 
 use super::scheduler::{self, Claim, Ending, Function, Seniority, Turn};
 use super::snapshot::{OPTIMISTIC_PASSES, agree, back_off, expire_alike, get_all};
-use super::{Committed, Declared, check_names, intent};
+use super::{Committed, Declared, check_names, cost, intent};
 use crate::client::Operation;
 use crate::composite::executor::{Handle, Spawned, Spawner, all};
 use crate::composite::expiry;
@@ -143,7 +143,9 @@ impl Transaction {
             |key: &Declared| self.known.get(&key.name).filter(|_| self.reads.contains(&key.name));
         let run = keys.iter().map(|key| (read(key).cloned(), self.writes.get(&key.name).cloned()));
         let (keys, run) = (keys.to_vec(), Vec::from_iter(run));
-        self.spawner.run((self.deadline, Error::OutcomeUnknown), async move |handle| {
+        let contents = self.seen().map(|(_, seen)| &seen.content).chain(self.writes.values());
+        let values = contents.flatten().map(|content| content.bytes.len()).sum();
+        self.spawner.run_charged(cost(self.deadline, &keys, values), async move |handle| {
             let claim =
                 |(key, (read, _)): (_, &(Option<Seen>, _))| Claim::new(&handle, key, read.clone());
             let claims = keys.into_iter().zip(&run).map(claim).collect();

@@ -100,6 +100,12 @@ fn check_names<'a>(names: impl ExactSizeIterator<Item = &'a Vec<u8>>) -> Result<
     }
 }
 
+/// What [`Spawner::run_charged`] needs of a transaction that holds `values` bytes.
+fn cost(deadline: Micros, keys: &[Declared], values: usize) -> (Micros, Vec<u8>, usize) {
+    let bytes = keys.iter().map(|key| key.name.len() + size_of::<Claim>()).sum::<usize>() + values;
+    (deadline, keys.first().map(|key| key.name.clone()).unwrap_or_default(), bytes)
+}
+
 impl Spawner {
     /// Runs `function` on the contents of `keys`, in their order, and commits its changes to them. It
     /// gives `None` if a key lacks its required version.
@@ -121,8 +127,9 @@ impl Spawner {
     ) -> (Spawned<Option<Committed<T>>>, Commitment) {
         let commitment = Commitment::default();
         let own = commitment.clone();
+        let cost = cost(deadline, &keys, 0);
         let task = |handle| declared(handle, (keys, own), function);
-        (self.run((deadline, Error::OutcomeUnknown), task), commitment)
+        (self.run_charged(cost, task), commitment)
     }
 
     /// Reads `names` as they all were at one instant.
