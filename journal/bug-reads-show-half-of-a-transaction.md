@@ -29,7 +29,7 @@ An `EXISTS` that must read again fetches the values as `MGET` does, and needs th
 
 ## What the fix broke
 
-An independent tester of the fix, a model, found two refusals that 0.2.0 does not have. Both are open, and the fix stays, since a refusal is better than half of a transaction.
+An independent tester of the fix, a model, found two refusals that 0.2.0 does not have. The fix stayed, since a refusal is better than half of a transaction. The second has [its own entry](bug-one-member-starves-a-merged-transaction.md).
 
 - `EXISTS` reads again as `MGET` does, so its values must fit in a reply. The second read would have to keep only whether each key is present, and other reads that share it need the values.
 - Any absent key with a transaction's mark counts as one that may have expired. With a clock 1.2 s ahead and a renewed lifetime of 1 s, the wait for the other keys' deadlines never ends. Keeping the deadline in the tombstone would tell the two apart.

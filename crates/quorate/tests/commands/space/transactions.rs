@@ -1,0 +1,36 @@
+//! Transactions and batched updates in a namespace that is past its quota.
+
+use quorate_client::{Change, ErrorKind};
+
+use super::{ask_gateway, open};
+use crate::harness::{Dev, eventually};
+
+#[test]
+fn only_what_grows_a_key_is_refused() {
+    let dev = Dev::start("");
+    let client = open(&dev, "cluster/client/client.toml");
+    for name in ["a", "b", "c"] {
+        client.put(name, [1; 1000]).wait().unwrap();
+    }
+    let listed = dev.run("namespace usage --json").json();
+    let namespace = listed["namespaces"][0]["namespace"].as_str().unwrap();
+    dev.run(&format!("namespace quota {namespace} 100B")).ok();
+    eventually("it is full", || ask_gateway(&dev, "MSET c 1 new 1").contains("quota"));
+
+    // The client's thread is held until both updates wait, so that they share a batch.
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    let blocker = client.update("c", move |_| {
+        _ = released.recv();
+        Change::Keep
+    });
+    let [same, larger] =
+        [1000, 5000].map(|length| client.update("a", move |_| Change::Set(vec![2; length])));
+    drop(release);
+    blocker.wait().unwrap();
+    same.wait().unwrap();
+    assert_eq!(larger.wait().unwrap_err().kind(), ErrorKind::NoRoom);
+
+    assert!(ask_gateway(&dev, &format!("MSET a 1 b {}", "x".repeat(5000))).contains("quota"));
+    eventually("a transaction shrinks keys", || ask_gateway(&dev, "MSET a 1 b 2") == "+OK");
+    client.settle("never written").wait().unwrap();
+}
