@@ -129,7 +129,7 @@ pub(super) fn resume(
         // An expiry, a settle and a rotation change a version too, but none of them is a put.
         let versions = now.version.zip(before.version);
         let is_unput =
-            is_unexplained && versions.is_some_and(|(now, was)| now.has_no_put_since(&was));
+            is_unexplained && versions.is_some_and(|(now, was)| now.has_no_put_since(&was, client));
         if found == Found::Same {
             changes.set(id, None)?;
         } else if now != before && !is_unput {
