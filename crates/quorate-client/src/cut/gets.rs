@@ -45,6 +45,8 @@ pub(super) struct Gets {
     pub(super) decisions: Decisions,
     /// Why the last unreadable record was so.
     pub(super) unreadable: Reason,
+    /// How many rounds have made their gets. One that a new map cuts short does not count.
+    round: Round,
     lanes: Lanes,
     room: usize,
     patience: Patience,
@@ -60,6 +62,7 @@ impl Gets {
             spool,
             decisions: Decisions::default(),
             unreadable: Reason::Malformed,
+            round: 0,
             lanes: Lanes::to_one_group(client, 1),
             room: client.room().count(0),
             patience,
@@ -81,7 +84,6 @@ impl Gets {
     /// version that one before the round found, the key had that version when the round began.
     pub(super) fn run(
         &mut self,
-        round: Round,
         review: &mut Review,
         output: &mut Writer,
         progress: &mut impl FnMut(u64, f64),
@@ -110,6 +112,7 @@ impl Gets {
                 begun += 1;
             }
             let Some((mut batch, began, reads)) = block_on(running.next()) else {
+                self.round += 1;
                 return Ok(has_changed);
             };
             let reads = reads
@@ -130,8 +133,7 @@ impl Gets {
                         let found = read.as_ref().ok().and_then(|read| read.found.as_ref());
                         self.window.ended(began, now, found.map_or(0, Vec::len));
                         let (id, row) = &mut batch.rows[place];
-                        has_changed |=
-                            self.keep(round, *id, &mut row.copy, read).map_err(failed)?;
+                        has_changed |= self.keep(*id, &mut row.copy, read).map_err(failed)?;
                         in_flight -= 1;
                     }
                 }
@@ -166,17 +168,11 @@ impl Gets {
     }
 
     /// Makes a get's result the copy of its id. Says whether that changed the copy.
-    fn keep(
-        &mut self,
-        round: Round,
-        id: Id,
-        copy: &mut Copy,
-        read: Result<Success, Error>,
-    ) -> io::Result<bool> {
+    fn keep(&mut self, id: Id, copy: &mut Copy, read: Result<Success, Error>) -> io::Result<bool> {
         let read = read.map(|read| read.found.zip(read.version)).map_err(|it| it.reason().clone());
         let found = read.as_ref().ok().and_then(Option::as_ref).map(|(found, _)| &found[..]);
         self.largest = found.map_or(0, <[u8]>::len).max(self.largest - self.largest / 16);
-        *copy = match (self.decisions.note(round, id, found).and(read), *copy) {
+        *copy = match (self.decisions.note(self.round, id, found).and(read), *copy) {
             (Ok(None), Copy::Absent) | (Err(_), Copy::Unreadable) => return Ok(false),
             // A restore of a group's disks can make a version recur with another value.
             (Ok(Some((plaintext, new))), Copy::Record(old, place, _))
@@ -193,7 +189,7 @@ impl Gets {
             (Ok(Some((plaintext, new))), old) => {
                 let last_put = match old {
                     Copy::Record(old, _, last_put) if has_same_put(old, new) => last_put,
-                    _ => round,
+                    _ => self.round,
                 };
                 Copy::Record(new, self.spool.push(plaintext)?, last_put)
             }

@@ -140,14 +140,14 @@ impl<'a> Rounds<'a> {
             match self.run_round(round, &mut progress) {
                 Ok(false) => {
                     self.groups.values().for_each(Feeds::release);
-                    if !self.is_overtaken()? {
+                    if self.place_open_transactions()? {
                         break;
                     }
                     // With a writer's credential, this ends the transactions of crashed clients.
                     _ = self.client.sweep().wait();
                     why = Unavailable::Undecided;
                 }
-                Ok(true) => why = Unavailable::Busy,
+                Ok(true) => {}
                 Err(Stop::Moved(map)) => newer_map = Some(map),
                 Err(stop) => return Err(stop),
             }
@@ -186,8 +186,8 @@ impl<'a> Rounds<'a> {
         Ok(())
     }
 
-    /// Whether the copy may have a write that follows a transaction which it lacks.
-    fn is_overtaken(&mut self) -> io::Result<bool> {
+    /// Adds the open transactions that must precede the copy's writes. Says whether it knows of all.
+    fn place_open_transactions(&mut self) -> io::Result<bool> {
         let (Gets { spool, decisions, .. }, mut lookup) = (&mut self.gets, self.table.lookup());
         spool.flush()?;
         let mut keys = BTreeMap::new();
@@ -199,7 +199,12 @@ impl<'a> Rounds<'a> {
             };
             keys.insert(id, key);
         }
-        Ok(decisions.is_overtaken(&keys))
+        let (overtaken, deadline) =
+            (decisions.overtaken(&keys), Now::read().steady + self.client.timeout_micros());
+        let count = overtaken.len();
+        let preceding = pollster::block_on(self.client.spawner().follow(deadline, overtaken)).ok();
+        tracing::debug!(count, is_known = preceding.is_some(), "a snapshot followed transactions");
+        Ok(preceding.map(|preceding| decisions.include(preceding)).is_some())
     }
 
     /// Says whether any copy has changed.
@@ -214,8 +219,7 @@ impl<'a> Rounds<'a> {
         };
         let mut review = self.table.review(&self.map, &lists, mentions)?;
         let mut got = self.table.writer(&self.map)?;
-        let has_changed =
-            self.gets.run(round, &mut review, &mut got, progress).map_err(Stop::Failed)?;
+        let has_changed = self.gets.run(&mut review, &mut got, progress).map_err(Stop::Failed)?;
         self.table.add([review.confirmed, got])?;
         if count > FEW_AT_RISK {
             self.time_per_get =

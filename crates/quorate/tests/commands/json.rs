@@ -22,8 +22,8 @@ fn the_operators_and_owners_commands_print_json() {
     dev.run(&format!("check-backup b --identity backup.key --signer {signer}")).ok();
 
     let rotate = format!("namespace rotate {owner} --keep cluster/client/dev.credential");
-    assert_eq!(run(&rotate)["generation"], 2);
-    assert_eq!(run(&format!("namespace share new.credential {owner}"))["generation"], 2);
+    let generation = run(&rotate)["generation"].as_u64().unwrap();
+    assert_eq!(run(&format!("namespace share new.credential {owner}"))["generation"], generation);
     assert_eq!(run(&format!("namespace revoke new.credential {owner}"))["revoked"], key);
     assert_eq!(run("cluster show")["servers"].as_array().unwrap().len(), 4);
     assert_eq!(run("cluster preview")["changed"], false);

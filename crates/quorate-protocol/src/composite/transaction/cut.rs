@@ -1,9 +1,12 @@
 //! Reads records as they are stored, and says what those of one instant stand for.
 
+mod follow;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
 
+use self::follow::{Overtaken, Preceding};
 use super::intent;
 use super::status::{Entry, Listed, Status};
 use crate::client::{Operation, Success};
@@ -26,7 +29,7 @@ impl Spawner {
     }
 }
 
-/// Numbers the rounds of a copy. Every get of one round ends before the next round begins.
+/// Numbers the rounds of a copy. Each brings all of the copy up to date before the next begins.
 pub type Round = u64;
 
 /// A key as a copy has it.
@@ -94,31 +97,49 @@ impl Decisions {
         self.open().flat_map(|(entry, _)| &entry.keys).map(|key| key.id).collect()
     }
 
-    /// Whether the copy may have a write that an undecided transaction must precede. That one has
-    /// then validated its keys, and may yet commit, so the copy can neither have it nor lack it.
+    /// The undecided transactions that may have to precede a write of the copy. Such a one has validated
+    /// its keys and may yet commit, so the copy can't simply lack it.
     ///
     /// `keys` has each of [`Decisions::open_keys`] that is readable.
-    pub fn is_overtaken(&self, keys: &BTreeMap<Id, Copied>) -> bool {
-        self.open().any(|(entry, found_in)| {
-            let copied = || entry.keys.iter().map(|listed| (listed, keys.get(&listed.id)));
-            let holds = |key: Option<&Copied>| key.is_some_and(|key| key.locker == Some(entry.id));
+    pub fn overtaken(&self, keys: &BTreeMap<Id, Copied>) -> Vec<Overtaken> {
+        let examine = |(entry, found_in): (&Entry, Round)| {
             // Only a put erases an intent. A transaction validates after its entry is saved, and
             // that was not yet so when the round before `found_in` began.
             let is_unlocked = |listed: &Listed, key: &Copied| {
-                listed.is_locked
-                    && key.locker != Some(entry.id)
-                    && ((key.version.counter, key.version.tag) == (0, 0)
-                        || listed.version.is_some_and(|it| has_same_put(it, key.version))
-                        || key.last_put + 1 < found_in)
+                (key.version.counter, key.version.tag) == (0, 0)
+                    || listed.version.is_some_and(|it| has_same_put(it, key.version))
+                    || key.last_put + 1 < found_in
             };
-            let is_disturbed = |(listed, key): (&Listed, Option<&Copied>)| match listed.is_locked {
-                true => !holds(key),
-                false => key.map(|key| key.version) != listed.version.map(plain_if_absent),
-            };
-            copied().any(|(_, key)| holds(key))
-                && !copied().any(|(listed, key)| key.is_some_and(|key| is_unlocked(listed, key)))
-                && copied().any(is_disturbed)
-        })
+            let (mut held, mut missing, mut has_changed_read, mut is_unsure) =
+                (None, Vec::new(), false, false);
+            for listed in &entry.keys {
+                match (keys.get(&listed.id), listed.is_locked) {
+                    (Some(key), true) if key.locker == Some(entry.id) => {
+                        held = Some((listed.id, key.version))
+                    }
+                    (key, true) => {
+                        missing.push((listed.id, key.is_some_and(|key| is_unlocked(listed, key))))
+                    }
+                    (Some(key), false) if let Some(read) = listed.version => {
+                        has_changed_read |= key.version != plain_if_absent(read);
+                    }
+                    (_, false) => is_unsure = true,
+                }
+            }
+            let may_be_erased = missing.iter().any(|(_, is_unlocked)| !is_unlocked);
+            let overtaken = Overtaken { id: entry.id, held: held?, missing, has_changed_read };
+            (has_changed_read || is_unsure || may_be_erased).then_some(overtaken)
+        };
+        self.open().filter_map(examine).collect()
+    }
+
+    /// Makes the copy have the transactions that [`Spawner::follow`] has found to precede it.
+    pub fn include(&mut self, Preceding(mut committed): Preceding) {
+        for entry in self.0.values_mut().flat_map(|(status, _)| &mut status.entries) {
+            if let Some(writes) = committed.remove(&entry.id.nonce) {
+                entry.writes = Some(writes);
+            }
+        }
     }
 
     /// Replaces an intent by its key's new content if the copy has its transaction's commit, and
