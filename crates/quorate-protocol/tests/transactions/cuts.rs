@@ -93,6 +93,7 @@ fn has_payment(
     let ((mut decisions, keys), a) = (copy(world, Some(put)), world.read(user("a")).found.unwrap());
     let (reader, is_on) = (world.client(false, PATIENCE), Rc::new(Cell::new(true)));
     let followed = reader.follow(world.deadline(), decisions.overtaken(&keys));
+    world.pass(10 * MILLISECOND);
     let is_slow = is_on.clone();
     world.fate = Box::new(move |key, operation| {
         let waits = is_slow.get() && matches!(operation, Operation::Get) && lost(key);
