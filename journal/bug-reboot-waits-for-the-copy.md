@@ -18,3 +18,6 @@ Moving the bookmarks on was rejected. A peer may hold an unsaved record of such 
 ## Test and cost
 
 `a_rebooted_member_votes_before_it_fetches_what_its_peers_have_copied` failed before the fix. The replica lists that part of its peers' feeds twice.
+
+The simulator's check `Repaired` took this for a cursor that had passed a saved record, in seed 148. It now excuses the gained slots, but only at the ends of pages that a replica was given during such a merge.
+Every later cursor is checked for all slots, so a replica that did not go back would still fail it.

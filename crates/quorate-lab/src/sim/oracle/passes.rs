@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_protocol::incarnation::Standing;
-use quorate_protocol::map::{Epoch, NodeId, slot};
+use quorate_protocol::map::{Epoch, NodeId, Phase, slot};
 use quorate_protocol::record::{Key, Version};
 use quorate_protocol::replica::Event;
 use quorate_protocol::storage::Storage;
@@ -22,6 +22,9 @@ pub struct Passes {
     given: BTreeMap<(usize, Key), Version>,
     /// The last cursor that was sent in each session.
     cursors: BTreeMap<Wire, Cursor>,
+    /// The ends of the pages that each server was given while it recovered in a copy, by issuer and
+    /// position. Before those it may leave out the slots that it is gaining.
+    put_off: BTreeSet<(usize, u64, u64)>,
     /// The peers whose feeds each server has read to the end, in each epoch.
     ended: BTreeMap<(usize, Epoch), BTreeSet<NodeId>>,
     /// The peers that have been declared faulty to each server, in each epoch.
@@ -33,9 +36,24 @@ impl World {
         self.servers[&index].standing.as_ref().map_or(0, |standing| standing.epoch)
     }
 
+    fn is_recovering_in_copy(&self, index: usize) -> bool {
+        let server = &self.servers[&index];
+        let map = self.operator.maps.iter().find(|map| map.epoch() == self.epoch_of(index));
+        server.standing.as_ref().is_some_and(|standing| !standing.is_voting())
+            && map.is_some_and(|map| {
+                matches!(map.phase, Phase::Copying { .. })
+                    && map.layout.group_with(server.node).is_some()
+            })
+    }
+
     /// Sees what reaches a server.
     pub fn observe_event(&mut self, index: usize, event: &Event) {
         let (namespace, epoch) = (self.keys[0].namespace, self.epoch_of(index));
+        if let Event::PeerReply(_, Reply::Page { page, .. }) = event
+            && self.is_recovering_in_copy(index)
+        {
+            self.oracle.passes.put_off.insert((index, page.next.issuer, page.next.position));
+        }
         let Passes { given, ended, .. } = &mut self.oracle.passes;
         let mut give = |key, version: Version| {
             let highest = given.entry((index, key)).or_insert(version);
@@ -99,6 +117,14 @@ impl World {
         let Ok(rest) = server.store.feed(cursor.position, usize::MAX) else { return };
         let epoch = self.epoch_of(follower);
         let Some(map) = self.operator.maps.iter().find(|map| map.epoch() == epoch) else { return };
+        let is_put_off =
+            self.oracle.passes.put_off.contains(&(follower, cursor.issuer, cursor.position));
+        let owed = match &map.phase {
+            Phase::Copying { .. } if is_put_off => map.layout.slots_of(other.node),
+            // The request may have left before the switch.
+            Phase::Switching { previous, .. } if is_put_off => previous.slots_of(other.node),
+            _ => map.slots_kept_by(other.node),
+        };
         let is_skipped = |key: &&Key| {
             let stamp = server.store.image.borrow().stamp(key);
             let given = self.oracle.passes.given.get(&(follower, **key));
@@ -107,7 +133,7 @@ impl World {
                 && self.oracle.saved.get(key).is_some_and(|saved| stamp <= *saved)
                 && !self.oracle.is_planted(&stamp)
                 && !rest.entries.iter().any(|(later, _)| later == *key)
-                && map.slots_kept_by(other.node).contains(slot(&key.id))
+                && owed.contains(slot(&key.id))
         };
         if let Some(key) = self.keys.iter().find(is_skipped) {
             self.oracle.fail(Check::Repaired, format!("s{follower} is past s{index}'s {key:?}"));
