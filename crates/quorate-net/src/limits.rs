@@ -13,8 +13,8 @@ pub struct Limits {
     pub connections: usize,
     /// How long a dial may take, and how long a caller has to send its first frame.
     pub handshake: Duration,
-    /// How long a dialled session may owe a reply and bring no byte, before it is pinged. After as
-    /// long again, a new connection may replace it.
+    /// How long a dialled session may owe a reply and bring no byte, before it is pinged. An idle one
+    /// gets four times that. Once as long has passed after the ping, a new connection may replace it.
     pub silence: Duration,
     /// The longest first frame from a caller, in bytes.
     pub first_frame: usize,

@@ -16,7 +16,7 @@ use foldhash::{HashMap, HashSet};
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::map::{Node, NodeId};
 
-use super::watchdog::{Alarm, PING, UNASKED_PONGS_SINCE};
+use super::watchdog::{Alarm, PING};
 use super::{Endpoint, Event, Phase};
 use crate::socket;
 use crate::stream::Failure;
@@ -27,8 +27,6 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const STAGGER: Duration = Duration::from_millis(250);
 /// Whoever runs a replica also answers for its name, and each address tried takes a descriptor.
 const MAX_ADDRESSES: usize = 8;
-/// How often the silence that a session is allowed can double.
-const MAX_DOUBLINGS: u32 = 5;
 
 type Resolver = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
 /// A name, and what came of looking it up.
@@ -56,8 +54,6 @@ struct Peer {
     last_good: Option<SocketAddr>,
     backoff: Duration,
     dialled: Instant,
-    /// How many of its sessions were replaced for their silence.
-    replaced: u32,
 }
 
 impl Peer {
@@ -161,7 +157,6 @@ impl Endpoint {
             last_good: self.dialler.remembered.remove(&node.address),
             backoff: FIRST_BACKOFF,
             dialled: now,
-            replaced: 0,
         };
         self.dialler.peers.insert(id, peer);
         self.dialler.schedule(id, Some(now));
@@ -189,14 +184,10 @@ impl Endpoint {
         }
     }
 
-    /// Notes that the session to `id` owes one more reply.
+    /// Begins to watch the session to `id`, whose greeting has been queued, unless it is watched already.
     pub(super) fn watch(&mut self, id: NodeId) {
-        let Some(peer) = self.dialler.peers.get(&id) else { return };
-        let Some(session) = peer.session.and_then(|it| self.connections.get_mut(&it)) else {
-            return;
-        };
-        session.watchdog.asked(self.woke);
-        if peer.due.is_none() && peer.round.is_none() {
+        let is_unwatched = |peer: &Peer| peer.due.is_none() && peer.round.is_none();
+        if self.dialler.peers.get(&id).is_some_and(is_unwatched) {
             self.dialler.schedule(id, Some(self.woke + self.limits.silence));
         }
     }
@@ -211,15 +202,10 @@ impl Endpoint {
 
     /// Checks the session to `id`, and returns whether it has none that works.
     fn needs_round(&mut self, id: NodeId, now: Instant) -> bool {
-        let Peer { session: Some(session), replaced, .. } = self.dialler.peers[&id] else {
-            return true;
-        };
+        let Some(session) = self.dialler.connection(id) else { return true };
         let Some(connection) = self.connections.get_mut(&session) else { return true };
-        // An older release is silent while a long request arrives, so it gets more time at each try.
-        let doublings = if connection.stream.version < UNASKED_PONGS_SINCE { replaced } else { 0 };
-        let silence = self.limits.silence * (1 << doublings.min(MAX_DOUBLINGS));
-        match connection.watchdog.check(now, silence) {
-            Alarm::None => {}
+        let silence = self.limits.silence;
+        match connection.watchdog.check(now, silence, connection.stream.version) {
             Alarm::Later(time) => self.dialler.schedule(id, Some(time)),
             Alarm::Ping => {
                 connection.stream.queue(&mut self.shared, &PING);
@@ -329,7 +315,6 @@ impl Endpoint {
         let won = round.attempts.extract_if(.., |attempt| attempt.0 == connection).next();
         (peer.last_good, peer.dialled) = (won.map(|attempt| attempt.1), Instant::now());
         if let Some(silent) = peer.session.replace(connection) {
-            peer.replaced = peer.replaced.saturating_add(1);
             self.remove(silent);
         }
         self.end_round(id);

@@ -160,9 +160,7 @@ impl Endpoint {
     /// [`Endpoint::send`], for a request of any type.
     pub fn send_message(&mut self, id: NodeId, request: &impl Message) {
         if let Some(connection) = self.dialler.connection(id) {
-            if request.awaits().is_some() {
-                self.watch(id);
-            }
+            self.watch(id);
             self.queue(connection, request);
         }
     }
@@ -347,7 +345,11 @@ impl Endpoint {
                 self.ended.push(Event::Reply(node, Reply::Refused { request, why }));
             }
         } else {
+            let before = connection.stream.queued();
             connection.stream.queue(&mut self.shared, message);
+            if message.awaits().is_some() {
+                connection.watchdog.asked(self.woke, connection.stream.queued() - before);
+            }
             connection.await_flush(id, self.woke, &mut self.dirty);
             self.settle(id, Ok(()));
         }
