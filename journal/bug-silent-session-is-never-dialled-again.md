@@ -9,11 +9,16 @@ Only the kernel ended a dead session, and the proxy's kernel acknowledged all da
 
 ## Fix
 
-The transport watches each session that it dialled, so clients, replicas and the operator's commands all gain. After 3 s with a reply owed and no byte received, it sends a ping. After 3 s more it dials
+The transport watches each session that it dialled, so clients, replicas and the operator's commands all gain. After 3 s with no byte received, or 12 s if no reply is owed, it sends a ping. After 3 s more it dials
 beside the session. It gives the session up only if the new connection finishes its handshake while the old one is still silent.
 
 The ping is a status request with a reserved id, so 0.2.0 answers it too. It may wait behind a long request on a slow link. So the accepting side answers unasked, once a second, while a request is arriving.
-0.2.0 does not, and its sessions are allowed twice the silence each time that one is replaced, up to 96 s a step.
+0.2.0 does not, and gets a second more for each 8 KB of the longest request that it owes an answer to.
+
+## What failed first
+
+An independent tester of this fix, a model, broke its first form in three ways. It watched only sessions that owed a reply, but a client asks a merging replica nothing, and waits to be told that it votes.
+For 0.2.0 it doubled the silence at each replacement. That never went down again, so recovery took 39 s at the fourth fault. And a new process still cut off its first slow put.
 
 ## Rejected
 
@@ -23,5 +28,5 @@ The ping is a status request with a reserved id, so 0.2.0 answers it too. It may
 
 ## Tests and cost
 
-`quorate-net/tests/silence.rs` has a proxy that the test turns by hand. It shows the replacement, and that a held request, a paused server and a slow transfer each keep their session.
-A busy session carries one more frame of 13 bytes a second. A session that dies after it has answered a ping is found only with its next request.
+`quorate-net/tests/silence.rs` has a proxy that the test turns by hand. It shows the replacement, also of an idle session, and that a held request, a paused server and a slow transfer to either release keep their session.
+A busy session carries one more frame of 13 bytes a second. An idle one carries a ping every 12 s, and its endpoint wakes every 3 s.

@@ -104,13 +104,10 @@ fn unknown_puts_are_bounded_and_finished_in_the_background() {
     begin_outage(&mut cluster);
     let (client, value) = (cluster.client(), vec![7; MAX_VALUE]);
     let names: Vec<String> = (0..16).map(|index| format!("key-{index}")).collect();
-    std::thread::scope(|scope| {
-        for name in &names {
-            scope.spawn(|| {
-                assert!(fail(&client, |c| c.put(name.as_str(), &value)).is_outcome_unknown())
-            });
-        }
-    });
+    // Sent together, most would be refused unsigned.
+    for name in &names {
+        assert!(fail(&client, |client| client.put(name.as_str(), &value)).is_outcome_unknown());
+    }
     let refusal = Error::NotApplied(Reason::Protocol(Cause::TooManyInDoubt { group: 0 }));
     assert_eq!(fail(&client, |client| client.put("one more", "v")), refusal);
     assert!(fail(&client, |client| client.delete("makes room")).is_outcome_unknown());

@@ -146,6 +146,14 @@ impl Jobs {
         matches!(self.open.get(&job), Some(Job::Operation { deadline, .. }) if now < *deadline)
     }
 
+    /// The deadline of an open operation.
+    pub(crate) fn deadline(&self, job: JobId) -> Option<Micros> {
+        match self.open.get(&job)? {
+            Job::Operation { deadline, .. } => Some(*deadline),
+            _ => None,
+        }
+    }
+
     /// How long a step waits for the last members, where `grace` is the usual.
     pub(crate) fn stretch(&self, job: JobId, grace: Micros) -> Micros {
         match self.open.get(&job) {

@@ -358,18 +358,10 @@ impl<C: Cipher> Client<C> {
 
     fn enqueue(&mut self, waiting: Waiting) {
         let queue = self.cx.queue(self.cx.links.map.layout.group_of(&waiting.id));
-        queue.flow.allow_for(waiting.deadline.saturating_sub(waiting.since));
+        let timeout = waiting.deadline.saturating_sub(waiting.since);
+        queue.flow.allow_for(timeout);
+        queue.bandwidth.allow_for(timeout);
         queue.push(waiting);
-    }
-
-    /// A key's updates keep their order, and take one place between them.
-    fn enqueue_update(&mut self, waiting: Waiting, function: (Function, Growth)) {
-        let Waiting { job, id, .. } = waiting;
-        if !self.updates.contains_key(&id) {
-            self.enqueue(waiting);
-        }
-        let updates = self.updates.entry(id);
-        updates.or_insert_with(|| Updates::new(id, Admission::Waiting)).push(job, function);
     }
 
     /// Puts an operation that has begun in the next lookup.
@@ -459,10 +451,9 @@ impl<C: Cipher> Client<C> {
         items: Vec<(JobId, Item)>,
         split_for: BTreeSet<usize>,
     ) {
-        self.cx.outbox.started(group, &items);
         self.start(group, |cx, round| {
             let mut write = Write::new(cx, round, items);
-            write.split_for = split_for;
+            (write.split_for, write.on_wire) = (split_for, cx.outbox.started(group, &write));
             Phase::Write(Box::new(write))
         });
     }
@@ -472,7 +463,7 @@ impl<C: Cipher> Client<C> {
         let Some(Task { round, phase: Phase::Write(write) }) = self.tasks.remove(&request) else {
             return;
         };
-        self.cx.outbox.finished(round.group, write.items());
+        self.cx.outbox.finished(round.group, &write);
         let (parts, split_for) = write.split();
         for mut items in parts {
             items.retain(|(job, _)| self.cx.jobs.is_open(*job));
@@ -532,7 +523,10 @@ impl<C: Cipher> Client<C> {
         let leavers = std::mem::take(&mut self.cx.leavers);
         if progress == Progress::Finished {
             if let Phase::Write(write) = &task.phase {
-                self.cx.outbox.finished(task.round.group, write.items());
+                let (group, time) = (task.round.group, self.cx.now.steady - task.round.began);
+                self.cx.outbox.finished(group, write);
+                let distance = self.cx.group(group).ranking.distance;
+                self.cx.queue(group).bandwidth.finished(write.on_wire, time, distance);
             }
             if let Phase::Read(read) = &task.phase
                 && let Some(id) = read.raced()
@@ -649,12 +643,7 @@ impl<C: Cipher> Client<C> {
             Next::Wait => {}
             Next::Prepare(attempt) => self.start_prepare(attempt),
             Next::Read(job) => self.repeat(job, id, Work::Get),
-            Next::Idle => {
-                if let Some(Admission::Begun(place)) = self.updates.remove(&id).map(|u| u.admission)
-                {
-                    self.cx.jobs.released.extend(place);
-                }
-            }
+            Next::Readmit | Next::Idle => self.end_updates(id),
         }
     }
 

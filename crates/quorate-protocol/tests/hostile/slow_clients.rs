@@ -106,3 +106,55 @@ fn a_client_that_only_updates_recovers_from_a_slow_spell() {
     let saved = load(&mut wired, 6);
     assert!(saved > 1000, "{saved}");
 }
+
+/// Four callers for each of 100 keys write 200 KB at a time, to a group that is 250 ms away. The link
+/// carries 13 such values a second to every member, or 110 for callers with a gateway's short timeout.
+#[test]
+fn an_overload_of_large_values_is_refused_unsigned() {
+    const SIZE: usize = 200_000;
+    let writes: [fn() -> Operation; 3] = [
+        || Operation::Put(vec![7; SIZE]),
+        || Operation::Overwrite(SIZE, Box::new(|_| Some(vec![7; SIZE]))),
+        || Operation::Update(Box::new(|_| Some(vec![7; SIZE]))),
+    ];
+    let links = [(speed(96), 5 * SECOND), (speed(12), 1500 * MILLISECOND)];
+    for (write, (speed, timeout)) in writes.into_iter().flat_map(|it| links.map(|link| (it, link)))
+    {
+        let mut wired = Wired::new();
+        (wired.delay, wired.up.speed, wired.down.speed) = (125 * MILLISECOND, speed, speed);
+        let (mut idle, mut saved, mut unknown) = (Vec::from_iter(0..400), 0, 0);
+        for step in 0..200 {
+            let now = wired.group.clock();
+            for caller in idle.drain(..) {
+                wired.client.submit(
+                    now,
+                    caller,
+                    id(caller as usize % 100),
+                    write(),
+                    now.steady + timeout,
+                );
+            }
+            wired.run(SECOND / 10);
+            for (caller, result) in std::mem::take(&mut wired.ended) {
+                idle.push(caller);
+                saved += usize::from(step >= 100 && result.is_ok());
+                unknown += usize::from(step >= 100 && result.is_err_and(|it| it.outcome_unknown));
+            }
+        }
+        assert!(saved > 50 && unknown < saved / 10, "{saved} saved, {unknown} unknown");
+    }
+}
+
+#[test]
+fn large_updates_that_wait_for_their_turns_do_not_stop_other_writes() {
+    let mut wired = Wired::new();
+    wired.is_lost = |_, request| match request {
+        Request::Lookup { lookup, .. } => lookup.prepares.is_some(),
+        request => matches!(request, Request::Prepare { .. }),
+    };
+    for key in 10..14 {
+        wired.submit(key, Operation::Overwrite(LARGE, Box::new(|_| Some(vec![7; LARGE]))));
+    }
+    wired.submit(1, Operation::Put(vec![7]));
+    assert_eq!(wired.finish(1).err(), None);
+}

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::write::Write;
 use crate::batch::{Item, MAX_ITEMS};
 use crate::client::context::Context;
 use crate::client::jobs::JobId;
+use crate::client::policy::bandwidth::LARGE;
 use crate::client::{Cipher, Tuning};
 use crate::map::GroupId;
 use crate::wire::FRAME_BUDGET;
@@ -16,9 +18,11 @@ struct Tray {
     bytes: usize,
     /// The bytes of the batches sent and not yet finished.
     in_flight: usize,
+    /// Those bytes, less the values that members have accepted and so are not sent.
+    on_wire: usize,
 }
 
-fn weight<'a>(items: impl Iterator<Item = &'a Item>) -> usize {
+pub(super) fn weight<'a>(items: impl Iterator<Item = &'a Item>) -> usize {
     items.map(|item| item.ciphertext.len() + size_of::<Item>()).sum()
 }
 
@@ -28,9 +32,11 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    /// How many of a group's items could be sent now.
-    pub(crate) fn ready(&self, group: GroupId, tuning: &Tuning) -> usize {
-        let has_room = |tray: &&Tray| tray.in_flight < tuning.limits.batch_bytes_in_flight;
+    /// How many of a group's items could be sent now, if `limit` bytes may be on their way.
+    pub(crate) fn ready(&self, (group, limit): (GroupId, usize), tuning: &Tuning) -> usize {
+        let has_room = |tray: &&Tray| {
+            tray.in_flight < tuning.limits.batch_bytes_in_flight && tray.on_wire < limit
+        };
         self.trays.get(&group).filter(has_room).map_or(0, |tray| tray.items.len())
     }
 
@@ -39,9 +45,18 @@ impl Outbox {
         self.trays.get(&group).map_or(0, |tray| tray.bytes)
     }
 
+    /// How many bytes are on their way to each member of a group.
+    pub(crate) fn on_wire(&self, group: GroupId) -> usize {
+        self.trays.get(&group).map_or(0, |tray| tray.on_wire)
+    }
+
     /// A group's next items to sign together.
-    pub(crate) fn take(&mut self, group: GroupId, tuning: &Tuning) -> Option<Vec<(JobId, Item)>> {
-        let most = self.ready(group, tuning).min(tuning.batch_items.clamp(1, MAX_ITEMS));
+    pub(crate) fn take(
+        &mut self,
+        (group, limit): (GroupId, usize),
+        tuning: &Tuning,
+    ) -> Option<Vec<(JobId, Item)>> {
+        let most = self.ready((group, limit), tuning).min(tuning.batch_items.clamp(1, MAX_ITEMS));
         let tray = self.trays.get_mut(&group).filter(|_| most > 0)?;
         let mut bytes = 0;
         let fits = |(_, item): &&(JobId, Item)| {
@@ -54,15 +69,19 @@ impl Outbox {
         Some(tray.items.drain(..count).collect())
     }
 
-    /// Counts a batch as in flight, until it has [finished](Self::finished).
-    pub(crate) fn started(&mut self, group: GroupId, items: &[(JobId, Item)]) {
-        self.trays.entry(group).or_default().in_flight +=
-            weight(items.iter().map(|(_, item)| item));
+    /// Counts a batch as in flight, until it has [finished](Self::finished). Returns how many bytes are
+    /// then on their way to each member.
+    pub(crate) fn started(&mut self, group: GroupId, write: &Write) -> usize {
+        let tray = self.trays.entry(group).or_default();
+        tray.in_flight += weight(write.items().iter());
+        tray.on_wire += write.first_bytes;
+        tray.on_wire
     }
 
-    pub(crate) fn finished(&mut self, group: GroupId, items: &[Item]) {
+    pub(crate) fn finished(&mut self, group: GroupId, write: &Write) {
         if let Some(tray) = self.trays.get_mut(&group) {
-            tray.in_flight -= weight(items.iter());
+            tray.in_flight -= weight(write.items().iter());
+            tray.on_wire -= write.first_bytes;
         }
     }
 
@@ -87,6 +106,11 @@ impl<C: Cipher> Context<C> {
         self.queue(group);
         let tray = self.outbox.trays.entry(group).or_default();
         tray.bytes += weight(std::iter::once(&item));
-        tray.items.push_back((job, item));
+        // The store of a large value ends its update, so it goes ahead of those that have further to go.
+        let is_last_step = item.bid.is_none() && !self.jobs.is_operation(job);
+        match is_last_step && item.ciphertext.len() >= LARGE {
+            true => tray.items.push_front((job, item)),
+            false => tray.items.push_back((job, item)),
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! A client runs one instance of a key at a time. All its updates that were waiting when the prepare
 //! was sent ride in it, applied in order.
 
+mod admission;
 mod crossing;
 mod room;
 
@@ -43,6 +44,8 @@ struct BatchedUpdate {
     job: JobId,
     function: Function,
     growth: Growth,
+    /// Present if it may be held back for overload: when it came, and its size if that is known.
+    arrival: Option<(Micros, usize)>,
     /// What the function was last given, and whether it wrote.
     found: Option<Vec<u8>>,
     version: Option<Version>,
@@ -59,6 +62,7 @@ impl BatchedUpdate {
             job,
             function,
             growth: Growth::None,
+            arrival: None,
             found: None,
             version: None,
             wrote: false,
@@ -89,6 +93,8 @@ pub(crate) enum Next {
     Wait,
     Prepare(Attempt),
     Read(JobId),
+    /// The updates that are left must be admitted anew.
+    Readmit,
     /// No update of the key is left.
     Idle,
 }
@@ -115,6 +121,8 @@ pub(crate) struct Updates {
     prepared_in: u64,
     /// A get has failed to confirm that the batched updates write nothing.
     is_unconfirmed: bool,
+    /// Whether an instance has begun.
+    has_run: bool,
 }
 
 impl Updates {
@@ -132,6 +140,7 @@ impl Updates {
             proposer,
             prepared_in: 0,
             is_unconfirmed: false,
+            has_run: false,
         }
     }
 
@@ -168,6 +177,7 @@ impl Updates {
             self.batched.is_empty() && self.own.is_none() && self.proposer.ballot().is_none();
         (is_new && !self.queue.is_empty() && self.put_to_store(cx).is_none()).then(|| {
             std::mem::swap(&mut self.batched, &mut self.queue);
+            self.has_run = true;
             self.proposer.prepare_in_column(cx, ballot)
         })
     }
@@ -185,6 +195,9 @@ impl Updates {
         self.batched.retain(|update| cx.jobs.is_open(update.job));
         if self.batched.is_empty() {
             (self.own, self.is_unconfirmed) = (None, false);
+            if self.must_be_readmitted(cx) {
+                return Next::Readmit;
+            }
         }
         if self.own.is_none() {
             self.batched.append(&mut self.queue);
@@ -192,6 +205,7 @@ impl Updates {
         if self.batched.is_empty() {
             return Next::Idle;
         }
+        self.has_run = true;
         if let Some(put) = self.put_to_store(cx) {
             return self.send(cx, None, put);
         }
@@ -339,6 +353,7 @@ impl Updates {
                 if let Some(next) = self.cross(cx, &mut base, plaintext.as_ref()) {
                     return next;
                 }
+                self.refuse_late(cx);
                 self.build_on(cx, base, plaintext, None)
             }
             (
@@ -431,6 +446,7 @@ impl Updates {
             return self.fail(cx, Cause::VersionExhausted);
         };
         let successor = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
+        cx.queue(cx.group_of(&self.id)).bandwidth.proposed(plaintext.len());
         self.stake(cx, base, &successor);
         self.send_hinted(cx, Some(base), successor, hint)
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::outbox::weight;
 use super::prepare::Preemption;
 use super::round::Round;
 use crate::batch::{Batch, BatchRoot, Hint, Item};
@@ -60,6 +61,9 @@ pub(crate) struct Write {
     /// The members on whose word its items have been split off from others. Each has that right once,
     /// so liars can't make the client sign every item alone.
     pub(crate) split_for: BTreeSet<usize>,
+    /// The size of what each member is sent first, and that of all that was then on its way to one.
+    pub(crate) first_bytes: usize,
+    pub(crate) on_wire: usize,
 }
 
 /// The hints of the items whose jobs are still open.
@@ -117,6 +121,7 @@ impl Write {
         if last_era.is_none() && batch.items.iter().any(|item| item.bid.is_none()) {
             copy_to_recovering(cx, round.group, &batch);
         }
+        let first_bytes = weight(brief.as_ref().unwrap_or(&batch).items.iter());
         let (quorate_at, withheld_at) = (None, None);
         Self {
             batch,
@@ -132,6 +137,8 @@ impl Write {
             withheld_at,
             unreadable: None,
             split_for: BTreeSet::new(),
+            first_bytes,
+            on_wire: 0,
         }
     }
 

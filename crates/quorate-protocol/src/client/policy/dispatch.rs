@@ -6,8 +6,10 @@
 
 use std::collections::VecDeque;
 
+use super::bandwidth::Bandwidth;
 use super::flow::{FULL_BATCH, FULL_BYTES, Flow, Signal};
 use crate::batch::Item;
+use crate::client::context::Context;
 use crate::client::jobs::{Completion, JobId};
 use crate::client::ops::lookup::{Lookup, Readers};
 use crate::client::ops::probe::Probe;
@@ -37,9 +39,6 @@ const SMALL_BATCH: usize = 128;
 /// One of several groups may have this many operations waiting for each place that the client has
 /// left, so a group that stalls never takes the last places from the others.
 const WAITING_PER_FREE_PLACE: usize = 8;
-/// No write begins while a group's begun writes have this many bytes. More would only wait to be
-/// sent, ahead of the earlier writes' last rounds, until all of them ended as unknown.
-const WRITE_BYTES: usize = 16 << 20;
 
 pub(crate) enum Work {
     Get,
@@ -51,7 +50,7 @@ pub(crate) enum Work {
 
 impl Work {
     /// How much it is known to add to a later batch of writes.
-    fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         match self {
             Self::Put(plaintext) => plaintext.len() + size_of::<Item>(),
             Self::Update(size) => *size,
@@ -89,6 +88,7 @@ struct Boarded {
 /// One group's share of the client's work.
 pub(crate) struct Queue {
     pub(crate) flow: Flow,
+    pub(crate) bandwidth: Bandwidth,
     reads: VecDeque<Waiting>,
     writes: VecDeque<Waiting>,
     /// Gets and puts that have begun and need a lookup again. They take no new place.
@@ -98,17 +98,31 @@ pub(crate) struct Queue {
     pub(crate) is_overloaded: bool,
     /// The bytes of the writes that have begun.
     pub(crate) write_bytes: usize,
+    /// The bytes of those that wait.
+    waiting_bytes: usize,
 }
 
 impl Default for Queue {
     fn default() -> Self {
         let (reads, writes, repeats, requests, is_overloaded, write_bytes) = Default::default();
-        Self { flow: Flow::new(), reads, writes, repeats, requests, is_overloaded, write_bytes }
+        let (flow, bandwidth, waiting_bytes) = (Flow::new(), Bandwidth::default(), 0);
+        Self {
+            flow,
+            bandwidth,
+            reads,
+            writes,
+            repeats,
+            requests,
+            is_overloaded,
+            write_bytes,
+            waiting_bytes,
+        }
     }
 }
 
 impl Queue {
     pub(crate) fn push(&mut self, waiting: Waiting) {
+        self.waiting_bytes += waiting.work.bytes();
         let is_read = matches!(waiting.work, Work::Get);
         if is_read { &mut self.reads } else { &mut self.writes }.push_back(waiting);
     }
@@ -116,7 +130,7 @@ impl Queue {
     /// How many more operations may begin, and how many of those may be writes.
     fn room(&self) -> (usize, usize) {
         let (room, write_room) = self.flow.room();
-        (room, if self.write_bytes < WRITE_BYTES { write_room } else { 0 })
+        (room, if self.write_bytes < self.bandwidth.limit { write_room } else { 0 })
     }
 
     /// How many operations the next batch could take.
@@ -145,13 +159,17 @@ impl Queue {
         }
         write?;
         self.flow.begin_write();
-        self.writes.pop_front()
+        self.writes.pop_front().inspect(|begun| self.waiting_bytes -= begun.work.bytes())
     }
 
     /// Takes out an operation that the limits hold back, and that would have too little time left.
     fn shed(&mut self, now: Micros, signal: Signal) -> Option<Waiting> {
         let longest = if self.is_overloaded { LONGEST_WAIT_IN_OVERLOAD } else { Micros::MAX };
         let (room, write_room) = self.room();
+        let Bandwidth { limit, update_bytes, .. } = self.bandwidth;
+        let waiting_bytes = self.waiting_bytes.max(self.writes.len() * update_bytes);
+        let fit = self.writes.len() * limit.saturating_sub(self.write_bytes) / waiting_bytes.max(1);
+        let write_room = write_room.min(fit.max(1));
         let take = |queue: &mut VecDeque<Waiting>, room: usize| {
             let is_held = queue.len() > room;
             let newest = queue.back().map_or(0, |last| last.since);
@@ -165,6 +183,7 @@ impl Queue {
         };
         let shed = take(&mut self.reads, room);
         let shed = shed.or_else(|| take(&mut self.writes, write_room));
+        self.waiting_bytes -= shed.as_ref().map_or(0, |shed| shed.work.bytes());
         let is_empty = self.reads.len() <= room && self.writes.len() <= write_room;
         self.is_overloaded = shed.is_some() || self.is_overloaded && !is_empty;
         shed
@@ -172,8 +191,19 @@ impl Queue {
 
     /// Empties it, for a new map to sort again. Says of each operation whether it has begun.
     pub(crate) fn drain(&mut self) -> impl Iterator<Item = (Waiting, bool)> {
+        self.waiting_bytes = 0;
         let begun = self.repeats.drain(..).map(|waiting| (waiting, true));
         begun.chain(self.reads.drain(..).chain(self.writes.drain(..)).map(|new| (new, false)))
+    }
+}
+
+impl<C: Cipher> Context<C> {
+    /// Has a write of `size` count against its group's bytes until it ends.
+    pub(crate) fn hold_load(&mut self, job: JobId, group: GroupId, size: usize) {
+        let queue = self.queue(group);
+        let load = queue.bandwidth.load(size);
+        queue.write_bytes += load;
+        self.jobs.hold_load(job, group, load);
     }
 }
 
@@ -199,11 +229,14 @@ impl<C: Cipher> Client<C> {
         self.next_departure = Micros::MAX;
         while let Some((&group, _)) = next.and_then(|from| self.cx.queues.range(from..).next()) {
             next = group.checked_add(1);
-            self.cx.queue(group).flow.expire(now);
+            let (on_wire, queue) = (self.cx.outbox.on_wire(group), self.cx.queue(group));
+            queue.flow.expire(now);
+            queue.bandwidth.review(now, queue.write_bytes, on_wire);
             loop {
                 self.cx.release_places();
                 self.shed(group);
-                let stores = self.cx.outbox.ready(group, &self.cx.tuning);
+                let limit = self.cx.queue(group).bandwidth.window();
+                let stores = self.cx.outbox.ready((group, limit), &self.cx.tuning);
                 let store_bytes = if stores > 0 { self.cx.outbox.bytes(group) } else { 0 };
                 let queue = self.cx.queue(group);
                 let (size, opening) = (queue.ready() + stores, queue.flow.opening());
@@ -252,7 +285,8 @@ impl<C: Cipher> Client<C> {
         let Boarded { mut reads, probes, updated, admitted_reads } = self.board(group);
         self.prepare_in_column(group, updated);
         self.run_updates();
-        while let Some(mut items) = self.cx.outbox.take(group, &self.cx.tuning) {
+        let limit = self.cx.queue(group).bandwidth.window();
+        while let Some(mut items) = self.cx.outbox.take((group, limit), &self.cx.tuning) {
             self.cx.refuse_excess_puts(group, &mut items);
             if !items.is_empty() {
                 self.start_write(group, items);
@@ -312,12 +346,9 @@ impl<C: Cipher> Client<C> {
             let Some((waiting, is_new)) = repeat.or_else(|| Some((queue.admit()?, true))) else {
                 break;
             };
-            let Waiting { job, id, deadline, work, .. } = waiting;
-            bytes += work.bytes();
-            if is_new && work.bytes() > 0 {
-                queue.write_bytes += work.bytes();
-                self.cx.jobs.hold_load(job, group, work.bytes());
-            }
+            let Waiting { job, id, since, deadline, work } = waiting;
+            let size = work.bytes();
+            bytes += size;
             match work {
                 Work::Get => {
                     admitted_reads += usize::from(is_new);
@@ -326,10 +357,16 @@ impl<C: Cipher> Client<C> {
                     reads[number].1.push(job);
                 }
                 Work::Put(plaintext) => {
+                    let (waited, left) = (now - since, deadline.saturating_sub(now));
+                    let is_late = queue.bandwidth.is_too_late(size, 2, waited, left);
                     if is_new {
                         self.cx.jobs.hold_place(job, group);
+                        self.cx.hold_load(job, group, size);
                     }
                     match self.cx.check_has_key() {
+                        Ok(()) if is_late => {
+                            self.cx.jobs.report(job, Completion::Failed(Cause::Overloaded))
+                        }
                         Ok(()) if now < deadline => {
                             probes.push(Probe::new(&self.cx, job, self.cx.key_of(id), plaintext));
                         }
@@ -339,7 +376,7 @@ impl<C: Cipher> Client<C> {
                 }
                 Work::Update(_) => match self.updates.get_mut(&id) {
                     Some(updates) if updates.admission == Admission::Waiting => {
-                        updates.admission = Admission::Begun(Some(group));
+                        updates.admit(&mut self.cx, group);
                         updated.push(id);
                     }
                     _ => self.cx.queue(group).flow.end_write(),
@@ -375,7 +412,7 @@ mod tests {
 
     #[test]
     fn a_write_is_refused_unsigned_while_earlier_ones_hold_the_bytes() {
-        let mut queue = Queue { write_bytes: WRITE_BYTES, ..Queue::default() };
+        let mut queue = Queue { write_bytes: Bandwidth::default().limit, ..Queue::default() };
         for job in 0..2 {
             let (id, work) = (Id([0; 16]), Work::Update(1 << 20));
             queue.push(Waiting { job, id, since: 0, deadline: SECOND, work });

@@ -1,5 +1,6 @@
 //! When to send, whom to ask and what to keep. Nothing here can change an answer.
 
+pub(super) mod bandwidth;
 pub(super) mod contended;
 pub(super) mod copies;
 pub(super) mod dispatch;

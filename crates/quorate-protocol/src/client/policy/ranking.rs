@@ -23,6 +23,8 @@ pub(crate) struct Ranking {
     pub(crate) signal: Signal,
     /// The usual time in which the best 2f+1 answer.
     pub(crate) latency: Micros,
+    /// The least time in which they have.
+    pub(crate) distance: Micros,
     /// How much longer to wait for the last members before doing without them.
     pub(crate) slack: Micros,
     /// The usual time in which a value comes from a member's disk.
@@ -72,6 +74,7 @@ impl Ranking {
                 vote_queueing: of_group(&|link| link.votes.queueing(now)),
             },
             latency,
+            distance,
             slack,
             deferral: past_liars(links.iter().map(|link| link.deferrals.smoothed()), map),
         }
