@@ -12,7 +12,8 @@ A line served the lowest ballot, and a ballot is its client's clock plus a lead.
 
 ## Fix
 
-A line also knows in which order its waiters came. The one that came first is served once eight that came at least a second later have overtaken it. That outbids the others once, and they learn its lead.
+A line also knows in which order its waiters came. The one that came first is served once two that came at least 250 ms later have overtaken it. That outbids the others. From then on
+the line tells an outbid proposer that clock's present time, so all of them learn its whole lead.
 
 | Rejected | Why |
 |---|---|
@@ -20,9 +21,16 @@ A line also knows in which order its waiters came. The one that came first is se
 | Serve whoever has been first for 2 s | In a burst of thousands, arrivals and ballots differ by milliseconds, and the line takes seconds to cover those. A part of the crowd would be outbid again and again |
 | Serve it at the first latecomer | A client whose clock is behind always comes late with a low ballot, and would starve in its place |
 
+## The first fix, which hurt the right clocks
+
+It waited for eight overtakers that came a second later, and named only the promised ballot. An independent tester, a model, broke it twice. A gateway's 1.5 s ran out before its turn came. And beside ten clients that were 2 s ahead,
+about 150 updates by right clocks timed out, where none had. The promised ballot was as old as its wait, so the others learned too little, and every fast ballot threw them out of line again.
+
+Naming the present time only to those that the ballot passed still left 129 timeouts, since newcomers learned the old one. Naming it to all left none, in one run. The longest wait was 2.7 s, and 1.8 s with no fix.
+
 ## Tests
 
-`a_ballot_from_a_fast_clock_is_not_overtaken_for_ever` fails without the fix. `a_burst_of_ballots_is_served_in_their_order` guards against the second row above.
+`a_ballot_from_a_fast_clock_is_not_overtaken_for_ever` fails without the fix. `waiters_that_a_fast_clock_passes_learn_all_of_its_lead` checks the time that is named. `a_burst_of_ballots_is_served_in_their_order` guards against the second row above.
 
 ## Cost
 

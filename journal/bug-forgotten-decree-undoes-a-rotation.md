@@ -57,16 +57,18 @@ Negotiation does help, once replicas take part in it.
   no client that would misread the decree gets an honest new replica's answer. The complete decree is harmless.
 - Every rotation skips, and the option no longer decides that. The owner first sends `Outdated`, which is new in version 4. It counts by one unless 2f+1 servers of every group answer, which leaves an old client at most 2f. It also
   does so if f+1 of a group have an old session of a kept credential, so that a rotation in mid-upgrade stops no gateway. A dropped credential has no say.
-- The number is the median of the replicas' clocks in those answers, so the owner's clock plays no part.
+- The number is the owner's time, moved into the range that f+1 of one group's clocks bear out from each side. The median was tried first, and a tester showed that a liar and one fast clock move it.
+- In the register, such a decree also lists a key that no share can be sealed to. A tester had shown that 0.2.0's `share` would otherwise sign one that a killed command had agreed, with the wrong previous key.
 - `--keep` with `--disks-restored` always begins a new rotation.
 - An agreed decree that skips the generation which the servers now have is dropped, and the next one takes its place in the register.
 
 ## What is left
 
-- Beside release 0.2.0 the number still repeats after a restore, as it did in that release.
+- Beside release 0.2.0 the number still repeats after a restore, as it did in that release. That includes f old servers while another is down.
 - A forgotten generation may come back in the second between the owner's last read and its delivery, or after a delivery that reached few servers. Its writes are then in a skipped generation. Counting them would let a liar's records from
   before the restore outrank later writes. The restore's procedure now [stops every client](bug-client-outlives-a-restore.md), so none can bring such a generation back.
-- If 0.2.0's `rotate` or `share` is the first to deliver a skip that a killed command had agreed, it seals the wrong previous key. Gateways then fail on a key until the rotation reaches it. This was not run.
+
+A resumed `import` had taken one rotation to mean a difference of one, and stopped after a plain rotation. It now asks the decree.
 
 ## Tests
 

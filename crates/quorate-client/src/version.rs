@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::record;
+use quorate_protocol::rotation::FIRST_GENERATION;
 
 use crate::Client;
 
@@ -25,11 +26,12 @@ impl Version {
     /// The same, given the generation that this version's follows.
     fn has_no_put_after(&self, Self(earlier): &Self, previous: u32) -> bool {
         let Self(now) = self;
-        if now.generation == earlier.generation {
+        // An absent key's generation is 0 until the first rotation.
+        let generation = earlier.generation.max(FIRST_GENERATION);
+        if now.generation.max(FIRST_GENERATION) == generation {
             return (now.counter, now.tag) == (earlier.counter, earlier.tag);
         }
-        earlier.generation == previous
-            && (now.counter, now.tag.max(1)) == (0, earlier.counter.max(1))
+        generation == previous && (now.counter, now.tag.max(1)) == (0, earlier.counter.max(1))
     }
 }
 
@@ -50,6 +52,7 @@ fn two_rotations_may_hide_a_put() {
         |generation, tag| Version(record::Version { generation, counter: 0, tag, step: 1 });
     assert!(carried(2, 1).has_no_put_after(&Version(absent), 1));
     assert!(carried(900, 1).has_no_put_after(&Version(absent), 1));
+    assert!(carried(900, 1).has_no_put_after(&Version(record::Version::ABSENT), 1));
     assert!(!carried(2, 77).has_no_put_after(&Version(absent), 1));
     // The second rotation keeps only the counter of the first one's record, which is 0.
     assert!(!carried(3, 1).has_no_put_after(&Version(absent), 2));

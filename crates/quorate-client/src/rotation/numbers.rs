@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::rotation::Decree;
-use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::time::{Micros, Now, SECOND};
 use quorate_protocol::wire::{Refusal, Reply, Request};
 
 use super::{RotationError, Rotator};
@@ -16,6 +16,13 @@ fn is_from_older_servers(error: &Error) -> bool {
     let older = Obstacle::Refused(Refusal::Unsupported);
     matches!(error.reason(), Reason::Protocol(Cause::Unavailable { obstacles, .. })
         if obstacles.iter().any(|(_, obstacle)| *obstacle == older))
+}
+
+/// The time nearest to `own` that f+1 of a quorum's `clocks` have reached, and f+1 have not passed.
+/// If the whole group has answered, f liars and one wrong clock leave it right.
+fn agreed_time(own: Micros, mut clocks: Vec<Micros>, faults: usize) -> Micros {
+    clocks.sort_unstable();
+    own.clamp(clocks[faults], clocks[clocks.len() - 1 - faults])
 }
 
 impl Rotator {
@@ -37,10 +44,9 @@ impl Rotator {
             members.filter(|node| matches!(answers.get(node), Some((true, _)))).count()
                 > map.faults()
         });
-        // Most answers of each group are honest, so the median lies between two honest clocks.
-        let mut clocks = Vec::from_iter(answers.values().map(|&(_, clock)| clock));
-        clocks.sort_unstable();
-        Ok(clocks.get(clocks.len() / 2).copied().filter(|_| !is_in_use))
+        let members = map.layout.members(map.layout.slots[0]).iter();
+        let clocks = members.filter_map(|node| Some(answers.get(node)?.1)).collect();
+        Ok((!is_in_use).then(|| agreed_time(Now::read().wall, clocks, map.faults())))
     }
 
     /// Signs the decree that begins a generation after `last`, which only the owner and `keep` can
@@ -65,4 +71,11 @@ impl Rotator {
         let skipping = least.and_then(|least| self.owner.begin(last, keep, least).ok());
         Ok(skipping.map_or_else(|| self.owner.begin_rotation(last, keep), Ok)?)
     }
+}
+
+#[test]
+fn a_liar_and_one_wrong_clock_do_not_move_the_time() {
+    assert_eq!(agreed_time(100, vec![900, 100, 900, 100], 1), 100);
+    assert_eq!(agreed_time(100, vec![0, 100, 0, 100], 1), 100);
+    assert_eq!(agreed_time(900, vec![900, 100, 100, 100], 1), 100);
 }

@@ -5,15 +5,29 @@
 //! loses gives nobody a key, and any copy can deliver the one that won.
 
 use quorate_protocol::client::Operation;
-use quorate_protocol::crypto::encode;
+use quorate_protocol::crypto::{PublicKey, encode};
 use quorate_protocol::rotation::{Decree, Member, REGISTER_ID, Rank, Rotation};
 
 use super::{RotationError, Rotator};
 use crate::Client;
 use crate::pending::Finish;
 
+/// A key that no share can be sealed to. The register lists it in a decree that skips numbers, so that
+/// release 0.2.0 can't sign that decree. It would give out the wrong previous data key.
+const UNSEALABLE: PublicKey = PublicKey([0; 32]);
+
+fn encode_plan(plan: &Rotation) -> Vec<u8> {
+    let (mut plan, generation) = (plan.clone(), plan.generation);
+    if plan.generations().is_skipping() {
+        plan.members.insert(0, Member { key: UNSEALABLE, generation, share: Default::default() });
+    }
+    encode(&plan)
+}
+
 fn decode(plaintext: Option<&[u8]>) -> Option<Rotation> {
-    borsh::from_slice(plaintext?).ok()
+    let mut plan: Rotation = borsh::from_slice(plaintext?).ok()?;
+    plan.members.retain(|member| member.key != UNSEALABLE);
+    Some(plan)
 }
 
 fn rank(decree: Option<&Decree>) -> Option<Rank> {
@@ -51,7 +65,7 @@ impl Rotator {
     pub fn agree(&self, last: Option<&Decree>, next: &Decree) -> Result<(), RotationError> {
         let bare = |member: &Member| Member { share: Default::default(), ..*member };
         let plan = Rotation { members: next.members.iter().map(bare).collect(), ..**next };
-        let held = self.swap(rank(last), Some(encode(&plan)))?;
+        let held = self.swap(rank(last), Some(encode_plan(&plan)))?;
         match held.filter(|held| follows(held, rank(last))) {
             Some(other) if other != plan => Err(RotationError::Overtaken),
             _ => Ok(()),
@@ -66,4 +80,18 @@ impl Rotator {
             None => Ok(delivered),
         }
     }
+}
+
+#[test]
+fn a_plan_that_skips_can_be_signed_only_once_it_has_been_decoded() {
+    use quorate_protocol::record::Namespace;
+
+    let (namespace, members) = (Namespace([1; 8]), vec![Member::link(900, 1)]);
+    let plan = Rotation { namespace, generation: 900, complete: false, serial: 1, members };
+    let stored = encode_plan(&plan);
+    assert_eq!(decode(Some(&stored)), Some(plan));
+    let keys = crate::share::DataKeys::new([[1; 32], [2; 32]]);
+    let is_unsealable =
+        |m: &Member| m.generation == 900 && crate::share::seal(&keys, &m.key).is_none();
+    assert!(borsh::from_slice::<Rotation>(&stored).unwrap().members.iter().any(is_unsealable));
 }

@@ -149,10 +149,14 @@ impl World {
     /// Checks that all comes right by itself, and that nothing saved is gone.
     pub fn recover(&mut self) {
         let is_over = |world: &Self| world.is_settled() || !world.nemesis.overwhelmed.is_empty();
+        let limit = self.env.now + LONGEST_WAIT;
         while !is_over(self) && self.oracle.finding.is_none() {
             let helps = self.nemesis.liars_help;
             self.demand("merges and map changes end", |w| is_over(w) || w.needs_liars() != helps);
             self.let_liars_help(self.needs_liars());
+            if self.env.now > limit {
+                self.oracle.fail(Check::Liveness, "merges and map changes end too late".into());
+            }
         }
         if !self.is_settled() {
             self.env.count("run: more than f disks lost, safety only");

@@ -146,6 +146,27 @@ fn a_ballot_from_a_fast_clock_is_not_overtaken_for_ever() {
 }
 
 #[test]
+fn waiters_that_a_fast_clock_passes_learn_all_of_its_lead() {
+    const HIGH: Micros = 1000;
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let (rivals, ahead) = (writer.call(&mut group, 0), writer.call(&mut group, 0));
+    prepare(&mut group, rivals, 1);
+    prepare(&mut group, ahead, HIGH);
+    let began = group.now;
+    let named = (2..40).find_map(|time| {
+        prepare(&mut group, rivals, time);
+        group.run(TURN / 2);
+        group.replies(rivals).into_iter().find_map(|reply| match reply {
+            Reply::Outbid { promised, .. } => Some(promised.time),
+            _ => None,
+        })
+    });
+    let present = HIGH + group.now - began;
+    assert!(named.is_some_and(|named| (present - TURN..=present).contains(&named)), "{named:?}");
+}
+
+#[test]
 fn a_burst_of_ballots_is_served_in_their_order() {
     assert!(!is_served_beside_rivals(0));
 }

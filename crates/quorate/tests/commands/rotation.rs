@@ -14,6 +14,7 @@ use std::time::Duration;
 use quorate_client::keys::Owner;
 use quorate_client::rotation::Rotator;
 use quorate_client::{Cause, Change, Client, Error, Options, Reason};
+use quorate_protocol::rotation::FIRST_DATED_GENERATION;
 
 use crate::harness::{Background, Dev, Ran, eventually};
 
@@ -61,6 +62,7 @@ fn follows(dev: &Dev, ran: Ran, last: u32) -> u32 {
     let (said, decree) = (ran.ok(), rotator(dev).1.sync().unwrap().unwrap());
     assert!(said.starts_with(&format!("rotated to generation {};", decree.generation)), "{said}");
     assert_eq!(decree.previous(), last);
+    assert!(decree.generation > last.max(FIRST_DATED_GENERATION));
     decree.generation
 }
 

@@ -173,9 +173,9 @@ impl Acceptor {
         let ballot = queued.prepare.ballot;
         let line = self.line(now, queued.key);
         if ballot <= line.promised {
-            let promised = line.promised;
+            let is_promised = ballot == line.promised;
             let verdict =
-                if ballot == promised { Verdict::Promised } else { Verdict::Outbid(promised) };
+                if is_promised { Verdict::Promised } else { Verdict::Outbid(line.to_pass(now)) };
             return self.mail.verdicts.push((queued, verdict));
         }
         let repeated = line.join(now, queued, answers_notices);

@@ -13,9 +13,9 @@ const LONGEST_TURN: Micros = 2 * SECOND;
 /// About how often each waiter is told that the line moves. It is well inside a client's timeout.
 const NOTICE_EVERY: Micros = 2 * SECOND;
 /// A ballot that comes this long after another and is still lower shows that their clocks differ.
-const MUCH_LATER: Micros = SECOND;
+const MUCH_LATER: Micros = SECOND / 4;
 /// How many of those may go before the waiter that came first.
-const MOST_OVERTAKERS: u32 = 8;
+const MOST_OVERTAKERS: u32 = 2;
 
 /// A prepare that has yet to be answered.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +50,8 @@ pub(crate) struct Line {
     /// Until then the promised ballot has its turn. Turns serve speed only.
     pub(crate) turn_ends: Micros,
     pub(crate) used: Micros,
+    /// The time of the last ballot that was served out of order, and when it came.
+    fast_clock: Option<(Micros, Micros)>,
     /// Present while anybody waits.
     queue: Option<Box<Queue>>,
 }
@@ -93,6 +95,13 @@ struct NoticeRound {
 impl Line {
     pub(crate) fn new(floor: Micros, horizon: Micros) -> Self {
         Self { promised: Ballot::highest_at(floor), horizon, ..Self::default() }
+    }
+
+    /// What an outbid proposer is told to pass. After a ballot from a fast clock, that is the clock's
+    /// present time, so the others learn all of its lead and lose their places only once.
+    pub(crate) fn to_pass(&self, now: Micros) -> Ballot {
+        let present = self.fast_clock.map_or(0, |(time, came)| time.saturating_add(now - came));
+        Ballot { time: present.max(self.promised.time), ..self.promised }
     }
 
     /// How many wait.
@@ -159,9 +168,13 @@ impl Line {
             let ballot = if is_passed { lowest } else { queue.choose(lowest) };
             let waiter = queue.remove(&ballot).expect("that ballot waits");
             if is_passed || waiter.has_lapsed(now) {
-                mail.verdicts.push((waiter.queued, Verdict::Outbid(self.promised.max(ballot))));
+                let named = self.to_pass(now).max(ballot);
+                mail.verdicts.push((waiter.queued, Verdict::Outbid(named)));
             } else {
                 self.promise(now, ballot, waiter.queued.prepare.turn);
+                if ballot > lowest {
+                    self.fast_clock = Some((ballot.time, waiter.joined));
+                }
                 mail.verdicts.push((waiter.queued, Verdict::Promised));
                 queue.give_notices(now, mail);
             }

@@ -67,6 +67,14 @@ fn a_forgotten_decree_lacks_the_key_of_the_next_rotation() {
 }
 
 #[test]
+fn a_forgotten_decree_lacks_the_key_of_a_rotation_that_knows_of_the_restore() {
+    let [forgotten, latest] = rotate_after_a_restore(rotate, |dev, key| {
+        dev.run(&format!("namespace rotate {OWNER} --keep {key} --disks-restored")).ok();
+    });
+    assert!(latest > forgotten);
+}
+
+#[test]
 fn a_forgotten_decree_from_a_fast_clock_does_not_undo_the_next_rotation() {
     let [forgotten, latest] = rotate_after_a_restore(rotate_with_a_fast_clock, rotate);
     assert!(latest > forgotten);
