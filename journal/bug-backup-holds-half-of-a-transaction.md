@@ -69,8 +69,31 @@ For the first fix, `bench/bulk` ran three times on each build, alternately, on 3
 
 A snapshot also needs a temporary file as large as the data. What holds cost live writers was not measured apart from the backup's other load.
 
+The second fix was timed in the same way, together with the other fixes of that day. The two runs near 20 s fit the first round's wait for a liar's unfinished list, which is 10 µs a record. That was not traced.
+
+| | Before | After |
+|---|---|---|
+| Export, seconds | 10.32, 7.16, 6.63 | 11.81, 7.68, 19.63 |
+| Backup, seconds | 8.15, 7.58, 7.67 | 9.11, 19.92, 8.99 |
+| Export, MiB of memory | 491, 500, 507 | 216, 239, 234 |
+| Backup, MiB of memory | 647, 638, 634 | 283, 232, 279 |
+| Import, seconds | 12.61, 13.41, 11.63 | 13.67, 13.30, 13.09 |
+| Plain puts, thousands a second | 127, 145, 161 | 154, 157, 149 |
+| Plain gets, thousands a second | 956, 921, 878 | 772, 825, 857 |
+
+These single runs had four servers, the load and the export on four shared cores:
+
+| Records | Load | Export | Memory |
+|---|---|---|---|
+| 3 million | None | 37 s | 200 MiB |
+| 3.6 million | 10,000 puts a second | 132 s, in 10 rounds | 246 MiB |
+| 4.9 million | As many puts as it could take | Stopped after some minutes, in its second round | |
+| 500,000 | As many puts as it could take, 64,000 a second | 37 s, in 16 rounds. The longest pause in writes was 1.02 s | 197 MiB |
+| 550,000 | 256 transfers in flight | 17 s, in 6 rounds | 205 MiB |
+
 ## What is left
 
+- **Nothing larger than five million records was run,** for lack of disk. The manual's figures for billions are arithmetic.
 - **A namespace that is written faster than one process can read it gets no backup.** Only old versions on the replicas would lift that.
 - **An interrupted job starts anew,** which costs hours at two billion keys.
 - **A group of over 64 members gets no backup,** since a set of members is one word.

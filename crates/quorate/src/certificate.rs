@@ -113,8 +113,17 @@ fn verify_proof(
     global: &Global,
 ) -> anyhow::Result<Exit> {
     let liar = verify(&certificate, enclosed, trusted).and_then(|map| {
-        let is_proof = weigh(&map, &certificate, &testimony) == Finding::Perjured;
-        anyhow::ensure!(is_proof, "the two statements do not contradict each other");
+        match weigh(&map, &certificate, &testimony) {
+            Finding::Perjured => {}
+            Finding::Excused => anyhow::bail!(
+                "the server denies its vote, but nothing shows that it made both statements in one \
+                 epoch and incarnation, so it may have lost its disk honestly. No proof about a vote \
+                 of release 0.2.0 or earlier shows that"
+            ),
+            Finding::Kept | Finding::Invalid => {
+                anyhow::bail!("the two statements do not contradict each other")
+            }
+        }
         Ok(map.nodes[&testimony.body.node].name.clone())
     });
     match &liar {
