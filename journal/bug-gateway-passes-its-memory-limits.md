@@ -7,11 +7,17 @@ Independent testers of the gateway, of overload and of transactions, all models,
 | `APPEND` and `GET` of a 200 kB key, 6,000 times in one `EXEC`, took over 1 GiB | The whole reply was built before its size was checked, and each `APPEND` copied the value that the last `GET` held | The run ends at the first reply that does not fit. It also no longer copies every value first |
 | An idle connection inside `MULTI` held 700 MiB, counted as 4 | A queued word was a slice of its input buffer, and kept all of that alive | Queued words are copied. In a pipeline, a command is charged for the blank lines and refused input before it |
 | 16,000 idle connections took 103 KiB each | Each future that wrapped the connection's held it twice | It is boxed, and a connection takes 23 KiB |
+| 5,000 connections sent `SET key v NX` on a value of 1 MB, and took 4 GiB | They shared one instance, in which each got a copy of the value. The gets that share a read did too | A read or an instance hands out 32 MiB, and the other operations go in the next |
+
+Sharing one copy would be faster than that last fix. It was not tried, since the library's results own their bytes, and each update's function gets its own to change. A limit in the gateway on the operations of one
+key was rejected: it can't know a value's size before the read, so it would slow every hot key.
 
 Copying every word in the parser was rejected. It would cost an allocation for each word of each command, and a pipeline frees its buffers in order anyway.
 
 The gateway's tests `memory` show the first two, and failed before. The third was measured on a real process, and has no test in the suite.
-Queueing a command now copies it once more.
+The protocol's tests `crowds` show the fourth, and failed before.
+
+Queueing a command now copies it once more. A crowd on a value of 1 MiB is served 32 to a round, and those that the timeout overtakes get `NOTAPPLIED`.
 
 ## What is left
 

@@ -57,7 +57,10 @@ A full connection now reads up to 8 MiB ahead, and notes when each part came. Th
 
 The gateway's tests `remedies` have each route and the crowd, and four of the six failed before. The other two pin what must not change. crates/quorate/tests/commands/gateway/remedies.rs has the unparsed write on real processes.
 
-Each write now takes a shared lock four times. A slowed load's write gets `NOTAPPLIED` if another connection overwrites its key meanwhile. `ERASE`s of one key that alternate with other writes on several shared connections take a round each.
+Each write now takes a shared lock four times. In three alternating runs of redis-benchmark on 32 cores, with 16 connections 64 deep, that did not show. `SET`s of random keys ran at 47,000 to 55,000 a second,
+and before at 37,000 to 50,000. Those of one key ran at 241,000 to 258,000, and before at 230,000 to 253,000.
+
+A slowed load's write gets `NOTAPPLIED` if another connection overwrites its key meanwhile. `ERASE`s of one key that alternate with other writes on several shared connections take a round each.
 
 ## What is left
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rand::rngs::ChaCha12Rng;
+use smallvec::SmallVec;
 
 use super::jobs::{Completion, JobId, Jobs};
 use super::links::{Group, Link, Links};
@@ -10,7 +11,7 @@ use super::ops::ballots::Ballots;
 use super::ops::in_doubt::InDoubt;
 use super::ops::lookup::Leaver;
 use super::ops::outbox::Outbox;
-use super::policy::dispatch::Queue;
+use super::policy::dispatch::{Queue, Waiting, Work};
 use super::{Cause, Cipher, Counters, Obstacle, Output, Tuning};
 use crate::credential::{Credential, Holder};
 use crate::crypto::SecretKey;
@@ -22,6 +23,9 @@ use crate::rotation::{Disks, Generations};
 use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
 use crate::wire::{Refusal, Request};
+
+/// Each operation gets its own copy of what it found. This bounds those of one read or instance.
+pub(crate) const COPY_BYTES: usize = 32 << 20;
 
 pub(crate) struct Context<C> {
     pub(crate) now: Now,
@@ -183,14 +187,31 @@ impl<C: Cipher> Context<C> {
         if *stamp == Stamp::ABSENT { self.generations.origin() } else { stamp.version }
     }
 
-    pub(crate) fn completion_of_read(
-        &self,
+    /// Gives the `readers` of a key what their read found. The gets whose copies don't fit read again.
+    pub(crate) fn end_read(
+        &mut self,
+        readers: &[JobId],
+        id: Id,
         opened: Result<Option<Vec<u8>>, Cause>,
         stamp: &Stamp,
-    ) -> Completion {
-        opened.map_or_else(Completion::Failed, |plaintext| {
-            Completion::Read(plaintext, self.version_of(stamp))
-        })
+    ) {
+        let length = if let Ok(Some(plaintext)) = &opened { plaintext.len() } else { 0 };
+        let (served, others) = readers.split_at(readers.len().min(COPY_BYTES / length.max(1)));
+        let mut served = SmallVec::<[JobId; 4]>::from_slice(served);
+        for &job in others {
+            if self.jobs.is_operation(job) {
+                let (since, deadline) = (self.now.steady, Micros::MAX);
+                let waiting = Waiting { job, id, since, deadline, work: Work::Get };
+                self.queue(self.group_of(&id)).repeats.push_back(waiting);
+            } else if self.jobs.is_open(job) {
+                served.push(job);
+            }
+        }
+        let version = self.version_of(stamp);
+        for (opened, job) in std::iter::repeat_n(opened, served.len()).zip(served) {
+            let read = |plaintext| Completion::Read(plaintext, version);
+            self.jobs.report(job, opened.map_or_else(Completion::Failed, read));
+        }
     }
 
     /// Gives up a ballot's turn, or its place in line, at every member.

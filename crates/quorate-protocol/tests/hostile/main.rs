@@ -8,6 +8,7 @@ mod chatter;
 mod cold;
 mod commits;
 mod credentials;
+mod crowds;
 mod damage;
 mod fences;
 mod floods;

@@ -332,9 +332,7 @@ impl Lookup {
             cx.jobs.report(readers[0], Prepared::of(base, result));
             return Verdict::Settled;
         }
-        for (result, &job) in std::iter::repeat_n(result, readers.len()).zip(readers) {
-            cx.jobs.report(job, cx.completion_of_read(result, &stamp));
-        }
+        cx.end_read(readers, key.id, result, &stamp);
         cx.counters.read_rounds[0] += 1;
         Verdict::Settled
     }

@@ -278,14 +278,12 @@ impl Read {
         }
         let stamp = self.responses.stamp(index).expect("a decided record has been shown");
         let result = cx.open_stamped(&self.responses.key, stamp, &self.responses.ciphertext(index));
-        let is_old = self.responses.is_old(stamp);
-        for (result, &job) in std::iter::repeat_n(result, self.jobs.len()).zip(&self.jobs) {
+        let mut readers = self.jobs.clone();
+        if self.responses.is_old(stamp) {
             // An update leaves its key carried over, even if it writes nothing.
-            if is_old && !cx.jobs.is_operation(job) {
-                self.hand_over(cx, job);
-            } else {
-                cx.jobs.report(job, cx.completion_of_read(result, stamp));
-            }
+            let steps = Vec::from_iter(readers.extract_if(.., |job| !cx.jobs.is_operation(*job)));
+            steps.into_iter().for_each(|job| self.hand_over(cx, job));
         }
+        cx.end_read(&readers, self.responses.key.id, result, stamp);
     }
 }

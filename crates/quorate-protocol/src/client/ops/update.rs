@@ -1,7 +1,7 @@
 //! compare-and-swap and update: prepare, accept, store.
 //!
 //! A client runs one instance of a key at a time. All its updates that were waiting when the prepare
-//! was sent ride in it, applied in order.
+//! was sent ride in it, applied in order, for as long as their copies of the value fit.
 
 mod admission;
 mod crossing;
@@ -17,7 +17,7 @@ use super::prepare::{Preemption, Prepared};
 use super::proposer::{Attempt, Proposer};
 use crate::batch::{Hint, Item};
 use crate::certificate::Certificate;
-use crate::client::context::Context;
+use crate::client::context::{COPY_BYTES, Context};
 use crate::client::jobs::{Completion, JobId};
 use crate::client::{Cause, Cipher, Growth, PollFn, Success, UpdateFn};
 use crate::map::GroupId;
@@ -238,15 +238,25 @@ impl Updates {
         may_wait: bool,
     ) -> Poll<Option<Vec<u8>>> {
         self.batched.retain(|update| cx.jobs.has_time(update.job, cx.now.steady));
-        let mut version = Some(version);
-        for update in
-            self.batched.iter_mut().filter(|update| matches!(update.function, Function::Read))
-        {
-            (update.found, update.version, update.wrote) = (current.clone(), version, false);
-        }
-        for update in &mut self.batched {
+        let (mut version, mut copied, mut place) = (Some(version), 0, 0);
+        let has_read = self.batched.iter().any(|update| matches!(update.function, Function::Read));
+        let (first, first_version) = (has_read.then(|| current.clone()).flatten(), version);
+        while let Some(update) = self.batched.get_mut(place) {
+            // Without a proposal of their own, the others can still wait for the next instance.
+            if copied >= COPY_BYTES && self.own.is_none() {
+                let later = self.batched.drain(place..);
+                self.queue.splice(..0, later.map(|update| BatchedUpdate { found: None, ..update }));
+                break;
+            }
+            let is_read = matches!(update.function, Function::Read);
+            copied += if is_read { &first } else { &current }.as_ref().map_or(0, Vec::len);
+            place += 1;
             let written = match &mut update.function {
-                Function::Read => continue,
+                Function::Read => {
+                    (update.found, update.version) = (first.clone(), first_version);
+                    update.wrote = false;
+                    continue;
+                }
                 Function::Call(function) | Function::Overwrite(function) => {
                     function(current.as_deref())
                 }
