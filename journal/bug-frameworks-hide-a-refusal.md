@@ -18,6 +18,7 @@ phpredis hid every other command that the gateway lacks in the same way: `flush`
 A caller that may be phpredis gets those refusals under the code `UNSUPPORTED`, for which that library raises an exception.
 
 No error reply stops django-redis. Its script alone gets the malformed reply that an unknown `EXEC` already had. redis-py raises a protocol error that quotes the cause, and the gateway logs it.
+A tester of the fix, a model, showed that the fork django-valkey writes `server.call`, so the gateway now matches both.
 
 | Rejected | Why |
 |---|---|

@@ -60,10 +60,22 @@ The gateway's tests `remedies` have each route and the crowd, and four of the si
 Each write now takes a shared lock four times. In three alternating runs of redis-benchmark on 32 cores, with 16 connections 64 deep, that did not show. `SET`s of random keys ran at 47,000 to 55,000 a second,
 and before at 37,000 to 50,000. Those of one key ran at 241,000 to 258,000, and before at 230,000 to 253,000.
 
-A slowed load's write gets `NOTAPPLIED` if another connection overwrites its key meanwhile. `ERASE`s of one key that alternate with other writes on several shared connections take a round each.
+A slowed load's write gets `NOTAPPLIED` if another connection overwrites its key meanwhile. The `SET`s of one key from connections that close their sending side at once take a round each.
+
+## What a tester of the second fix found
+
+The tester was a model. Each of the first three has a test in `remedies` that failed before.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A closed connection's `SET` replaced a later one that was sent with `QUIT`, in 14 of 30 tries | `QUIT` counted as an ending, and the waiting `SET`s of ended connections went together, to spare a crowd its turns | After `QUIT` the gateway discards input until it sees the close, and only that is an ending. Those `SET`s keep their order |
+| 64 connections that pipelined `ERASE k` and `SET k` failed 72% of their commands | Each `ERASE` waited for the last connection's `SET`, which waited behind its own `ERASE` | A remedy passes over the young writes of an open connection whose own remedy of that key has had to wait |
+| A `SET` behind an `MGET` of its key ended no earlier write | Any command behind a call counted as slowed | It counts as slowed only after half a timeout |
 
 ## What is left
 
+- **The writes that a remedy passes over,** as above. To order them without a round each, one instance would have to take several connections' commands in order.
+- **A write that lies in its socket while the gateway is paused for less than a timeout.** The gateway may read the remedy first. The same tester showed it. It needs a remedy to wait until the thread has caught up, which was not tried.
 - **A write that has not reached the gateway,** because a proxy holds it or it is over 8 MiB behind. The protocol carries no time of sending, so it is byte for byte a new command, and refusing it would refuse those too.
 - **A remedy through another gateway, while the first lives.** A record has no time of writing to compare. Without one, the first gateway could only refuse every write that has waited, which fails each bulk load.
 - **A plain `SET` within one timeout of a write whose connection seems open.** Those two are concurrent. A sender that gives up so early must send `SETTLE`.

@@ -258,8 +258,9 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         loop {
             if self.session.ended || self.pipeline.lanes.fences() >= MAX_FENCES {
                 self.session.ended = true;
-                // It reads no more, so it would not see the peer close.
-                self.pipeline.lanes.abandon();
+                if self.input.poll_discard(cx, &mut self.socket).is_ready() {
+                    self.pipeline.lanes.abandon();
+                }
                 return Ok(Intake::Ended);
             }
             if self.is_full() {

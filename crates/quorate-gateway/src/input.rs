@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::BytesMut;
-use tokio::io::AsyncRead;
+use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::Instant;
 use tokio_util::io::poll_read_buf;
 
@@ -32,7 +32,7 @@ pub(crate) struct Input {
     backlog_bytes: usize,
     /// The room for the backlog's next part.
     spare: BytesMut,
-    /// Whether reading ahead has reached the end of the input.
+    /// Whether reading ahead or discarding has reached the end of the input.
     pub(crate) has_ended: bool,
 }
 
@@ -104,6 +104,25 @@ impl Input {
         self.backlog.push_back((self.spare.split(), Instant::now()));
         self.backlog_bytes += length + PART_OVERHEAD;
         Poll::Ready(Ok(length))
+    }
+
+    /// Discards further input, and is ready once the peer has closed or failed.
+    pub(crate) fn poll_discard(
+        &mut self,
+        cx: &mut Context,
+        mut socket: impl AsyncRead + Unpin,
+    ) -> Poll<()> {
+        if !self.has_ended {
+            let mut bytes = [0; READ_BYTES];
+            let mut discarded = ReadBuf::new(&mut bytes);
+            let read = ready!(Pin::new(&mut socket).poll_read(cx, &mut discarded));
+            self.has_ended = read.is_err() || discarded.filled().is_empty();
+        }
+        if self.has_ended {
+            return Poll::Ready(());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
     }
 
     /// Makes room for `least` more bytes, on the way to a word of `wanted`.

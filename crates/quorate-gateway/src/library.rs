@@ -12,8 +12,8 @@ use crate::command::is;
 use crate::resp::{Protocol, Reply};
 use crate::store::Failure;
 
-/// A line of the script with which django-redis increments a key.
-const DJANGO_INCREMENT: &str = "return redis.call('INCRBY', KEYS[1], ARGV[1])";
+/// A part of the script with which django-redis and django-valkey increment a key.
+const DJANGO_INCREMENT: &str = ".call('INCRBY', KEYS[1], ARGV[1])";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Library {

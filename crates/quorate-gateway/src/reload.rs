@@ -65,7 +65,8 @@ async fn renewed(config: &ClientConfig, old: &Clients) -> anyhow::Result<Option<
         is.grant.body.role == was.grant.body.role,
         "the new one has another role; restart the gateway to change that"
     );
-    let new = Clients::open(&old.newest_map(), &access, &config.options(), old.all.len())?;
+    let open = || Clients::open(&old.newest_map(), &access, &config.options(), old.all.len());
+    let mut new = open()?;
     let (mut old_has_read, mut has_warned) = (false, false);
     while let Err(why) = probe(&new.all[0]).await {
         // An outage may have begun or ended between two probes, so it takes one on each side.
@@ -75,6 +76,10 @@ async fn renewed(config: &ClientConfig, old: &Clients) -> anyhow::Result<Option<
             tracing::warn!(cause = %why, "neither credential can read; waiting until one can");
         }
         tokio::time::sleep(RETRY_AFTER).await;
+        if old_has_read {
+            // After an outage, the clients that it has tried may wait for long before they dial again.
+            new = open()?;
+        }
     }
     Ok(Some(new))
 }

@@ -44,6 +44,8 @@ pub(crate) struct UnansweredWrites {
 struct State {
     /// A write that is missing has been superseded.
     writes: BTreeMap<Place, Write>,
+    /// The key, connection and step of each settle or erase that has had to wait.
+    waiters: BTreeSet<(u64, u64, StepId)>,
     /// The connections with unparsed input: whether each is abandoned, since when it has that, and its id.
     backlogs: BTreeSet<(bool, Duration, u64)>,
     marks: Marks,
@@ -63,8 +65,6 @@ struct Place {
 #[derive(Default)]
 struct Write {
     is_running: bool,
-    /// Its kind, if it has had to wait as a remedy.
-    waited_as: Option<Remedy>,
 }
 
 impl Default for UnansweredWrites {
@@ -186,19 +186,22 @@ impl Ticket {
             state.writes.range(first..Place { received: until(is_abandoned), ..first })
         });
         let mut superseded = Vec::new();
-        let is_clear =
-            earlier.filter(|(place, _)| place.sender != own.sender).all(|(place, write)| {
-                let is_stuck = !write.is_running && place.received + timeout / 2 <= now;
-                if is_stuck && remedy != Remedy::SlowedSet {
-                    superseded.push(*place);
-                    return true;
-                }
-                // Equals that wait go together, or a crowd of them would take a round each.
-                write.waited_as == Some(remedy) && (remedy == Remedy::Erase || own.is_abandoned)
-            });
+        let mut others = earlier.filter(|(place, _)| place.sender != own.sender);
+        let is_clear = others.all(|(place, write)| {
+            let is_young = now < place.received + timeout / 2;
+            if !is_young && !write.is_running && remedy != Remedy::SlowedSet {
+                superseded.push(*place);
+                return true;
+            }
+            // Pipelines that wait go together, or a crowd of them would take a round each.
+            let ahead = (place.key, place.sender, 0)..=(place.key, place.sender, place.step);
+            is_young && !place.is_abandoned && state.waiters.range(ahead).next().is_some()
+        });
         superseded.iter().for_each(|place| _ = state.writes.remove(place));
         if !is_clear {
-            state.writes.entry(own).and_modify(|write| write.waited_as = Some(remedy));
+            if matches!(remedy, Remedy::Settle | Remedy::Erase) {
+                state.waiters.insert((own.key, own.sender, own.step));
+            }
         } else if remedy != Remedy::SlowedSet {
             for is_abandoned in [false, true] {
                 if state.oldest_backlog(is_abandoned) < until(is_abandoned) {
@@ -213,6 +216,8 @@ impl Ticket {
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        self.all.state().writes.remove(&self.place);
+        let (Place { key, sender, step, .. }, mut state) = (self.place, self.all.state());
+        state.writes.remove(&self.place);
+        state.waiters.remove(&(key, sender, step));
     }
 }

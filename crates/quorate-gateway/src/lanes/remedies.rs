@@ -17,7 +17,7 @@ const SUPERSEDED: &str = "another connection has settled or overwritten the key 
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 impl<S: Store> Lanes<S> {
-    /// Call it once the peer has closed, or once that could no longer be seen.
+    /// Call it once the peer has closed.
     pub(crate) fn abandon(&mut self) {
         if self.sender.abandon() {
             for id in self.steps.ids() {
@@ -39,7 +39,7 @@ impl<S: Store> Lanes<S> {
         let remedy = match (step.method(), &step.action) {
             (Method::Settle, _) => Remedy::Settle,
             (Method::Overwrite, Action::Write { value: None, .. }) => Remedy::Erase,
-            (Method::Overwrite, _) if self.deadlines.is_slowed(id) => Remedy::SlowedSet,
+            (Method::Overwrite, _) if self.deadlines.is_slowed(id, step, now) => Remedy::SlowedSet,
             (Method::Overwrite, _) => Remedy::Set,
             _ => return false,
         };

@@ -27,11 +27,15 @@ async fn a_caller_that_may_be_phpredis_gets_a_code_that_it_raises() {
 #[tokio::test(start_paused = true)]
 async fn the_increment_of_django_redis_gets_a_broken_reply_and_nothing_runs_behind_it() {
     let gateway = Gateway::new();
-    for hello in ["PING", "HELLO 3|CLIENT SETINFO LIB-NAME redis-py"] {
+    for (hello, server) in [
+        ("PING", "redis"),
+        ("HELLO 3|CLIENT SETINFO LIB-NAME redis-py", "redis"),
+        ("CLIENT SETINFO LIB-NAME valkey-py", "server"),
+    ] {
+        let script = INCREMENT.replace("redis", server);
         let mut peer = gateway.connect();
         peer.ask(hello).await;
-        peer.send([request(&["EVAL", INCREMENT, "1", "k", "1"]), "SET k 1\n".into()].concat())
-            .await;
+        peer.send([request(&["EVAL", &script, "1", "k", "1"]), "SET k 1\n".into()].concat()).await;
         let replies = peer.replies().await;
         assert!(replies.starts_with('*') && replies.contains("|?UNSUPPORTED "), "{replies}");
         peer.closed().await.unwrap();

@@ -105,3 +105,48 @@ async fn bulk_loads_of_the_same_keys_refuse_none_of_each_others_sets() {
     });
     assert_eq!(join_all(loads).await, [true; 2]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_set_that_is_sent_with_quit_comes_after_every_write_of_a_closed_connection() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(100));
+    let mut peers = [(); 3].map(|()| gateway.connect());
+    for (peer, commands) in peers.iter_mut().zip(["SET k 1\n", "SET k 2\n", "SET k 3\nQUIT\n"]) {
+        peer.send(commands).await;
+        peer.stream.shutdown().await.unwrap();
+        sleep(2 * MOMENT).await;
+    }
+    assert_eq!(peers[2].replies().await, "+OK|+OK|");
+    assert_eq!(gateway.state().most_in_flight, 1);
+    assert_eq!(gateway.connect().ask("GET k").await, "$1|3|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn pipelines_of_a_remedy_and_a_write_of_one_key_do_not_take_turns() {
+    for commands in ["ERASE k\nSET k 1\n", "SETTLE k\nSET k 1\n"] {
+        let gateway = &Gateway::new();
+        gateway.state().usual_fate = Some(Fate::After(50));
+        let crowd = (0..64).map(async |turn| {
+            sleep(Duration::from_millis(turn)).await;
+            let mut peer = gateway.connect();
+            for _ in 0..10 {
+                peer.send(commands).await;
+                let replies = peer.first_lines(2).await;
+                assert!(replies.iter().all(|reply| !reply.starts_with('-')), "{replies:?}");
+            }
+        });
+        join_all(crowd).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_set_behind_an_mget_of_its_key_still_ends_an_overdue_write() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(20));
+    let (mut shared, mut other) = (gateway.connect(), gateway.connect());
+    shared.send("MSET hot 1 a 1\n".repeat(500) + "MSET hot 1 k 1\n").await;
+    sleep(2 * DEFAULT_TIMEOUT).await;
+    assert_eq!(other.ask("MGET k j|SET k 2").await, "*2|$-1|$-1|+OK|");
+    shared.first_lines(501).await;
+    assert_eq!(other.ask("GET k").await, "$1|2|");
+}
