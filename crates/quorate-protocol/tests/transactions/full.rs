@@ -79,3 +79,33 @@ fn a_lock_is_aborted_although_its_status_record_does_not_exist() {
         world.wait(client.transact_declared(world.deadline(), keys, |_| ())).unwrap().is_some()
     );
 }
+
+#[test]
+fn newcomers_that_name_a_key_with_no_record_starve_nobody() {
+    let mut world = World::new();
+    world.put("hot", vec![0]);
+    world.is_full = true;
+    let (client, mut calls) = (world.client(true, PATIENCE), Vec::new());
+    for _ in 0..1000 {
+        calls.push(client.transact_declared(world.deadline(), declare("hot absent"), |_| ()));
+        world.pass(2 * MILLISECOND);
+    }
+    calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());
+}
+
+/// A snapshot would take that lock for proof that the attempt has not validated.
+#[test]
+fn an_attempt_validates_only_once_its_entry_lists_no_lock_that_was_refused() {
+    let mut world = World::new();
+    ["hot", "a"].into_iter().for_each(|name| world.put(name, vec![0]));
+    world.is_full = true;
+    let client = world.client(true, PATIENCE);
+    let [_first, _refused, other] =
+        ["hot", "hot new", "hot a"].map(|keys| world.set(&client, keys, (1, None)));
+    world.wait(other).unwrap();
+    let lists = |name: &[u8]| {
+        let mut statuses = (0..=u8::MAX).filter_map(|n| world.read(id(Space::Status, &[n])).found);
+        statuses.any(|status| status.windows(16).any(|it| it == id(Space::User, name).0))
+    };
+    assert_eq!([lists(b"a"), lists(b"new")], [true, false]);
+}

@@ -191,6 +191,7 @@ impl Attempt {
             key.certificate = lock.certificate;
         }
         self.excuse()?;
+        self.unlist_refused_locks(id).await?;
 
         self.check_deadlines(began).await?;
         self.run_functions(id).await;
@@ -369,6 +370,20 @@ impl Attempt {
             status::shun(handle, id.status);
         }
         certificate.map(drop).ok_or(Halt::Conflict)
+    }
+
+    /// Takes the locks that were not placed out of the entry. A snapshot takes a listed lock that is
+    /// missing for proof that the transaction has yet to validate.
+    async fn unlist_refused_locks(&self, id: TransactionId) -> Result<(), Halt> {
+        let is_refused = |key: &&Key| key.claim.locks && key.certificate.is_none();
+        let refused =
+            BTreeSet::from_iter(self.keys.values().filter(is_refused).map(|key| key.claim.id));
+        if refused.is_empty() {
+            return Ok(());
+        }
+        let unlist = move |status: &mut Status| Poll::Ready(status.unlist(id, &refused));
+        let updated = status::update(&self.handle, (id.status, true), unlist).await?;
+        updated.certificate.map(drop).ok_or(Halt::Aborted)
     }
 
     /// Runs the functions in order, each on what the earlier ones have left. Together they get half of

@@ -16,7 +16,7 @@ use crate::certificate::Certificate;
 use crate::client::Cause;
 use crate::composite::executor::Handle;
 use crate::composite::resolve::Seen;
-use crate::envelope::{Content, Nonce, Space};
+use crate::envelope::{Content, Space};
 use crate::error::{Error, Reason};
 use crate::map::GroupId;
 use crate::record::{Id, Version};
@@ -88,8 +88,8 @@ pub(super) enum Turn {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Cohort {
     Open,
-    /// They failed validation together in this attempt. Newcomers could make that happen for ever.
-    Retry(Nonce),
+    /// Their attempt has failed in a way that newcomers could repeat for ever.
+    Retry,
     /// A put of this key, which they claim, has failed a validation.
     Overwritten(Id),
     /// They have waited for this group, which has answered since.
@@ -123,6 +123,12 @@ pub(super) struct Member {
 }
 
 impl Member {
+    pub(super) fn shut_out_newcomers(&mut self) {
+        if self.cohort == Cohort::Open {
+            self.cohort = Cohort::Retry;
+        }
+    }
+
     /// Whether its attempts wait for a group however slow that is.
     pub(super) fn is_patient(&self) -> bool {
         matches!(self.cohort, Cohort::Slow(_))

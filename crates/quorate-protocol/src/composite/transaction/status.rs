@@ -86,11 +86,16 @@ impl Status {
         self.entry(id).is_none() && self.aborts != id.aborts
     }
 
-    /// This and the next two return whether they changed anything.
+    /// This and the next three return whether they changed anything.
     pub(super) fn open(&mut self, entry: &Entry) -> bool {
         let may_open = self.aborts == entry.id.aborts;
         self.entries.extend(may_open.then(|| entry.clone()));
         may_open
+    }
+
+    pub(super) fn unlist(&mut self, id: TransactionId, keys: &BTreeSet<Id>) -> bool {
+        let entry = self.entries.iter_mut().find(|entry| entry.id == id);
+        entry.map(|entry| entry.keys.retain(|key| !keys.contains(&key.id))).is_some()
     }
 
     pub(super) fn commit(&mut self, id: TransactionId, writes: &Writes) -> bool {

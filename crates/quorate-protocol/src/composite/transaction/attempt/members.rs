@@ -29,6 +29,9 @@ impl Attempt {
                     fault => halt = fault,
                 }
             }
+            if matches!(halt, Some(Halt::Conflict)) {
+                member.shut_out_newcomers();
+            }
             match halt {
                 Some(halt) => _ = self.dismiss((member, has_written), &halt),
                 None => self.members.push((member, has_written)),
@@ -129,7 +132,7 @@ impl Attempt {
                 return false;
             }
             _ => {
-                let is_first = self.count_failure(&mut member, halt);
+                let is_first = Self::count_failure(&mut member, halt);
                 self.defer(member, is_first);
                 return false;
             }
@@ -138,7 +141,7 @@ impl Attempt {
     }
 
     /// Returns whether the member goes first. One whose own key may fail every attempt must not.
-    fn count_failure(&self, member: &mut Member, halt: &Halt) -> bool {
+    fn count_failure(member: &mut Member, halt: &Halt) -> bool {
         let failures = &mut member.seniority.failures;
         *failures += u32::from(!matches!(halt, Halt::GaveWay(..)));
         member.seniority.aborts += u32::from(matches!(halt, Halt::Aborted));
@@ -151,8 +154,9 @@ impl Attempt {
                 member.cohort = Cohort::Overwritten(key);
                 return false;
             }
-            Halt::Disturbed { .. } if member.cohort == Cohort::Open => {
-                member.cohort = Cohort::Retry(self.place.as_ref().map_or(0, |it| it.id.nonce));
+            // Until they have failed with every key locked, their locks may cover the newcomers' reads.
+            Halt::Disturbed { by_put, .. } if by_put || *failures > OPTIMISTIC_ATTEMPTS => {
+                member.shut_out_newcomers()
             }
             _ => {}
         }
