@@ -17,8 +17,11 @@ An independent tester of the library, a model, found three forms in 0.2.0, with 
 - With fewer offers, the adoption still never ended. Fetching the proposal from every member and sending it back took 17 s, and replicas forgot the promise after 10 s, which outbid the accept.
   A promise is now kept about a minute longer for each MiB of its key's open proposals. Keeping a promise is always safe.
 - A client that had saved an instance went on to adopt it once more for each other member that had offered it. It now drops those offers.
-- The transport tells the client when part of a reply has come. While a value on which f+1 members agree is arriving, one more holder is asked each second, until f+1 copies are arriving. A prepare
+- The transport tells the client when part of a reply has come. While a value on which f+1 members agree is arriving, one more holder is asked after 100 ms, or after a second once two copies are slow, until f+1 are arriving. A prepare
   had the same mistake, and shares the rule.
+
+The first form waited a second for any arriving copy. An independent tester of this fix, a model, showed that one honest member on a slow link then failed updates that used to take 0.17 s.
+One slow copy says nothing of the client's own link, so the long wait now needs two. `one_member_on_a_slow_link_does_not_hold_up_an_update` shows it.
 
 Waiting for an arriving copy alone was rejected, since a liar can send its bytes slowly for ever. Offering only headers was rejected, since it needs a new message and would not help 0.2.0's clients.
 
@@ -26,7 +29,7 @@ Waiting for an arriving copy alone was rejected, since a liar can send its bytes
 
 `tests/hostile/slow_clients.rs` shows each form on a link of limited speed, in virtual time.
 
-A liar that drips its reply can add a second to a get that had already missed its first source. A lone writer whose adoption of a large proposal failed gets its next try later.
+One slow or dripping member can add 100 ms to a call that asked it for a value, and two at once can add a second. A lone writer whose adoption of a large proposal failed gets its next try later.
 
 ## What stays
 

@@ -28,5 +28,14 @@ Writes that wait in their keys' lines hold bytes and send none. So a limit that 
 `an_overload_of_large_values_is_refused_unsigned` runs puts, overwrites and updates in virtual time. On its slower link, the old code saved 35, 0 and 0 of them in 12 s, and the new saves 144, 516 and 328.
 `unknown_puts_are_bounded_and_finished_in_the_background` now makes its 16 unknown puts in turn, since most would be refused unsigned if they were sent together.
 
+Within capacity it cost nothing that three alternating runs of 2 s could show. These are operations a second of `quorate-lab bench`, with f = 1 on 32 cores:
+
+| Load | Before | After |
+|---|---|---|
+| Wallet mix | 181,398, 172,208, 155,702 | 186,794, 168,110, 186,559 |
+| Swaps | 76,486, 75,360, 66,360 | 72,284, 68,296, 75,996 |
+| Puts of 200 KB, 64 at once | 700, 726, 704 | 715, 682, 695 |
+| The same through a gateway | 396, 432, 403 | 384, 396, 408 |
+
 If batches take over a quarter of the timeout for another reason, large writes run one or two at a time. A first burst of updates of unknown size is admitted whole, and some of it can end as unknown.
 So can writes that are under way when the servers suddenly slow down.

@@ -85,6 +85,25 @@ fn a_liar_that_never_ends_its_reply_does_not_stop_a_get() {
 }
 
 #[test]
+fn one_member_on_a_slow_link_does_not_hold_up_an_update() {
+    for slow in 0..4 {
+        let mut wired = Wired::new();
+        (1..9).for_each(|key| wired.submit(key, Operation::Put(vec![7; LARGE / 8])));
+        wired.run(SECOND);
+        wired.ended.clear();
+        for key in 1..9 {
+            let began = wired.group.now;
+            wired.down.speeds[slow] = LARGE / 1000;
+            wired.submit(key, Operation::Update(Box::new(|_| Some(vec![8]))));
+            wired.finish(key).unwrap();
+            assert!(wired.group.now - began < SECOND / 2, "{}", wired.group.now - began);
+            wired.down.speeds[slow] = usize::MAX;
+            wired.run(SECOND / 10);
+        }
+    }
+}
+
+#[test]
 fn a_client_that_only_updates_recovers_from_a_slow_spell() {
     let mut wired = Wired::new();
     let mut keys = 10..;

@@ -14,6 +14,8 @@ use crate::group::{Caller, Group, Plain, id};
 pub struct Way<T> {
     /// Bytes in a step of [`STEP`].
     pub speed: usize,
+    /// The same for each member's own link.
+    pub speeds: [usize; 4],
     pub carried: usize,
     /// For each member: when a message may arrive, how much of it is left, and the message.
     queues: [VecDeque<(Micros, usize, T)>; 4],
@@ -24,7 +26,7 @@ pub const STEP: Micros = 12 * MILLISECOND;
 
 impl<T: borsh::BorshSerialize> Way<T> {
     fn new() -> Self {
-        Self { speed: usize::MAX, carried: 0, queues: Default::default() }
+        Self { speed: usize::MAX, speeds: [usize::MAX; 4], carried: 0, queues: Default::default() }
     }
 
     fn push(&mut self, member: usize, due: Micros, message: T) {
@@ -36,7 +38,7 @@ impl<T: borsh::BorshSerialize> Way<T> {
         let busy = self.queues.iter().filter(|queue| !queue.is_empty()).count();
         let mut arrived = Vec::new();
         for (member, queue) in self.queues.iter_mut().enumerate() {
-            let mut share = self.speed / busy.max(1);
+            let mut share = self.speeds[member].min(self.speed / busy.max(1));
             while let Some((_, left, _)) = queue.front_mut().filter(|m| m.0 <= now && share > 0) {
                 let sent = share.min(*left);
                 (share, *left, self.carried) = (share - sent, *left - sent, self.carried + sent);

@@ -11,10 +11,11 @@ use crate::map::NodeId;
 use crate::rules::responses::Responses;
 use crate::time::{MILLISECOND, Micros, Now, SECOND};
 
-/// How long a copy that is arriving has before one more is asked for.
+/// How long the copies have before one more is asked for, once two are slow. The client's own link is
+/// then the likely cause.
 const SPACING: Micros = SECOND;
-/// How long a copy has to begin arriving, while other replies are.
-const FIRST_BYTE: Micros = 100 * MILLISECOND;
+/// How long they have until then. A copy is slow if it has been arriving for half of this.
+const FIRST_SPACING: Micros = 100 * MILLISECOND;
 
 /// Whom to ask for the whole record.
 pub(crate) enum Ask {
@@ -51,9 +52,14 @@ impl Copies {
             return Ask::Everyone;
         }
         let group = cx.group(round.group);
-        let is_arriving = |place: &usize| group.links[*place].answers.is_arriving(now);
+        let arriving_for = |place: &usize| group.links[*place].answers.arriving_for(now);
+        let is_arriving = |place: &usize| arriving_for(place).is_some();
+        // A member that has yet to answer may still be sending the copy that the key's lookup asked for.
+        let may_send = |place: &usize| self.asked.contains(place) || !holders.contains(place);
+        let slow = (0..group.links.len())
+            .filter(|place| may_send(place) && arriving_for(place) >= Some(FIRST_SPACING / 2));
         let arriving = Vec::from_iter(owing().filter(is_arriving));
-        let until = self.asked_at + if arriving.is_empty() { FIRST_BYTE } else { SPACING };
+        let until = self.asked_at + if slow.count() < 2 { FIRST_SPACING } else { SPACING };
         if !(0..group.links.len()).any(|place| is_arriving(&place)) {
             Ask::Everyone
         } else if now < until {

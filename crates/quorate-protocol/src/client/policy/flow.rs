@@ -42,7 +42,8 @@ pub(crate) struct Delay {
     least: Micros,
     smoothed: Micros,
     heard: Option<Micros>,
-    arriving_until: Micros,
+    /// When the first and the last bytes came of a reply that is unfinished.
+    arriving: Option<(Micros, Micros)>,
     /// The requests that it has yet to answer, oldest first, and when each was sent.
     owed: VecDeque<(RequestId, Micros)>,
 }
@@ -66,16 +67,17 @@ impl Delay {
 
     /// Notes that part of a reply has come.
     pub(crate) fn receiving(&mut self, now: Micros) {
-        self.arriving_until = now + LONGEST_LULL;
+        self.arriving = Some((self.arriving.map_or(now, |(first, _)| first), now));
     }
 
     /// Notes that a whole reply has come.
     pub(crate) fn received(&mut self) {
-        self.arriving_until = 0;
+        self.arriving = None;
     }
 
-    pub(crate) fn is_arriving(&self, now: Micros) -> bool {
-        now < self.arriving_until
+    /// For how long a reply has been arriving, if one is.
+    pub(crate) fn arriving_for(&self, now: Micros) -> Option<Micros> {
+        self.arriving.filter(|(_, last)| now < last + LONGEST_LULL).map(|(first, _)| now - first)
     }
 
     /// A refusal says nothing of how long an answer takes.
