@@ -20,6 +20,9 @@ Each get notes the length of the value that it found, and those bound the riders
 Each command now has its own multi-get, and they run concurrently. So a later command could show an older value of the common key. The mend answers its commands only up to the first that disagrees with
 an earlier one, and the rest read again. Commands that agree can be ordered at one instant.
 
+A tester of this fix, a model, named one key of 1 MB 1,500 times in an `EXISTS`, which took up to 1.7 GiB. A mend now reads each of a command's keys once. It still holds all of their values until it ends,
+so an `EXISTS` of 150 distinct keys of 1 MB took 313 MiB and timed out. That needs a multi-get in the library that keeps no values, which was not tried.
+
 Ending an untorn mend with no read was rejected: its riders have yet to read the common key, and would take turns again.
 
 `a_mend_reads_no_more_values_for_exists_than_the_pipeline_has_room_for` fails if the lengths are ignored, and `mend.rs` tests the disagreement. The tester's two loads now have no error, and the second takes 0.13 to 0.18 s a pipeline.

@@ -1,6 +1,7 @@
 //! The operations that span several keys, and how the library runs them.
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::{join_all, try_join_all};
 use quorate_client::{Client, TransactionId};
 use tokio::time::{Instant, timeout_at};
@@ -93,10 +94,12 @@ impl Call {
                 Some(Reply::OK)
             }
             Self::Mend(mends) => {
-                let results = join_all(mends.iter().map(|mend| client().multi_get(&mend.keys)));
-                let results = by(latest, results).await?.into_iter().map(|values| {
-                    values.into_iter().map(|value| Ok(value?.map(Bytes::from))).collect()
-                });
+                let get_all = |keys: Vec<Bytes>| {
+                    client().multi_get(&keys).map(|values| {
+                        values.into_iter().map(|value| Ok(value?.map(Bytes::from))).collect()
+                    })
+                };
+                let results = join_all(mends.iter().map(|mend| mend.read(get_all))).await;
                 Some(mend::reply(&mends, results)?).filter(|it| fits(it.size()))
             }
             Self::Resolve(id) => {

@@ -17,6 +17,24 @@ pub(crate) struct Mend {
 
 pub(crate) type Values = Result<Vec<Option<Bytes>>, Failure>;
 
+impl Mend {
+    /// Has `get_all` read each key once, however often the command names it.
+    pub(crate) async fn read<F>(&self, get_all: impl FnOnce(Vec<Bytes>) -> F) -> Values
+    where
+        F: Future<Output = Values>,
+    {
+        let (mut places, mut distinct) = (HashMap::default(), Vec::new());
+        for key in &self.keys {
+            places.entry(key).or_insert_with(|| {
+                distinct.push(key.clone());
+                distinct.len() - 1
+            });
+        }
+        let values = get_all(distinct).await?;
+        Ok(self.keys.iter().map(|key| values[places[key]].clone()).collect())
+    }
+}
+
 /// An array for each of a connection's commands, whose keys were read concurrently.
 ///
 /// A later command may have found an older value. So the reply ends before the first command that
@@ -44,6 +62,16 @@ pub(crate) fn reply(mends: &[Mend], results: impl IntoIterator<Item = Values>) -
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_key_that_is_named_twice_is_read_once() {
+        let mend = Mend { keys: ["a", "b", "a"].map(Bytes::from).into(), wants_values: true };
+        let get_all = async |keys: Vec<Bytes>| {
+            assert_eq!(keys, ["a", "b"]);
+            Ok(vec![Some("1".into()), None])
+        };
+        assert_eq!(mend.read(get_all).await, Ok(vec![Some("1".into()), None, Some("1".into())]));
+    }
 
     #[test]
     fn a_later_command_shows_no_other_value_of_a_key_than_an_earlier_one() {
