@@ -12,9 +12,9 @@ use quorate_protocol::crypto::{self, Digest, SecretKey, Signed};
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::record::{Id, Namespace, Version};
-use quorate_protocol::wire::{Answer, Reply, Request, Want};
+use quorate_protocol::wire::{Answer, Refusal, Reply, Request, Want};
 
-use crate::cluster::{Cluster, PATIENCE, Server, key, operator};
+use crate::cluster::{Cluster, PATIENCE, Server, eventually, key, operator};
 
 const SERVER: NodeId = NodeId(0);
 const NAMESPACE: Namespace = Namespace([5; 8]);
@@ -109,7 +109,12 @@ impl Caller {
         let item = |n| Item { id: Id([n; 16]), version, bid: None, ciphertext: value(n).into() };
         let items = records.map(item).collect();
         let batch = Arc::new(Batch::sign(&self.cluster, &key(WRITER), NAMESPACE, items).0);
-        let reply = self.ask(Request::Write { request: 1, batch });
+        let mut reply = None;
+        // A server that has just started refuses until its peers have listed their revocations.
+        eventually("it takes writes", || {
+            reply = self.ask(Request::Write { request: 1, batch: batch.clone() });
+            reply != Some(Reply::Refused { request: 1, why: Refusal::CatchingUp })
+        });
         assert!(matches!(reply, Some(Reply::Written { .. })), "{reply:?}");
     }
 
