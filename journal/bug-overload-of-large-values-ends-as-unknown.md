@@ -39,3 +39,4 @@ Within capacity it cost nothing that three alternating runs of 2 s could show. T
 
 If batches take over a quarter of the timeout for another reason, large writes run one or two at a time. A first burst of updates of unknown size is admitted whole, and some of it can end as unknown.
 So can writes that are under way when the servers suddenly slow down.
+The tester's script passed three times on a machine with twice as many busy threads as cores. It saved 2,568 to 2,974 writes, and 8, 118 and 331 were still unknown.
