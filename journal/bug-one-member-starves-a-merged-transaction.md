@@ -13,10 +13,22 @@ Independent testers of clients, of load, of the wallet and of an earlier fix, al
 
 ## Why a member may leave an attempt
 
-A member leaves before its function has run, so no other member has seen its writes. The entry still lists its keys. That can only make a get wait for the decision when it need not,
+A member leaves before its function has run, so no other member has seen its writes. The entry still lists the keys that were read or locked for it. That can only make a get wait for the decision when it need not,
 since the attempt validates a subset of what the entry lists. So merging watched members needed no new protocol, although the lock checks the version.
 
 A member that has waited for its group is not sent away again. Otherwise a group that is only far away could starve it.
+
+## What the fix broke
+
+An independent tester of the fix, a model, found three faults. All are mended.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An export held a write, but not a transaction that preceded it | A snapshot takes a listed lock that is missing for proof that the attempt has not validated. An attempt now went on after a lock was refused | One more update takes those locks out of the entry before validation |
+| In a full namespace, 400 of 400 transactions that named one key with no record timed out | They were merged with newcomers that tried to lock it again | Their retry takes no newcomers |
+| Transactions that read one hot key and write another committed half as often | Each failed validation made a cohort of its own, and the cohorts took turns | Retries share one cohort, which they enter only after a put or a third failure |
+
+That last load varies much on a busy machine. In 10 s it committed 9,826, 17,951 and 5,532 before all of these fixes, and 7,293, 7,424 and 10,268 after them, with up to 28 and 4 errors. So some cost may remain.
 
 ## What was rejected
 
@@ -26,11 +38,25 @@ A member that has waited for its group is not sent away again. Otherwise a group
 ## What is left
 
 - A transaction that reads a key which is put more often than once in about five rounds still times out. A put never waits, so no lock helps. The gateway's `SET` is an update, and does wait.
+  Reading one such key last, in place of validating it, looks sound. It was not tried, since it changes what an entry tells gets and snapshots.
 - With a clock that is off by more than a lifetime, a call may still starve if transactions keep creating and deleting the absent key too. The tombstone would have to say why it is one, and 0.2.0 refuses a new field there.
 - Transfers to one merchant from a few pipelined connections make about 90 a second, and the excess is refused as not applied. A connection's commands on one key must take effect in order, and an attempt
   may defer any member, so they can't be merged without a chain of dependent commits. The same 256 transfers in flight, each on a connection of its own, made 2,295 a second with no error.
+- A client whose rounds take over 3 s can still be aborted on every try. A longer patience would let a crashed client hold a key for more than the 10 s that are promised.
+- New transactions pass over a corrupted status record, but nothing mends it. Its decisions are lost, so any repair would have to guess whether the locks that name it have committed.
 
 ## Tests and cost
 
-See merging.rs and groups.rs in crates/quorate-protocol/tests/transactions. The mutants are `expired-key-outlives-its-commit` and `watched-key-is-shared`.
+See merging.rs and groups.rs in crates/quorate-protocol/tests/transactions. The mutants are `expired-key-outlives-its-commit`, `watched-key-is-shared` and `refused-lock-stays-listed`.
 The rate limiter now commits 480 of 480, and the watched payments 544 in 8 s with no error.
+
+These are transfers a second through the library, with four replicas on an idle machine of 32 cores, in three alternating runs of 3 s without LTO. The later build has the window, the overdraft and
+other fixes of that hour too, but not the three above. Its third run waited 2.9 s for the host's CPUs. No run had an error.
+
+| Load | Before | After |
+|---|---|---|
+| transfer.toml, 1 in flight | 164, 186, 162 | 185, 169, 121 |
+| transfer.toml, 512 in flight | 2,243, 2,118, 2,000 | 2,279, 2,376, 1,605 |
+| merchant.toml, 512 in flight | 2,550, 2,550, 2,125 | 2,465, 2,295, 1,785 |
+
+New seeds passed: 140,000 of the model, 1,500 with rotations, and all but one of 3,000 of the whole cluster. That one failed `Drained`, beside servers that kept taking new incarnations, and is not traced.

@@ -30,6 +30,9 @@ Marking the gets as admitted skips the limit, which turns the refusal into the g
 
 The window judges by values that it has already seen, so the first wave of a transaction on large values after small ones is not held back.
 
+A transaction also keeps the old values of all its keys, so one that deletes 200 values of 1 MB takes a gateway about 320 MiB higher. A limit of 32 MiB on those values was tried, which each lock's function checked before it wrote.
+With it the growth was 269 and 340 MiB, and with a window of 16 MiB as well it was 252 to 278 MiB, since a lock and its cleanup copy a value many times. It also refused transactions that work today, so it was taken out.
+
 ## Tests and cost
 
 See crates/quorate-protocol/tests/transactions/floods.rs, and crates/quorate-client/tests/waiting_transactions.rs. In the first case the gateway now reaches 81 MiB.
