@@ -59,6 +59,8 @@ pub(crate) struct Session {
     pub(crate) checkpoint_at: Micros,
     /// When the latest lookup that it has answered began, and its clock in that answer.
     pub(crate) clock: Option<(Micros, Micros)>,
+    /// When it last gave a read a value or a record.
+    pub(crate) served_at: Option<Micros>,
     pub(crate) allowance: Allowance,
     /// A standing that came past the allowance. No answer counts until it is taken in.
     postponed: Option<Arc<Standing>>,

@@ -7,7 +7,7 @@ use quorate_protocol::client::{
 };
 use quorate_protocol::limits::Limits;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
-use quorate_protocol::wire::{Refusal, Reply, Request};
+use quorate_protocol::wire::{Refusal, Reply, Request, Want};
 
 use crate::group::{Caller, Group, Plain, id};
 
@@ -16,6 +16,7 @@ enum Treatment {
     Serve,
     Refuse(Refusal),
     Ignore,
+    ServeAs(Request),
 }
 
 /// A client of a group whose member 3 is down, so that each of the others is needed.
@@ -66,6 +67,9 @@ impl Scene {
                                 self.client.handle(self.group.clock(), Event::Reply(node, reply));
                             }
                             (Treatment::Ignore, _) => {}
+                            (Treatment::ServeAs(other), _) => {
+                                self.group.send(self.callers[member], other)
+                            }
                             _ => self.group.send(self.callers[member], request),
                         }
                     }
@@ -109,6 +113,38 @@ fn single_refusals_by_different_members_do_not_end_a_get() {
     scene.client.handle(scene.group.clock(), Event::Reply(scene.group.node(1), refusal));
     scene.run(SECOND, |_, _| Treatment::Serve);
     assert_eq!(scene.ended.get(&1), Some(&Ok(None)));
+}
+
+/// Refuses the reads of one key for three seconds, beside gets of another key if `is_busy`.
+fn get_at_the_end_of_every_burst(is_busy: bool) -> Result<Option<Vec<u8>>, Failure> {
+    let mut scene = Scene::new(Limits::default());
+    [1, 2].into_iter().for_each(|key| scene.submit(10 + key, key, Operation::Put(vec![7])));
+    scene.run(SECOND, |_, _| Treatment::Serve);
+    scene.submit(1, 1, Operation::Get);
+    for token in 100..130 {
+        if is_busy {
+            scene.submit(token, 2, Operation::Get);
+        }
+        scene.run(SECOND / 10, |_, asked| match asked.clone() {
+            Request::Lookup { request, lookup, .. } => {
+                Treatment::ServeAs(Request::Lookup { request, lookup, values: (0, 0) })
+            }
+            Request::Read { id: key, .. } if key == id(1) => Treatment::Refuse(Refusal::Overloaded),
+            Request::Read { request, id, .. } => {
+                Treatment::ServeAs(Request::Read { request, id, want: Want::Record })
+            }
+            _ => Treatment::Serve,
+        });
+    }
+    scene.run(2 * SECOND, |_, _| Treatment::Serve);
+    scene.ended.remove(&1).expect("the get has ended")
+}
+
+#[test]
+fn members_that_serve_other_reads_do_not_end_a_get_by_refusing_it() {
+    assert_eq!(get_at_the_end_of_every_burst(true), Ok(Some(vec![7])));
+    let refused = get_at_the_end_of_every_burst(false).unwrap_err();
+    assert!(matches!(refused.cause, Cause::Unavailable { .. }), "{refused:?}");
 }
 
 #[test]

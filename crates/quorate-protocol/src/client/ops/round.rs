@@ -137,6 +137,17 @@ impl Round {
         }
     }
 
+    /// The same holds for one that serves the client's other reads, and refuses the rest of each burst.
+    pub(crate) fn excuse_serving(&mut self, cx: &mut Context<impl Cipher>) {
+        let now = cx.now.steady;
+        for (place, link) in cx.group(self.group).links.iter().enumerate() {
+            let served_at = link.session.as_ref().and_then(|session| session.served_at);
+            if served_at.is_some_and(|at| now < at + LASTING_OBSTACLE / 2) {
+                self.helped(place);
+            }
+        }
+    }
+
     pub(crate) fn refused(&mut self, place: usize, why: Refusal) {
         let member = &mut self.members[place];
         (member.asked, member.refusal) = (false, Some(why));

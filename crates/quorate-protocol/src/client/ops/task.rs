@@ -11,7 +11,7 @@ use crate::client::context::Context;
 use crate::client::jobs::{Completion, JobId};
 use crate::client::{Cipher, Progress};
 use crate::offence::Offence;
-use crate::wire::{Refusal, Reply};
+use crate::wire::{Answer, Refusal, Reply};
 
 pub(crate) enum Phase {
     Lookup(Box<Lookup>),
@@ -114,6 +114,12 @@ impl Task {
         {
             session.clock = session.clock.max(Some((self.round.began, found.clock)));
         }
+        let now = cx.now.steady;
+        if let Reply::Holds { answer: Answer::Value { .. } | Answer::Record(_), .. } = &reply
+            && let Some(session) = &mut cx.link(self.round.group, place).session
+        {
+            session.served_at = Some(now);
+        }
         let is_sound = match (&mut self.phase, reply) {
             (Phase::Write(write), Reply::Refused { why: Refusal::LacksValue, .. })
                 if write.was_briefed(place) =>
@@ -170,6 +176,9 @@ impl Task {
                 Phase::Prepare(prepare) => prepare.request.pursuit.is_some(),
                 phase => matches!(phase, Phase::Write(_)),
             };
+            if matches!(self.phase, Phase::Read(_)) {
+                self.round.excuse_serving(cx);
+            }
             if let Some(cause) = self.round.time_out(cx, stubborn) {
                 jobs.into_iter()
                     .for_each(|job| cx.jobs.report(job, Completion::Failed(cause.clone())));
