@@ -145,7 +145,7 @@ The sweep on `c038202` failed 61 of 1.1 million seeds, all in `Liveness`. [Rotat
 `f8c9825` failed seven: 60412757, 60506053, 60611989, 60797218 and 60982779, and with `--rotate` 70035655 and 70088377. Seeds 30365659 and 30742701 of the first sweep look the same.
 
 All seven have hosts of a small capacity and a `turn_record_bytes` of 5,600 or 11,200, where the default is 128 MiB. Six are gets with a `session_reply_bytes` of 1. Each is refused as overloaded for
-a second and ends as not applied, which is true. They were not traced further. The guess is that requests which come out of one wait together meet one turn's budget again on every try.
+a second and ends as not applied, which is true. They were not traced further. The guess is that requests which come out of one wait together meet one turn's budget again on every try. [A later seed](bug-get-at-the-end-of-a-burst-fails.md) bore that out.
 
 ## A failing seed hid an escaped mutant
 

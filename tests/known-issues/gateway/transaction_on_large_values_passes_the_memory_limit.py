@@ -1,0 +1,38 @@
+"""A transaction that deletes large values takes the gateway far past 64 MiB for one connection.
+
+Trigger: 200 keys of 1 MB each, and `MULTI`, `DEL` of all of them, `EXEC`: a request of 2 KB that writes no value.
+That is what docs/gateway.md advises for an atomic DEL, and what redis-py's default pipeline sends.
+
+What happens: the transaction reads and locks all of its keys at once, outside the gateway's window and budget,
+and holds several copies of each value.
+
+What is right: it commits or is refused, with the connection holding about 64 MiB at most (docs/limits.md).
+
+--control sends the DEL without MULTI.
+"""
+
+import os
+import time
+
+from lib_gateway import CONTROL, Cluster, run
+
+KEYS = [f"blob{n}" for n in range(200)]
+
+
+def main():
+    with Cluster() as cluster:
+        loader = cluster.gateway().ready().conn()
+        for key in KEYS:
+            loader.insist("SET", key, os.urandom(1_000_000))
+        gateway = cluster.gateway().ready()
+        conn = gateway.conn()
+        conn.insist("SET", "warm", 1)
+        before, delete = gateway.memory(), ("DEL", *KEYS)
+        reply = conn.pipeline([delete] if CONTROL else [("MULTI",), delete, ("EXEC",)])[-1]
+        time.sleep(3)
+        growth = gateway.memory() - before
+        print(f"the reply: {reply!r}")
+        return growth > 256, f"one connection made the gateway's peak memory grow by {growth} MiB"
+
+
+run(main)
