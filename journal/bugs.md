@@ -9,7 +9,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | Mixed puts | A put or delete of unknown outcome from the library, the command line or a 0.2.0 gateway can replace later updates by other processes, which include a gateway's `SET` and `ERASE`. | [cut_off_library_client_wipes_out_confirmed_updates](../tests/known-issues/gaps/cut_off_library_client_wipes_out_confirmed_updates.py), [library_put_replaces_a_later_set](../tests/known-issues/known/library_put_replaces_a_later_set.py) | [unknown-put-known-to-one-client](bug-unknown-put-known-to-one-client.md), [unknown-set-outlives-settle](bug-unknown-set-outlives-settle.md) |
 | B10 | Such a put can also undo a later delete, if a clock that was ahead once wrote the key. | [unknown_put_outranks_a_later_delete_with_right_clocks](../tests/known-issues/library/unknown_put_outranks_a_later_delete_with_right_clocks.py) | [unknown-put-outranks-a-later-delete](bug-unknown-put-outranks-a-later-delete.md) |
-| A15, B7 | A command whose caller gave up can land after `SETTLE`, `ERASE` or `SET` if its gateway was paused, a proxy held it, or [the remedy can't see it](../docs/gateway.md#after-an-unknown-outcome), as through another gateway. | [set_lands_after_erase_when_the_gateway_pauses_briefly](../tests/known-issues/gateway/set_lands_after_erase_when_the_gateway_pauses_briefly.py) | [write-of-a-closed-connection-lands-late](bug-write-of-a-closed-connection-lands-late.md) |
+| A15, B7 | A command whose caller gave up can land after `SETTLE`, `ERASE` or `SET` if its gateway or the replicas were paused, a proxy held it, or [the remedy can't see it](../docs/gateway.md#after-an-unknown-outcome), as through another gateway. | [set_lands_after_erase_when_the_gateway_pauses_briefly](../tests/known-issues/gateway/set_lands_after_erase_when_the_gateway_pauses_briefly.py), [set_behind_a_slow_mget_ends_no_earlier_write](../tests/known-issues/gateway/set_behind_a_slow_mget_ends_no_earlier_write.py) | [write-of-a-closed-connection-lands-late](bug-write-of-a-closed-connection-lands-late.md) |
 | A17 | A whole group that is restored from before a change of groups drops the keys that moved, and with an old map it serves keys that it gave away. | [restored_group_that_hears_no_map_serves_keys_it_gave_away](../tests/known-issues/gaps/restored_group_that_hears_no_map_serves_keys_it_gave_away.py) | [restored-group-drops-moved-keys](bug-restored-group-drops-moved-keys.md) |
 | K11 | A gateway or client that is not stopped for the restore of a whole group can replace later writes, and its `WATCH` can miss one. | [update_in_flight_replaces_writes_after_a_restore](../tests/known-issues/upgrade/update_in_flight_replaces_writes_after_a_restore.py), [watch_misses_a_write_after_a_restore](../tests/known-issues/upgrade/watch_misses_a_write_after_a_restore.py) | [client-outlives-a-restore](bug-client-outlives-a-restore.md) |
 | A12 | While release 0.2.0 is in use, a rotation that a restore has erased can undo the next one, which also repeats its data key. | [forgotten_rotation_still_wins](../tests/known-issues/upgrade/forgotten_rotation_still_wins.py) | [forgotten-decree-undoes-a-rotation](bug-forgotten-decree-undoes-a-rotation.md) |
@@ -26,6 +26,8 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | Hot reads | A transaction can time out if it reads a key that others keep writing. | [steady_puts_starve_a_transaction_that_reads_them](../tests/known-issues/clients/steady_puts_starve_a_transaction_that_reads_them.py), [transactions_that_read_hot_keys_time_out](../tests/known-issues/contention/transactions_that_read_hot_keys_time_out.py) | [one-member-starves-a-merged-transaction](bug-one-member-starves-a-merged-transaction.md) |
+| Refused writes | A gateway can refuse a `SET` or `ERASE` as superseded, with no fault, if many callers of one key half-close their connections or pipeline it behind an `MSET`. | [half_closed_writers_take_turns_and_fail](../tests/known-issues/gateway/half_closed_writers_take_turns_and_fail.py), [mset_and_erase_pipelines_refuse_each_other](../tests/known-issues/gateway/mset_and_erase_pipelines_refuse_each_other.py) | Nothing. [This fix](bug-write-of-a-closed-connection-lands-late.md) caused it, in `clear_way` |
+| Small updates | On a link of a few MB/s, one writer of large values can get small updates refused as overload. | [one_large_writer_gets_small_updates_refused](../tests/known-issues/contention/one_large_writer_gets_small_updates_refused.py) | Nothing. [This fix](bug-overload-of-large-values-ends-as-unknown.md) probably caused it, by counting an update of unknown size as large |
 | D10 | A transaction or an `EXISTS` of many large values can take a gateway hundreds of MiB past its memory limits. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py), [exists_holds_gigabytes_of_values](../tests/known-issues/gateway/exists_holds_gigabytes_of_values.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
 | Late carry | After an interrupted rotation, updates of a key can wait for a server that is down. | [late_carry_and_one_silent_server_block_a_key](../tests/known-issues/restores/late_carry_and_one_silent_server_block_a_key.py) | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled refuse deletes until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [reserve-takes-the-whole-disk](bug-reserve-takes-the-whole-disk.md) |
@@ -59,7 +61,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 - Seed 91003631 failed `Unframed`: a founding server that first starts after several maps counts as a lost disk, which is a cost of [that fix](bug-restored-group-drops-moved-keys.md).
 - Seed 93001717 failed `Drained` at ca97d0d, and so did one earlier rotating seed with a liar that kept taking new incarnations. Neither is traced.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Neither is traced.
-- Under a heavy load of `MSET`s, 1 to 3% of writes failed during each export, in one run.
+- Under a heavy load of `MSET`s, 1 to 3% of writes failed during each export, in one run. Beside exports that ran back to back, 1 to 19% of transactions on hot keys timed out.
 - Pipelined transfers to one merchant, with 256 in flight, make under 100 a second and many errors. From separate connections they make 2,300.
 
 ## Admitted in the journal or the manual, and not yet settled
