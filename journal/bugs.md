@@ -27,7 +27,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | Hot reads | A transaction can time out if it reads a key that others keep writing. | [steady_puts_starve_a_transaction_that_reads_them](../tests/known-issues/clients/steady_puts_starve_a_transaction_that_reads_them.py), [transactions_that_read_hot_keys_time_out](../tests/known-issues/contention/transactions_that_read_hot_keys_time_out.py) | [one-member-starves-a-merged-transaction](bug-one-member-starves-a-merged-transaction.md) |
 | Refused writes | A gateway can refuse a `SET` or `ERASE` as superseded, with no fault, if many callers of one key half-close their connections or pipeline it behind an `MSET`. | [half_closed_writers_take_turns_and_fail](../tests/known-issues/gateway/half_closed_writers_take_turns_and_fail.py), [mset_and_erase_pipelines_refuse_each_other](../tests/known-issues/gateway/mset_and_erase_pipelines_refuse_each_other.py) | Nothing. [This fix](bug-write-of-a-closed-connection-lands-late.md) caused it, in `clear_way` |
-| Small updates | On a link of a few MB/s, one writer of large values can get small updates refused as overload. | [one_large_writer_gets_small_updates_refused](../tests/known-issues/contention/one_large_writer_gets_small_updates_refused.py) | Nothing. [This fix](bug-overload-of-large-values-ends-as-unknown.md) probably caused it, by counting an update of unknown size as large |
 | D10 | A transaction or an `EXISTS` of many large values can take a gateway hundreds of MiB past its memory limits. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py), [exists_holds_gigabytes_of_values](../tests/known-issues/gateway/exists_holds_gigabytes_of_values.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
 | Late carry | After an interrupted rotation, updates of a key can wait for a server that is down. | [late_carry_and_one_silent_server_block_a_key](../tests/known-issues/restores/late_carry_and_one_silent_server_block_a_key.py) | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled refuse deletes until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [reserve-takes-the-whole-disk](bug-reserve-takes-the-whole-disk.md) |

@@ -101,7 +101,7 @@ impl<C: Cipher> Context<C> {
             self.queue(group).flow.end_write();
         }
         while let Some((group, bytes)) = self.jobs.unloaded.pop() {
-            self.queue(group).write_bytes -= bytes;
+            self.queue(group).unload(bytes);
         }
     }
 

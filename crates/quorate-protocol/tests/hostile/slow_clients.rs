@@ -177,3 +177,36 @@ fn large_updates_that_wait_for_their_turns_do_not_stop_other_writes() {
     wired.submit(1, Operation::Put(vec![7]));
     assert_eq!(wired.finish(1).err(), None);
 }
+
+/// One caller writes a large value again and again, and three write small ones to keys of their own.
+#[test]
+fn one_writer_of_large_values_gets_no_small_write_refused() {
+    const TIMEOUT: u64 = 1500 * MILLISECOND;
+    let writes: [fn(usize) -> Operation; 3] = [
+        |size| Operation::Overwrite(size, Box::new(move |_| Some(vec![7; size]))),
+        |size| Operation::Update(Box::new(move |_| Some(vec![7; size]))),
+        |size| Operation::Put(vec![7; size]),
+    ];
+    for large_write in writes {
+        let mut wired = Wired::new();
+        (wired.up.speeds, wired.down.speeds) = ([speed(500); 4], [speed(500); 4]);
+        let (mut rests, mut saved) = ([Some(0); 4], [0; 4]);
+        for _ in 0..10 * SECOND / STEP {
+            let now = wired.group.clock();
+            for (key, rest) in rests.iter_mut().enumerate() {
+                if rest.take_if(|until| now.steady >= *until).is_some() {
+                    let write = if key == 3 { large_write(LARGE) } else { writes[key](1) };
+                    wired.client.submit(now, key as u64, id(key), write, now.steady + TIMEOUT);
+                }
+            }
+            wired.run(STEP);
+            for (key, result) in std::mem::take(&mut wired.ended) {
+                assert_eq!(result.err(), None, "key {key}");
+                let rest = if key == 3 { 300 * MILLISECOND } else { 0 };
+                rests[key as usize] = Some(wired.group.clock().steady + rest);
+                saved[key as usize] += 1;
+            }
+        }
+        assert!(saved.iter().all(|&count| count >= 5), "{saved:?}");
+    }
+}

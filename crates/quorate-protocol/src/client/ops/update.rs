@@ -456,7 +456,9 @@ impl Updates {
             return self.fail(cx, Cause::VersionExhausted);
         };
         let successor = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
-        cx.queue(cx.group_of(&self.id)).bandwidth.proposed(plaintext.len());
+        if self.batched.iter().all(|update| update.arrival.is_none_or(|(_, size)| size == 0)) {
+            cx.queue(cx.group_of(&self.id)).bandwidth.proposed(plaintext.len());
+        }
         self.stake(cx, base, &successor);
         self.send_hinted(cx, Some(base), successor, hint)
     }

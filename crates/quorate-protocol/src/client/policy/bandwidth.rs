@@ -17,7 +17,7 @@ const BATCHES_A_TIMEOUT: Micros = 4;
 pub(crate) struct Bandwidth {
     /// No write begins while those that have begun hold this many bytes.
     pub(crate) limit: usize,
-    /// The usual size of an update's value, which stands for that of an update that has yet to run.
+    /// The usual size of the values of updates that gave no size. It stands for that of one that has yet to run.
     pub(crate) update_bytes: usize,
     timeout: Micros,
     /// The usual time of a batch.

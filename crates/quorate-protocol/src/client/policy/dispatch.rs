@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use super::bandwidth::Bandwidth;
+use super::bandwidth::{Bandwidth, LARGE};
 use super::flow::{FULL_BATCH, FULL_BYTES, Flow, Signal};
 use crate::batch::Item;
 use crate::client::context::Context;
@@ -85,64 +85,80 @@ struct Boarded {
     admitted_reads: usize,
 }
 
+/// The writes of one class of size. Small and large ones each have the whole [limit](Bandwidth::limit),
+/// so that one large value does not keep the small writes waiting until it is saved.
+#[derive(Default)]
+struct Lane {
+    waiting: VecDeque<Waiting>,
+    waiting_bytes: usize,
+    begun_bytes: usize,
+}
+
 /// One group's share of the client's work.
 pub(crate) struct Queue {
     pub(crate) flow: Flow,
     pub(crate) bandwidth: Bandwidth,
     reads: VecDeque<Waiting>,
-    writes: VecDeque<Waiting>,
+    /// The small writes, and the large ones.
+    lanes: [Lane; 2],
     /// Gets and puts that have begun and need a lookup again. They take no new place.
     pub(crate) repeats: VecDeque<Waiting>,
     /// Later rounds, each with the era of the link that it is meant for.
     pub(crate) requests: Vec<(NodeId, u64, Request)>,
     pub(crate) is_overloaded: bool,
-    /// The bytes of the writes that have begun.
-    pub(crate) write_bytes: usize,
-    /// The bytes of those that wait.
-    waiting_bytes: usize,
 }
 
 impl Default for Queue {
     fn default() -> Self {
-        let (reads, writes, repeats, requests, is_overloaded, write_bytes) = Default::default();
-        let (flow, bandwidth, waiting_bytes) = (Flow::new(), Bandwidth::default(), 0);
-        Self {
-            flow,
-            bandwidth,
-            reads,
-            writes,
-            repeats,
-            requests,
-            is_overloaded,
-            write_bytes,
-            waiting_bytes,
-        }
+        let (reads, lanes, repeats, requests, is_overloaded) = Default::default();
+        let (flow, bandwidth) = (Flow::new(), Bandwidth::default());
+        Self { flow, bandwidth, reads, lanes, repeats, requests, is_overloaded }
     }
 }
 
 impl Queue {
     pub(crate) fn push(&mut self, waiting: Waiting) {
-        self.waiting_bytes += waiting.work.bytes();
-        let is_read = matches!(waiting.work, Work::Get);
-        if is_read { &mut self.reads } else { &mut self.writes }.push_back(waiting);
+        if matches!(waiting.work, Work::Get) {
+            return self.reads.push_back(waiting);
+        }
+        let lane = self.lane(self.bandwidth.load(waiting.work.bytes()));
+        lane.waiting_bytes += waiting.work.bytes();
+        lane.waiting.push_back(waiting);
     }
 
-    /// How many more operations may begin, and how many of those may be writes.
-    fn room(&self) -> (usize, usize) {
-        let (room, write_room) = self.flow.room();
-        (room, if self.write_bytes < self.bandwidth.limit { write_room } else { 0 })
+    fn lane(&mut self, load: usize) -> &mut Lane {
+        &mut self.lanes[usize::from(load >= LARGE)]
+    }
+
+    /// Notes the end of a write that counted for `load`.
+    pub(crate) fn unload(&mut self, load: usize) {
+        self.lane(load).begun_bytes -= load;
+    }
+
+    /// How many operations have yet to begin.
+    fn waiting(&self) -> usize {
+        self.reads.len() + self.lanes.iter().map(|lane| lane.waiting.len()).sum::<usize>()
+    }
+
+    /// The waiting writes of each lane that has bytes to spare, with the lane's place.
+    fn open_lanes(&self) -> impl Iterator<Item = (usize, &VecDeque<Waiting>)> {
+        let lanes = self.lanes.iter().enumerate();
+        let open = lanes.filter(|(_, lane)| lane.begun_bytes < self.bandwidth.limit);
+        open.map(|(at, lane)| (at, &lane.waiting))
     }
 
     /// How many operations the next batch could take.
     fn ready(&self) -> usize {
-        let (room, write_room) = self.room();
-        self.repeats.len() + room.min(self.reads.len() + self.writes.len().min(write_room))
+        let (room, write_room) = self.flow.room();
+        let writes: usize = self.open_lanes().map(|(_, waiting)| waiting.len()).sum();
+        self.repeats.len() + room.min(self.reads.len() + writes.min(write_room))
     }
 
     /// Whether the writes that could begin, with so many `bytes` of signed writes, fill a batch.
     fn fills_bytes(&self, mut bytes: usize) -> bool {
+        let writes = self.open_lanes().flat_map(|(_, waiting)| waiting);
         bytes >= FULL_BYTES
-            || self.writes.iter().take(self.room().1).any(|waiting| {
+            || writes.take(self.flow.room().1).any(|waiting| {
                 bytes += waiting.work.bytes();
                 bytes >= FULL_BYTES
             })
@@ -150,28 +166,28 @@ impl Queue {
 
     /// Begins the oldest operation that the limits allow.
     fn admit(&mut self) -> Option<Waiting> {
-        let (room, write_room) = self.room();
+        let (room, write_room) = self.flow.room();
         let read = self.reads.front().filter(|_| room > 0);
-        let write = self.writes.front().filter(|_| write_room > 0);
-        if read.is_some_and(|read| write.is_none_or(|write| read.job < write.job)) {
+        let fronts = self.open_lanes().filter_map(|(at, waiting)| Some((waiting.front()?.job, at)));
+        let write = fronts.min().filter(|_| write_room > 0);
+        if read.is_some_and(|read| write.is_none_or(|(job, _)| read.job < job)) {
             self.flow.begin_read();
             return self.reads.pop_front();
         }
-        write?;
+        let lane = &mut self.lanes[write?.1];
         self.flow.begin_write();
-        self.writes.pop_front().inspect(|begun| self.waiting_bytes -= begun.work.bytes())
+        lane.waiting.pop_front().inspect(|begun| lane.waiting_bytes -= begun.work.bytes())
     }
 
     /// Takes out an operation that the limits hold back, and that would have too little time left.
     fn shed(&mut self, now: Micros, signal: Signal) -> Option<Waiting> {
         let longest = if self.is_overloaded { LONGEST_WAIT_IN_OVERLOAD } else { Micros::MAX };
-        let (room, write_room) = self.room();
+        let (room, write_room) = self.flow.room();
         let Bandwidth { limit, update_bytes, .. } = self.bandwidth;
-        let waiting_bytes = self.waiting_bytes.max(self.writes.len() * update_bytes);
-        let fit = self.writes.len() * limit.saturating_sub(self.write_bytes) / waiting_bytes.max(1);
-        let write_room = write_room.min(fit.max(1));
-        let take = |queue: &mut VecDeque<Waiting>, room: usize| {
+        let mut is_any_held = false;
+        let mut take = |queue: &mut VecDeque<Waiting>, room: usize| {
             let is_held = queue.len() > room;
+            is_any_held |= is_held;
             let newest = queue.back().map_or(0, |last| last.since);
             queue.pop_front_if(|first| {
                 let (waited, needed) = (now - first.since, first.work.duration(signal));
@@ -181,19 +197,26 @@ impl Queue {
                 is_held && (waited > longest || is_late)
             })
         };
-        let shed = take(&mut self.reads, room);
-        let shed = shed.or_else(|| take(&mut self.writes, write_room));
-        self.waiting_bytes -= shed.as_ref().map_or(0, |shed| shed.work.bytes());
-        let is_empty = self.reads.len() <= room && self.writes.len() <= write_room;
-        self.is_overloaded = shed.is_some() || self.is_overloaded && !is_empty;
+        let shed = take(&mut self.reads, room).or_else(|| {
+            self.lanes.iter_mut().find_map(|lane| {
+                let (count, spare) = (lane.waiting.len(), limit.saturating_sub(lane.begun_bytes));
+                let fit = count * spare / lane.waiting_bytes.max(count * update_bytes).max(1);
+                let room = if spare > 0 { write_room.min(fit.max(1)) } else { 0 };
+                take(&mut lane.waiting, room).inspect(|it| lane.waiting_bytes -= it.work.bytes())
+            })
+        });
+        self.is_overloaded = shed.is_some() || self.is_overloaded && is_any_held;
         shed
     }
 
     /// Empties it, for a new map to sort again. Says of each operation whether it has begun.
     pub(crate) fn drain(&mut self) -> impl Iterator<Item = (Waiting, bool)> {
-        self.waiting_bytes = 0;
+        let writes = self.lanes.iter_mut().flat_map(|lane| {
+            lane.waiting_bytes = 0;
+            lane.waiting.drain(..)
+        });
         let begun = self.repeats.drain(..).map(|waiting| (waiting, true));
-        begun.chain(self.reads.drain(..).chain(self.writes.drain(..)).map(|new| (new, false)))
+        begun.chain(self.reads.drain(..).chain(writes).map(|new| (new, false)))
     }
 }
 
@@ -202,7 +225,7 @@ impl<C: Cipher> Context<C> {
     pub(crate) fn hold_load(&mut self, job: JobId, group: GroupId, size: usize) {
         let queue = self.queue(group);
         let load = queue.bandwidth.load(size);
-        queue.write_bytes += load;
+        queue.lane(load).begun_bytes += load;
         self.jobs.hold_load(job, group, load);
     }
 }
@@ -216,7 +239,7 @@ impl<C: Cipher> Client<C> {
         }
         let is_shared = self.map().layout.groups.len() > 1;
         let queue = self.cx.queue(self.cx.group_of(id));
-        let waiting = if is_shared { queue.reads.len() + queue.writes.len() } else { 0 };
+        let waiting = if is_shared { queue.waiting() } else { 0 };
         let is_crowded = free.is_none_or(|free| waiting > WAITING_PER_FREE_PLACE * free);
         queue.is_overloaded |= is_crowded;
         is_crowded
@@ -231,7 +254,8 @@ impl<C: Cipher> Client<C> {
             next = group.checked_add(1);
             let (on_wire, queue) = (self.cx.outbox.on_wire(group), self.cx.queue(group));
             queue.flow.expire(now);
-            queue.bandwidth.review(now, queue.write_bytes, on_wire);
+            let [small, large] = &queue.lanes;
+            queue.bandwidth.review(now, small.begun_bytes.max(large.begun_bytes), on_wire);
             loop {
                 self.cx.release_places();
                 self.shed(group);
@@ -250,7 +274,7 @@ impl<C: Cipher> Client<C> {
                     self.cx.send_queued(group);
                     continue;
                 }
-                if size + queue.requests.len() + queue.reads.len() + queue.writes.len() > 0 {
+                if size + queue.requests.len() + queue.waiting() > 0 {
                     let wake = if opening > now { opening } else { now + EXPIRY };
                     self.next_departure = self.next_departure.min(wake);
                 }
@@ -261,7 +285,7 @@ impl<C: Cipher> Client<C> {
 
     fn shed(&mut self, group: GroupId) {
         let (now, queue) = (self.cx.now.steady, self.cx.queue(group));
-        if queue.reads.is_empty() && queue.writes.is_empty() {
+        if queue.waiting() == 0 {
             queue.is_overloaded = false;
             return;
         }
@@ -412,14 +436,15 @@ mod tests {
 
     #[test]
     fn a_write_is_refused_unsigned_while_earlier_ones_hold_the_bytes() {
-        let mut queue = Queue { write_bytes: Bandwidth::default().limit, ..Queue::default() };
+        let mut queue = Queue::default();
+        queue.lane(LARGE).begun_bytes = queue.bandwidth.limit;
         for job in 0..2 {
             let (id, work) = (Id([0; 16]), Work::Update(1 << 20));
             queue.push(Waiting { job, id, since: 0, deadline: SECOND, work });
         }
         assert!(queue.admit().is_none());
         assert_eq!(queue.shed(2 * SECOND, Signal::default()).map(|shed| shed.job), Some(0));
-        queue.write_bytes -= 1;
+        queue.unload(LARGE);
         assert_eq!(queue.admit().map(|begun| begun.job), Some(1));
     }
 }

@@ -1,0 +1,27 @@
+# One writer of large values got small writes refused
+
+An independent tester of [the fix for overload](bug-overload-of-large-values-ends-as-unknown.md), a model, found it. That fix had caused it, and no release had it.
+
+## How it showed
+
+A gateway's links carried 2 MB/s. One connection set 1 MB and rested for 0.3 s, and three others ran `INCR` on keys of their own. Between 4 and 9% of the increments were refused as overload, with four commands in flight.
+
+## Cause
+
+On such a link the limit on a group's bytes is smaller than one large value. So no other write began until that value was saved, a second later, and by then too little of the gateway's timeout was left.
+
+## Fix
+
+Small and large writes wait in separate queues, and each kind has the whole limit. The usual size of an update, which stands for one that has yet to run, is now learned only from updates that gave no size. A `SET` gives its own.
+
+## What failed
+
+The tester and we both first blamed the guess at an update's size. Refusing an update only once its real size was known changed nothing here: 39 of 336 were still refused. It also undid the earlier fix, with 16 saved and 268 unknown in its test.
+
+## Test
+
+`one_writer_of_large_values_gets_no_small_write_refused` runs puts, overwrites and updates in virtual time. It failed before the fix.
+
+## Cost
+
+An overload of both kinds at once can have twice the limit under way.
