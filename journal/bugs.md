@@ -84,7 +84,6 @@ A name in brackets is a file in journal/.
 | K20 | A liar can replay a ballot ceiling from 0.1.0 after a rotation, and block updates again (ballots) |
 | K21 | A liar and an owner can give a merging replica any number of credentials. At 1 GiB of notes, every commit of every namespace fails (credential-bounds) |
 | K23 | A handshake flood from thousands of networks displaces honest callers (sharing-connections). Password guesses are not limited |
-| K24 | Servers see more than the brief's "sizes and access timing": a lasting id, the credential, the kind of request, and a version that counts updates |
 | K25 | Overload leaves small writes unknown too: 5% of saturated puts through gateways. At twice capacity the wallet mix decays from 154,000 to 45,000 a second (flow-on-separate-machines) |
 | K26 | A client whose rounds take over 3 s can be aborted on every try, and 4,096 transfers in flight give errors with no known cause (sweep-transactions, transactions) |
 | K27 | Nothing mends a status record that a stolen writer has corrupted. New transactions avoid it |
@@ -96,6 +95,15 @@ A name in brackets is a file in journal/.
 | K36 | A rotation under load once outlasted the check's 90 s, and may have been stuck (independent-check) |
 | K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks (expiry) |
 | K37 | A paused replica once died with nothing in its log (chaos) |
+
+## Limits that stay
+
+No fix is possible for these, or they lie outside the threat model. The manual states each.
+
+| | Limit | The argument |
+|---|---|---|
+| K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
+|  | Restoring a group's disks can leave a transaction that spans groups in halves | [restored-disks-split-a-transaction](bug-restored-disks-split-a-transaction.md) |
 
 ## Leads that nobody has tried
 
