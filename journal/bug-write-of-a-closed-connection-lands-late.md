@@ -72,10 +72,37 @@ The tester was a model. Each of the first three has a test in `remedies` that fa
 | 64 connections that pipelined `ERASE k` and `SET k` failed 72% of their commands | Each `ERASE` waited for the last connection's `SET`, which waited behind its own `ERASE` | A remedy passes over the young writes of an open connection whose own remedy of that key has had to wait |
 | A `SET` behind an `MGET` of its key ended no earlier write | Any command behind a call counted as slowed | It counts as slowed only after half a timeout |
 
-## What is left
+## The third fix
 
-- **The writes that a remedy passes over,** as above. To order them without a round each, one instance would have to take several connections' commands in order.
-- **A write that lies in its socket while the gateway is paused for less than a timeout.** The gateway may read the remedy first. The same tester showed it. It needs a remedy to wait until the thread has caught up, which was not tried.
-- **A write that has not reached the gateway,** because a proxy holds it or it is over 8 MiB behind. The protocol carries no time of sending, so it is byte for byte a new command, and refusing it would refuse those too.
-- **A remedy through another gateway, while the first lives.** A record has no time of writing to compare. Without one, the first gateway could only refuse every write that has waited, which fails each bulk load.
-- **A plain `SET` within one timeout of a write whose connection seems open.** Those two are concurrent. A sender that gives up so early must send `SETTLE`.
+The same tester showed two more routes, and that [crowds were refused](bug-overwrites-refuse-each-other.md).
+
+**A `SET` behind a slow `MGET`** counted as slowed after half a timeout, and ended nothing. Time no longer matters. Only a `SET` in a pipeline of over 4,096 keys spares other connections' writes.
+
+**A gateway that was stopped for 0.6 s** read an `ERASE` before the `SET` that had come 0.3 s earlier, and 3 of 60 erased keys came back. After a pause, nothing says which of two sockets filled first. So the gateway remembers the remedies of the
+last timeout. A write that is read just after a pause is refused if a remedy that would end it has been read since the pause began. If the write is read first, the remedy waits for it as ever. Neither order needs a guess.
+
+| Rejected | Why |
+|---|---|
+| Have remedies wait until the thread has caught up | Two writes that both waited still have no order, and under overload every `SET` would wait |
+| The kernel's time of arrival | Unix sockets have none |
+| Refuse every write of a closed connection after a pause | It misses open connections, and fails callers whose keys nobody touched |
+
+The gateway's tests `pauses` and `a_set_behind_a_slow_mget_ends_an_overdue_write` failed before, and so did crates/quorate/tests/commands/gateway/pauses.rs on real processes. Both scripts failed on the old build, and passed three times on the new.
+
+## Cost
+
+Each `SET` and `ERASE` adds an entry to a table, which holds up to 524,288. For about 100 ms after a pause, a write that really came after a remedy of its key may get `NOTAPPLIED`. A slowed pipeline of under 4,096 keys can have
+another connection's overdue write refused.
+
+## The limits that stay
+
+In each case the write has had no answer. It is then concurrent with everything that follows, so the history is still linearizable, and Redis behaves alike. `SET ... IFEQ` is safe in all of them.
+
+**A write that reaches the gateway after its remedy.** A proxy held it, it lay behind more than the gateway reads ahead, or the thread stalled for less than the 250 ms that count as a pause. Take two runs that differ only in when the caller sent it: before the
+remedy, or after the remedy's reply. The gateway reads the same bytes at the same times in both, since the protocol carries no time of sending. In the second it must apply the write, so it does in the first.
+
+**A remedy through another gateway, while the first lives.** The first gateway learns of the remedy only from the replicas. If it is cut off from them while the write arrives, it later sees the same record whether the remedy came before the write or after.
+Only a time in the record could tell, and then an answer would rest on two machines' clocks. It can bound the wait, and does: a write has one timeout, unless it is part of a bulk load. A suspended machine whose clocks stood still is the same case.
+
+**A write that the gateway holds, on a connection that is still open.** A plain `SET` does not end it within its timeout, or from a bulk load. Nor does any remedy for half a timeout, if it is behind a `SETTLE` or `ERASE` that had to wait. Nothing shows that its
+caller has given up, and ordering all such writes made ordinary crowds and loads fail, as above. A caller that gives up so early must close its connection.

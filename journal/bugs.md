@@ -9,7 +9,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | Mixed puts | A put or delete of unknown outcome from the library, the command line or a 0.2.0 gateway can replace later updates by other processes, which include a gateway's `SET` and `ERASE`. | [cut_off_library_client_wipes_out_confirmed_updates](../tests/known-issues/gaps/cut_off_library_client_wipes_out_confirmed_updates.py), [library_put_replaces_a_later_set](../tests/known-issues/known/library_put_replaces_a_later_set.py) | [unknown-put-known-to-one-client](bug-unknown-put-known-to-one-client.md), [unknown-set-outlives-settle](bug-unknown-set-outlives-settle.md) |
 | B10 | Such a put can also undo a later delete, if a clock that was ahead once wrote the key. | [unknown_put_outranks_a_later_delete_with_right_clocks](../tests/known-issues/library/unknown_put_outranks_a_later_delete_with_right_clocks.py) | [unknown-put-outranks-a-later-delete](bug-unknown-put-outranks-a-later-delete.md) |
-| A15, B7 | A command whose caller gave up can land after `SETTLE`, `ERASE` or `SET` if its gateway or the replicas were paused, a proxy held it, or [the remedy can't see it](../docs/gateway.md#after-an-unknown-outcome), as through another gateway. | [set_lands_after_erase_when_the_gateway_pauses_briefly](../tests/known-issues/gateway/set_lands_after_erase_when_the_gateway_pauses_briefly.py), [set_behind_a_slow_mget_ends_no_earlier_write](../tests/known-issues/gateway/set_behind_a_slow_mget_ends_no_earlier_write.py) | [write-of-a-closed-connection-lands-late](bug-write-of-a-closed-connection-lands-late.md) |
 | A17 | A whole group that is restored from before a change of groups drops the keys that moved, and with an old map it serves keys that it gave away. | [restored_group_that_hears_no_map_serves_keys_it_gave_away](../tests/known-issues/gaps/restored_group_that_hears_no_map_serves_keys_it_gave_away.py) | [restored-group-drops-moved-keys](bug-restored-group-drops-moved-keys.md) |
 | K11 | A gateway or client that is not stopped for the restore of a whole group can replace later writes, and its `WATCH` can miss one. | [update_in_flight_replaces_writes_after_a_restore](../tests/known-issues/upgrade/update_in_flight_replaces_writes_after_a_restore.py), [watch_misses_a_write_after_a_restore](../tests/known-issues/upgrade/watch_misses_a_write_after_a_restore.py) | [client-outlives-a-restore](bug-client-outlives-a-restore.md) |
 | A12 | While release 0.2.0 is in use, a rotation that a restore has erased can undo the next one, which also repeats its data key. | [forgotten_rotation_still_wins](../tests/known-issues/upgrade/forgotten_rotation_still_wins.py) | [forgotten-decree-undoes-a-rotation](bug-forgotten-decree-undoes-a-rotation.md) |
@@ -26,7 +25,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | Hot reads | A transaction can time out if it reads a key that others keep writing. | [steady_puts_starve_a_transaction_that_reads_them](../tests/known-issues/clients/steady_puts_starve_a_transaction_that_reads_them.py), [transactions_that_read_hot_keys_time_out](../tests/known-issues/contention/transactions_that_read_hot_keys_time_out.py) | [one-member-starves-a-merged-transaction](bug-one-member-starves-a-merged-transaction.md) |
-| Refused writes | A gateway can refuse a `SET` or `ERASE` as superseded, with no fault, if many callers of one key half-close their connections or pipeline it behind an `MSET`. | [half_closed_writers_take_turns_and_fail](../tests/known-issues/gateway/half_closed_writers_take_turns_and_fail.py), [mset_and_erase_pipelines_refuse_each_other](../tests/known-issues/gateway/mset_and_erase_pipelines_refuse_each_other.py) | Nothing. [This fix](bug-write-of-a-closed-connection-lands-late.md) caused it, in `clear_way` |
+| Refused writes | A gateway can refuse writes, with no fault, if many callers of one key half-close their connections after pipelines such as `SET` and `MSET`. | [known_issue_a_crowd_that_half_closes_behind_transactions_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [overwrites-refuse-each-other](bug-overwrites-refuse-each-other.md) |
 | D10 | A transaction or an `EXISTS` of many large values can take a gateway hundreds of MiB past its memory limits. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py), [exists_holds_gigabytes_of_values](../tests/known-issues/gateway/exists_holds_gigabytes_of_values.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
 | Late carry | After an interrupted rotation, updates of a key can wait for a server that is down. | [late_carry_and_one_silent_server_block_a_key](../tests/known-issues/restores/late_carry_and_one_silent_server_block_a_key.py) | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled refuse deletes until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [reserve-takes-the-whole-disk](bug-reserve-takes-the-whole-disk.md) |
@@ -70,7 +69,6 @@ A name in brackets is a file in journal/.
 | | Bug |
 |---|---|
 | K5 | A Redis client's own retry applies a pipeline twice: about 2 million commands, a go-redis that gives no name, over 32 MiB of plain `SET`s from redis-py, or any reconnect with default retries. Jedis and go-redis 9 were never run (gateway-timeouts) |
-| K7 | A write that a proxy delayed, or that waited in a suspended machine, replaces a newer one (gateway-timeouts) |
 | K9 | A resumed import leaves keys alone if someone put the old values back (resumed-jobs) |
 | K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls on a key fail. The owner must then choose between a thief's value and losing keys (rotation-and-restores) |
 | K11 | After all of a group's disks are restored, a carried record that a liar kept can outrank later puts (rotation-and-restores) |
@@ -102,6 +100,7 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 
 | | Limit | The argument |
 |---|---|---|
+| A15, B7, K7 | A write whose caller gave up before its reply can land after `SETTLE`, `ERASE` or `SET`, if it reaches the gateway after them or [they can't see it](../docs/gateway.md#after-an-unknown-outcome), as through another gateway | [write-of-a-closed-connection-lands-late](bug-write-of-a-closed-connection-lands-late.md) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
 |  | Restoring a group's disks can leave a transaction that spans groups in halves | [restored-disks-split-a-transaction](bug-restored-disks-split-a-transaction.md) |
 
@@ -115,7 +114,7 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 - An unreadable record that is overwritten between two reviews may keep a peer's merges from counting until a restart.
 - A put that erases a validated lock during a snapshot. Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
 - `SETTLE` of keys that were never written spends a full namespace's overdraft. A group that serves reads but stalls writes never counts as silent.
-- An `ERASE` that has waited may run after a later one. The gateway stops reading ahead once 128 MiB of its budget is used. After 4,096 unknown writes, every failed comparison of a connection writes.
+- After 4,096 unknown writes, every failed comparison of a connection writes.
 - phpredis may stay inside `MULTI` after `UNSUPPORTED`. A client that gives no name and resends, such as an older Lettuce, may apply an unknown `EXEC` twice. A `WATCH` that timed out may record its version later.
 - `TTL` under a wrong clock, and transactions across groups whose clocks differ. Keys that are given one deadline may not expire together if one already had it.
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it.

@@ -319,7 +319,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             }
         };
         self.pipeline.lanes.deadlines.library = self.session.library;
-        self.pipeline.lanes.received = self.input.received;
+        self.pipeline.lanes.sender.receive(self.input.received, arrival.read - arrival.earliest);
         if let Some(plan) = plan {
             let size = size.max(std::mem::take(&mut self.consumed));
             self.pipeline.push(plan, size, room, self.session.protocol, arrival);

@@ -94,11 +94,6 @@ impl Deadlines {
         self.burst.long_since.is_some()
     }
 
-    /// Whether a step belongs to a pipeline that is long, or has been held back for half a timeout.
-    pub(crate) fn is_slowed(&self, id: StepId, step: &Step, now: Instant) -> bool {
-        self.is_long() || self.held_back.contains(&id) && step.arrived + self.timeout / 2 <= now
-    }
-
     pub(crate) fn timeout(&self) -> Duration {
         self.timeout
     }

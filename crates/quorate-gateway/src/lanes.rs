@@ -17,7 +17,6 @@ use quorate_client::{Provenance, may_be_torn};
 use tokio::time::Instant;
 
 use self::mends::Rider;
-use self::remedies::LOOK_EVERY;
 use crate::action::{Action, Cell, Method, Value};
 use crate::alarm::Alarm;
 use crate::batch::Batch;
@@ -47,8 +46,6 @@ pub(crate) struct Lanes<S: Store> {
     pub(crate) deadlines: Deadlines,
     window: Window,
     pub(crate) sender: Sender,
-    /// When the input that is being parsed was received.
-    pub(crate) received: Instant,
     /// The first steps of the lanes that wait for another connection's write.
     waiting: Vec<StepId>,
     /// The lanes with a write of unknown outcome that nothing has ended since. Their next update
@@ -90,7 +87,6 @@ impl<S: Store> Lanes<S> {
             deadlines,
             window,
             sender,
-            received: Instant::now(),
             waiting,
             unsettled,
             idle,
@@ -110,6 +106,7 @@ impl<S: Store> Lanes<S> {
             key,
             lane,
             may_write: !action.is_read() && action != Action::Join,
+            needs_time: action.needs_time(),
             action,
             arrived,
             reading: None,
@@ -185,7 +182,8 @@ impl<S: Store> Lanes<S> {
     /// oldest command, and the peer is ready for its reply.
     pub(crate) fn start(&mut self, account: &Account, oldest_end: StepId) {
         self.window.synchronize();
-        std::mem::take(&mut self.waiting).into_iter().for_each(|id| self.resume(Some(id)));
+        let waited = std::mem::take(&mut self.waiting);
+        waited.iter().for_each(|id| self.resume(Some(*id)));
         if self.idle.is_empty() {
             return;
         }
@@ -193,11 +191,7 @@ impl<S: Store> Lanes<S> {
         let hurried = began + self.deadlines.margin();
         let (room, mut wake) = (account.room(false), None::<Instant>);
         while let Some(mut id) = self.idle.pop_front() {
-            if self.must_wait(id, began, hurried) {
-                self.alarm.ring_by(began + LOOK_EVERY);
-                self.waiting.push(id);
-                continue;
-            } else if matches!(self.steps[id].action, Action::Join) {
+            if matches!(self.steps[id].action, Action::Join) {
                 let Some(first) = self.join(id, hurried, room) else { continue };
                 id = first;
             } else if let Some(cause) = self.obstacle(id, hurried) {
@@ -218,9 +212,10 @@ impl<S: Store> Lanes<S> {
                 }
                 self.alarm.ring_by(self.deadlines.of(id, step) - self.deadlines.margin());
                 self.idle.push_front(id);
+                self.withdraw(waited.iter().filter(|waiter| **waiter >= id));
                 break;
             }
-            if !self.claim_or_refuse(id) {
+            if !self.clear_way(id, began) || !self.claim_or_refuse(id) {
                 continue;
             }
             let deadline = self.run(id, account, oldest_end, (began, hurried));
@@ -322,8 +317,7 @@ impl<S: Store> Lanes<S> {
                 step.key == first.key && shares_reading && step.method().can_ride_on(method);
             if !can_ride
                 || self.obstacle(rider, hurried).is_some()
-                || method != Method::Clock
-                    && (self.must_wait(rider, began, hurried) || !self.claim(rider))
+                || method != Method::Clock && !self.claim_rider(rider, began)
             {
                 break;
             }
@@ -395,6 +389,7 @@ impl<S: Store> Lanes<S> {
             let reply = cell.apply(action);
             let step = &mut self.steps[id];
             (step.provenance, step.found_bytes) = (provenance, found_bytes);
+            step.ticket.iter().for_each(|ticket| ticket.confirm());
             next = self.steps.end(id, Ok(reply));
         }
         self.resume(next);

@@ -30,6 +30,8 @@ pub(crate) struct Step {
     pub(crate) arrived: Instant,
     /// Whether its action or its call may change the key.
     pub(crate) may_write: bool,
+    /// Whether it reads the clocks first, for itself or for the steps that will ride on it.
+    pub(crate) needs_time: bool,
     /// The clocks, if they were read for it or for a step just before it, after both had arrived.
     pub(crate) reading: Option<Arc<Reading>>,
     /// The step behind it in its lane.
@@ -48,7 +50,7 @@ pub(crate) struct Step {
 impl Step {
     /// The operation that it needs next.
     pub(crate) fn method(&self) -> Method {
-        let lacks_time = self.action.needs_time() && self.reading.is_none();
+        let lacks_time = self.needs_time && self.reading.is_none();
         if lacks_time { Method::Clock } else { self.action.method() }
     }
 }

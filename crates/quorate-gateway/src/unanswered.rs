@@ -6,7 +6,9 @@
 //! before it, so no two wait for each other.
 
 mod marks;
+mod way;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::sync::atomic::AtomicU64;
@@ -18,18 +20,21 @@ use foldhash::fast::RandomState;
 use tokio::time::Instant;
 
 use self::marks::Marks;
+use self::way::Offer;
+pub(crate) use self::way::Way;
 use crate::steps::StepId;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Each ends the writes that those before it end.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Remedy {
-    Settle,
-    Erase,
+    /// A `SET` in a long pipeline. Loads that share keys must not fail each other, so it only
+    /// waits for abandoned writes.
+    BulkSet,
     /// Most are no remedies, and those of one key must not take turns. So it ends only the writes
     /// that are abandoned or a timeout old.
     Set,
-    /// A `SET` in a slowed pipeline. Loads that share keys must not fail each other, so it only
-    /// waits for abandoned writes.
-    SlowedSet,
+    Erase,
+    Settle,
 }
 
 /// It is bounded by what the connections may hold.
@@ -44,11 +49,16 @@ pub(crate) struct UnansweredWrites {
 struct State {
     /// A write that is missing has been superseded.
     writes: BTreeMap<Place, Write>,
+    /// By key and connection.
+    offers: BTreeMap<(u64, u64), Offer>,
     /// The key, connection and step of each settle or erase that has had to wait.
     waiters: BTreeSet<(u64, u64, StepId)>,
     /// The connections with unparsed input: whether each is abandoned, since when it has that, and its id.
     backlogs: BTreeSet<(bool, Duration, u64)>,
+    /// For the writes in that input.
     marks: Marks,
+    /// The remedies of the last timeout, for the writes that lie in the sockets of a paused thread.
+    recent: Marks,
 }
 
 /// Times count from the table's origin.
@@ -95,30 +105,75 @@ pub(crate) struct Sender {
     is_abandoned: bool,
     /// When its oldest unparsed input was received, if it has any.
     backlog: Option<Duration>,
+    /// When the input that is being parsed was received, or the last write if that is later.
+    received: Duration,
+    /// When that input may have come, if it waited through a pause of the thread.
+    earliest: Option<Duration>,
 }
 
 impl Sender {
     pub(crate) fn new(all: Arc<UnansweredWrites>) -> Self {
-        Self { id: all.senders.fetch_add(1, Relaxed), all, is_abandoned: false, backlog: None }
+        let (is_abandoned, backlog, received, earliest) = Default::default();
+        Self {
+            id: all.senders.fetch_add(1, Relaxed),
+            all,
+            is_abandoned,
+            backlog,
+            received,
+            earliest,
+        }
     }
 
-    /// Enters a write, or a settle if it `changes_nothing`.
+    /// Notes when the next command was read, and how long a `pause` it may have waited through.
+    pub(crate) fn receive(&mut self, read: Instant, pause: Duration) {
+        let read = read - self.all.origin;
+        self.received = self.received.max(read);
+        self.earliest = (!pause.is_zero()).then(|| read.saturating_sub(pause));
+    }
+
+    /// Enters a write or a settle.
+    ///
+    /// A thread that was paused reads its sockets in any order. So a write that waited through the pause
+    /// is superseded by a remedy that has been read since it began, which may have come later.
     pub(crate) fn add(
-        &self,
+        &mut self,
         key: &[u8],
-        received: Instant,
         step: StepId,
-        changes_nothing: bool,
+        remedy: Option<Remedy>,
+        timeout: Duration,
     ) -> Ticket {
-        let Self { all, id: sender, is_abandoned, backlog } = self;
-        let (key, received) = (all.hasher.hash_one(key), received - all.origin);
-        let place = Place { key, is_abandoned: *is_abandoned, received, sender: *sender, step };
-        let mut state = all.state();
-        let is_superseded = backlog.is_some() && state.marks.supersede(place);
-        if !changes_nothing && !is_superseded {
+        let (key, mut state) = (self.all.hasher.hash_one(key), self.all.state());
+        if self.backlog.is_none() {
+            // Under the lock, so that a remedy on another thread either finds this write or has left its mark.
+            self.received = self.all.origin.elapsed();
+        }
+        let Self { id: sender, is_abandoned, received, .. } = *self;
+        let place = Place { key, is_abandoned, received, sender, step };
+        // In the first case any remedy ends it, and in the second a `SET` does.
+        let [is_overtaken, is_overtaken_if_abandoned] = [false, true].map(|is_abandoned| {
+            let held = |received| Place { is_abandoned, received, ..place };
+            self.earliest.is_some_and(|earliest| state.recent.supersede(held(earliest)))
+        });
+        let is_superseded = is_overtaken
+            || is_abandoned && is_overtaken_if_abandoned
+            || self.backlog.is_some() && state.marks.supersede(place);
+        if remedy != Some(Remedy::Settle) && !is_superseded {
             state.writes.insert(place, Write::default());
         }
-        Ticket { all: all.clone(), place }
+        if let Some(remedy) = remedy {
+            let is_set = remedy <= Remedy::Set;
+            state.recent.forget_up_to(received.saturating_sub(timeout));
+            // The other connection's mark must stay, for this one's next write of the key.
+            if !(is_overtaken || is_set && is_overtaken_if_abandoned) {
+                state.recent.add((key, is_set), (received, sender), !is_set);
+            }
+        }
+        Ticket {
+            all: self.all.clone(),
+            place,
+            is_overtaken_if_abandoned,
+            has_taken: Cell::new(false),
+        }
     }
 
     pub(crate) fn set_backlog(&mut self, received: Option<Instant>) {
@@ -154,12 +209,17 @@ impl Drop for Sender {
 pub(crate) struct Ticket {
     all: Arc<UnansweredWrites>,
     place: Place,
+    /// Whether it waited through a pause, and another connection's `SET` was read before it.
+    is_overtaken_if_abandoned: bool,
+    /// Whether it runs in place of other connections' offers.
+    has_taken: Cell<bool>,
 }
 
 impl Ticket {
     pub(crate) fn abandon(&mut self) {
         let mut state = self.all.state();
         let write = state.writes.remove(&self.place);
+        let write = write.filter(|write| write.is_running || !self.is_overtaken_if_abandoned);
         self.place.is_abandoned = true;
         state.writes.extend(write.map(|write| (self.place, write)));
     }
@@ -167,50 +227,10 @@ impl Ticket {
     /// Notes whether an operation serves the write. Returns false if it has been superseded.
     pub(crate) fn set_running(&self, is_running: bool) -> bool {
         let mut state = self.all.state();
-        state.writes.get_mut(&self.place).map(|write| write.is_running = is_running).is_some()
-    }
-
-    /// Ends the writes that this `remedy` must follow. Returns false if it has to wait for one.
-    ///
-    /// It supersedes those that have not started within half a timeout, so a peer that stops
-    /// reading its replies holds no key.
-    pub(crate) fn clear_way(&self, remedy: Remedy, now: Instant, timeout: Duration) -> bool {
-        let (own, now, mut state) = (self.place, now - self.all.origin, self.all.state());
-        let until = |is_abandoned: bool| match remedy {
-            Remedy::Set if !is_abandoned => own.received.saturating_sub(timeout),
-            Remedy::SlowedSet if !is_abandoned => Duration::ZERO,
-            _ => own.received,
-        };
-        let earlier = [false, true].into_iter().flat_map(|is_abandoned| {
-            let first = Place { key: own.key, is_abandoned, ..Place::default() };
-            state.writes.range(first..Place { received: until(is_abandoned), ..first })
-        });
-        let mut superseded = Vec::new();
-        let mut others = earlier.filter(|(place, _)| place.sender != own.sender);
-        let is_clear = others.all(|(place, write)| {
-            let is_young = now < place.received + timeout / 2;
-            if !is_young && !write.is_running && remedy != Remedy::SlowedSet {
-                superseded.push(*place);
-                return true;
-            }
-            // Pipelines that wait go together, or a crowd of them would take a round each.
-            let ahead = (place.key, place.sender, 0)..=(place.key, place.sender, place.step);
-            is_young && !place.is_abandoned && state.waiters.range(ahead).next().is_some()
-        });
-        superseded.iter().for_each(|place| _ = state.writes.remove(place));
-        if !is_clear {
-            if matches!(remedy, Remedy::Settle | Remedy::Erase) {
-                state.waiters.insert((own.key, own.sender, own.step));
-            }
-        } else if remedy != Remedy::SlowedSet {
-            for is_abandoned in [false, true] {
-                if state.oldest_backlog(is_abandoned) < until(is_abandoned) {
-                    let is_required = remedy != Remedy::Set;
-                    state.marks.add((own.key, is_abandoned), until(is_abandoned), is_required);
-                }
-            }
+        if !is_running {
+            state.end_offers(self.place, self.has_taken.get());
         }
-        is_clear
+        state.writes.get_mut(&self.place).map(|write| write.is_running = is_running).is_some()
     }
 }
 
@@ -219,5 +239,6 @@ impl Drop for Ticket {
         let (Place { key, sender, step, .. }, mut state) = (self.place, self.all.state());
         state.writes.remove(&self.place);
         state.waiters.remove(&(key, sender, step));
+        state.end_offers(self.place, self.has_taken.get());
     }
 }

@@ -7,14 +7,14 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
 use super::Lanes;
-use crate::action::{Action, Method};
-use crate::steps::{State, StepId};
+use crate::action::{Action, Cell, Method};
+use crate::steps::{State, Step, StepId};
 use crate::store::{Failure, Queue, Store};
-use crate::unanswered::Remedy;
+use crate::unanswered::{Remedy, Way};
 
 const SUPERSEDED: &str = "another connection has settled or overwritten the key while this waited";
 /// How often a remedy that waits looks again.
-pub(super) const LOOK_EVERY: Duration = Duration::from_millis(2);
+const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 impl<S: Store> Lanes<S> {
     /// Call it once the peer has closed.
@@ -28,28 +28,90 @@ impl<S: Store> Lanes<S> {
 
     /// Enters a step among the gateway's unanswered writes.
     pub(super) fn enter(&mut self, id: StepId) {
+        let (remedy, timeout) = (self.remedy(&self.steps[id]), self.deadlines.timeout());
         let step = &mut self.steps[id];
-        let ticket = self.sender.add(&step.key, self.received, id, step.action == Action::Settle);
-        step.ticket = Some(Box::new(ticket));
+        step.ticket = Some(Box::new(self.sender.add(&step.key, id, remedy, timeout)));
     }
 
-    /// Whether a step is a remedy, and must wait for another connection's write before it runs.
-    pub(super) fn must_wait(&self, id: StepId, now: Instant, hurried: Instant) -> bool {
-        let step = &self.steps[id];
-        let remedy = match (step.method(), &step.action) {
+    fn remedy(&self, step: &Step) -> Option<Remedy> {
+        Some(match (step.action.method(), &step.action) {
             (Method::Settle, _) => Remedy::Settle,
             (Method::Overwrite, Action::Write { value: None, .. }) => Remedy::Erase,
-            (Method::Overwrite, _) if self.deadlines.is_slowed(id, step, now) => Remedy::SlowedSet,
+            (Method::Overwrite, _) if self.deadlines.is_long() => Remedy::BulkSet,
             (Method::Overwrite, _) => Remedy::Set,
-            _ => return false,
-        };
-        let ticket = step.ticket.as_ref().expect("a write has one");
-        self.obstacle(id, hurried).is_none()
-            && !ticket.clear_way(remedy, now, self.deadlines.timeout())
+            _ => return None,
+        })
+    }
+
+    /// A step that is no remedy, or that reads the time first, waits for no other connection.
+    fn way(&self, step: &Step, now: Instant) -> Way {
+        match (self.remedy(step), &step.ticket) {
+            (Some(remedy), Some(ticket)) if step.method() != Method::Clock => {
+                ticket.clear_way(remedy, now, self.deadlines.timeout())
+            }
+            _ => Way::Clear,
+        }
+    }
+
+    /// Returns whether a lane's first step may start. If not, the step waits or has ended.
+    pub(super) fn clear_way(&mut self, first: StepId, now: Instant) -> bool {
+        match self.way(&self.steps[first], now) {
+            Way::Clear => return true,
+            Way::Blocked => self.wait(first, now),
+            Way::Overwritten(last) => {
+                let times = self.steps[first].reading.as_ref().map(|reading| reading.now());
+                let (mut cell, mut next) = (Cell::new(None, times), Some(first));
+                while let Some(id) = next.filter(|id| *id <= last) {
+                    next = self.steps.end(id, Ok(cell.apply(&self.steps[id].action)));
+                }
+                self.resume(next);
+            }
+        }
+        false
+    }
+
+    /// Has a remedy look again soon. An overwrite offers itself meanwhile, and first reads the time if one of
+    /// its riders needs that.
+    fn wait(&mut self, id: StepId, now: Instant) {
+        let first = &self.steps[id];
+        if let (Method::Overwrite, Some(remedy), Some(ticket)) =
+            (first.method(), self.remedy(first), &first.ticket)
+            && !ticket.has_offer()
+        {
+            if first.reading.is_none() && self.offered_with(id).any(|step| step.needs_time) {
+                self.steps[id].needs_time = true;
+                return self.resume(Some(id));
+            }
+            let riders = self.offered_with(id).take_while(|step| step.method() != Method::Clock);
+            let riders =
+                riders.map_while(|step| Some((step.ticket.as_deref()?, self.remedy(step))));
+            ticket.offer(remedy, riders);
+        }
+        self.alarm.ring_by(now + LOOK_EVERY);
+        self.waiting.push(id);
+    }
+
+    /// The writes directly behind a lane's first step whose replies need no room.
+    fn offered_with(&self, first: StepId) -> impl Iterator<Item = &Step> {
+        self.steps.lane(first).skip(1).map(|(_, step)| step).take_while(move |step| {
+            step.key == self.steps[first].key
+                && matches!(step.action.method(), Method::Overwrite | Method::Update)
+                && !step.action.returns_value()
+        })
+    }
+
+    /// Withdraws the offers of steps that can't start, even if their way clears.
+    pub(super) fn withdraw<'a>(&self, steps: impl Iterator<Item = &'a StepId>) {
+        steps.flat_map(|id| &self.steps[*id].ticket).for_each(|ticket| ticket.withdraw());
+    }
+
+    /// Returns whether a step may ride on the operation that is about to start, and if so claims it.
+    pub(super) fn claim_rider(&self, id: StepId, now: Instant) -> bool {
+        matches!(self.way(&self.steps[id], now), Way::Clear) && self.claim(id)
     }
 
     /// Notes that an operation is about to serve a step. Returns false if it has been superseded.
-    pub(super) fn claim(&self, id: StepId) -> bool {
+    fn claim(&self, id: StepId) -> bool {
         let step = &self.steps[id];
         step.method().is_repeatable()
             || step.ticket.as_ref().is_none_or(|ticket| ticket.set_running(true))
@@ -83,6 +145,7 @@ impl<S: Store> Drop for Lanes<S> {
     /// The operations of a connection that fails run on, and their writes count until they end.
     fn drop(&mut self) {
         self.abandon();
+        self.withdraw(self.waiting.iter());
         let (mut writes, mut ended, mut latest) = (Vec::new(), Vec::new(), None);
         for id in self.steps.ids() {
             if let State::Running(run) = &self.steps[id].state {

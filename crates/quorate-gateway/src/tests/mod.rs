@@ -1,6 +1,7 @@
 //! Whole connections, over an in-memory pipe and a scripted store, in virtual time.
 
 mod commands;
+mod crowds;
 mod deadlines;
 mod failed_exec;
 mod given_up;
@@ -9,6 +10,7 @@ mod limits;
 mod memory;
 mod mends;
 mod ordering;
+mod pauses;
 mod refusals;
 mod remedies;
 mod transactions;

@@ -2,6 +2,7 @@
 
 mod forwarding;
 mod given_up;
+mod pauses;
 mod remedies;
 mod renewal;
 mod stopping;

@@ -1,0 +1,142 @@
+//! Overwrites of one key that wait for each other are saved together, and keep their order.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::io::AsyncWriteExt;
+use tokio::time::sleep;
+
+use super::{Fate, Gateway, Peer};
+
+const MOMENT: Duration = Duration::from_millis(5);
+
+impl Gateway {
+    /// Sends commands on a new connection, and closes its sending side.
+    async fn send_and_close(&self, commands: &str) -> Peer {
+        let mut peer = self.connect();
+        peer.send(commands.replace('|', "\n") + "\n").await;
+        peer.stream.shutdown().await.unwrap();
+        sleep(MOMENT).await;
+        peer
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_that_half_closes_is_served_and_the_last_write_stays() {
+    for (shapes, replies) in [
+        (&["SET k #"][..], "+OK|"),
+        (&["SET k # EX 100"], "+OK|"),
+        (&["ERASE k", "SET k #"], "+OK|"),
+        (&["ERASE k|SET k #"], "+OK|+OK|"),
+        (&["SET k 6|INCR k|SET k #"], "+OK|:7|+OK|"),
+        (&["SET k #|EXPIRE k 100"], "+OK|:1|"),
+    ] {
+        let gateway = Gateway::new();
+        gateway.state().usual_fate = Some(Fate::After(50));
+        let mut crowd = Vec::new();
+        for (turn, shape) in shapes.iter().cycle().take(400).enumerate() {
+            crowd.push(gateway.send_and_close(&shape.replace('#', &turn.to_string())).await);
+        }
+        assert_eq!(
+            join_all(crowd.iter_mut().map(Peer::replies)).await,
+            [replies; 400],
+            "{shapes:?}"
+        );
+        assert_eq!(gateway.connect().ask("GET k").await, "$3|399|", "{shapes:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erases_that_wait_long_for_transactions_refuse_none_of_each_other() {
+    let gateway = &Gateway::new();
+    gateway.script([Fate::After(900)]);
+    gateway.state().usual_fate = Some(Fate::After(50));
+    let crowd = (0..16).map(async |turn| {
+        sleep(MOMENT * turn).await;
+        let mut peer = gateway.connect();
+        peer.send("MSET k 1 j 1\nERASE k\n").await;
+        peer.first_lines(2).await
+    });
+    assert_eq!(join_all(crowd).await, [["+OK"; 2]; 16]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erase_that_has_waited_does_not_take_effect_after_a_later_one() {
+    let gateway = Gateway::new();
+    // The second operation is slow, whichever erase it serves.
+    gateway.script([Fate::After(100), Fate::After(300)]);
+    let mut peers = [(); 3].map(|()| gateway.connect());
+    peers[0].send("INCR k\n").await;
+    sleep(MOMENT).await;
+    peers[1].send("ERASE k\n").await;
+    sleep(Duration::from_millis(150)).await;
+    peers[2].send("ERASE k\n").await;
+    assert_eq!(peers[2].first_lines(1).await, ["+OK"]);
+    assert_eq!(peers[2].ask("SET k new").await + &peers[2].ask("GET k").await, "+OK|$3|new|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overwrite_runs_itself_if_the_one_that_ran_in_its_place_fails() {
+    for fate in [Fate::NotApplied, Fate::Unknown] {
+        let gateway = Gateway::new();
+        gateway.script([Fate::After(100), fate]);
+        let _running = gateway.send_and_close("SET k 1").await;
+        let mut earlier = gateway.send_and_close("SET k 2").await;
+        let mut later = gateway.send_and_close("SET k 3").await;
+        assert!(later.replies().await.starts_with('-'));
+        assert_eq!(earlier.replies().await, "+OK|");
+        assert_eq!(gateway.connect().ask("GET k").await, "$1|2|");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_set_does_not_stand_in_for_an_erase_which_ends_more() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::After(100)]);
+    let mut open = gateway.connect();
+    open.send("SET k old\n").await;
+    sleep(MOMENT).await;
+    let mut erase = gateway.send_and_close("ERASE k").await;
+    let mut set = gateway.send_and_close("SET k new").await;
+    assert_eq!(erase.replies().await + &set.replies().await, "+OK|+OK|");
+    assert_eq!(gateway.connect().ask("GET k").await, "$3|new|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_settle_waits_for_the_overwrites_that_wait() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::After(1000)]);
+    let mut peers = Vec::new();
+    for commands in ["SET k 1", "SET k 2", "SET k 3", "SETTLE k"] {
+        peers.push(gateway.send_and_close(commands).await);
+    }
+    sleep(Duration::from_secs(1)).await;
+    let replies = join_all(peers.iter_mut().map(Peer::replies)).await;
+    assert_eq!(replies, ["+OK|", "+OK|", "+OK|", "$1|3|"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_set_behind_a_slow_mget_ends_an_overdue_write() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(20));
+    let (mut shared, mut other) = (gateway.connect(), gateway.connect());
+    shared.send("MSET hot 1 a 1\n".repeat(500) + "MSET hot 1 k 1\n").await;
+    sleep(Duration::from_millis(3005)).await;
+    gateway.script([Fate::After(800)]);
+    assert_eq!(other.ask("MGET k j|SET k 2").await, "*2|$-1|$-1|+OK|");
+    shared.first_lines(501).await;
+    assert_eq!(other.ask("GET k").await, "$1|2|");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a write of the crowd was refused")]
+async fn known_issue_a_crowd_that_half_closes_behind_transactions_takes_turns() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(50));
+    let mut crowd = Vec::new();
+    for _ in 0..50 {
+        crowd.push(gateway.send_and_close("SET k 1|MSET k 2 j 2").await);
+    }
+    let replies = join_all(crowd.iter_mut().map(Peer::replies)).await;
+    assert!(replies == ["+OK|+OK|"; 50], "a write of the crowd was refused");
+}
