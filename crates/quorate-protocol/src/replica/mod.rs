@@ -2,7 +2,7 @@
 //!
 //! | Part | Its job |
 //! |---|---|
-//! | `start`, `state` | Start-up, and the replica's own durable state |
+//! | `start`, `state`, `identity_note` | Start-up, and the replica's own durable state |
 //! | `session` | Who is connected, and what each may ask |
 //! | `serve` | Answers, votes, listings and audits |
 //! | `log` | The disk |
@@ -15,6 +15,7 @@
 mod api;
 mod fact_table;
 mod facts;
+mod identity_note;
 mod log;
 mod orders;
 mod paxos;
@@ -31,6 +32,7 @@ use rand::Rng;
 use rand::rngs::ChaCha12Rng;
 
 pub use api::*;
+pub use identity_note::IdentityNote;
 pub use state::{format, logged_proposals};
 
 use crate::crypto::SecretKey;

@@ -11,6 +11,7 @@ use std::io;
 use borsh::BorshDeserialize;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Version};
+use quorate_protocol::replica::IdentityNote;
 use quorate_protocol::storage::{Position, RecordRef};
 use smallvec::SmallVec;
 
@@ -19,7 +20,7 @@ use super::checksum;
 use super::frame::{self, Checkpoint, Meta, Scan, Seal};
 use super::ledger::Ledger;
 use super::segment::Segment;
-use super::state::NoteChange;
+use super::state::{NoteChange, Notes};
 use super::summary::{self, CHUNK, Entry};
 
 const ENTRY: usize = 44;
@@ -159,4 +160,20 @@ pub fn can_follow(segment: &Segment, scan: &Scan, next: &Segment) -> io::Result<
     // A segment that has lost frames since then no longer shows how it ended.
     let length = began.sealed.get(&segment.name.number).map(|seal| seal.length);
     Ok(scan.damaged || length != Some(scan.last.end as u64) || ended.notes == began.notes)
+}
+
+/// Makes the replica merge before it votes, unless its `notes` show that this store wrote the scanned
+/// segment. The same server may have written it in another store. A salvaged store can't show that for
+/// its own older segments either, so this is no cause to refuse the store or to call it damaged.
+pub fn check_lineage(notes: &mut Notes, segment: &Segment, scan: &Scan) {
+    let identity = |notes: &Notes| IdentityNote::decode(notes.get(IDENTITY_NOTE)?);
+    let mut ended = Ledger::default();
+    ended.replay(&scan.metas);
+    let end = segment.name.first + scan.summary.entries.len() as u64;
+    if let Some((latest, earlier)) = identity(notes).zip(identity(&ended.notes))
+        && !latest.descends_from(&earlier, end)
+    {
+        tracing::warn!(segment = %segment.name, "the segment may be another store's, so the replica merges");
+        notes.insert(IDENTITY_NOTE.into(), latest.into_unproven());
+    }
 }

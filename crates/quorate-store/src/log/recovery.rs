@@ -258,6 +258,10 @@ fn read_sealed(
             if_sound(segment.read_summary(trailer.length, count, 0..count))?.zip(Some(trailer));
     }
     if let Some((mut entries, trailer)) = stored {
+        if ledger.is_log1 {
+            let (found, _) = scan(segment)?;
+            log1::check_lineage(&mut state.notes.lock(), segment, &found);
+        }
         if !suspect || !drop_damaged(segment, &trailer, &mut entries)? {
             segment.adopt(trailer);
             sound = Some(entries);
@@ -276,6 +280,7 @@ fn read_sealed(
             {
                 return Err(directory.refuse(segment.name, next.name));
             }
+            log1::check_lineage(&mut state.notes.lock(), segment, &found);
         }
         if let Some(trailer) = old_trailer.filter(|_| is_usable) {
             // Bad bytes after the last whole frame look like a torn write to a scan.

@@ -9,6 +9,7 @@ mod damage;
 mod faults;
 mod format;
 mod harness;
+mod lineage;
 mod model;
 mod moved;
 mod retention;
