@@ -243,9 +243,10 @@ fn state(map: &Map, id: NodeId, status: &Status, fault: Option<&Fault>) -> State
     let is_member = map.layout.group_with(id).is_some();
     match standing.condition {
         _ if !is_member && matches!(map.phase, Phase::Copying { .. }) => State::Joining,
-        _ if !is_member => State::Leaving,
+        // The new owners of its keys wait for it, even if it is leaving.
         Condition::Lost => State::Lost,
         Condition::Unproven => State::Unproven,
+        Condition::Voting if !is_member => State::Leaving,
         Condition::Voting if status.is_stalled() || fault == Some(&Fault::Stalled) => {
             State::DiskStalled
         }
