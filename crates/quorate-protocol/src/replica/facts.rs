@@ -46,8 +46,10 @@ impl<S: Storage> Replica<S> {
             return Ok(false);
         }
         if !self.has_room_for_fact(&fact) {
-            if let Topic::Writer(writer) = fact.topic() {
-                self.verifier.forget_writer(&writer);
+            match fact.topic() {
+                Topic::Writer(writer) => self.verifier.forget_writer(&writer),
+                Topic::Revoked(holder) => self.revoke_in_memory(holder),
+                _ => {}
             }
             self.followers.skipped.has_just_skipped_fact = true;
             return Ok(true);

@@ -310,6 +310,35 @@ fn an_owners_revocations_leave_the_reserve_to_the_others() {
 }
 
 #[test]
+fn a_revocation_that_does_not_fit_on_the_disk_still_shuts_its_holder_out() {
+    let mut group = group();
+    let writer = group.writer(1);
+    store(&mut group, &writer, 0..4, 0..1);
+    group.run(2 * SECOND);
+    group.disks[0].set_space(Space { reserve_left: RESERVE / 20, ..FULL });
+    let open = writer.call(&mut group, 0);
+    for member in 1..4 {
+        let operator = group.call(member, key(OPERATOR).public(), None);
+        group.send(operator, crate::revocations::revoke(&group, &writer));
+    }
+    let denied = Reply::Denied(Denial::Revoked);
+    group.run(2 * SECOND);
+    assert_eq!(group.replies(open).last(), Some(&denied));
+
+    let check_after_restart = |group: &mut Group| {
+        group.restart(0);
+        group.run(2 * SECOND);
+        let caller = writer.call(group, 0);
+        assert_eq!(group.replies(caller).last(), Some(&denied));
+    };
+    check_after_restart(&mut group);
+    let before = group.disks[0].note_bytes();
+    group.disks[0].set_space(Space::UNLIMITED);
+    group.run(35 * SECOND);
+    assert!(group.disks[0].note_bytes() > before + 200, "it is stored once there is room");
+}
+
+#[test]
 fn a_ceiling_that_came_while_its_writer_had_no_room_counts_later() {
     let mut group = group();
     group.run(2 * SECOND);

@@ -44,7 +44,9 @@ impl<S: Storage> Replica<S> {
             Err(Denial::Evicted)
         } else if credential.grant.body.has_expired(self.now.wall) {
             Err(Denial::Expired)
-        } else if self.facts.contains_key(&Topic::Revoked(holder)) {
+        } else if self.facts.contains_key(&Topic::Revoked(holder))
+            || self.followers.skipped.is_revoked(&holder)
+        {
             Err(Denial::Revoked)
         } else if self.is_restricted(&holder.namespace) && !self.is_owner_or_member(credential) {
             Err(Denial::Restricted)
@@ -61,6 +63,13 @@ impl<S: Storage> Replica<S> {
                 self.sessions.deny(session, why);
             }
         }
+    }
+
+    /// Shuts out the holder of a revocation for which the disk has no room. After a restart, its peers
+    /// show it the revocation again before it takes a client's record.
+    pub(crate) fn revoke_in_memory(&mut self, holder: Holder) {
+        self.followers.skipped.revoke(holder, self.tuning.limits.revocations + MAX_MEMBERS);
+        self.sessions.revoke(holder);
     }
 
     /// Whether a revocation that it lacks would keep anybody out.

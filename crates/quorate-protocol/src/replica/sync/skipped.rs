@@ -3,8 +3,10 @@
 //! Repair skips the records and facts that a namespace has no room for, so that they hold up no other
 //! namespace's. A follower's bookmark stays before the first skipped record, and so a merge finds it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use crate::credential::Holder;
+use crate::crypto::PublicKey;
 use crate::record::Namespace;
 use crate::time::Micros;
 
@@ -16,6 +18,8 @@ pub(crate) struct Skipped {
     pub(crate) lacks_facts: bool,
     /// Set when a fact is skipped, and cleared by the code that was offered the fact.
     pub(crate) has_just_skipped_fact: bool,
+    /// The holders whose revocations were skipped. They are shut out all the same.
+    revoked: BTreeMap<Namespace, BTreeSet<PublicKey>>,
     is_due: bool,
     last_retry: Option<Micros>,
     /// How often it has gone back. A follower that has seen a lower count starts over.
@@ -23,6 +27,16 @@ pub(crate) struct Skipped {
 }
 
 impl Skipped {
+    /// Remembers a skipped revocation, unless its namespace has the `most` that an honest peer holds.
+    pub(crate) fn revoke(&mut self, holder: Holder, most: usize) {
+        let keys = self.revoked.entry(holder.namespace).or_default();
+        keys.extend((keys.len() < most).then_some(holder.key));
+    }
+
+    pub(crate) fn is_revoked(&self, holder: &Holder) -> bool {
+        self.revoked.get(&holder.namespace).is_some_and(|keys| keys.contains(&holder.key))
+    }
+
     /// Notes that there may be room now.
     pub(crate) fn retry(&mut self) {
         self.is_due = true;
