@@ -35,13 +35,17 @@ pub type Replica = replica::Replica<quorate_store::Reader>;
 pub fn format(config: &Config) -> anyhow::Result<()> {
     config.check()?;
     let key = quorate_files::read_key(&config.key_file, quorate_files::NODE_KEY)?;
+    let map = match quorate_files::read_map(&config.map_file) {
+        Err(error) if error.is_not_found() => None,
+        read => Some(read?),
+    };
     let mut store = quorate_store::open(&config.data_dir, config.store_options(&key.public()))?;
     ensure!(
         !store.damaged && store.reader.feed_end() == 0 && store.reader.notes()?.is_empty(),
         "the store in {:?} is not empty; only a new server is formatted",
         config.data_dir
     );
-    let formatted = store.writer.commit(&replica::format(&key.public()), || Ok(()));
+    let formatted = store.writer.commit(&replica::format(&key.public(), map.as_ref()), || Ok(()));
     formatted.with_context(|| format!("can't format the store in {:?}", config.data_dir))
 }
 

@@ -95,7 +95,7 @@ impl Server {
     /// A server with a newly formatted store.
     pub fn new(node: NodeId, group: GroupId, key: SecretKey, map: Map) -> Self {
         let mut image = Image::default();
-        image.apply(&replica::format(&key.public()));
+        image.apply(&replica::format(&key.public(), Some(&map)));
         let store = Store::default();
         store.image.replace(image.clone());
         Self {

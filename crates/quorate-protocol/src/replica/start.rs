@@ -59,6 +59,10 @@ impl<S: Storage> Replica<S> {
             return Err(StartError::WrongKey(identity.key));
         }
         let stored = notes.map.take().map(Map::verify).transpose()?;
+        // A server that has never been a member is not bound to the cluster that it was formatted for.
+        let stored = stored.filter(|stored| {
+            identity.incarnation.is_some() || newer(stored.clone(), configured.clone()).is_ok()
+        });
         let latest = newer(stored.clone().unwrap_or(configured.clone()), configured)?;
         let is_stored = stored.as_ref().is_some_and(|stored| stored.digest() == latest.digest());
 

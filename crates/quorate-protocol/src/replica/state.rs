@@ -149,7 +149,7 @@ impl State {
         state
     }
 
-    /// The state of a disk that has no map yet. If a change may have given it its slots, it may be a
+    /// The state of a disk that was formatted without a map. If a change may have given it its slots, it may be a
     /// copy from before that change, and counts as lost.
     pub(crate) fn first(map: Map, identity: Identity) -> Self {
         let mut state = Self::new(map, identity);
@@ -309,7 +309,11 @@ pub fn logged_proposals(storage: &impl Storage) -> Result<Vec<Proposal>, Damaged
 
 /// The first commit of a new server's store. Without it an empty store counts as a lost disk. It
 /// proves nothing: the replica still merges before it votes.
-pub fn format(key: &PublicKey) -> Commit {
-    let identity = Identity::new(*key, Condition::Unproven);
-    Commit { notes: vec![Name::Identity.set(&identity)], ..Commit::default() }
+///
+/// The `map` of that time shows which slots the server had from the start. Without it, a later map
+/// can't tell the server's first start from the restore of a copy.
+pub fn format(key: &PublicKey, map: Option<&Map>) -> Commit {
+    let identity = Name::Identity.set(&Identity::new(*key, Condition::Unproven));
+    let map = map.map(|map| Name::Map.set(map.signed()));
+    Commit { notes: [identity].into_iter().chain(map).collect(), ..Commit::default() }
 }

@@ -335,7 +335,7 @@ impl Group {
             outgoing: Vec::new(),
         };
         for member in 0..4 {
-            group.disks[member].commit(replica::format(&group.key(member).public()));
+            group.disks[member].commit(replica::format(&group.key(member).public(), None));
             group.replicas.push(group.start(member, Disk::default()));
         }
         group.run(SECOND);

@@ -5,6 +5,7 @@ mod crowds;
 mod data;
 mod deployment;
 mod dev;
+mod founding;
 mod gateway;
 mod harness;
 mod json;

@@ -4,13 +4,14 @@ use std::fs;
 use std::time::Duration;
 
 use quorate::dev::NodeEntry;
-use quorate::operator::Home;
+use quorate::operator::{Home, Ledger};
 use quorate_client::admin::Admin;
 use quorate_client::{Certificate, Client};
+use quorate_protocol::placement;
 use quorate_protocol::storage::{Commit, Storage};
 
 use crate::changes::copy_directory;
-use crate::harness::{Background, Dev, empty, eventually, kill};
+use crate::harness::{Background, Dev, empty, eventually, finish, kill};
 
 const KEYS: usize = 40;
 const FIRST_MAP: &str = "cluster/operator/maps/000001.map";
@@ -82,6 +83,35 @@ fn a_group_from_before_it_gained_keys_waits_for_salvage() {
     eventually("it waits", || nodes.iter().all(asks_for_salvage));
     eventually("it is salvaged", || dev.run("salvage --group 0 --accept-loss").code == 0);
     assert!((1..KEYS).contains(&count(&dev, "saved")));
+}
+
+#[test]
+fn a_leaving_group_from_before_it_gained_keys_shows_as_lost() {
+    let mut dev = Dev::start("--gateways 0");
+    dev.run("dev grow --dir cluster").ok();
+    put_all(&dev, "saved");
+    dev.stop();
+    let (staying, leaving) = (group(&dev, 0), group(&dev, 1));
+    let home = Home::new(dev.path("cluster/operator"));
+    let (mut ledger, key) = (Ledger::open(&home).unwrap(), home.read_key().unwrap());
+    // These are the disks that a copy would have had, had it been made before the group was added.
+    let first = quorate_files::read_map(&dev.path(FIRST_MAP)).unwrap();
+    quorate_files::write_map(&home.map_file(), &first).unwrap();
+    for node in &leaving {
+        [&node.data_dir, &node.runtime_dir].into_iter().for_each(|dir| empty(dir));
+        finish(dev.command("format --config").arg(node.command.last().unwrap()), b"").ok();
+    }
+    let mut servers = placement::servers(ledger.newest());
+    servers.retain(|server| staying.iter().any(|node| node.name == server.name));
+    ledger.sign(placement::revise(ledger.newest(), &servers).unwrap().unwrap(), &key).unwrap();
+    ledger.sign(placement::proceed(ledger.newest()).unwrap(), &key).unwrap();
+
+    let _running: Vec<_> = staying.iter().chain(&leaving).map(|node| dev.restart(node)).collect();
+    for node in &leaving {
+        let waits = || dev.status_of(&node.name)["waits_for"].to_string().contains("lost");
+        eventually("it waits for salvage", waits);
+        assert_eq!(dev.status_of(&node.name)["state"], "lost");
+    }
 }
 
 #[test]
