@@ -176,6 +176,14 @@ impl Statement for MapBody {
     const DOMAIN: &'static str = "quorate/1/map";
 }
 
+/// A map that the operator means to sign. No server or client takes it for a map.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Draft(pub MapBody);
+
+impl Statement for Draft {
+    const DOMAIN: &'static str = "quorate/1/draft";
+}
+
 /// A map as it travels.
 pub type SignedMap = Arc<Signed<MapBody>>;
 

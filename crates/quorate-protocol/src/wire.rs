@@ -23,7 +23,7 @@ use crate::credential::Credential;
 use crate::crypto::{PublicKey, Signature, Signed};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Incarnation, Override, Standing};
-use crate::map::{Epoch, SignedMap, SlotSet};
+use crate::map::{Draft, Epoch, SignedMap, SlotSet};
 use crate::merkle::Path;
 use crate::proposal::{Ballot, Bid, Proposal};
 use crate::quota::{NamespaceUsage, Order};
@@ -125,6 +125,9 @@ pub enum Request {
     /// From a writer: answers a [`Notice::Moving`], so that the ballot keeps its place in line. It has
     /// no reply.
     Waiting { id: Id, ballot: Ballot },
+    /// From the operator: reserves the epoch after the replica's for this draft. Answered by
+    /// [`Reply::Done`] once that is on disk, or by [`Reply::Reserved`]. A trial only asks.
+    Reserve { request: RequestId, draft: Arc<Signed<Draft>>, is_trial: bool },
 }
 
 impl Request {
@@ -154,6 +157,7 @@ impl Request {
             | Self::Status { request }
             | Self::Usage { request, .. }
             | Self::Lock { request }
+            | Self::Reserve { request, .. }
             | Self::Hold { request, .. }
             | Self::Outdated { request, .. }
             | Self::List { request, .. }
@@ -374,6 +378,11 @@ pub enum Reply {
     /// Precedes the answer to a fence. In this incarnation it counts as lost, but has lost only the
     /// records of these keys.
     Discarded(Vec<Key>),
+    /// It has reserved the epoch for another draft.
+    Reserved {
+        request: RequestId,
+        rival: Arc<Signed<Draft>>,
+    },
 }
 
 /// What a replica tells a proposer that waits in line.
@@ -425,6 +434,7 @@ impl Reply {
             | Self::Usage { request, .. }
             | Self::Outdated { request, .. }
             | Self::Unreadable { request, .. }
+            | Self::Reserved { request, .. }
             | Self::Done { request }
             | Self::Refused { request, .. } => Some(request),
         }

@@ -163,6 +163,7 @@ impl<S: Storage> Replica<S> {
         let is_old_disk = self.next.install(map);
         self.mending.is_only_loss &= !is_old_disk;
         self.staging.note(self.now.steady, Name::Map.set(self.next.map.signed()));
+        self.end_reservation();
         // Until the map takes effect, reads may still need the slots that it gives up.
         self.staging.keep_only(self.kept.union(&self.next.kept()));
         let identity = &self.next.identity;

@@ -10,6 +10,7 @@
 //! | `sync` | Repair and merges |
 //! | `facts`, `fact_table` | Maps, incarnations, credentials and ceilings |
 //! | `orders` | The operator's quotas and evictions |
+//! | `reservation` | The draft for which the next epoch is reserved |
 //! | `rotations` | Closing a generation of a data key, and how far its keys have been carried |
 
 mod api;
@@ -19,6 +20,7 @@ mod identity_note;
 mod log;
 mod orders;
 mod paxos;
+mod reservation;
 mod rotations;
 mod serve;
 mod session;
@@ -27,6 +29,7 @@ mod state;
 mod sync;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use rand::Rng;
 use rand::rngs::ChaCha12Rng;
@@ -35,9 +38,9 @@ pub use api::*;
 pub use identity_note::IdentityNote;
 pub use state::{format, logged_proposals};
 
-use crate::crypto::SecretKey;
+use crate::crypto::{SecretKey, Signed};
 use crate::fact::Topic;
-use crate::map::{Map, NodeId, SlotSet, slot};
+use crate::map::{Draft, Map, NodeId, SlotSet, slot};
 use crate::record::{Id, Namespace};
 use crate::status::{Counters, Status};
 use crate::storage::{Damaged, Position, Storage};
@@ -122,6 +125,7 @@ pub struct Replica<S> {
     mending: sync::mend::Mending,
     /// The member of the next group to which it offers its map.
     neighbour: Option<NodeId>,
+    reserved: Option<Arc<Signed<Draft>>>,
     fence_allowed: BTreeMap<NodeId, Micros>,
     next_sweep: Micros,
     counters: Counters,

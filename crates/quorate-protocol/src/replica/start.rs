@@ -128,6 +128,7 @@ impl<S: Storage> Replica<S> {
             followers: Followers::new(now.steady, notes.bookmarks, rng.next_u64(), seed),
             mending: Mending::new(notes.discarded),
             neighbour: None,
+            reserved: notes.reserved,
             fence_allowed: BTreeMap::new(),
             next_sweep: now.steady,
             counters: Counters::default(),

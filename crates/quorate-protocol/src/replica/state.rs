@@ -1,6 +1,7 @@
 //! A replica's own durable state, its notes on disk, and the proof of a disk by its marker.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -9,7 +10,7 @@ use super::{Disk, Marker};
 use crate::crypto::{PublicKey, Signed, encode};
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Incarnation};
-use crate::map::{Epoch, Map, NodeId, Phase, SignedMap, SlotSet};
+use crate::map::{Draft, Epoch, Map, NodeId, Phase, SignedMap, SlotSet};
 use crate::proposal::Proposal;
 use crate::record::{Key, Namespace};
 use crate::rotation::Checkpoint;
@@ -35,6 +36,8 @@ pub(crate) enum Name {
     Accepted(Namespace, u64),
     Discarded,
     Bookmark(NodeId),
+    /// The draft for which the next epoch is reserved.
+    Reserved,
 }
 
 impl Name {
@@ -149,8 +152,8 @@ impl State {
         state
     }
 
-    /// The state of a disk that was formatted without a map. If a change may have given it its slots, it may be a
-    /// copy from before that change, and counts as lost.
+    /// The state of a disk that was formatted without a map. If a change may have given it its slots, it
+    /// may be a copy from before that change, and counts as lost.
     pub(crate) fn first(map: Map, identity: Identity) -> Self {
         let mut state = Self::new(map, identity);
         if state.map.epoch() > MAPS_IN_A_CHANGE && state.established().count() > 0 {
@@ -240,6 +243,7 @@ impl State {
 pub(crate) struct Notes {
     pub(crate) identity: Option<Identity>,
     pub(crate) map: Option<SignedMap>,
+    pub(crate) reserved: Option<Arc<Signed<Draft>>>,
     pub(crate) commits: Commits,
     pub(crate) bookmarks: BTreeMap<NodeId, Bookmark>,
     /// The notes that are of no use any more.
@@ -262,6 +266,7 @@ impl Notes {
             match decode(&name)? {
                 Name::Identity => notes.identity = Some(decode(&value)?),
                 Name::Map => notes.map = Some(decode(&value)?),
+                Name::Reserved => notes.reserved = Some(decode(&value)?),
                 Name::Commits => notes.commits = decode(&value)?,
                 name @ Name::Cursor(_) => notes.obsolete.push(name),
                 Name::Bookmark(peer) => drop(notes.bookmarks.insert(peer, decode(&value)?)),

@@ -37,7 +37,10 @@ pub trait Message: BorshSerialize {
 impl Message for Request {
     fn since(&self) -> u8 {
         match self {
-            Self::Hold { .. } | Self::Outdated { .. } | Self::Waiting { .. } => 4,
+            Self::Hold { .. }
+            | Self::Reserve { .. }
+            | Self::Outdated { .. }
+            | Self::Waiting { .. } => 4,
             _ => VERSIONS.oldest,
         }
     }
@@ -50,7 +53,10 @@ impl Message for Request {
 impl Message for Reply {
     fn since(&self) -> u8 {
         match self {
-            Self::Outdated { .. } | Self::Unreadable { .. } | Self::Discarded(_) => 4,
+            Self::Outdated { .. }
+            | Self::Unreadable { .. }
+            | Self::Reserved { .. }
+            | Self::Discarded(_) => 4,
             _ => VERSIONS.oldest,
         }
     }

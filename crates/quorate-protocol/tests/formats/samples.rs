@@ -9,7 +9,9 @@ use quorate_protocol::credential::{Admission, Credential, Grant, Revocation, Rol
 use quorate_protocol::crypto::{Cluster, Digest, SecretKey, Signed, Statement};
 use quorate_protocol::fact::{Fact, Topic};
 use quorate_protocol::incarnation::{Condition, Incarnation, Override, Remedy, Standing};
-use quorate_protocol::map::{Epoch, Layout, Map, MapBody, Node, NodeId, Phase, SLOTS, SlotSet};
+use quorate_protocol::map::{
+    Draft, Epoch, Layout, Map, MapBody, Node, NodeId, Phase, SLOTS, SlotSet,
+};
 use quorate_protocol::merkle::Tree;
 use quorate_protocol::proposal::{Ballot, Bid, Ceiling, OldCeiling, Proposal, Reserve};
 use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
@@ -197,7 +199,12 @@ pub fn statements() -> Vec<(&'static str, Vec<u8>)> {
         entry(&old_ceiling().body),
         entry(&ceiling().body),
         entry(&order(Remedy::Vouch).body),
+        entry(&draft().body),
     ]
+}
+
+fn draft() -> Arc<Signed<Draft>> {
+    Arc::new(signed(&operator(), Draft(map(1).draft_next())))
 }
 
 fn lookup() -> Lookup {
@@ -257,6 +264,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("status", Request::Status { request }),
         ("sync", Request::Sync),
         ("lock", Request::Lock { request }),
+        ("reserve", Request::Reserve { request, draft: draft(), is_trial: true }),
         ("hold", Request::Hold { request, is_on: true }),
         ("waiting", Request::Waiting { id: KEY.id, ballot: BALLOT }),
         ("outdated", Request::Outdated { request, keys: vec![owner().public()] }),
@@ -368,6 +376,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("notice", Reply::Notice { request, notice: Notice::Decided(record().stamp()) }),
         ("outdated", Reply::Outdated { request, is_open: true, clock: 20 }),
         ("unreadable", Reply::Unreadable { request, items: vec![0, 2] }),
+        ("reserved", Reply::Reserved { request, rival: draft() }),
         ("discarded", Reply::Discarded(vec![KEY])),
         ("abandoned", Reply::Abandoned(vec![proposal()])),
         (

@@ -1,7 +1,7 @@
 //! Drives a change to its end. All its state is in the ledger and the replicas, so any process may
 //! be killed at any point, and running it again resumes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 use quorate_client::admin::{Admin, Answers, Problem};
 use quorate_client::keys::Access;
 use quorate_protocol::crypto::SecretKey;
-use quorate_protocol::map::{Map, MapBody, NodeId, Phase};
+use quorate_protocol::map::{Map, MapBody, Node, NodeId, Phase};
 use quorate_protocol::placement::{self, Holdup, Progress, Reports, Why};
 use quorate_protocol::status::Status;
 use quorate_protocol::wire::Refusal::Inapplicable;
 
+use super::reservation::{Consent, reserve};
 use super::{Ledger, PATIENCE, ServerList, ledger, overrides};
 use crate::output::note;
 use crate::status::{describe_wait, names, phase_name};
@@ -156,21 +157,16 @@ impl Change {
     pub fn drive(&mut self, first: Option<MapBody>, pace: Pace) -> anyhow::Result<Outcome> {
         let Patience { assume_newest, timeout } = pace.patience;
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(*timeout));
-        let (mut next, mut needs_quorum) = (first, !assume_newest);
+        let mut consent = if assume_newest { Consent::Assumed } else { Consent::EveryGroup };
+        let mut next = first;
         loop {
             if let Some(body) = next {
-                // A replica that restarts forgets its lock, so each signature takes them again.
-                if !self.confirm_newest(&body, needs_quorum, deadline)? {
-                    return Ok(Outcome::TimedOut);
+                if let Some(outcome) = self.release(body, consent, deadline)? {
+                    return Ok(outcome);
                 }
-                needs_quorum = false;
-                let Signer::Here(key) = &self.signer else {
-                    let path = self.ledger.home().draft_file();
-                    quorate_files::write_public(&path, DRAFT, &body)?;
-                    return Ok(Outcome::NeedsSignature(path));
-                };
-                self.ledger.sign(body, key)?;
-                self.offer()?;
+                if consent == Consent::EveryGroup {
+                    consent = Consent::OneGroup;
+                }
             }
             let skip = pace.skip_copy && matches!(self.map().phase, Phase::Copying { .. });
             let judge = if skip { placement::progress_without_copy } else { placement::progress };
@@ -184,20 +180,68 @@ impl Change {
         }
     }
 
+    /// Signs `body` and hands it out, or says why the command ends here.
+    fn release(
+        &mut self,
+        body: MapBody,
+        consent: Consent,
+        deadline: Option<Instant>,
+    ) -> anyhow::Result<Option<Outcome>> {
+        loop {
+            // A replica that restarts forgets its lock, so each signature takes them again.
+            let needs_quorum = consent == Consent::EveryGroup;
+            let Some(reached) = self.confirm_newest(&body, needs_quorum, deadline)? else {
+                return Ok(Some(Outcome::TimedOut));
+            };
+            let Signer::Here(key) = &self.signer else {
+                let path = self.ledger.home().draft_file();
+                quorate_files::write_public(&path, DRAFT, &body)?;
+                return Ok(Some(Outcome::NeedsSignature(path)));
+            };
+            let epoch = body.epoch();
+            match reserve(&mut self.admin, (&self.ledger, key), &reached, &body, consent) {
+                Some(reserved) if reserved == body => {
+                    self.ledger.sign(body, key)?;
+                    return self.offer().map(|()| None);
+                }
+                Some(rival) => {
+                    self.ledger.sign_draft(rival, key)?;
+                    self.offer()?;
+                    anyhow::bail!(
+                        "a command that was interrupted, here or in another directory, may have \
+                         signed epoch {epoch}, so its map is now in force; check the server list, \
+                         and apply again"
+                    );
+                }
+                None => note(format_args!(
+                    "waiting for 2f+1 of a group to reserve epoch {epoch}. If they can't, and no \
+                     other directory has signed that epoch, add --assume-newest"
+                )),
+            }
+            self.admin.unlock();
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                return Ok(Some(Outcome::TimedOut));
+            }
+            thread::sleep(REPORT_EVERY);
+        }
+    }
+
     /// Waits until 2f+1 voting members of every group have given it their locks, at their addresses
     /// in the newest map or in `draft`. A map may take effect in one group alone, but it has reached
     /// 2f+1 there, so an honest one of them shows it, and a restored directory signs no rival. Nor
     /// does one that runs at the same time, since it can't have those locks. Unless it
-    /// `needs_quorum`, the locks of whichever servers answer will do. Returns false at the deadline.
+    /// `needs_quorum`, the locks of whichever servers answer will do. Returns the servers that
+    /// answered, or `None` at the deadline.
     fn confirm_newest(
         &mut self,
         draft: &MapBody,
         needs_quorum: bool,
         deadline: Option<Instant>,
-    ) -> anyhow::Result<bool> {
+    ) -> anyhow::Result<Option<BTreeMap<NodeId, Node>>> {
         let (map, mut noted, mut refused_since) = (self.map().clone(), None, None);
         loop {
             let (mut heard, mut taken) = (BTreeSet::new(), BTreeSet::new());
+            let mut reached = BTreeMap::new();
             let has_group = |among: &BTreeSet<NodeId>, least: usize| {
                 map.layout.groups.values().any(|ids| count_among(ids, among) >= least)
             };
@@ -210,17 +254,15 @@ impl Change {
                 };
                 let is_taken = |id: &NodeId| answers[id] == Err(Problem::Refused(Inapplicable));
                 taken.extend(answers.keys().copied().filter(is_taken));
+                let has_answered = |id: &NodeId| answers[id].is_ok() || is_taken(id);
+                reached.extend(nodes.clone().into_iter().filter(|(id, _)| has_answered(id)));
                 let reports = self.usable(answers)?.into_iter();
                 heard.extend(reports.filter(|(_, s)| s.standing.is_voting()).map(|(id, _)| id));
                 self.expect_no_newer_map()?;
-                let is_confirmed = if needs_quorum {
-                    map.layout.groups.values().all(|ids| count_among(ids, &heard) >= map.quorum())
-                } else {
-                    has_group(&heard, map.quorum())
-                };
+                let consent = if needs_quorum { Consent::EveryGroup } else { Consent::OneGroup };
                 // Another command may have the locks of another group.
-                if is_confirmed && !has_group(&taken, map.faults() + 1) {
-                    return Ok(true);
+                if consent.is_given(&map, &heard) && !has_group(&taken, map.faults() + 1) {
+                    return Ok(Some(reached));
                 }
             }
             let may_be_lies = !taken.is_empty() && !has_group(&taken, map.faults() + 1);
@@ -228,7 +270,7 @@ impl Change {
             let is_free =
                 taken.is_empty() || refused_since.is_some_and(|at| at.elapsed() >= LOCK_GRACE);
             if is_free && !needs_quorum {
-                return Ok(true);
+                return Ok(Some(reached));
             }
             self.admin.unlock();
             if noted.is_none_or(|at: Instant| at.elapsed() >= REPORT_EVERY) {
@@ -236,7 +278,7 @@ impl Change {
                 noted = Some(Instant::now());
             }
             if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
-                return Ok(false);
+                return Ok(None);
             }
             // Two commands that each got half of the locks must not meet again.
             let back_off = rand::random_range(POLL..4 * POLL);

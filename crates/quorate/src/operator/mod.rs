@@ -16,6 +16,7 @@ mod ledger;
 pub(crate) mod overrides;
 mod preview;
 pub(crate) mod quotas;
+mod reservation;
 mod server_list;
 
 use std::path::{Path, PathBuf};
