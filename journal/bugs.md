@@ -18,7 +18,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | C2 | A running replica that is cut off from its peers during a revocation still takes the revoked writer's put, and later spreads it. | [cut_off_replica_takes_a_revoked_writers_put](../tests/known-issues/gaps/cut_off_replica_takes_a_revoked_writers_put.py) | [returning-replica-admits-a-revoked-writer](bug-returning-replica-admits-a-revoked-writer.md) |
-| C4 | After an interrupted rotation and a reboot, a key that a dropped writer planted can appear. | [merge_spreads_a_late_carry_and_a_thiefs_key_appears](../tests/known-issues/restores/merge_spreads_a_late_carry_and_a_thiefs_key_appears.py) | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md) |
 
 ## Stalls and limits that don't hold
 
@@ -27,7 +26,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Hot reads | A transaction can time out if it reads a key that others keep writing. | [steady_puts_starve_a_transaction_that_reads_them](../tests/known-issues/clients/steady_puts_starve_a_transaction_that_reads_them.py), [transactions_that_read_hot_keys_time_out](../tests/known-issues/contention/transactions_that_read_hot_keys_time_out.py) | [one-member-starves-a-merged-transaction](bug-one-member-starves-a-merged-transaction.md) |
 | Refused writes | A gateway can refuse writes, with no fault, if many callers of one key half-close their connections after pipelines such as `SET` and `MSET`. | [known_issue_a_crowd_that_half_closes_behind_transactions_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [overwrites-refuse-each-other](bug-overwrites-refuse-each-other.md) |
 | D10 | A transaction or an `EXISTS` of many large values can take a gateway hundreds of MiB past its memory limits. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py), [exists_holds_gigabytes_of_values](../tests/known-issues/gateway/exists_holds_gigabytes_of_values.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
-| Late carry | After an interrupted rotation, updates of a key can wait for a server that is down. | [late_carry_and_one_silent_server_block_a_key](../tests/known-issues/restores/late_carry_and_one_silent_server_block_a_key.py) | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled refuse deletes until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [reserve-takes-the-whole-disk](bug-reserve-takes-the-whole-disk.md) |
 
 ## Left by a fix, with no script
@@ -53,7 +51,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 - E6: Django's `set_many` is refused past a transaction's limits. The manual now says so, and nothing else changed.
 - A credential that a rotation dropped is still served ciphertext, and passes `status`.
-- After disks are restored from before a rotation, `MSET`s of new keys fail, and so does a gateway's `SET` of an unrepaired key. With 4,096 credentials, admitting another takes two rotations.
+- After disks are restored from before a rotation, `MSET`s of new keys fail, and so does a gateway's `SET` of an unrepaired key.
 - No shipped alert fires for a `stale`, `absent` or `false-refusals` liar.
 - `import` refuses 0.1.0's export of an empty namespace, which [can't be told from a killed one](bug-empty-export-of-the-first-release.md).
 - Seed 91003631 failed `Unframed`: a founding server that first starts after several maps counts as a lost disk, which is a cost of [that fix](bug-restored-group-drops-moved-keys.md).
@@ -75,11 +73,9 @@ A name in brackets is a file in journal/.
 | K12 | The first start after an upgrade from `log-1` accepts a stray segment from the same server's other store (store-format) |
 | K13 | Two operator directories can fork the map: a command killed between signing and handing out, offline signing, or two `--assume-newest` with no honest server in common (careless-operator) |
 | K14 | A wrong override, or a server restored with its memory, can lose writes. So can liars, lost disks and old disks that together pass 2f (copies-of-a-server, independent-check) |
-| K15 | A rotation passes over a key for which a kept writer signed a record that does not decrypt (review) |
 | K16 | A reader's "expired" can go back to "present". The recorded load showed it 40 times (expiry) |
 | K17 | Forwarding gateways trust each other's answers and clocks (routing) |
 | K19 | A revoked or expired writer can plant values through one liar until a rotation (revoked-write-backs) |
-| K20 | A liar can replay a ballot ceiling from 0.1.0 after a rotation, and block updates again (ballots) |
 | K21 | A liar and an owner can give a merging replica any number of credentials. At 1 GiB of notes, every commit of every namespace fails (credential-bounds) |
 | K23 | A handshake flood from thousands of networks displaces honest callers (sharing-connections). Password guesses are not limited |
 | K25 | Overload leaves small writes unknown too: 5% of saturated puts through gateways. At twice capacity the wallet mix decays from 154,000 to 45,000 a second (flow-on-separate-machines) |
@@ -101,6 +97,8 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 | | Limit | The argument |
 |---|---|---|
 | A15, B7, K7 | A write whose caller gave up before its reply can land after `SETTLE`, `ERASE` or `SET`, if it reaches the gateway after them or [they can't see it](../docs/gateway.md#after-an-unknown-outcome), as through another gateway | [write-of-a-closed-connection-lands-late](bug-write-of-a-closed-connection-lands-late.md) |
+| C4 | A rotation that is made beside release 0.2.0 has no sweep. Until the next one, a key that a dropped writer planted can appear, or its updates can wait for a silent server | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md) |
+| K20 | Until a rotation has heard from every server, a liar can replay a ballot ceiling from 0.1.0 whose signer is kept | [old-ceiling-blocks-updates-again](bug-old-ceiling-blocks-updates-again.md) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
 |  | Restoring a group's disks can leave a transaction that spans groups in halves | [restored-disks-split-a-transaction](bug-restored-disks-split-a-transaction.md) |
 

@@ -13,7 +13,7 @@ use quorate_protocol::composite::{self, Purpose, Runtime, Spawner};
 use quorate_protocol::envelope::{self, Envelope, Space};
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
-use quorate_protocol::rotation::{Decree, Disks};
+use quorate_protocol::rotation::{Decree, Mandate};
 use quorate_protocol::time::{Micros, Now};
 
 use crate::config::{ClientConfig, Options};
@@ -76,7 +76,7 @@ pub struct Client {
 struct Shared {
     access: Access,
     options: Options,
-    disks: Disks,
+    mandate: Mandate,
     namer: Namer,
     link: Link,
     doubts: Arc<Doubts>,
@@ -97,7 +97,7 @@ impl Client {
 
     /// Like [`Client::open`], with no files.
     pub fn new(map: Map, access: &Access, options: Options) -> Result<Self, OpenError> {
-        Self::knowing(map, access, options, None, Disks::Unknown)
+        Self::knowing(map, access, options, None, Mandate::default())
     }
 
     pub(crate) fn knowing(
@@ -105,7 +105,7 @@ impl Client {
         access: &Access,
         options: Options,
         decree: Option<&Decree>,
-        disks: Disks,
+        mandate: Mandate,
     ) -> Result<Self, OpenError> {
         access.check(&map.cluster)?;
         let namespace = access.credential.holder().namespace;
@@ -117,12 +117,12 @@ impl Client {
         let (spawner, jobs) = Spawner::new();
         let doubts = Doubts::of(map.cluster, namespace);
         let link =
-            driver::spawn(map, access, (options.clone(), jobs, doubts.clone()), decree, disks)?;
+            driver::spawn(map, access, (options.clone(), jobs, doubts.clone()), decree, mandate)?;
         let spawner = spawner.within(link.budget(Namer::new(&access.secrets)));
         let shared = Shared {
             access: access.clone(),
             options,
-            disks,
+            mandate,
             namer: Namer::new(&access.secrets),
             link,
             doubts,
@@ -134,9 +134,9 @@ impl Client {
     /// A client like it, with a thread and sessions of its own.
     pub(crate) fn sibling(&self) -> Result<Self, OpenError> {
         let (options, decree) = (self.shared.options.clone(), self.rotation());
-        let disks = self.shared.disks;
+        let mandate = self.shared.mandate;
         let Self { shared, .. } =
-            Self::knowing(self.map(), self.access(), options, decree.as_ref(), disks)?;
+            Self::knowing(self.map(), self.access(), options, decree.as_ref(), mandate)?;
         Ok(Self { shared, ..*self })
     }
 

@@ -11,7 +11,7 @@ use quorate_protocol::client::{Client as Machine, Config, Event, Failure, Output
 use quorate_protocol::composite::{Executor, Jobs, PATIENCE, Setup};
 use quorate_protocol::credential::Role;
 use quorate_protocol::map::{Map, NodeId};
-use quorate_protocol::rotation::{Decree, Disks};
+use quorate_protocol::rotation::{Decree, Mandate};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use quorate_protocol::wire::MAX_LOOKUP;
 use rand::RngExt;
@@ -36,7 +36,7 @@ pub(crate) fn spawn(
     access: &Access,
     (options, jobs, doubts): (Options, Jobs, Arc<Doubts>),
     decree: Option<&Decree>,
-    disks: Disks,
+    mandate: Mandate,
 ) -> io::Result<Link> {
     let endpoint = Endpoint::new(&access.key)?;
     let (link, inbox) = link::new(map.clone(), endpoint.waker(), options.tuning.bytes_in_flight());
@@ -54,7 +54,8 @@ pub(crate) fn spawn(
         machine.learn_rotation(decree);
         inbox.report().rotation = machine.rotation().cloned();
     }
-    machine.assume(disks);
+    machine.assume(mandate.disks);
+    mandate.sweep.into_iter().for_each(|id| machine.join_sweep(id));
     let (namer, waker) = (Namer::new(&access.secrets), endpoint.waker());
     let setup = Setup {
         namer: Arc::new(move |space, name| namer.id(space, name)),

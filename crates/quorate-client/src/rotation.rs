@@ -4,7 +4,9 @@
 //! 2. [`Rotator::begin`] signs the next. [`Rotator::agree`] makes sure that it has no rival,
 //!    and [`Rotator::deliver`] puts it into effect.
 //! 3. [`Rotator::carry_all`] moves every key to the new generation.
-//! 4. [`Owner::complete_rotation`] signs that all have moved. That is agreed and delivered too.
+//! 4. [`Rotator::complete`] signs that all have moved. That is agreed and delivered too.
+//! 5. If that decree names a sweep, [`Rotator::sweep`] runs it, and [`Rotator::end_sweep`] signs the
+//!    last decree.
 //!
 //! Keep the last decree, and open the next `Rotator` with it. Servers whose disks are restored from
 //! an earlier time have forgotten it.
@@ -13,6 +15,7 @@ mod checkpoints;
 mod decrees;
 mod numbers;
 mod register;
+mod sweep;
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
@@ -26,7 +29,7 @@ use quorate_protocol::fact::{Fact, Topic};
 use quorate_protocol::map::{Map, SLOTS};
 use quorate_protocol::record::Id;
 pub use quorate_protocol::rotation::Decree;
-use quorate_protocol::rotation::Disks;
+use quorate_protocol::rotation::{Disks, Mandate};
 use quorate_protocol::wire::{Reply, Request};
 
 pub use self::decrees::DecreeError;
@@ -80,7 +83,7 @@ impl Rotator {
         decree: Option<&Decree>,
     ) -> Result<Self, OpenError> {
         let access = owner.grant(owner.key.clone(), Role::Writer, None);
-        let client = Client::knowing(map, &access, options.clone(), decree, Disks::Unknown)?;
+        let client = Client::knowing(map, &access, options.clone(), decree, Mandate::default())?;
         Ok(Self { client, owner: owner.clone(), options, disks: Disks::Unknown })
     }
 
@@ -100,10 +103,15 @@ impl Rotator {
     }
 
     fn assuming(&self, disks: Disks) -> Result<Self, OpenError> {
+        self.acting(Mandate { disks, sweep: None })
+    }
+
+    fn acting(&self, mandate: Mandate) -> Result<Self, OpenError> {
         let (access, decree) = (self.client.access(), self.client.rotation());
         let (owner, options) = (self.owner.clone(), self.options.clone());
-        let client = Client::knowing(self.map(), access, options.clone(), decree.as_ref(), disks)?;
-        Ok(Self { client, owner, options, disks })
+        let client =
+            Client::knowing(self.map(), access, options.clone(), decree.as_ref(), mandate)?;
+        Ok(Self { client, owner, options, disks: mandate.disks })
     }
 
     fn admin(&self) -> Result<Admin, OpenError> {
@@ -161,8 +169,8 @@ impl Rotator {
     /// Carries each key into the current generation, deleted ones too. A position holds only within
     /// one generation, and only while no disks are restored. [`Rotator::carry_all`] sees to both.
     ///
-    /// It passes over a key whose record in the current generation does not decrypt. Whoever signed
-    /// that could as well have deleted the key, and only the next rotation can lock it out.
+    /// A record of the current generation that does not decrypt is saved as it is, so its key stays
+    /// unreadable until it is overwritten.
     pub fn carry(&self, position: ScanPosition) -> Carry {
         Carry(Scan::new(&self.client, &position, Purpose::Carry).skip_unreadable())
     }

@@ -6,6 +6,7 @@
 //! a restore of the disks has undone the carry: see [`Checkpoint`].
 
 mod checkpoint;
+mod extension;
 
 use std::sync::Arc;
 
@@ -13,8 +14,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 pub use self::checkpoint::{Carried, Checkpoint, Disks, Ticket, reached_by};
+pub use self::extension::{Extension, Sweep, SweepId};
 use crate::credential::Admission;
 use crate::crypto::{Cluster, PublicKey, Signed, Statement};
+use crate::proposal::Ballot;
 use crate::record::{Id, Namespace, Version};
 
 /// The generation of a namespace that has never been rotated. Any of its writers may sign in it.
@@ -33,8 +36,8 @@ pub const MAX_MEMBERS: usize = 4096;
 /// The longest [`Member::share`].
 const MAX_SHARE: usize = 256;
 
-/// How many zeros begin the key of a [`Member::link`].
-const LINK_PREFIX: usize = 28;
+/// The tag of a record that the owner carries after the sweep has begun, to repair a restore.
+const REPAIR_TAG: u64 = u64::MAX;
 
 /// A credential's part in a rotation.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,21 +48,6 @@ pub struct Member {
     pub generation: u32,
     /// The current and the previous data key, encrypted to `key`. Empty if it was left behind.
     pub share: Bytes,
-}
-
-impl Member {
-    /// The entry that names the generation which `generation` follows. Without one, that is the number
-    /// before it. It is no credential. Its key holds `generation`, since release 0.2.0 would copy it
-    /// into the next rotation.
-    pub fn link(generation: u32, previous: u32) -> Self {
-        let mut key = PublicKey([0; 32]);
-        key.0[LINK_PREFIX..].copy_from_slice(&generation.to_be_bytes());
-        Self { key, generation: previous, share: Bytes::new() }
-    }
-
-    fn is_link(&self) -> bool {
-        self.key.0[..LINK_PREFIX] == [0; LINK_PREFIX]
-    }
 }
 
 /// An owner's statement of which data key is in use, and who has it.
@@ -73,7 +61,7 @@ pub struct Rotation {
     pub complete: bool,
     /// Raised whenever the owner signs another, and at least to the owner's clock.
     pub serial: u32,
-    /// Sorted by key. Within a generation, no member of it or of the one before is taken off.
+    /// Sorted by key. No member is taken off while its last generation is not void.
     pub members: Vec<Member>,
 }
 
@@ -98,14 +86,25 @@ impl Rotation {
 
     /// The members that are credentials.
     pub fn credentials(&self) -> impl Iterator<Item = &Member> {
-        self.members.iter().filter(|member| !member.is_link())
+        self.members.iter().filter(|member| member.is_credential())
+    }
+
+    /// Its further fields.
+    pub fn extension(&self) -> Extension {
+        Extension::among(&self.members, self.generation)
+    }
+
+    /// Replaces its further fields. They take one entry, unless they are [implied](Extension::implied).
+    pub fn set_extension(&mut self, extension: Extension) {
+        self.members.retain(Member::is_credential);
+        if extension != Extension::implied(self.generation) {
+            self.members.insert(0, extension.entry(self.generation));
+        }
     }
 
     /// The generation that this one follows.
     pub fn previous(&self) -> u32 {
-        let before = self.generation.saturating_sub(1);
-        let link = self.member(&Member::link(self.generation, before).key);
-        link.map_or(before, |link| link.generation.min(before))
+        self.extension().previous
     }
 
     /// Whether the signature of `key` counts in a generation after the first.
@@ -116,17 +115,20 @@ impl Rotation {
             Some(member) => generation <= member.generation && !is_skipped,
             // A restore can bring back the records of members that were taken off the list, as release
             // 0.1.0 did after one more rotation. They are void, so only the owner's repair uses them.
-            None => {
-                generation < self.previous()
-                    && (generation < FIRST_DATED_GENERATION || self.members.len() >= MAX_MEMBERS)
+            None if self.members.len() >= MAX_MEMBERS => {
+                generation < self.generations().oldest && !is_skipped
             }
+            None => generation < self.previous() && generation < FIRST_DATED_GENERATION,
         }
     }
 
     /// What it makes of each generation.
     pub fn generations(&self) -> Generations {
-        let (current, previous) = (self.generation, self.previous());
-        Generations { current, previous, oldest: if self.complete { current } else { previous } }
+        let (current, Extension { previous, sweep, .. }) = (self.generation, self.extension());
+        match self.complete {
+            true => Generations { current, previous, oldest: current, sweep },
+            false => Generations { current, previous, oldest: previous, sweep: Sweep::NotBegun },
+        }
     }
 }
 
@@ -166,6 +168,7 @@ pub struct Generations {
     current: u32,
     previous: u32,
     oldest: u32,
+    sweep: Sweep,
 }
 
 impl Generations {
@@ -211,6 +214,21 @@ impl Generations {
         is_carried(version) && version.generation == self.oldest && !self.is_under_way()
     }
 
+    /// How far the owner has got with the [late carries](Self::is_late_carry).
+    pub fn sweep(&self) -> Sweep {
+        self.sweep
+    }
+
+    /// Whether only the owner's sweep may still propose this version.
+    pub(crate) fn is_stopped_carry(&self, version: &Version) -> bool {
+        self.sweep != Sweep::NotBegun && self.is_late_carry(version) && version.tag != REPAIR_TAG
+    }
+
+    /// Whether a replica may accept this version under `ballot`.
+    pub(crate) fn may_accept(&self, version: &Version, ballot: &Ballot) -> bool {
+        !self.is_stopped_carry(version) || self.sweep.owns(ballot)
+    }
+
     /// The base of a key's first update in the current generation.
     pub fn origin(&self) -> Version {
         Version { generation: self.current, ..Version::ABSENT }
@@ -220,8 +238,23 @@ impl Generations {
     /// outranks it, and its tag tells the writers of other old records how theirs fared. The tag is
     /// never 0, which is that of an update of an absent key.
     pub fn carried(&self, old: &Version) -> Version {
-        Version { tag: old.counter.max(1), step: 1, ..self.origin() }
+        let tag = if self.sweep == Sweep::NotBegun { carried_tag(old) } else { REPAIR_TAG };
+        Version { tag, step: 1, ..self.origin() }
     }
+}
+
+/// The tag under which a rotation carries `old`.
+pub(crate) fn carried_tag(old: &Version) -> u64 {
+    old.counter.clamp(1, REPAIR_TAG - 1)
+}
+
+/// What the owner's client may do that no other may.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Mandate {
+    /// What it assumes of records from before a completed rotation.
+    pub disks: Disks,
+    /// The sweep that it takes part in.
+    pub sweep: Option<SweepId>,
 }
 
 /// Whether this version is one that [`Generations::carried`] gives.

@@ -185,7 +185,10 @@ impl Verifier {
                 let current = self.generations(&body.namespace).origin().generation;
                 body.generation == current.max(FIRST_GENERATION)
             }
-            _ => matches!(fact, Fact::OldCeiling(_)),
+            // On a server of release 0.2.0 it can stand in for a ceiling of the current generation.
+            Fact::OldCeiling(Signed { body, .. }) => (self.rotation(&body.namespace))
+                .is_none_or(|decree| !decree.extension().are_servers_upgraded),
+            _ => false,
         };
         is_current && fact.signer().is_some_and(|by| self.is_member(&by))
     }

@@ -8,10 +8,11 @@ use anyhow::{Context, bail};
 use borsh::BorshDeserialize;
 use quorate_client::Cause::Restored;
 use quorate_client::keys::Owner;
-use quorate_client::rotation::{Decree, RotationError, Rotator};
+use quorate_client::rotation::{Decree, DecreeError, RotationError, Rotator};
 use quorate_client::{Options, Reason};
 use quorate_files::Cause;
 use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::rotation::{MAX_MEMBERS, Sweep};
 
 use crate::bulk::Progress;
 use serde_json::json;
@@ -24,6 +25,8 @@ use crate::output::{note, report};
 const RECORD_FILE: &str = "rotation";
 /// For one key, which waits behind thousands of others.
 const TIMEOUT: Duration = Duration::from_secs(30);
+
+const STOPPED: &str = "the rotation has stopped; run this again to resume";
 
 const QUESTION: &str = "\
 the servers hold records from before the last completed rotation, and can't tell whether their \
@@ -90,6 +93,8 @@ struct Session {
     decree: Option<Decree>,
     /// Whether that is of a generation that the record did not know.
     is_news: bool,
+    /// Whether the owner has said that a restore undid the last completed rotation.
+    is_restored: bool,
     rotator: Rotator,
     json: bool,
     _lock: lock::Lock,
@@ -110,8 +115,16 @@ impl Session {
         let options = Options { timeout: TIMEOUT, ..Options::default() };
         let rotator = Rotator::open(&owner, target.map(global)?, options, decree.as_ref())
             .with_context(|| format!("opening the namespace with {}", path.display()))?;
-        let mut session =
-            Self { owner, path, decree, is_news: false, rotator, json: global.json, _lock };
+        let mut session = Self {
+            owner,
+            path,
+            decree,
+            is_news: false,
+            is_restored: false,
+            rotator,
+            json: global.json,
+            _lock,
+        };
         let recorded = session.generation();
         session.catch_up()?;
         session.is_news = session.generation() > recorded;
@@ -145,45 +158,110 @@ impl Session {
         self.record(latest)
     }
 
-    /// Carries the keys that are left, and completes the rotation.
-    fn finish(&mut self) -> anyhow::Result<()> {
-        const STOPPED: &str = "the rotation has stopped; run this again to resume";
-        let Some(begun) = self.decree.clone() else { return Ok(()) };
-        let (progress, mut keys) = (Progress::new(), 0);
-        // A log gets no progress bar, and a rotation can take hours.
-        let (is_logged, mut logged) = (!io::stderr().is_terminal(), 0);
-        let count = |done: f64| {
-            keys += 1;
-            progress.update(keys, || done);
-            let percent = (100.0 * done) as u8;
-            if is_logged && percent != logged {
-                note(format_args!("{percent}% carried"));
-                logged = percent;
-            }
-        };
-        match self.rotator.carry_all(&begun, count) {
-            Err(RotationError::Cluster(error))
-                if matches!(error.reason(), Reason::Protocol(Restored(_))) =>
-            {
-                bail!(QUESTION)
-            }
-            carried => carried.context(STOPPED)?,
-        }
-        drop(progress);
+    /// The latest decree, if it is `begun` or a later one of that rotation.
+    fn latest_of(&mut self, begun: &Decree) -> anyhow::Result<Decree> {
         // Another copy may have shared the key meanwhile.
         self.catch_up().context(STOPPED)?;
         // One with a lower serial is of a rotation that a restore had erased.
-        let follows = |d: &&Decree| d.generation == begun.generation && d.serial >= begun.serial;
-        let Some(last) = self.decree.as_ref().filter(follows) else {
-            bail!(RotationError::Overtaken);
-        };
-        if !last.complete {
-            self.publish(self.owner.complete_rotation(last)?).context(STOPPED)?;
+        let follows = |d: &Decree| d.generation == begun.generation && d.serial >= begun.serial;
+        Ok(self.decree.clone().filter(follows).ok_or(RotationError::Overtaken)?)
+    }
+
+    /// Publishes a later decree of the same rotation, and goes on assuming what it did of the disks.
+    fn amend(&mut self, next: Decree) -> anyhow::Result<()> {
+        self.publish(next).context(STOPPED)?;
+        if self.is_restored {
+            self.rotator.assume_restored()?;
+        }
+        Ok(())
+    }
+
+    /// Completes the rotation of `last`, with a sweep where that is possible.
+    fn complete(&mut self, last: &Decree) -> anyhow::Result<()> {
+        let complete = self.rotator.complete(last).context(STOPPED)?;
+        self.amend(complete.clone())?;
+        if is_sweeping(&complete) {
+            pass("swept", |count| self.rotator.sweep(&complete, count))?;
+            let last = self.latest_of(&complete)?;
+            if last.generations().sweep() != Sweep::Ended {
+                self.amend(self.rotator.end_sweep(&complete, &last)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Carries the keys that are left, and completes the rotation.
+    fn finish(&mut self) -> anyhow::Result<()> {
+        let Some(begun) = self.decree.clone() else { return Ok(()) };
+        // Under another run's sweep, it could not finish a carry that it met.
+        if is_sweeping(&begun) {
+            self.complete(&begun)?;
+        }
+        let keys = pass("carried", |count| self.rotator.carry_all(&begun, count))?;
+        let last = self.latest_of(&begun)?;
+        if !last.complete || is_sweeping(&last) {
+            // Only the records that an earlier rotation left behind were in question.
+            self.is_restored &= last.complete;
+            self.complete(&last)?;
         }
         self.rotator.confirm_carried(&begun).context(STOPPED)?;
         let generation = begun.generation;
         let text = format!("rotated to generation {generation}; this run covered {keys} keys");
         Ok(report(self.json, json!({ "generation": generation, "keys": keys }), text)?)
+    }
+
+    /// Makes a whole rotation. A decree lists the members that it drops until it is complete, so if
+    /// it has no room for the new ones among `keep`, they get the key afterwards.
+    fn rotate(&mut self, keep: &[PublicKey]) -> anyhow::Result<()> {
+        let last = self.decree.clone();
+        let (next, is_full) = match (self.rotator.begin(last.as_ref(), keep), &last) {
+            (Err(RotationError::Decree(DecreeError::TooMany)), Some(last))
+                if keep.len() < MAX_MEMBERS =>
+            {
+                let has_key = |key: &&PublicKey| last.permits(key, last.generation);
+                let members = Vec::from_iter(keep.iter().filter(has_key).copied());
+                (self.rotator.begin(Some(last), &members)?, true)
+            }
+            (next, _) => (next?, false),
+        };
+        self.is_restored = false;
+        self.publish(next)?;
+        self.finish()?;
+        match self.decree.as_ref().filter(|_| is_full) {
+            Some(last) => self.publish(self.owner.share(last, keep)?),
+            None => Ok(()),
+        }
+    }
+}
+
+fn is_sweeping(decree: &Decree) -> bool {
+    matches!(decree.generations().sweep(), Sweep::Running(_))
+}
+
+/// Runs a pass over the keys, shows how much of it is `done`, and returns how many keys it covered.
+fn pass(
+    done: &str,
+    run: impl FnOnce(&mut dyn FnMut(f64)) -> Result<(), RotationError>,
+) -> anyhow::Result<u64> {
+    let (progress, mut keys) = (Progress::new(), 0);
+    // A log gets no progress bar, and a rotation can take hours.
+    let (is_logged, mut logged) = (!io::stderr().is_terminal(), 0);
+    let ended = run(&mut |share: f64| {
+        keys += 1;
+        progress.update(keys, || share);
+        let percent = (100.0 * share) as u8;
+        if is_logged && percent != logged {
+            note(format_args!("{percent}% {done}"));
+            logged = percent;
+        }
+    });
+    match ended {
+        Err(RotationError::Cluster(error))
+            if matches!(error.reason(), Reason::Protocol(Restored(_))) =>
+        {
+            bail!(QUESTION)
+        }
+        ended => ended.map(|()| keys).context(STOPPED),
     }
 }
 
@@ -197,6 +275,7 @@ pub(crate) fn rotate(
     let keep = target.holders(&owner, keep)?;
     let mut session = Session::open(owner, &keep, target, global)?;
     if answer.disks_restored {
+        session.is_restored = true;
         session.rotator.assume_restored()?;
     }
     if let Some(last) = session.decree.as_ref().filter(|_| answer.disks_not_restored) {
@@ -206,14 +285,14 @@ pub(crate) fn rotate(
             }
             reissued => reissued?,
         }
-        if last.complete && keep.is_empty() {
+        if last.complete && !is_sweeping(last) && keep.is_empty() {
             let generation = last.generation;
             let text = format!("the rotation to generation {generation} stands");
             return Ok(report(global.json, json!({ "generation": generation, "keys": 0 }), text)?);
         }
     }
     let is_all = match &session.decree {
-        Some(last) if !last.complete => {
+        Some(last) if !last.complete || is_sweeping(last) => {
             let is_all = keep.is_empty() || session.owner.shares_with_exactly(last, &keep);
             if !is_all && session.is_news {
                 return Err(RotationError::Overtaken).context(format!(
@@ -240,12 +319,7 @@ pub(crate) fn rotate(
         ),
         _ => false,
     };
-    if is_all {
-        return Ok(());
-    }
-    let next = session.rotator.begin(session.decree.as_ref(), &keep)?;
-    session.publish(next)?;
-    session.finish()
+    if is_all { Ok(()) } else { session.rotate(&keep) }
 }
 
 pub(crate) fn share(target: &Target, with: &[String], global: &Global) -> anyhow::Result<()> {

@@ -22,6 +22,12 @@ const LAST_REPORT_GRACE: Duration = Duration::from_millis(500);
 /// How many errors in a row a rotation bears. Carrying a key again is harmless.
 const RETRIES: u32 = 3;
 
+/// Counts an error, and fails with it if there have been too many in a row.
+pub(super) fn bear(error: Error, errors: &mut u32) -> Result<(), Error> {
+    *errors += 1;
+    if *errors > RETRIES { Err(error) } else { Ok(()) }
+}
+
 /// What the replicas say before keys are listed.
 struct Survey {
     tickets: Vec<Ticket>,
@@ -124,10 +130,6 @@ impl Rotator {
         mut progress: impl FnMut(f64),
     ) -> Result<(), RotationError> {
         let (mut reporter, mut errors) = (self.reporter(decree)?, 0);
-        let bear = |error: Error, errors: &mut u32| {
-            *errors += 1;
-            if *errors > RETRIES { Err(error) } else { Ok(()) }
-        };
         'listing: loop {
             let Survey { tickets, carried } = reporter.survey(self.options.timeout)?;
             let is_believed = self.disks != Disks::Restored;

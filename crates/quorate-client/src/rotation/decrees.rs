@@ -1,9 +1,12 @@
 //! The decrees that an owner signs.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use quorate_protocol::crypto::{PublicKey, Signed};
-use quorate_protocol::rotation::{Decree, FIRST_GENERATION, MAX_MEMBERS, Member, Rotation};
+use quorate_protocol::rotation::{
+    Decree, Extension, FIRST_GENERATION, MAX_MEMBERS, Member, Rotation, Sweep,
+};
 use quorate_protocol::time::{Micros, Now, SECOND};
 
 use crate::keys::Owner;
@@ -51,14 +54,14 @@ impl Owner {
 
     /// Signs `rotation` under the next serial, with the current data key given to `holders`.
     fn decree(&self, mut rotation: Rotation, holders: &[PublicKey]) -> Result<Decree, DecreeError> {
-        let (generation, previous) = (rotation.generation, rotation.previous());
+        let (generation, oldest) = (rotation.generation, rotation.generations().oldest());
         let joining = holders.iter().map(|&key| Member { key, generation, share: "".into() });
         let members = rotation.members.drain(..).chain(joining).map(|m| (m.key, m));
         let mut members = Vec::from_iter(BTreeMap::from_iter(members).into_values());
         // Those that earlier rotations dropped stay while there is room, since a restore of the
         // disks can bring their records back.
-        members.sort_by_key(|member| std::cmp::Reverse(member.generation));
-        if members.get(MAX_MEMBERS).is_some_and(|member| member.generation >= previous) {
+        members.sort_by_key(|member| (member.is_credential(), Reverse(member.generation)));
+        if members.get(MAX_MEMBERS).is_some_and(|member| member.generation >= oldest) {
             return Err(DecreeError::TooMany);
         }
         members.truncate(MAX_MEMBERS);
@@ -77,7 +80,7 @@ impl Owner {
         last: Option<&Decree>,
         keep: &[PublicKey],
     ) -> Result<Decree, DecreeError> {
-        self.begin(last, keep, FIRST_GENERATION)
+        self.begin(last, keep, (FIRST_GENERATION, false))
     }
 
     /// Begins the generation after `last`, or `least` if that is later.
@@ -85,7 +88,7 @@ impl Owner {
         &self,
         last: Option<&Decree>,
         keep: &[PublicKey],
-        least: u32,
+        (least, are_servers_upgraded): (u32, bool),
     ) -> Result<Decree, DecreeError> {
         if last.is_some_and(|last| !last.complete) {
             return Err(DecreeError::Unfinished);
@@ -95,10 +98,13 @@ impl Owner {
         // What those left behind have signed stays valid until it has been carried over.
         let earlier = (last.iter().flat_map(|last| last.credentials()))
             .map(|member| Member { share: Default::default(), ..*member });
-        let link = (generation > previous + 1).then(|| Member::link(generation, previous));
-        let mut members = Vec::from_iter(earlier.chain(link));
-        members.sort_by_key(|member| member.key);
-        let rotation = Rotation { namespace, generation, complete: false, serial: 0, members };
+        let members = earlier.collect();
+        let mut rotation = Rotation { namespace, generation, complete: false, serial: 0, members };
+        rotation.set_extension(Extension {
+            previous,
+            are_servers_upgraded,
+            sweep: Sweep::NotBegun,
+        });
         self.decree(rotation, &[keep, &[self.key.public()]].concat())
     }
 
@@ -108,9 +114,19 @@ impl Owner {
     }
 
     /// Says that every key has been carried. No client serves an older record from then on, so call
-    /// it only after [`Rotator::carry_all`](super::Rotator::carry_all).
+    /// it only after [`Rotator::carry_all`](super::Rotator::carry_all). A carry that a client left open
+    /// may still take effect afterwards, which [`Rotator::complete`](super::Rotator::complete) prevents.
     pub fn complete_rotation(&self, last: &Decree) -> Result<Decree, DecreeError> {
-        self.decree(Rotation { complete: true, ..Rotation::clone(last) }, &[])
+        self.with_sweep(last, last.generations().sweep())
+    }
+
+    /// The complete form of `last`, with its sweep in this state.
+    pub(super) fn with_sweep(&self, last: &Decree, sweep: Sweep) -> Result<Decree, DecreeError> {
+        // Proposers may have ignored carries since, so none may be accepted again.
+        let sweep = if last.generations().sweep() == Sweep::Ended { Sweep::Ended } else { sweep };
+        let mut rotation = Rotation { complete: true, ..Rotation::clone(last) };
+        rotation.set_extension(Extension { sweep, ..last.extension() });
+        self.decree(rotation, &[])
     }
 
     /// Whether `holders`, and nobody else but the owner, have the data key of `decree`.

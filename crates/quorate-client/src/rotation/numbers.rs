@@ -25,9 +25,20 @@ fn agreed_time(own: Micros, mut clocks: Vec<Micros>, faults: usize) -> Micros {
     own.clamp(clocks[faults], clocks[clocks.len() - 1 - faults])
 }
 
+/// What the owner learns if release 0.2.0 does not stand in its way.
+pub(super) struct Upgraded {
+    /// The replicas' time.
+    now: Micros,
+    /// Whether every server has answered, so that none runs that release.
+    is_everywhere: bool,
+}
+
 impl Rotator {
-    /// The replicas' time, unless release 0.2.0 runs on too many of them, or for one of `keep`.
-    fn time_to_skip_to(&self, keep: &[PublicKey]) -> Result<Option<Micros>, RotationError> {
+    /// Gives `None` if release 0.2.0 runs on too many replicas, or for one of `keep`.
+    pub(super) fn ask_for_releases(
+        &self,
+        keep: &[PublicKey],
+    ) -> Result<Option<Upgraded>, RotationError> {
         let mut admin = self.admin()?;
         let asking = |request| vec![Request::Outdated { request, keys: keep.to_vec() }];
         let answers = admin.ask_quorums(asking, self.options.timeout, |_, _, reply| match reply {
@@ -46,7 +57,9 @@ impl Rotator {
         });
         let members = map.layout.members(map.layout.slots[0]).iter();
         let clocks = members.filter_map(|node| Some(answers.get(node)?.1)).collect();
-        Ok((!is_in_use).then(|| agreed_time(Now::read().wall, clocks, map.faults())))
+        let now = agreed_time(Now::read().wall, clocks, map.faults());
+        let is_everywhere = map.nodes.keys().all(|node| answers.contains_key(node));
+        Ok((!is_in_use).then_some(Upgraded { now, is_everywhere }))
     }
 
     /// Signs the decree that begins a generation after `last`, which only the owner and `keep` can
@@ -62,10 +75,11 @@ impl Rotator {
         last: Option<&Decree>,
         keep: &[PublicKey],
     ) -> Result<Decree, RotationError> {
-        let least = self.time_to_skip_to(keep)?.and_then(|now| {
+        let least = self.ask_for_releases(keep)?.and_then(|Upgraded { now, is_everywhere }| {
             // No later rotation may read the same second.
             std::thread::sleep(Duration::from_micros(SECOND - now % SECOND));
-            u32::try_from(now / SECOND).ok()
+            let was_everywhere = last.is_some_and(|last| last.extension().are_servers_upgraded);
+            Some((u32::try_from(now / SECOND).ok()?, is_everywhere || was_everywhere))
         });
         // Naming the previous generation takes one of the decree's entries, and all may be in use.
         let skipping = least.and_then(|least| self.owner.begin(last, keep, least).ok());

@@ -85,8 +85,10 @@ impl Rotator {
 #[test]
 fn a_plan_that_skips_can_be_signed_only_once_it_has_been_decoded() {
     use quorate_protocol::record::Namespace;
+    use quorate_protocol::rotation::Extension;
 
-    let (namespace, members) = (Namespace([1; 8]), vec![Member::link(900, 1)]);
+    let extension = Extension { previous: 1, ..Extension::implied(900) };
+    let (namespace, members) = (Namespace([1; 8]), vec![extension.entry(900)]);
     let plan = Rotation { namespace, generation: 900, complete: false, serial: 1, members };
     let stored = encode_plan(&plan);
     assert_eq!(decode(Some(&stored)), Some(plan));

@@ -31,7 +31,7 @@ impl Rotation {
         let path = self.dir.join("cluster/client/dev.owner.rotation");
         let decree: Decree = quorate_files::read_public(&path, "rotation")?;
         let log = fs::read_to_string(self.dir.join("rotations.log"))?;
-        let progress = log.lines().next_back().filter(|line| line.ends_with("% carried"));
+        let progress = log.lines().next_back().filter(|line| line.contains("% "));
         let stage = if decree.complete { "complete" } else { progress.unwrap_or("begun") };
         Ok(format!("generation {}, {stage}", decree.generation))
     }

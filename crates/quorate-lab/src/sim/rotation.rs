@@ -22,7 +22,8 @@ use quorate_protocol::proposal::{Ceiling, Proposal};
 use quorate_protocol::record::{Proof, Record, Stamp, Version};
 use quorate_protocol::replica::{Machine, logged_proposals};
 use quorate_protocol::rotation::{
-    Decree, Disks, FIRST_DATED_GENERATION, FIRST_GENERATION, Member, Rotation, is_carried,
+    Decree, Disks, Extension, FIRST_DATED_GENERATION, FIRST_GENERATION, Member, Rotation, Sweep,
+    is_carried,
 };
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{Micros, SECOND};
@@ -54,7 +55,8 @@ pub struct Rotator {
     forgeries: Forgeries,
     /// When the first rotation was complete, on the history's clock.
     locked_out: Option<u64>,
-    /// Whether the generations' numbers skip, as they do unless release 0.2.0 is in use.
+    /// Whether the generations' numbers skip and rotations end with a sweep, as they do unless release
+    /// 0.2.0 is in use.
     skips: bool,
     /// Whether the thief signs anything.
     forges: bool,
@@ -109,10 +111,14 @@ impl Rotator {
         matches!(self.stage, Stage::Listing)
     }
 
+    fn sweep(&self) -> Sweep {
+        self.decree.as_ref().map_or(Sweep::NotBegun, |decree| decree.generations().sweep())
+    }
+
     /// Notes that a scan has carried every key under `decree`.
     pub fn scanned(&mut self, decree: &Decree) {
         if self.is_listing() && self.decree.as_ref() == Some(decree) {
-            self.stage = Stage::Reporting(REPORTS);
+            self.stage = Stage::Carrying(Vec::new());
         }
     }
 
@@ -223,15 +229,22 @@ impl World {
 
     /// Signs the next decree, for every user.
     fn decree(&mut self, complete: bool) -> Decree {
+        let sweeps = complete && self.rotator().skips;
+        let sweep = if sweeps { Sweep::Running(self.env.rng.random()) } else { Sweep::NotBegun };
+        self.decree_with(complete, sweep)
+    }
+
+    fn decree_with(&mut self, complete: bool, sweep: Sweep) -> Decree {
+        let serial = self.rotator().decree.as_ref().map_or(0, |last| last.serial + 1);
         let last = self.rotator().decree.as_ref().map_or(FIRST_GENERATION, |d| d.generation);
         let generation = if complete { last } else { self.generation_after(last) };
         let previous = *self.rotator().carries.previous.entry(generation).or_insert(last);
         let member = |key: &SecretKey| Member { key: key.public(), generation, share: "".into() };
         let mut members: Vec<Member> = self.users.iter().map(|user| member(&user.key)).collect();
-        members.extend((previous + 1 < generation).then(|| Member::link(generation, previous)));
         members.sort_by_key(|member| member.key);
         let namespace = self.keys[0].namespace;
-        let rotation = Rotation { namespace, generation, complete, serial: 0, members };
+        let mut rotation = Rotation { namespace, generation, complete, serial, members };
+        rotation.set_extension(Extension { previous, are_servers_upgraded: false, sweep });
         self.env.trace(Host::Operator, format_args!("decrees {:?}", rotation.rank()));
         let decree = self.operator.decree(rotation);
         self.rotator().decree = Some(decree.clone());
@@ -311,6 +324,9 @@ impl World {
         if repairs {
             client.assume(Disks::Restored);
         }
+        if let Sweep::Running(id) = decree.generations().sweep() {
+            client.join_sweep(id);
+        }
         self.poll_soon(Host::User(OWNER));
         // Scans that only read follow one another with hardly a pause, so the owner can't wait for them.
         if self.users[OWNER].has_own_operations() {
@@ -318,6 +334,7 @@ impl World {
         }
         let patience = 4 * self.plan.storm + self.env.now / 8;
         let has_lister = self.lister.is_some();
+        let is_sweeping = matches!(self.rotator().sweep(), Sweep::Running(_));
         match &self.rotator().stage {
             Stage::Idle => {}
             Stage::Listing if has_lister => {}
@@ -331,6 +348,11 @@ impl World {
                     self.rotator().stage = next;
                     self.spring_ambush();
                 }
+            }
+            Stage::Carrying(keys) if keys.is_empty() && is_sweeping => {
+                self.env.count("rotation: swept");
+                self.decree_with(true, Sweep::Ended);
+                self.rotator().stage = Stage::Announcing;
             }
             Stage::Carrying(keys) if keys.is_empty() => {
                 self.rotator().stage = Stage::Reporting(REPORTS);
@@ -350,10 +372,11 @@ impl World {
                 if generation < decree.generation {
                     return self.rotator().begin(Stage::Surveying);
                 }
-                if !decree.complete {
+                if !decree.complete || is_sweeping {
                     self.decree(true);
                 }
-                self.rotator().stage = Stage::Announcing;
+                let sweeps = matches!(self.rotator().sweep(), Sweep::Running(_));
+                self.rotator().stage = if sweeps { Stage::Listing } else { Stage::Announcing };
             }
             Stage::Carrying(keys) => {
                 let key = keys[0];

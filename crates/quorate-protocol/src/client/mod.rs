@@ -210,7 +210,8 @@ impl<C: Cipher> Client<C> {
             Operation::Update(function) => Function::Call(function),
             Operation::Overwrite(_, function) => Function::Overwrite(function),
             Operation::Swap(swap) => Function::Swap(swap),
-            Operation::Carry => Function::Call(Box::new(|_| None)),
+            // A record that does not decrypt must be saved like any other, or it hides an old one from the owner.
+            Operation::Carry => Function::Overwrite(Box::new(|_| None)),
             Operation::Poll(function) => Function::Poll(function),
             Operation::Settle(absent) => {
                 Function::Call(Box::new(move |found| Some(found.unwrap_or(&absent).to_vec())))

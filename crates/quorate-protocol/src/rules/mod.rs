@@ -42,4 +42,9 @@ pub(crate) trait Evidence {
 
     /// What [`void::verdict`] makes of the members' checkpoints, for a void record of `id`.
     fn verdict(&mut self, id: &Id, version: &Version) -> void::Verdict;
+
+    /// Whether the client takes part in the [sweep](crate::rotation::Sweep) that is running.
+    fn is_sweeping(&self) -> bool {
+        false
+    }
 }

@@ -9,7 +9,7 @@ use super::Evidence;
 use super::responses::Responses;
 use crate::proposal::{Bid, Proposal};
 use crate::record::{Stamp, Version};
-use crate::rotation::Generations;
+use crate::rotation::{Generations, Sweep};
 use crate::wire::{Answer, Pursuit};
 
 /// A version and ciphertext that could follow a base.
@@ -145,16 +145,24 @@ impl Promises {
 
     /// The valid proposal on `base` with the highest ballot, of members other than `excluded`. Whoever
     /// shows a forged one is dropped.
+    ///
+    /// A sweep saves every carry that was chosen. So after it, a key that `is_uncarried` has none.
     fn highest_on(
         &mut self,
         evidence: &mut impl Evidence,
-        base: Version,
+        (base, is_uncarried): (Version, bool),
         excluded: &[usize],
     ) -> Option<Proposal> {
+        let generations = self.records.generations;
+        let ignores_carries = is_uncarried && generations.sweep() == Sweep::Ended;
+        let counts = move |proposal: &&Proposal| {
+            proposal.bid.base == base
+                && !(ignores_carries && generations.is_stopped_carry(&proposal.version))
+        };
         loop {
             let shown = self.shown().filter(|(member, ..)| !excluded.contains(member));
             let shown = shown.flat_map(|(member, proposals, _)| {
-                proposals.iter().filter(|p| p.bid.base == base).map(move |p| (member, p))
+                proposals.iter().filter(counts).map(move |p| (member, p))
             });
             let (member, highest) = shown.max_by_key(|(_, proposal)| proposal.bid.ballot)?;
             if evidence.is_proposed(member, highest) {
@@ -235,9 +243,13 @@ impl Promises {
         Candidate { stamp, index, is_proposal }: Candidate,
     ) -> Option<Base> {
         let instance = stamp.version.max(self.records.generations.origin());
-        let excluded =
-            if stamp == Stamp::ABSENT { self.late_carriers(evidence) } else { Vec::new() };
-        let unfinished = self.highest_on(evidence, instance, &excluded);
+        let generations = self.records.generations;
+        let is_wary = stamp == Stamp::ABSENT
+            && generations.sweep() != Sweep::Ended
+            && !evidence.is_sweeping();
+        let excluded = if is_wary { self.late_carriers(evidence) } else { Vec::new() };
+        let is_uncarried = generations.is_old(&stamp.version);
+        let unfinished = self.highest_on(evidence, (instance, is_uncarried), &excluded);
         let unfinished = unfinished.map(|proposal| (proposal.version, proposal.ciphertext));
         let is_saved = evidence.faults().is_quorum(self.records.at_least(&stamp));
         let ciphertext = self.records.ciphertext(index);
@@ -275,8 +287,10 @@ impl Promises {
         if !faults.is_quorum(self.promisers()) {
             return None;
         }
-        let later =
-            self.highest_on(evidence, pursuit.base, &[]).filter(|p| p.bid.ballot > pursuit.since);
+        let origin = Stamp { version: self.records.generations.origin(), ..Stamp::ABSENT };
+        let is_uncarried = faults.is_quorum(self.records.at_most(&origin));
+        let later = self.highest_on(evidence, (pursuit.base, is_uncarried), &[]);
+        let later = later.filter(|p| p.bid.ballot > pursuit.since);
         let open = Pursued::Open(later.map(|proposal| (proposal.version, proposal.ciphertext)));
         faults.is_quorum(self.promisers()).then_some(open)
     }

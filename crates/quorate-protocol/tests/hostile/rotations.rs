@@ -1,5 +1,8 @@
 //! A rotation of the data key, against a replica that had missed a write.
 
+mod old_ceilings;
+mod sweeps;
+
 use std::sync::Arc;
 
 use quorate_protocol::batch::Item;
@@ -9,7 +12,7 @@ use quorate_protocol::fact::Fact;
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::proposal::{Ballot, Bid, Ceiling, OldCeiling};
 use quorate_protocol::record::{Key, Version};
-use quorate_protocol::rotation::{Carried, Decree, Member, Rotation};
+use quorate_protocol::rotation::{Carried, Decree, Extension, Member, Rotation};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Prepare, Reply, Request, Want};
@@ -234,7 +237,8 @@ fn a_rotation_lists_a_key_whose_carry_was_accepted_and_never_stored() {
 fn a_report_of_a_skipped_generation_voids_nothing() {
     let mut group = Group::new();
     let writer = group.writer(1);
-    let (namespace, members) = (writer.namespace, vec![Member::link(10, 1)]);
+    let extension = Extension { previous: 1, ..Extension::implied(10) };
+    let (namespace, members) = (writer.namespace, vec![extension.entry(10)]);
     let rotation = Rotation { namespace, generation: 10, complete: false, serial: 0, members };
     let rotation = Signed::new(&group.map.cluster, &key(101), rotation);
     let decree = Decree(Arc::new((writer.credential.admission.clone(), rotation)));

@@ -1,6 +1,7 @@
 //! Rotating a namespace's data key.
 
 mod carries;
+mod endings;
 mod forgotten;
 mod outdated;
 mod owners;

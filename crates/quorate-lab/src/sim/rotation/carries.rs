@@ -3,7 +3,7 @@
 use quorate_protocol::time::SECOND;
 
 use super::leftovers::{close_generation, start_in_first_generation};
-use super::{OWNER, Rotator};
+use super::{OWNER, Rotator, Stage};
 use crate::history::Action;
 use crate::sim::env::Task;
 use crate::sim::user::Kind::{self, Carry, Get, Put, Update};
@@ -29,7 +29,7 @@ fn propose_an_unsaved_put(world: &mut World) {
 
 fn complete_without_the_holder(world: &mut World) {
     world.rotator().unreachable = vec![HOLDER];
-    world.rotator().begin(super::Stage::Surveying);
+    world.rotator().begin(Stage::Surveying);
     world.talk(OWNER, OTHERS);
     world.env.after(0, Task::Rotate);
     world.rotate_until(Rotator::is_done);
@@ -55,7 +55,7 @@ pub fn loser_meets_the_next_rotation(world: &mut World) {
     world.talk(CARRIER, OTHERS);
     world.perform(3, Get, 0, OTHERS);
     world.rotator().unreachable.clear();
-    world.rotator().begin(super::Stage::Surveying);
+    world.rotator().begin(Stage::Surveying);
     world.start_user(1);
     world.env.after(SECOND, Task::Rotate);
 }
@@ -103,4 +103,69 @@ pub fn unknown_put_outlives_its_rotation(world: &mut World) {
     world.pause();
     world.perform(3, Update, 0, &[0, 1, HOLDER]);
     world.start_user(CARRIER);
+}
+
+/// Leaves a proposal to carry an absent key on the holder, and ends the rotation without it.
+fn sweep_without_the_holder(world: &mut World) {
+    start_in_first_generation(world);
+    propose_an_unsaved_put(world);
+    world.exchange(CARRIER, &[HOLDER]);
+    world.stop_user(CARRIER);
+    world.abandoners.offers_are_lost = true;
+    world.rotator().skips = true;
+    complete_without_the_holder(world);
+    world.rotator().unreachable.clear();
+}
+
+/// A merge gives the proposal to a second server, so that f+1 show it.
+pub fn spread_after_the_sweep(world: &mut World) {
+    sweep_without_the_holder(world);
+    world.join(HOLDER, OTHERS);
+    world.reboot(0, 0);
+    world.pause();
+    find_absent(world, 3, Carry, &[0, 1, HOLDER]);
+    find_absent(world, 3, Get, ALL);
+    [1, CARRIER].into_iter().for_each(|user| world.start_user(user));
+}
+
+/// The holder is one of only three servers that answer.
+pub fn shown_beside_a_silent_server(world: &mut World) {
+    sweep_without_the_holder(world);
+    world.perform(3, Update, 0, &[0, 1, HOLDER]);
+    world.expect(!world.users[3].has_own_operations(), "the update waits for the silent server");
+    [1, CARRIER].into_iter().for_each(|user| world.start_user(user));
+}
+
+/// The proposal is chosen after the owner has listed the keys, and nobody has stored it when the
+/// rotation ends. Another client then updates the key, and only after that does the carrier go on.
+pub fn chosen_before_the_sweep(world: &mut World) {
+    start_in_first_generation(world);
+    propose_an_unsaved_put(world);
+    world.abandoners.offers_are_lost = true;
+    (world.rotator().skips, world.rotator().unreachable) = (true, vec![HOLDER]);
+    world.rotator().begin(Stage::Surveying);
+    world.talk(OWNER, OTHERS);
+    world.env.after(0, Task::Rotate);
+    world.rotate_until(|rotator| matches!(rotator.stage, Stage::Reporting(_)));
+    world.exchange(CARRIER, ALL);
+    world.rotate_until(Rotator::is_done);
+    world.rotator().unreachable.clear();
+
+    world.perform(3, Update, 0, OTHERS);
+    world.talk(CARRIER, ALL);
+    world.perform(3, Get, 0, ALL);
+    world.start_user(1);
+}
+
+/// The proposal reaches the servers only after the rotation has ended.
+pub fn proposed_after_the_sweep(world: &mut World) {
+    start_in_first_generation(world);
+    propose_an_unsaved_put(world);
+    world.abandoners.offers_are_lost = true;
+    world.rotator().skips = true;
+    complete_without_the_holder(world);
+    world.rotator().unreachable.clear();
+    world.talk(CARRIER, ALL);
+    find_absent(world, 3, Get, ALL);
+    world.start_user(1);
 }

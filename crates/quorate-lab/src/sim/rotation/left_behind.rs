@@ -10,7 +10,7 @@ use quorate_protocol::client::Client;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::proposal::Ballot;
 use quorate_protocol::record::{Id, Stamp};
-use quorate_protocol::rotation::{FIRST_GENERATION, is_carried};
+use quorate_protocol::rotation::{FIRST_GENERATION, Sweep, is_carried};
 use quorate_protocol::wire::{Reply, Request};
 
 use crate::history::Value;
@@ -48,7 +48,7 @@ impl World {
     }
 
     /// Sees what a client sends. No value may skip a generation. And once a rotation has ended, only
-    /// an operation that was running may propose a carry, unless f+1 servers show one.
+    /// an operation that was running may propose a carry, unless it had no sweep and f+1 servers show one.
     pub fn judge_carries(&mut self, user: usize, request: &Request) {
         let (Some(rotator), Request::Write { batch, .. }) = (&mut self.rotator, request) else {
             return;
@@ -82,7 +82,9 @@ impl World {
                 && carries.ended.get(&generation).is_some_and(|&at| at < user.oldest_running());
             let is_new = bid.is_some_and(|bid| carries.ballots.insert((value, bid.ballot)));
             let shown = carries.shown.get(&(*id, generation)).map_or(0, BTreeSet::len);
-            if is_late && is_new && shown <= self.plan.faults.into() && !rotator.is_undone {
+            let is_swept = known.is_some_and(|known| known.generations().sweep() == Sweep::Ended);
+            let may_be_chosen = !is_swept && shown > self.plan.faults.into();
+            if is_late && is_new && !may_be_chosen && !rotator.is_undone {
                 let detail = format!("value {value} is carried after its rotation has ended");
                 self.oracle.fail(Check::Settled, detail);
             }

@@ -87,6 +87,10 @@ impl Adoption {
 
     /// Sends a successor to be accepted under `bid`, or with none to be stored.
     fn send(&mut self, cx: &mut Context<impl Cipher>, bid: Option<Bid>, sent: Successor) -> Next {
+        // Not even a client of the sweep may, since the owner would not wait for the outcome.
+        if bid.is_some() && cx.generations.is_stopped_carry(&sent.0) {
+            return Next::Done;
+        }
         self.accepting = bid.map(|_| sent.clone());
         let (step, (version, ciphertext)) = (self.proposer.begin_step(cx), sent);
         cx.post(step, Item { id: self.offered.key.id, version, bid, ciphertext });

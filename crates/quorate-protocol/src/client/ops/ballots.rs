@@ -11,7 +11,7 @@ use crate::credential::Holder;
 use crate::crypto::Signed;
 use crate::fact::Fact;
 use crate::proposal::{Ballot, Ceiling};
-use crate::rotation::FIRST_GENERATION;
+use crate::rotation::{FIRST_GENERATION, Sweep, SweepId};
 use crate::time::{Micros, SECOND};
 
 /// A ceiling is at most this far above the ballot that it was signed for.
@@ -38,9 +38,21 @@ impl Ballots {
     pub(crate) fn start_afresh(&mut self) {
         *self = Self::new(self.last.proposer);
     }
+
+    /// Marks its later ballots as those of a sweep.
+    pub(crate) fn join_sweep(&mut self, id: SweepId, random: u64) {
+        if !Sweep::Running(id).owns(&self.last) {
+            self.last.proposer = Sweep::proposer(id, random);
+        }
+    }
 }
 
 impl<C: Cipher> Context<C> {
+    /// Whether it takes part in the sweep that its decree names.
+    pub(crate) fn is_sweeping(&self) -> bool {
+        self.generations.sweep().owns(&self.ballots.last)
+    }
+
     /// A new ballot later than `above`, under a ceiling that this client has signed.
     pub(crate) fn ballot(&mut self, above: Micros) -> Option<Ballot> {
         let Ballots { last, lead, ceiling } = &mut self.ballots;

@@ -17,7 +17,7 @@ use crate::fact::Fact;
 use crate::map::NodeId;
 use crate::offence::Offence;
 use crate::record::{Id, Stamp, Version};
-use crate::rotation::{Decree, Generations};
+use crate::rotation::{Decree, Generations, carried_tag};
 use crate::wire::Request;
 
 /// A write that had been signed when its generation was closed. Replicas may hold it.
@@ -60,7 +60,8 @@ impl Stranded {
     pub(crate) fn after(&self, base: &Version, generations: Generations) -> Fate {
         let own = &self.stamp.version;
         // With no put since, the tag is still the counter of the record that was carried.
-        let carried = (base.counter == 0).then_some(base.tag.cmp(&own.counter));
+        let carried =
+            (base.counter == 0).then_some(base.tag.cmp(&own.counter.min(carried_tag(own))));
         match carried {
             _ if (own.generation, base.generation)
                 != (generations.previous(), generations.current()) =>

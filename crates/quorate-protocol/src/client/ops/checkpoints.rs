@@ -1,5 +1,6 @@
 //! The members' checkpoints, by which a client judges a [void](crate::rules::void) record.
 
+use rand::Rng;
 use smallvec::SmallVec;
 
 use super::round::Round;
@@ -7,7 +8,7 @@ use crate::client::context::Context;
 use crate::client::{Cause, Cipher, Client};
 use crate::map::{GroupId, NodeId, slot};
 use crate::record::{Id, Version};
-use crate::rotation::{Checkpoint, Disks};
+use crate::rotation::{Checkpoint, Disks, SweepId};
 use crate::rules::responses::Responses;
 use crate::rules::void::{self, Verdict};
 use crate::time::Micros;
@@ -66,6 +67,11 @@ impl<C: Cipher> Client<C> {
     /// owner, who has every old key.
     pub fn assume(&mut self, disks: Disks) {
         self.cx.disks = disks;
+    }
+
+    /// Has it take part in a [sweep](crate::rotation::Sweep). This is for the owner, before any operation.
+    pub fn join_sweep(&mut self, id: SweepId) {
+        self.cx.ballots.join_sweep(id, self.cx.rng.next_u64());
     }
 
     /// A round that waits for it looks again at its next reply or timeout.

@@ -77,4 +77,8 @@ impl<C: Cipher> Evidence for OfGroup<'_, C> {
     fn verdict(&mut self, id: &Id, version: &Version) -> void::Verdict {
         self.cx.verdict_before(Micros::MAX, self.group, (id, version)).given(self.cx.disks)
     }
+
+    fn is_sweeping(&self) -> bool {
+        self.cx.is_sweeping()
+    }
 }

@@ -186,7 +186,8 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Accepts the proposals of a batch. For each that it does not, it returns the index and the ballot
-    /// to pass: the higher one that was promised, or its own if there is no room.
+    /// to pass: the higher one that was promised, or its own if there is no room or the proposal is
+    /// a carry that a sweep has stopped.
     pub(crate) fn accept(
         &mut self,
         batch: &Arc<Verified<HashedBatch>>,
@@ -203,6 +204,7 @@ impl<S: Storage> Replica<S> {
         });
         let superseded = superseded.collect::<Result<Vec<bool>, Damaged>>()?;
         let is_register = self.verifier.writer(&writer).is_some_and(Credential::is_for_register);
+        let generations = self.verifier.generations(&writer.namespace);
         let entry = |index| HeldProposal::InBatch(BatchEntry { batch: batch.clone(), index });
         // A batch stays in memory only if its proposals are charged for a good part of it, and each is
         // for another key, so that none can replace one that has no note yet.
@@ -227,6 +229,9 @@ impl<S: Storage> Replica<S> {
             let may_fit = !is_register || self.acceptor.open.fits_in_register(&proposal);
             let room = self.acceptor.open.room_for(&proposal, reserve).filter(|_| may_fit);
             let admitted = match room {
+                _ if !generations.may_accept(&proposal.contents().0, &bid.ballot) => {
+                    Err(bid.ballot)
+                }
                 None if !is_superseded => Err(bid.ballot),
                 _ => self.acceptor.admit(now, key, bid.ballot),
             };

@@ -13,7 +13,7 @@ use crate::map::{SlotSet, slot};
 use crate::record::{Fingerprint, Id, Namespace};
 use crate::replica::session::round_robin::RoundRobin;
 use crate::replica::{Outcome, Replica, SessionId};
-use crate::rotation::is_carried;
+use crate::rotation::{Sweep, is_carried};
 use crate::storage::Storage;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Cursor, FRAME_BUDGET, Refusal, Reply, RequestId};
@@ -142,10 +142,12 @@ impl<S: Storage> Replica<S> {
         Ok(has_more)
     }
 
-    /// The keys that a rotation under way may have carried, though no record shows it. The owner must
+    /// The keys that a rotation may have carried, though no record shows it. The owner must
     /// settle those, or one could appear after the rotation has ended.
     fn carries(&self, namespace: &Namespace) -> impl Iterator<Item = Id> {
-        let is_rotating = self.verifier.generations(namespace).is_under_way();
+        let generations = self.verifier.generations(namespace);
+        let is_rotating =
+            generations.is_under_way() || matches!(generations.sweep(), Sweep::Running(_));
         (is_rotating.then(|| self.acceptor.open.all()).into_iter().flatten())
             .filter(|open| open.key().namespace == *namespace && is_carried(&open.contents().0))
             .map(|open| open.key().id)

@@ -7,7 +7,8 @@ use crate::client::context::Context;
 use crate::client::jobs::{Completion, JobId};
 use crate::client::ops::carry::{Fate, Stranded};
 use crate::client::{Cause, Cipher};
-use crate::rotation::Disks;
+use crate::record::{Stamp, Version};
+use crate::rotation::{Disks, Sweep};
 use crate::rules::proposer::Base;
 
 impl Updates {
@@ -87,6 +88,8 @@ impl Updates {
     ) -> Option<Next> {
         let (generations, instance) = (cx.generations, base.instance);
         if !generations.is_old(&base.stamp.version) {
+            // A get might find the key absent, and so leave a chosen carry beneath this record unsaved.
+            self.is_unconfirmed |= cx.is_sweeping();
             if !self.settle(cx, |stranded| stranded.after(&base.stamp.version, generations)) {
                 return None;
             }
@@ -97,7 +100,12 @@ impl Updates {
         if let Some(unfinished) = base.unfinished.take() {
             return Some(self.send(cx, Some(instance), unfinished));
         }
-        let has_covered = self.settle(cx, |stranded| stranded.beside(&base.stamp, generations));
+        let has_covered = self.settle(cx, |stranded| match generations.sweep() {
+            Sweep::NotBegun => stranded.beside(&base.stamp, generations),
+            // Nothing was carried, and nothing will be.
+            Sweep::Ended if base.stamp == Stamp::ABSENT => Fate::Lost,
+            Sweep::Running(_) | Sweep::Ended => Fate::Unknown,
+        });
         // A void put's delete is needed only if nothing else ends the instance.
         let is_empty = !has_covered && plaintext.is_none();
         let in_doubt = (cx.stranded_in_doubt(self.id))
@@ -107,7 +115,11 @@ impl Updates {
             (stranded.chain(&in_doubt).map(|own| (own.stamp, &own.plaintext)))
                 .chain(plaintext.map(|plaintext| (base.stamp, plaintext)))
                 .max_by_key(|(stamp, _)| *stamp)?;
-        let version = generations.carried(&highest.version);
+        // That delete carries no record, so its tag must not say that it covers another client's write.
+        let version = match is_empty && generations.is_void(&highest.version) {
+            true => Version { step: 1, ..instance },
+            false => generations.carried(&highest.version),
+        };
         let first = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
         let plaintext = plaintext.clone();
         // Updates that write nothing have read the value that is carried, once that is saved.

@@ -1,0 +1,231 @@
+//! What the owner must have saved before it lets a rotation end.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_protocol::batch::Item;
+use quorate_protocol::client::{Cipher, Client, Config, Event, Operation, Output, Tuning};
+use quorate_protocol::crypto::Signed;
+use quorate_protocol::fact::Fact;
+use quorate_protocol::listing::{Ending, Listing, Pass};
+use quorate_protocol::map::SlotSet;
+use quorate_protocol::proposal::{Ballot, Bid};
+use quorate_protocol::record::{Key, Version};
+use quorate_protocol::rotation::{Decree, Extension, Member, Rotation, Sweep};
+use quorate_protocol::storage::Storage;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::{Message, Refusal, Reply, Request};
+
+use crate::group::{Caller, Group, Writer, id, key};
+
+const SWEEP: u32 = 7;
+const RUBBISH: &str = "rubbish";
+const ORIGIN: Version = Version { generation: 2, ..Version::ABSENT };
+const CARRIED: Version = Version { tag: 5, step: 1, ..ORIGIN };
+
+fn owner(group: &Group) -> Writer {
+    group.writer(1).sibling(key(101))
+}
+
+/// A decree that keeps the owner and the namespace's writer.
+pub(super) fn second_generation(group: &Group, complete: bool, extension: Extension) -> Decree {
+    let writer = group.writer(1);
+    let mut keys = [writer.key.public(), key(101).public()];
+    keys.sort();
+    let members = keys.map(|key| Member { key, generation: 2, share: "".into() }).into();
+    let (namespace, serial) = (writer.namespace, 0);
+    let mut rotation = Rotation { namespace, generation: 2, complete, serial, members };
+    rotation.set_extension(extension);
+    let rotation = Signed::new(&group.map.cluster, &key(101), rotation);
+    Decree(Arc::new((writer.credential.admission, rotation)))
+}
+
+fn sweeping(group: &Group) -> Decree {
+    second_generation(
+        group,
+        true,
+        Extension { sweep: Sweep::Running(SWEEP), ..Extension::implied(2) },
+    )
+}
+
+/// A group that has begun a rotation, and whose members no longer hear each other. The first key may
+/// have a saved record from before.
+fn rotating(has_old_record: bool) -> (Group, Decree) {
+    let mut group = Group::new();
+    group.script = Box::new(|_, _, _| 1000 * SECOND);
+    let begun = second_generation(&group, false, Extension::implied(2));
+    for member in 0..4 {
+        let caller = group.writer(1).call(&mut group, member);
+        if has_old_record {
+            let version = Version { generation: 1, counter: 5, tag: 0, step: 0 };
+            let item = Item { id: id(1), version, bid: None, ciphertext: "saved".into() };
+            group.send(caller, group.writer(1).write(item));
+            group.run(5 * MILLISECOND);
+        }
+        group.send(caller, Request::Learn(Fact::Rotation(begun.clone())));
+    }
+    group.run(10 * MILLISECOND);
+    (group, begun)
+}
+
+/// Sends a member a carried record of the first key, or with a `proposer` asks it to accept one. Returns
+/// whether it did so.
+fn send(group: &mut Group, member: usize, proposer: Option<u64>, ciphertext: &'static str) -> bool {
+    let writer = group.writer(1);
+    let caller = writer.call(group, member);
+    let bid = proposer.map(|proposer| Bid { base: ORIGIN, ballot: Ballot { time: 10, proposer } });
+    let item = Item { id: id(1), version: CARRIED, bid, ciphertext: ciphertext.into() };
+    group.send(caller, writer.ceiling(2, 10));
+    group.send(caller, writer.write(item));
+    group.run(5 * MILLISECOND);
+    matches!(group.replies(caller).pop(), Some(Reply::Written { outbid, .. }) if outbid.is_empty())
+}
+
+fn begin_sweep(group: &mut Group) -> Caller {
+    let caller = owner(group).call(group, 0);
+    group.send(caller, Request::Learn(Fact::Rotation(sweeping(group))));
+    group.run(5 * MILLISECOND);
+    caller
+}
+
+#[test]
+fn only_the_sweep_may_propose_a_carry() {
+    let (mut group, _) = rotating(false);
+    begin_sweep(&mut group);
+    let of_sweep = |id: u32| 1 << 63 | u64::from(id) << 30;
+    let proposers = [0, of_sweep(SWEEP - 1), of_sweep(SWEEP)];
+    assert_eq!(proposers.map(|it| send(&mut group, 0, Some(it), "carried")), [false, false, true]);
+}
+
+#[test]
+fn a_sweep_lists_an_open_carry() {
+    let (mut group, _) = rotating(false);
+    assert!(send(&mut group, 0, Some(0), "carried"));
+    let caller = begin_sweep(&mut group);
+    let (slots, cursor) = (SlotSet::from_fn(|_| true), Default::default());
+    group.send(caller, Request::List { request: 9, slots, cursor, with_fingerprints: false });
+    let listed = group.replies(caller).into_iter().find(|reply| reply.request() == Some(9));
+    assert!(matches!(&listed, Some(Reply::Listed { ids, .. }) if ids[..] == [id(1)]), "{listed:?}");
+}
+
+struct SecondKey;
+
+impl Cipher for SecondKey {
+    fn generation(&self) -> u32 {
+        2
+    }
+
+    fn seal(&mut self, _: &Key, _: &Version, plaintext: &[u8]) -> Bytes {
+        Bytes::copy_from_slice(plaintext)
+    }
+
+    fn open(&mut self, _: &Key, _: &Version, ciphertext: &[u8]) -> Option<Vec<u8>> {
+        (ciphertext != RUBBISH.as_bytes()).then(|| ciphertext.to_vec())
+    }
+}
+
+fn sessions(group: &mut Group) -> [Caller; 4] {
+    let Writer { key, credential, .. } = owner(group);
+    [0, 1, 2, 3].map(|member| group.call(member, key.public(), Some(credential.clone())))
+}
+
+/// Has the owner carry the first key. Member 0 answers no get, and member 3 no prepare. Returns how
+/// many members then hold a record of the new generation.
+fn carry(group: &mut Group, decree: &Decree) -> usize {
+    let (Writer { key, credential, namespace, .. }, callers) = (owner(group), sessions(group));
+    let (map, tuning) = (group.map.clone(), Tuning::default());
+    let mut client = Client::new(Config { map, credential, key, seed: [0; 32], tuning }, SecondKey);
+    client.learn_rotation(decree);
+    client.join_sweep(SWEEP);
+    client.submit(group.clock(), 0, id(1), Operation::Carry, group.now + 5 * SECOND);
+    (0..4).for_each(|member| client.handle(group.clock(), Event::Connected(group.node(member))));
+    loop {
+        let mut outputs = Vec::new();
+        client.poll(group.clock(), &mut outputs);
+        for output in outputs {
+            match output {
+                Output::Send(_, Request::Hello { .. }) => {}
+                Output::Send(node, request) => {
+                    let member = (0..4).position(|at| group.node(at) == node).unwrap();
+                    let is_lost = match &request {
+                        Request::Prepare { .. } => member == 3,
+                        Request::Lookup { lookup, .. } if lookup.begins_writes() => member == 3,
+                        Request::Lookup { .. } => member == 0,
+                        _ => false,
+                    };
+                    if !is_lost {
+                        group.send(callers[member], request);
+                    }
+                }
+                Output::Done(..) => {
+                    let held =
+                        group.disks.iter().map(|it| it.record(&Key { namespace, id: id(1) }));
+                    return held.flatten().flatten().filter(|it| it.version > ORIGIN).count();
+                }
+                _ => {}
+            }
+        }
+        for caller in callers {
+            for reply in group.replies(caller) {
+                client.handle(group.clock(), Event::Reply(group.node(caller.0), reply));
+            }
+        }
+    }
+}
+
+/// If the owner passed over it, the key would read as absent once its old record is void.
+#[test]
+fn the_owner_saves_a_record_that_does_not_decrypt() {
+    let (mut group, begun) = rotating(true);
+    assert!(send(&mut group, 0, None, RUBBISH));
+    assert!(carry(&mut group, &begun) >= 3);
+}
+
+/// Otherwise a later creation could ignore the carry, whose record would then outrank it.
+#[test]
+fn a_sweep_saves_a_chosen_carry_that_one_member_has_stored() {
+    let (mut group, _) = rotating(false);
+    assert!([0, 1, 3].into_iter().all(|member| send(&mut group, member, Some(0), "carried")));
+    assert!(send(&mut group, 0, None, "carried"));
+    let decree = sweeping(&group);
+    assert!(carry(&mut group, &decree) >= 3);
+}
+
+/// Lists the keys for a sweep. Member 3 is silent, and member 0 speaks this version of the wire.
+fn list_for_sweep(version: u8) -> Ending {
+    let mut group = Group::new();
+    let callers = sessions(&mut group);
+    let (credential, rotation) = (owner(&group).credential, Some(sweeping(&group)));
+    let wanted = SlotSet::from_fn(|_| true);
+    let pass = Pass { credential, rotation, first: 0, wanted, slack: 100, timeout: SECOND / 4 };
+    let mut listing = Listing::new(group.now, group.map.clone(), pass);
+    (0..3).for_each(|member| _ = listing.handle(group.now, Event::Connected(group.node(member))));
+    loop {
+        let mut requests = Vec::new();
+        if let Some(ending) = listing.poll(group.now, &mut requests) {
+            return ending;
+        }
+        for (node, request) in requests {
+            let member = (0..4).position(|at| group.node(at) == node).unwrap();
+            match (request.id(), request) {
+                (_, Request::Hello { .. }) => {}
+                (Some(request), asked) if member == 0 && asked.since() > version => {
+                    let refusal = Reply::Refused { request, why: Refusal::Unsupported };
+                    _ = listing.handle(group.now, Event::Reply(node, refusal));
+                }
+                (_, request) => group.send(callers[member], request),
+            }
+        }
+        for &caller in &callers[..3] {
+            for reply in group.replies(caller) {
+                _ = listing.handle(group.now, Event::Reply(group.node(caller.0), reply));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_sweep_counts_no_list_from_a_server_that_would_go_on_accepting_carries() {
+    assert!(matches!(list_for_sweep(4), Ending::Listed(_)));
+    assert!(matches!(list_for_sweep(3), Ending::Failed(_)));
+}
