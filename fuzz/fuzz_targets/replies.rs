@@ -4,4 +4,4 @@
 use quorate_fuzz::Edit;
 use quorate_fuzz::cluster::{Edited, play};
 
-libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| play(Edited::Replies, &edits));
+libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Edit>)| play(Edited::Replies, &input));

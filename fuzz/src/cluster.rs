@@ -7,14 +7,15 @@ use bytes::Bytes;
 use quorate_protocol::client::{self, Cipher, Client, Failure, Operation, Success};
 use quorate_protocol::crypto::encode;
 use quorate_protocol::map::NodeId;
-use quorate_protocol::record::{Id, Key, Version};
+use quorate_protocol::record::{Key, Version};
 use quorate_protocol::replica::{self, Disk, Event, Machine, Output, Replica};
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
 use crate::Edit;
+use crate::asides;
 use crate::disk::Store;
-use crate::keys::{CREDENTIAL, KEYS, MAP, WRITER};
+use crate::keys::{CREDENTIAL, KEY, KEYS, MAP, WRITER};
 
 /// The replica whose messages are edited.
 const VICTIM: usize = 0;
@@ -55,6 +56,7 @@ struct Cluster<'a> {
     queue: VecDeque<Delivery>,
     edited: Edited,
     edits: &'a [Edit],
+    has_asides: bool,
     messages: usize,
     result: Option<Result<Success, Failure>>,
 }
@@ -62,7 +64,7 @@ struct Cluster<'a> {
 impl Cluster<'_> {
     fn start(&mut self, index: usize, seed: u8) {
         let store = Store::default();
-        store.image.borrow_mut().apply(&replica::format(&KEYS[index].public()));
+        store.image.borrow_mut().apply(&replica::format(&KEYS[index].public(), None));
         let (key, map, tuning) = (KEYS[index].clone(), MAP.clone(), Default::default());
         let config = replica::Config { key, map, seed: [seed; 32], tuning };
         let (replica, _) =
@@ -93,18 +95,26 @@ impl Cluster<'_> {
 
     fn send(&mut self, from: usize, to: NodeId, request: Request) {
         let to = to.0 as usize;
-        let request = self.edit(request, to == VICTIM && self.edited == Edited::Requests);
-        let event = request.map(|request| Event::Request(from as u64, request));
-        self.queue.extend(event.map(|event| Delivery::Replica(to, event)));
+        let has_asides = self.has_asides && (from, to) == (WRITER, VICTIM);
+        let asides = if has_asides { asides::after(&request) } else { Vec::new() };
+        for request in [request].into_iter().chain(asides) {
+            let request = self.edit(request, to == VICTIM && self.edited == Edited::Requests);
+            let event = request.map(|request| Event::Request(from as u64, request));
+            self.queue.extend(event.map(|event| Delivery::Replica(to, event)));
+        }
     }
 
     fn reply(&mut self, from: usize, to: usize, reply: Reply) {
-        let node = NodeId(from as u32);
-        let reply = self.edit(reply, from == VICTIM && self.edited == Edited::Replies);
-        self.queue.extend(reply.map(|reply| match to {
-            WRITER => Delivery::Client(client::Event::Reply(node, reply)),
-            _ => Delivery::Replica(to, Event::PeerReply(node, reply)),
-        }));
+        let (node, is_edited) =
+            (NodeId(from as u32), from == VICTIM && self.edited == Edited::Replies);
+        let aside = asides::before(&reply).filter(|_| self.has_asides && is_edited);
+        for reply in aside.into_iter().chain([reply]) {
+            let reply = self.edit(reply, is_edited);
+            self.queue.extend(reply.map(|reply| match to {
+                WRITER => Delivery::Client(client::Event::Reply(node, reply)),
+                _ => Delivery::Replica(to, Event::PeerReply(node, reply)),
+            }));
+        }
     }
 
     fn poll_replica(&mut self, index: usize) {
@@ -165,20 +175,21 @@ impl Cluster<'_> {
     }
 
     fn perform(&mut self, operation: Operation) -> Success {
-        self.client.submit(self.now, 0, Id([1; 16]), operation, self.now.steady + PATIENCE);
+        self.client.submit(self.now, 0, KEY.id, operation, self.now.steady + PATIENCE);
         self.run(2 * PATIENCE).expect("it ends").expect("three replicas are enough")
     }
 }
 
 /// Starts the cluster and works on one key. Whatever one replica hears or says, the answers must
 /// be right.
-pub fn play(edited: Edited, edits: &[Edit]) {
+pub fn play(edited: Edited, (has_asides, edits): &(bool, Vec<Edit>)) {
     let (map, credential, key) = (MAP.clone(), CREDENTIAL.clone(), KEYS[WRITER].clone());
     let tuning = client::Tuning::default();
     let client = Client::new(client::Config { map, credential, key, seed: [9; 32], tuning }, Plain);
     let (now, replicas, queue) = Default::default();
+    let (has_asides, messages, result) = (*has_asides, 0, None);
     let mut cluster =
-        Cluster { now, replicas, client, queue, edited, edits, messages: 0, result: None };
+        Cluster { now, replicas, client, queue, edited, edits, has_asides, messages, result };
     (0..4).for_each(|index| cluster.start(index, index as u8));
     cluster.run(300 * MILLISECOND);
     // A new cluster needs an honest answer from every member.
@@ -193,4 +204,8 @@ pub fn play(edited: Edited, edits: &[Edit]) {
     assert_eq!(cluster.perform(Operation::Get).found.as_deref(), Some(&b"a++"[..]));
     cluster.run(SECOND);
     assert_eq!(cluster.perform(Operation::Get).found.as_deref(), Some(&b"a++"[..]));
+    assert!(
+        !edits.is_empty() || cluster.messages <= u8::MAX.into(),
+        "edits miss the last messages"
+    );
 }

@@ -6,9 +6,10 @@ use quorate_protocol::credential::{Admission, Credential, Grant, Role};
 use quorate_protocol::crypto::{Cluster, Digest, SecretKey, Signed};
 use quorate_protocol::map::{Map, Node};
 use quorate_protocol::placement;
-use quorate_protocol::record::Namespace;
+use quorate_protocol::record::{Id, Key, Namespace};
 
 pub const NAMESPACE: Namespace = Namespace([7; 8]);
+pub const KEY: Key = Key { namespace: NAMESPACE, id: Id([1; 16]) };
 
 /// The servers', then the writer's, which also signs as operator and owner.
 pub static KEYS: LazyLock<[SecretKey; 5]> =

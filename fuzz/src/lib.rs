@@ -1,5 +1,6 @@
 //! What the fuzz targets share: edits of valid bytes, and a small cluster to make those bytes.
 
+mod asides;
 pub mod cluster;
 #[path = "../../crates/quorate-lab/src/sim/disk.rs"]
 pub mod disk;

@@ -1,0 +1,48 @@
+//! An edited export, whose lines are also those of a backup's parts, and an edited manifest.
+#![no_main]
+
+#[allow(dead_code)]
+#[path = "../../crates/quorate/src/bulk/lines.rs"]
+mod lines;
+#[allow(dead_code)]
+#[path = "../../crates/quorate/src/bulk/manifest.rs"]
+mod manifest;
+
+use std::sync::LazyLock;
+
+use manifest::Manifest;
+use quorate_client::Entry;
+use quorate_client::keys::{Owner, Role};
+use quorate_fuzz::Edit;
+use quorate_fuzz::keys::{KEYS, MAP, WRITER};
+
+static SIGNED: LazyLock<(Manifest, Vec<u8>)> = LazyLock::new(|| {
+    let access = Owner::create(&MAP.cluster, &KEYS[WRITER]).unwrap().issue(Role::Reader, None);
+    let (index, period) = (Some(vec!["b".into()]), Some(("1".into(), "2".into())));
+    let manifest = Manifest { keys: 2, parts: vec!["a".into()], index, period };
+    (manifest.clone(), manifest.sign(&access).unwrap())
+});
+
+fn export() -> Vec<u8> {
+    let text = Entry { name: b"k".into(), value: "é\n".into(), deadline: None };
+    let bytes = Entry { name: vec![0xff], value: vec![0xfe, 0], deadline: Some(7) };
+    [lines::export_entry(0, text), lines::export_entry(1, bytes), lines::export_end(2).into()]
+        .concat()
+}
+
+libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
+    let mut files = [export(), SIGNED.1.clone()];
+    edits.iter().for_each(|edit| edit.apply(&mut files[usize::from(edit.target % 2)]));
+
+    let (mut decoder, mut input, mut line) = (lines::Decoder::default(), &files[0][..], Vec::new());
+    while lines::read(&mut input, &mut line).unwrap() {
+        if let Ok(Some(entry)) = decoder.decode(&line) {
+            let again =
+                lines::encode(entry.name.clone(), Some(entry.value.clone()), entry.deadline);
+            assert_eq!(decoder.decode(&again).unwrap(), Some(entry));
+        }
+    }
+    if let Ok((manifest, Some(_))) = Manifest::parse(&files[1]) {
+        assert_eq!(manifest, SIGNED.0);
+    }
+});
