@@ -1,6 +1,6 @@
 # A get failed as overloaded while its replicas served the others
 
-Sweeps of the simulator had [left this untraced](sweep-failures.md#still-open). It came back as rotating seed 531, when other changes had moved the seeds' draws.
+Sweeps of the simulator had [left this untraced](sweep-failures.md#the-nine-seeds-that-were-left). It came back as rotating seed 531, when other changes had moved the seeds' draws.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ gave up, though those members were working through the client's own reads.
 
 A member that has given the client a value or a record in the last half second is no lasting obstacle to a read. Writes, and reads from members that serve nothing, are refused as quickly as before.
 
-The earlier seeds no longer draw the same runs, so they could not be tried again. Six of them had this shape and the same small bounds.
+The earlier seeds no longer draw the same runs, so they were [tried with this fix added to their own sources](sweep-failures.md#the-nine-seeds-that-were-left).
 
 ## Tests and cost
 

@@ -139,13 +139,23 @@ This one is from a later sweep, on `c038202`. In seed 30589673 a liar offered tw
 and each prepare drew more offers. The pause that an offer earns is in proportion to its size, and under that seed's bounds it rounded to zero. The default bounds give about half a millisecond.
 An offer now costs at least 100 µs. The seed passes, and there is no separate test.
 
-## Still open
+## The nine seeds that were left
 
 The sweep on `c038202` failed 61 of 1.1 million seeds, all in `Liveness`. [Rotations](sweep-rotations.md) and [transactions](sweep-transactions.md) have their causes. A sweep of 1.1 million new seeds on
 `f8c9825` failed seven: 60412757, 60506053, 60611989, 60797218 and 60982779, and with `--rotate` 70035655 and 70088377. Seeds 30365659 and 30742701 of the first sweep look the same.
 
 All seven have hosts of a small capacity and a `turn_record_bytes` of 5,600 or 11,200, where the default is 128 MiB. Six are gets with a `session_reply_bytes` of 1. Each is refused as overloaded for
-a second and ends as not applied, which is true. They were not traced further. The guess is that requests which come out of one wait together meet one turn's budget again on every try. [A later seed](bug-get-at-the-end-of-a-burst-fails.md) bore that out.
+a second and ends as not applied, which is true.
+
+They were traced much later. Eight still fail on release 0.2.0, and 30365659 on `c038202`. In each, a read is refused on every try by members that answer the client's other requests.
+Two fixes had been made for that shape since, [for members that answer between refusals](bug-get-gives-up-on-members-that-answer.md) and [for the end of a burst](bug-get-at-the-end-of-a-burst-fails.md).
+New code draws other runs, so those two were added to the old sources, and the traces were compared line by line.
+
+| Seeds | With both fixes |
+|---|---|
+| 60412757, 60506053, 60797218, 60982779, 30365659, 70035655 and 70088377 | The run is the same up to the line where the get failed. The get goes on, and the seed passes |
+| 60611989 | It passes. The run parts earlier, at a call of the storm that had been refused in the same way, so this says less |
+| 30742701 | The run is the same up to that line, and the get then never ends. That was [another bug](bug-get-forgets-the-record-it-asked-for.md), and with its fix the seed passes |
 
 ## A failing seed hid an escaped mutant
 

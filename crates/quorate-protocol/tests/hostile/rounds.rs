@@ -1,11 +1,14 @@
 //! When a round gives up, and what a round that can't end costs the others.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
+use quorate_protocol::batch::Item;
 use quorate_protocol::client::{
     Cause, Client, Config, Event, Failure, Operation, Output, Token, Tuning,
 };
 use quorate_protocol::limits::Limits;
+use quorate_protocol::record::Version;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Refusal, Reply, Request, Want};
 
@@ -138,6 +141,49 @@ fn get_at_the_end_of_every_burst(is_busy: bool) -> Result<Option<Vec<u8>>, Failu
     }
     scene.run(2 * SECOND, |_, _| Treatment::Serve);
     scene.ended.remove(&1).expect("the get has ended")
+}
+
+/// Member 0 has an older record than the two others. Those read theirs slowly, and then have room to
+/// answer only the first of the requests that have waited for it.
+#[test]
+fn a_get_keeps_a_record_whose_member_refuses_to_show_it_twice() {
+    let mut scene = Scene::new(Limits::default());
+    scene.group.script = Box::new(|_, _, _| 60 * SECOND);
+    let writer = scene.group.writer(1);
+    for (member, counter) in [(0, 1), (1, 2), (2, 2)] {
+        let (version, ciphertext) = (Version { counter, ..Version::ABSENT }, vec![counter as u8]);
+        let item = Item { id: id(1), version, bid: None, ciphertext: ciphertext.into() };
+        let caller = writer.call(&mut scene.group, member);
+        scene.group.send(caller, writer.write(item));
+    }
+    scene.group.run(SECOND);
+    scene.submit(1, 1, Operation::Get);
+    for _ in 0..20 {
+        let waiting = RefCell::new(BTreeMap::<usize, Vec<Request>>::new());
+        scene.run(SECOND / 4, |member, asked| match asked.clone() {
+            Request::Lookup { request, lookup, .. } if member > 0 => {
+                Treatment::ServeAs(Request::Lookup { request, lookup, values: (0, 0) })
+            }
+            Request::Read { want: Want::Value | Want::Record, .. } | Request::WriteBack { .. }
+                if member > 0 =>
+            {
+                waiting.borrow_mut().entry(member).or_default().push(asked.clone());
+                Treatment::Ignore
+            }
+            _ => Treatment::Serve,
+        });
+        for (member, requests) in waiting.take() {
+            let (caller, node) = (scene.callers[member], scene.group.node(member));
+            scene.group.send(caller, requests[0].clone());
+            let refusals = requests[1..].iter().filter_map(Request::id);
+            let refusals =
+                refusals.map(|request| Reply::Refused { request, why: Refusal::Overloaded });
+            for reply in scene.group.replies(caller).into_iter().chain(refusals) {
+                scene.client.handle(scene.group.clock(), Event::Reply(node, reply));
+            }
+        }
+    }
+    assert_eq!(scene.ended.get(&1), Some(&Ok(Some(vec![2]))));
 }
 
 #[test]

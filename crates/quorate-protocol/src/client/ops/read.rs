@@ -28,6 +28,8 @@ pub(crate) struct Read {
     pub(crate) responses: Responses,
     /// The most that each member has been asked for or has shown.
     asked: SmallVec<[Want; 16]>,
+    /// The places that have shown a whole record.
+    shown: SmallVec<[usize; 4]>,
     copies: Copies,
     /// The places that records have been written back to, and their stamps.
     written: Vec<(usize, Stamp)>,
@@ -54,6 +56,7 @@ impl Read {
             jobs,
             responses: Responses::new(cx.key_of(id), cx.generations),
             asked: smallvec![Want::Fingerprint; round.members.len()],
+            shown: SmallVec::new(),
             copies: Copies::default(),
             written: Vec::new(),
             volunteered: 0,
@@ -68,6 +71,7 @@ impl Read {
     /// Forgets what a member said and what it was asked, so that it can be asked again.
     pub(crate) fn forget(&mut self, place: usize) {
         self.asked[place] = Want::Fingerprint;
+        self.shown.retain(|other| *other != place);
         self.responses.forget(place);
         self.responses.prune();
         // The answers to a write-back end the read only while the record itself is at hand.
@@ -81,7 +85,16 @@ impl Read {
             self.asked[place] = Want::Record;
             self.volunteered += 1;
         }
+        self.shown.extend(matches!(answer, Answer::Record(_)).then_some(place));
         self.responses.add(place, answer)
+    }
+
+    /// Whether a member has shown a whole record, and holds all that was written back to it. Any
+    /// request that it has yet to answer would then only have it show that record again.
+    pub(crate) fn has_all_from(&self, place: usize) -> bool {
+        let holds = |stamp| self.responses.at_least(stamp).any(|holder| holder == place);
+        self.shown.contains(&place)
+            && self.written.iter().all(|(other, stamp)| *other != place || holds(stamp))
     }
 
     fn ask(&mut self, cx: &mut Context<impl Cipher>, round: &mut Round, place: usize, want: Want) {

@@ -127,6 +127,11 @@ impl Task {
                 self.round.members[place].asked = false;
                 true
             }
+            (Phase::Read(read), Reply::Refused { why: Refusal::Overloaded, .. })
+                if read.has_all_from(place) =>
+            {
+                true
+            }
             (_, Reply::Refused { why, .. }) => {
                 cx.link(self.round.group, place).score.was_no_help();
                 self.round.refused(place, why);
