@@ -78,6 +78,23 @@ async fn a_write_of_a_failed_connection_comes_before_a_later_settle() {
     assert_eq!(gateway.connect().ask("SETTLE k").await, "$3|old|");
 }
 
+/// A client proposes no update after its deadline, so a later `SETTLE` decides this one.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_is_still_running_is_answered_only_after_its_deadline() {
+    let answered_after = async |fate| {
+        let gateway = Gateway::new();
+        gateway.script([fate]);
+        let (mut setter, began) = (gateway.connect(), Instant::now());
+        setter.send("SET k late\n").await;
+        assert!(setter.first_lines(1).await[0].starts_with("-UNKNOWN"));
+        let waited = began.elapsed();
+        assert_eq!(gateway.connect().ask("SETTLE k").await, "$-1|");
+        assert_eq!(gateway.started(), ["overwrite", "settle"]);
+        waited
+    };
+    assert!(answered_after(Fate::Hung).await >= answered_after(Fate::Stalled).await);
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_update_after_an_unknown_write_of_its_key_always_writes() {
     let gateway = Gateway::new();

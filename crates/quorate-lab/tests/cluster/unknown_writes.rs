@@ -71,6 +71,25 @@ fn an_unknown_set_does_not_replace_what_another_gateway_saved_after_a_settle() {
     assert_eq!(insist(&mut cluster, 0, &["SETTLE", "k"]), "newer", "it was settled as {settled}");
 }
 
+#[test]
+fn an_unknown_set_that_is_still_on_its_way_is_decided_by_a_settle_on_its_own_gateway() {
+    let (mut cluster, large) = (relayed(1), "x".repeat(LARGE));
+    while insist(&mut cluster, 0, &["SET", "k", "first"]) != "+OK" {}
+    hold_large_values(&cluster);
+    assert!(insist(&mut cluster, 0, &["SET", "k", &large]).starts_with("-UNKNOWN"));
+    heal(&cluster);
+
+    let settled = loop {
+        match insist(&mut cluster, 0, &["SETTLE", "k"]) {
+            unknown if unknown.starts_with("-UNKNOWN") => {}
+            settled => break settled,
+        }
+    };
+    // A settle of another client would finish any proposal that was left open.
+    let found = cluster.client().settle("k").wait().unwrap().unwrap();
+    assert!(found.starts_with(settled.as_bytes()), "it was settled as {settled}");
+}
+
 /// Repeats a write, with ever more time, until it ends as unknown.
 fn leave_in_doubt(client: &Client, write: impl Fn(&Client) -> Result<(), Error>) {
     let mut timeout = Duration::from_millis(500);

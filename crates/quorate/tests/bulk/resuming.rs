@@ -62,15 +62,24 @@ fn interrupt_import(cluster: &TestCluster) {
 }
 
 #[test]
-fn an_import_that_succeeds_has_every_key_though_its_earlier_run_was_undone() {
+fn an_import_never_succeeds_on_the_strength_of_an_earlier_run_that_was_undone() {
     let cluster = TestCluster::start(1);
     let (client, here) = (cluster.client(), cluster.dir.path());
     interrupt_import(&cluster);
     client.delete("k49").wait().unwrap();
     fails(quorate(&cluster, here, "import in"), "delete \"in.checkpoint\"");
+    assert_eq!(contents(&cluster).len(), 49, "the run that stopped has written");
     fs::remove_file(here.join("in.checkpoint")).unwrap();
     succeeds(quorate(&cluster, here, "import in"));
-    assert_eq!(contents(&cluster).len(), 60);
+    let all = (0..60).map(|n| (format!("k{n}").into_bytes(), format!("v{n}").into_bytes()));
+    assert!(contents(&cluster) == all.collect());
+
+    // The whole of the earlier run is undone, as by a restore of the disks.
+    interrupt_import(&cluster);
+    delete_all(&cluster);
+    fails(quorate(&cluster, here, "import in"), "delete \"in.checkpoint\"");
+    assert!(contents(&cluster).is_empty());
+    fs::remove_file(here.join("in.checkpoint")).unwrap();
 
     interrupt_import(&cluster);
     client.put("k7", "newer").wait().unwrap();
@@ -151,18 +160,23 @@ fn an_earlier_restore_neither_stands_for_lost_keys_nor_permits_overwriting() {
 fn a_job_that_is_run_again_keeps_nothing_of_its_earlier_run() {
     let (old, new) = (TestCluster::start(2), TestCluster::start(1));
     let here = new.dir.path();
-    fill(&old);
+    let mut expected = fill_two_parts(&old);
     succeeds(quorate(&old, here, "backup-key key"));
-    let mut expected = contents(&old);
     plant_a_late_obstacle(&old);
     for job in [BACKUP, "export e"] {
         fails(quorate(&old, here, job), "unreadable");
     }
+    let first_part = || fs::read(here.join("b/part-000001.age")).unwrap();
+    let left_part = first_part();
+    assert!(here.join("e.partial").metadata().unwrap().len() > 0);
     copy(here, "b/checkpoint", "left");
     let cut = |path: &Path| fs::write(path, &fs::read(path).unwrap()[..100]).unwrap();
     cut(&here.join("e.checkpoint"));
     let client = old.client();
-    let puts = Vec::from_iter(expected.keys().map(|name| client.put(name, "changed")));
+    let deleted = Vec::from_iter(expected.extract_if(.., |name, _| name.ends_with(b"7")));
+    let deletes = deleted.iter().map(|(name, _)| client.delete(name));
+    let puts =
+        Vec::from_iter(expected.keys().map(|name| client.put(name, "changed")).chain(deletes));
     puts.into_iter().for_each(|put| _ = put.wait().unwrap());
     expected.values_mut().for_each(|value| *value = "changed".into());
 
@@ -173,6 +187,7 @@ fn a_job_that_is_run_again_keeps_nothing_of_its_earlier_run() {
         succeeds(quorate(&new, here, undo));
         assert!(contents(&new) == expected);
     }
+    assert!(first_part() != left_part && !here.join("b/part-000002.age").exists());
     copy(here, "left", "b/checkpoint");
     fails(quorate(&old, here, BACKUP), "never overwrites");
 }

@@ -16,16 +16,34 @@ fn agent_and_origin(dev: &Dev) -> (Gateway, Gateway) {
     (agent, origin)
 }
 
+/// The same, with timeouts so long that the agent declines no get for being slow.
+fn patient_agent_and_origin(dev: &Dev) -> (Gateway, Gateway) {
+    let agent = patient_gateway(dev, "agent", "--peer-listen 127.0.0.1:0");
+    agent.await_status("/readyz", "200");
+    let address = logged_address(dev, "agent.log", "serving peers").unwrap();
+    let origin = patient_gateway(dev, "origin", &format!("--peers {address}"));
+    origin.await_metric("peers 1");
+    (agent, origin)
+}
+
 #[test]
 fn an_agent_runs_gets_and_leaves_every_write_to_its_origin() {
     let dev = Dev::start("--gateways 0");
-    let (mut agent, origin) = agent_and_origin(&dev);
+    let (agent, origin) = patient_agent_and_origin(&dev);
     let mut peer = Peer::connect(origin.address);
     let commands = ["SET a 1", "INCR a", "GETSET a 5", "SETTLE a", "GET a", "ERASE a", "GET a"];
     assert_eq!(commands.map(|it| peer.ask(it)), ["+OK", ":2", "2", "5", "5", "+OK", "$-1"]);
     assert_eq!(agent.metric("signed_items_total"), 0);
-    assert!((1..=2).contains(&origin.metric("forwarded_total")));
+    // If the agent had declined the first get, the origin would have kept the second.
+    assert_eq!(origin.metric("forwarded_total"), 2);
+}
 
+#[test]
+fn an_agent_that_shuts_down_fails_no_command() {
+    let dev = Dev::start("--gateways 0");
+    let (mut agent, origin) = agent_and_origin(&dev);
+    let mut peer = Peer::connect(origin.address);
+    assert_eq!(peer.ask("GET n"), "$-1");
     signal(agent.process.0.id(), Signal::TERM);
     for count in 1.. {
         let has_ended = agent.process.0.try_wait().unwrap().is_some();
@@ -69,11 +87,7 @@ fn a_frozen_agent_fails_no_command() {
 fn a_link_carries_nothing_once_either_end_has_a_new_credential() {
     for renewed in ["agent", "origin"] {
         let dev = Dev::start("--gateways 0");
-        let agent = patient_gateway(&dev, "agent", "--peer-listen 127.0.0.1:0");
-        agent.await_status("/readyz", "200");
-        let address = logged_address(&dev, "agent.log", "serving peers").unwrap();
-        let origin = patient_gateway(&dev, "origin", &format!("--peers {address}"));
-        origin.await_metric("peers 1");
+        let (agent, origin) = patient_agent_and_origin(&dev);
         let mut peer = Peer::connect(origin.address);
         assert_eq!([peer.ask("SET k secret"), peer.ask("GET k")], ["+OK", "secret"]);
 

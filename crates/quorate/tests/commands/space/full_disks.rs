@@ -3,10 +3,10 @@
 use std::fs::File;
 use std::io;
 
-use quorate_client::Change;
+use quorate_client::{Change, Error, ErrorKind};
 
-use super::{open, put_all, tenant, with_own_mounts, with_small_disks};
-use crate::harness::{Dev, eventually};
+use super::{VALUE, open, put_all, tenant, with_own_mounts, with_small_disks};
+use crate::harness::{Dev, Ran, eventually};
 
 fn fill_disks(dev: &Dev) {
     for node in &dev.manifest().nodes {
@@ -43,16 +43,26 @@ fn a_first_rotation_ends() {
         let dev = with_small_disks(4, 32);
         let (_, client) = tenant(&dev);
         // A small disk takes few puts at a time, and refuses one while it still writes the last.
-        (0..40).for_each(|key| {
-            eventually("a put is saved", || put_all(&client, key..key + 1).is_ok())
-        });
+        let is_saved = |key| {
+            let for_room = |error: &Error| assert_eq!(error.kind(), ErrorKind::NoRoom, "{error}");
+            put_all(&client, key..key + 1).inspect_err(for_room).is_ok()
+        };
+        (0..40).for_each(|key| eventually("a put is saved", || is_saved(key)));
         drop(client);
         fill_disks(&dev);
         let owner = "--owner tenant.owner --map cluster/operator/cluster.map";
-        // If compaction falls behind for long, the command stops, and the next one resumes.
         let rotate = format!("namespace rotate {owner} --keep tenant.cred");
-        eventually("the rotation ends", || dev.run(&rotate).code == 0);
+        // If compaction falls behind for long, the command stops, and the next one resumes. So even
+        // the first run must have begun the rotation.
+        let mut is_first = true;
+        eventually("the rotation ends", || {
+            let Ran { code, stderr, .. } = dev.run(&rotate);
+            assert_eq!(stderr.contains("resuming"), !std::mem::take(&mut is_first), "{stderr}");
+            assert!(code == 0 || stderr.contains("its disk is full"), "{stderr}");
+            code == 0
+        });
         let client = open(&dev, "tenant.toml");
-        assert!((0..40).all(|key| client.get(format!("k{key}")).wait().unwrap().is_some()));
+        let get = |key| client.get(format!("k{key}")).wait().unwrap();
+        assert!((0..40).all(|key| get(key) == Some(vec![7; VALUE])));
     });
 }
