@@ -141,6 +141,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="QuorateGatewayMissesReplica", replica="a"}', value: 1}
           - {labels: '{alertname="QuorateReplicaSilent", replica="b"}', value: 1}
+  - name: one replica keeps failing its checkups, and another catches up
+    interval: 1m
+    input_series:
+      - {series: 'quorate_gateway_replica_failed_checkup{instance="g", replica="a"}', values: '0x2 1x17'}
+      - {series: 'quorate_gateway_replica_failed_checkup{instance="g", replica="b"}', values: '0x9 1x10'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 12m
+        exp_samples: []
+      - expr: count by (alertname, replica) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - {labels: '{alertname="QuorateReplicaFailsCheckups", replica="a"}', value: 1}
   - name: a credential expires in two weeks and ten minutes
     interval: 1m
     input_series:

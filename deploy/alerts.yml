@@ -113,6 +113,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.replica }} is connected, and leaves requests unanswered"
+      - alert: QuorateReplicaFailsCheckups
+        # A replica that is catching up can fail a few.
+        expr: sum by (replica) (quorate_gateway_replica_failed_checkup) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.replica }} keeps showing old records, or refusing reads"
       - alert: QuorateCredentialExpires
         expr: quorate_gateway_credential_expiry_timestamp_seconds - time() < 14 * 24 * 3600
         labels: {severity: warning}

@@ -14,11 +14,14 @@ use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::Map;
 use tokio::sync::watch;
 
+use crate::probe::checkups::Checkups;
+
 /// The clients of one credential.
 pub(crate) struct Clients {
     pub(crate) all: Vec<Client>,
     pub(crate) credential: Credential,
     pub(crate) key: SecretKey,
+    pub(crate) checkups: Checkups,
 }
 
 impl Clients {
@@ -30,7 +33,12 @@ impl Clients {
     ) -> Result<Self, OpenError> {
         let all = (0..count).map(|_| Client::new(map.clone(), access, options.clone()));
         let (credential, key) = (access.credential.clone(), access.key.clone());
-        Ok(Self { all: all.collect::<Result<_, _>>()?, credential, key })
+        Ok(Self {
+            all: all.collect::<Result<_, _>>()?,
+            credential,
+            key,
+            checkups: Checkups::new(access),
+        })
     }
 
     pub(crate) fn newest_map(&self) -> Map {

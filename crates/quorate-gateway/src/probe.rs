@@ -1,5 +1,7 @@
 //! What the gateway reports over HTTP: its readiness, and its client's view of the cluster.
 
+pub(crate) mod checkups;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex};
@@ -147,6 +149,12 @@ impl Collector for Readings {
         labelled(&mut out, "replica_up", help, "replica", flags(|it| it != Health::Unreachable))?;
         let help = "Whether the replica is connected, and has left requests unanswered for 2 s";
         labelled(&mut out, "replica_silent", help, "replica", flags(|it| it == Health::Silent))?;
+        let failed = clients.checkups.failed(&map);
+        let verdicts =
+            map.nodes.iter().map(|(id, it)| (it.name.as_str(), gauge(failed.contains(id).into())));
+        let help =
+            "Whether the replica showed old records or refused reads when it was last tested";
+        labelled(&mut out, "replica_failed_checkup", help, "replica", verdicts)?;
         let counts = |count: fn(Reputation) -> u64| {
             replicas().map(move |(name, reputation)| (name, ConstCounter::new(count(reputation))))
         };

@@ -9,6 +9,7 @@ mod command;
 mod demo;
 mod fixture;
 mod known_faults;
+mod liar_metrics;
 mod lifetimes;
 mod privacy;
 mod recovery;

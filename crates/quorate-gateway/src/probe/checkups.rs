@@ -1,0 +1,63 @@
+//! Tests each replica as `quorate status` does, for the metrics.
+//!
+//! Ordinary reads can't show a liar that serves old records or refuses requests. They end as soon as 2f+1
+//! members agree, and soon stop asking a member that is of no help.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use quorate_client::admin::{Admin, Checkup, Fault, Problem};
+use quorate_client::keys::Access;
+use quorate_protocol::map::{Map, NodeId};
+
+/// The least time from the end of one checkup to the start of the next.
+const REST: Duration = Duration::from_secs(60);
+/// How long each step of a checkup waits for a replica.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+struct Latest {
+    failed: BTreeSet<NodeId>,
+    ended: Option<Instant>,
+    is_running: bool,
+}
+
+pub(crate) struct Checkups {
+    access: Access,
+    latest: Arc<Mutex<Latest>>,
+}
+
+impl Checkups {
+    pub(crate) fn new(access: &Access) -> Self {
+        Self { access: access.clone(), latest: Arc::default() }
+    }
+
+    /// The replicas that failed the latest checkup. It begins the next one if that is due, so a gateway
+    /// whose metrics nobody reads makes none.
+    pub(crate) fn failed(&self, map: &Map) -> BTreeSet<NodeId> {
+        let mut latest = self.latest.lock().unwrap();
+        if !latest.is_running && latest.ended.is_none_or(|ended| ended.elapsed() >= REST) {
+            let (map, access, shared) = (map.clone(), self.access.clone(), self.latest.clone());
+            let check = move || {
+                let found = Admin::as_client(map, &access).map(|mut it| it.checkup(PATIENCE));
+                let failed = found.as_ref().map(failed_in).unwrap_or_default();
+                *shared.lock().unwrap() =
+                    Latest { failed, ended: Some(Instant::now()), is_running: false };
+            };
+            latest.is_running = thread::Builder::new().name("checkup".into()).spawn(check).is_ok();
+        }
+        latest.failed.clone()
+    }
+}
+
+/// Replicas that are silent, can't be reached or have a stalled disk have metrics of their own.
+fn failed_in(checkup: &Checkup) -> BTreeSet<NodeId> {
+    let has_failed = |node: &&NodeId| {
+        let fault = checkup.findings.get(node).and_then(|finding| finding.fault.as_ref());
+        matches!(fault, Some(Fault::Stale | Fault::Invalid | Fault::Failed(Problem::Refused(_))))
+            || matches!(checkup.statuses[node], Err(Problem::Refused(_)))
+    };
+    checkup.statuses.keys().filter(has_failed).copied().collect()
+}
