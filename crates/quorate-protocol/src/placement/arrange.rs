@@ -45,6 +45,29 @@ pub(super) fn layout(body: &mut MapBody, servers: &[Node]) -> Result<Layout, Pla
     Ok(Layout { slots: balance(&body.layout.slots, &groups), groups })
 }
 
+/// The layout in force, with the new ones among `servers` in the places of the members that those leave
+/// out. Enters them in `body`. Returns `None` unless they fill just those places.
+pub(super) fn refill(
+    body: &mut MapBody,
+    servers: &[Node],
+) -> Result<Option<Layout>, PlacementError> {
+    let size = 3 * body.faults() + 1;
+    check(body, servers, size)?;
+    let (known, newcomers) = enrol(body, servers);
+    let mut layout = body.layout.clone();
+    layout.groups.values_mut().for_each(|members| members.retain(|id| known.contains(id)));
+    if servers.len() != layout.groups.len() * size
+        || known.iter().any(|id| layout.group_with(*id).is_none())
+    {
+        return Ok(None);
+    }
+    fill(&mut layout.groups, size, newcomers, &body.nodes);
+    for (&group, members) in &mut layout.groups {
+        keep_places(members, body.layout.members(group));
+    }
+    Ok(Some(layout))
+}
+
 fn check(body: &MapBody, servers: &[Node], size: usize) -> Result<(), PlacementError> {
     if body.faults == 0 {
         return Err(PlacementError::NoFaults);

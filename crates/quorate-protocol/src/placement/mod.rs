@@ -39,9 +39,12 @@ pub enum PlacementError {
     BrokenGroup { group: GroupId, size: usize, members: Vec<String> },
     #[error(
         "a change is switching, and until it settles the only edit allowed is to swap up to f \
-         members of each group that it affects for new servers"
+         members of each group that it affects for new servers. More can be swapped with \
+         --never-started, if none of them has ever run"
     )]
     Switching,
+    #[error("--never-started swaps only servers that the change brought in, each for a new one")]
+    NotUnstarted,
 }
 
 /// A new cluster's map. A server's id is its place in `servers`, from 0.
@@ -85,6 +88,22 @@ pub fn revise(map: &Map, servers: &[Node]) -> Result<Option<MapBody>, PlacementE
     let body = without_unplaced(body);
     let same = body.nodes == map.nodes && body.layout == map.layout && body.phase == map.phase;
     Ok((!same).then_some(body))
+}
+
+/// The map that swaps any number of a switch's newcomers for the new ones among `servers`, or `None` if
+/// `map` has just those. It loses writes unless the ones that it drops have never run. No replica can
+/// tell, since a group that never existed looks like one that is cut off.
+pub fn swap_unstarted(map: &Map, servers: &[Node]) -> Result<Option<MapBody>, PlacementError> {
+    let Phase::Switching { previous, .. } = &map.phase else { return revise(map, servers) };
+    let mut body = map.draft_next();
+    body.layout = arrange::refill(&mut body, servers)?.ok_or(PlacementError::NotUnstarted)?;
+    let is_dropped = |id: &&NodeId| body.layout.group_with(**id).is_none();
+    let mut dropped = map.layout.groups.values().flatten().filter(is_dropped);
+    if dropped.any(|id| previous.group_with(*id).is_some()) {
+        return Err(PlacementError::NotUnstarted);
+    }
+    let body = without_unplaced(body);
+    Ok((body.nodes != map.nodes).then_some(body))
 }
 
 /// The next step of the change under way: Copying to Switching, or Switching to Settled. `None`

@@ -119,6 +119,19 @@ impl Change {
         self.drive(draft, pace)
     }
 
+    /// [`Change::apply`], on the operator's word that the servers which `list` drops have never run.
+    pub fn swap_unstarted(&mut self, list: &ServerList, pace: Pace) -> anyhow::Result<Outcome> {
+        let draft = placement::swap_unstarted(self.map(), &list.servers)?;
+        if let Some(draft) = &draft {
+            ledger::refuse_removed_keys(self.ledger.home(), self.map(), draft)?;
+            let dropped = self.reports()?.into_keys().filter(|id| !draft.nodes.contains_key(id));
+            if let Some(name) = names(self.map(), dropped).first() {
+                anyhow::bail!("{name} has started, and may hold writes; keep it in the list");
+            }
+        }
+        self.drive(draft, pace)
+    }
+
     fn check_swap(&mut self, draft: &MapBody) -> anyhow::Result<()> {
         let (reports, map) = (self.reports()?, self.map());
         let blockers =

@@ -34,7 +34,12 @@ enum Command {
     /// Sign a new cluster's first map. Needs no network
     Create,
     /// Take the cluster to servers.toml, live. Run it again to resume
-    Apply(Pace),
+    Apply {
+        #[command(flatten)]
+        pace: Pace,
+        #[command(flatten)]
+        swap: Swap,
+    },
     /// Call off a change that is still copying, and retire its newcomers
     Abandon(Patience),
     /// Sign a draft that `apply` wrote on a machine without the key. Needs no network
@@ -44,6 +49,8 @@ enum Command {
         /// Affirm that this directory has every map that was signed, and that no other signs
         #[arg(long)]
         only_signer: bool,
+        #[command(flatten)]
+        swap: Swap,
     },
     /// Deliver an override that `vouch` or `declare` wrote with --out
     Deliver {
@@ -54,6 +61,14 @@ enum Command {
     Show,
     /// Show the health of each group and replica
     Status(status::Args),
+}
+
+#[derive(Debug, clap::Args)]
+struct Swap {
+    /// Swap more than f of a group during a switch. This affirms that the servers which you drop have
+    /// never run. If one has, saved writes can be lost
+    #[arg(long)]
+    never_started: bool,
 }
 
 impl Args {
@@ -68,9 +83,10 @@ impl Args {
                 report(json, summary(ledger.newest()), describe(None, ledger.newest()))?;
                 note(format_args!("\nWrote {}.", home.map_file().display()));
             }
-            Command::Apply(pace) => {
+            Command::Apply { pace, swap } => {
+                let apply = if swap.never_started { Change::swap_unstarted } else { Change::apply };
                 // Connecting comes first, since it may find the list stale.
-                return conclude(connect()?.apply(&list()?, pace)?, json);
+                return conclude(apply(&mut connect()?, &list()?, pace)?, json);
             }
             Command::Abandon(patience) => {
                 let mut change = connect()?;
@@ -85,7 +101,7 @@ impl Args {
                 note("servers.toml is now out of date; `quorate cluster show` prints a new one");
                 return conclude(outcome, json);
             }
-            Command::Sign { draft, only_signer } => {
+            Command::Sign { draft, only_signer, swap } => {
                 ensure!(
                     only_signer,
                     "with no network, this command can't see whether another copy of the key has \
@@ -93,7 +109,7 @@ impl Args {
                      cluster for good. If this directory has every map that was signed, and no other \
                      signs until this map is handed out, add --only-signer"
                 );
-                sign(home, &draft, json)?;
+                sign(home, &draft, &swap, json)?;
             }
             Command::Deliver { file } => {
                 return overrides::deliver_file(admin(home, global)?, &file, json);
@@ -160,7 +176,7 @@ fn preview(home: &Home, list: &ServerList, json: bool) -> anyhow::Result<()> {
     Ok(report(json, with_changed(draft.as_ref().unwrap_or(&map), draft.is_some()), text)?)
 }
 
-fn sign(home: &Home, path: &Path, json: bool) -> anyhow::Result<()> {
+fn sign(home: &Home, path: &Path, swap: &Swap, json: bool) -> anyhow::Result<()> {
     let draft: MapBody = quorate_files::read_public(path, DRAFT)?;
     let mut ledger = Ledger::open(home)?;
     let map = ledger.newest().clone();
@@ -180,7 +196,8 @@ fn sign(home: &Home, path: &Path, json: bool) -> anyhow::Result<()> {
         let placed = placement::target(&draft);
         let listed = draft.nodes.iter().filter(|(id, _)| placed.group_with(**id).is_some());
         let listed: Vec<_> = listed.map(|(_, node)| node.clone()).collect();
-        let steps = [placement::proceed(&map), placement::revise(&map, &listed).ok().flatten()];
+        let revise = if swap.never_started { placement::swap_unstarted } else { placement::revise };
+        let steps = [placement::proceed(&map), revise(&map, &listed).ok().flatten()];
         let steps = steps.into_iter().chain([placement::abandon(&map)]);
         ensure!(
             steps.flatten().any(|step| step == draft),

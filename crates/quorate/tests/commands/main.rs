@@ -24,3 +24,4 @@ mod slips;
 mod space;
 mod status;
 mod system_calls;
+mod unstarted;

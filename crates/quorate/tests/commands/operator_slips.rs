@@ -36,12 +36,12 @@ fn wait_for_advice(dev: &Dev, advice: &str) {
     eventually(advice, || shown().contains(advice));
 }
 
-fn free_address() -> String {
+pub fn free_address() -> String {
     TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
 }
 
 /// Writes the configuration of a server whose files are all in `dir`.
-fn configure(dev: &Dev, dir: &str, key_file: &Path, address: &str) -> PathBuf {
+pub fn configure(dev: &Dev, dir: &str, key_file: &Path, address: &str) -> PathBuf {
     let (map_file, path) = (dev.path("cluster/operator/cluster.map"), dev.path(dir));
     let config = format!(
         "key_file = {key_file:?}\nmap_file = {map_file:?}\ndata_dir = \"data\"\n\
@@ -52,7 +52,7 @@ fn configure(dev: &Dev, dir: &str, key_file: &Path, address: &str) -> PathBuf {
     path
 }
 
-fn serve(dir: &Path) -> Background {
+pub fn serve(dir: &Path) -> Background {
     Background::start(&mut command(dir, "--config replica.toml serve"), &dir.join("log"))
 }
 
