@@ -41,7 +41,7 @@ So old owners drop the moved keys from the restored disks, and the copies must b
 
 ## Cost
 
-One more session for each replica, if there are several groups. A founding server that first starts after three or more maps counts as a lost disk.
+One more session for each replica, if there are several groups. A founding server that first started after three or more maps counted as a lost disk, [until `format` kept its map](bug-founding-server-counts-as-lost.md).
 
 ## Tests
 

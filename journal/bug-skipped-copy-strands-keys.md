@@ -22,6 +22,12 @@ With the flag, `apply` still waits until all but f of each group's gainers answe
 
 One more round of status requests in that command.
 
-## What is left
+## A cluster that 0.2.0 has already switched
 
-A cluster that 0.2.0 has already switched in this way stays stuck. To go back is safe only if the new group never voted, and from outside a group that never existed looks like one that is cut off.
+It is safe to drop the new group only if that never voted. The first design had the old owners prove that, by having no incarnation of its members. But a newcomer fences only with its own group, and an old owner writes nothing
+when it serves a merge. So their disks are the same whether the group never existed, or took writes and was then cut off. No rule can free the first without losing those writes in the second.
+
+So it takes the operator's word, as the other overrides do. `apply --never-started` swaps any number of the change's newcomers for new servers, in the same groups and with the same slots. It refuses if one that it would drop
+answers, or held keys before the change. Going back to the old layout was rejected, since another new group of the same change may be real and hold writes.
+
+`unstarted` in `crates/quorate/tests/commands` signs the maps that 0.2.0 did, sees the plain swap refused, and gets every key back. Nothing on the data path changed.

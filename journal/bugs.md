@@ -45,16 +45,13 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | D12 | On an overloaded machine, up to a tenth of the admitted writes of large values still end as unknown | [overload-of-large-values-ends-as-unknown](bug-overload-of-large-values-ends-as-unknown.md) |
 | D13 | A paused crowd of 0.2.0's clients still takes a turn each | [paused-crowd-blocks-a-key](bug-paused-crowd-blocks-a-key.md) |
 |  | Under a skewed clock, transactions that keep recreating a key with a short lifetime may still starve a reader | [one-member-starves-a-merged-transaction](bug-one-member-starves-a-merged-transaction.md) |
-|  | A cluster that 0.2.0 switched to servers that never existed stays stuck | [skipped-copy-strands-keys](bug-skipped-copy-strands-keys.md) |
 
 ## Seen once or twice, with no script
 
 - E6: Django's `set_many` is refused past a transaction's limits. The manual now says so, and nothing else changed.
 - A credential that a rotation dropped is still served ciphertext, and passes `status`.
 - After disks are restored from before a rotation, `MSET`s of new keys fail, and so does a gateway's `SET` of an unrepaired key.
-- No shipped alert fires for a `stale`, `absent` or `false-refusals` liar.
 - `import` refuses 0.1.0's export of an empty namespace, which [can't be told from a killed one](bug-empty-export-of-the-first-release.md).
-- Seed 91003631 failed `Unframed`: a founding server that first starts after several maps counts as a lost disk, which is a cost of [that fix](bug-restored-group-drops-moved-keys.md).
 - Seed 93001717 failed `Drained` at ca97d0d, and so did one earlier rotating seed with a liar that kept taking new incarnations. Neither is traced.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Neither is traced.
 - Under a heavy load of `MSET`s, 1 to 3% of writes failed during each export, in one run. Beside exports that ran back to back, 1 to 19% of transactions on hot keys timed out.
@@ -70,8 +67,6 @@ A name in brackets is a file in journal/.
 | K9 | A resumed import leaves keys alone if someone put the old values back (resumed-jobs) |
 | K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls on a key fail. The owner must then choose between a thief's value and losing keys (rotation-and-restores) |
 | K11 | After all of a group's disks are restored, a carried record that a liar kept can outrank later puts (rotation-and-restores) |
-| K12 | The first start after an upgrade from `log-1` accepts a stray segment from the same server's other store (store-format) |
-| K13 | Two operator directories can fork the map: a command killed between signing and handing out, offline signing, or two `--assume-newest` with no honest server in common (careless-operator) |
 | K14 | A wrong override, or a server restored with its memory, can lose writes. So can liars, lost disks and old disks that together pass 2f (copies-of-a-server, independent-check) |
 | K16 | A reader's "expired" can go back to "present". The recorded load showed it 40 times (expiry) |
 | K17 | Forwarding gateways trust each other's answers and clocks (routing) |
@@ -97,6 +92,7 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 | | Limit | The argument |
 |---|---|---|
 | A15, B7, K7 | A write whose caller gave up before its reply can land after `SETTLE`, `ERASE` or `SET`, if it reaches the gateway after them or [they can't see it](../docs/gateway.md#after-an-unknown-outcome), as through another gateway | [write-of-a-closed-connection-lands-late](bug-write-of-a-closed-connection-lands-late.md) |
+| K13 | Two operator directories can fork the map if the operator wrongly gives `--only-signer` or `--assume-newest`, or beside release 0.2.0 | [killed-apply-lets-the-map-fork](bug-killed-apply-lets-the-map-fork.md) |
 | C4 | A rotation that is made beside release 0.2.0 has no sweep. Until the next one, a key that a dropped writer planted can appear, or its updates can wait for a silent server | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md) |
 | K20 | Until a rotation has heard from every server, a liar can replay a ballot ceiling from 0.1.0 whose signer is kept | [old-ceiling-blocks-updates-again](bug-old-ceiling-blocks-updates-again.md) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
@@ -106,9 +102,8 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 
 - The CPU that a liar's standings and `Superseded` requests cost.
 - A liar that votes but refuses facts to its peers, and so keeps restarted replicas from taking writes. One that trickles bytes, and so slows every large read.
-- A cluster that signs three maps before its first start may be wholly `lost`. A restore during a group's removal may not show `lost`.
 - A forgotten, complete decree may outrank a `share` that was made after a restore. Clocks near the year 2106 could use up the generations.
-- A vote may name another incarnation than that of its commit. A full disk may skip a revocation.
+- A vote may name another incarnation than that of its commit.
 - An unreadable record that is overwritten between two reviews may keep a peer's merges from counting until a restart.
 - A put that erases a validated lock during a snapshot. Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
 - `SETTLE` of keys that were never written spends a full namespace's overdraft. A group that serves reads but stalls writes never counts as silent.

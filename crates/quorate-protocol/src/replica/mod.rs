@@ -193,7 +193,7 @@ impl<S: Storage> Replica<S> {
                 Waiter::Generation(namespace, new) => self.acceptor.start_afresh(namespace, new),
                 Waiter::Rotation(namespace, rank) => self.rotation_landed(namespace, rank),
                 Waiter::Checkpoint(namespace, at) => self.checkpoint_landed(namespace, at),
-                Waiter::Fence { session, request } => {
+                Waiter::Done { session, request } => {
                     self.sessions.reply(session, Reply::Done { request })
                 }
                 Waiter::WriteBack { session, request, key, stamp, bytes } => {

@@ -31,7 +31,7 @@ impl<S: Storage> Replica<S> {
             _ => {
                 self.check_room()?;
                 self.staging.replace_note(self.now.steady, Name::Reserved.set(&draft));
-                self.staging.wait(Waiter::Fence { session, request });
+                self.staging.wait(Waiter::Done { session, request });
                 self.reserved = Some(draft);
             }
         }

@@ -44,7 +44,7 @@ pub(crate) enum Waiter {
         bytes: usize,
     },
     Promise(QueuedPrepare),
-    Fence {
+    Done {
         session: SessionId,
         request: RequestId,
     },
@@ -73,7 +73,7 @@ impl Waiter {
             Self::Vote(OwedVote { account: Account { session, .. }, request, .. })
             | Self::WriteBack { session, request, .. }
             | Self::Promise(QueuedPrepare { session, request, .. })
-            | Self::Fence { session, request } => Some((session, request)),
+            | Self::Done { session, request } => Some((session, request)),
             Self::Ceiling(..)
             | Self::Generation(..)
             | Self::Rotation(..)

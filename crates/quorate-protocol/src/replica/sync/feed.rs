@@ -52,7 +52,7 @@ impl<S: Storage> Replica<S> {
         if let Some(keys) = self.only_loss() {
             self.sessions.reply(session, Reply::Discarded(keys.iter().copied().collect()));
         }
-        self.staging.wait(Waiter::Fence { session, request });
+        self.staging.wait(Waiter::Done { session, request });
         Ok(())
     }
 
