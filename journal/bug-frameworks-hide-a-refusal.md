@@ -31,4 +31,10 @@ A key or value past a limit keeps the code `ERR`, which the manual has promised.
 
 ## Tests and cost
 
-The gateway's tests `refusals` have the replies, and failed before. tests/redis-clients/frameworks.py runs both frameworks. Neither works, and both now say so. It costs no time.
+The gateway's tests `refusals` have the replies, and failed before. tests/redis-clients/frameworks.py runs both frameworks, and both of those cases fail on 0.2.0. It costs no time.
+
+The new code [left phpredis inside `MULTI`](bug-phpredis-stays-inside-multi.md), which is fixed.
+
+## The limit that stays
+
+Neither call works, and both now say so. They need a script interpreter, which Quorate has never promised. A refusal that reaches the caller is a right answer.

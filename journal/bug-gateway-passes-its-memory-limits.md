@@ -14,7 +14,7 @@ key was rejected: it can't know a value's size before the read, so it would slow
 
 Copying every word in the parser was rejected. It would cost an allocation for each word of each command, and a pipeline frees its buffers in order anyway.
 
-The gateway's tests `memory` show the first two, and failed before. The third was measured on a real process, and has no test in the suite.
+The gateway's tests `memory` show the first two, and failed before. crates/quorate/tests/commands/gateway/idle.rs shows the third on a real process: 20 KiB a connection, and 79 without the box.
 The protocol's tests `crowds` show the fourth, and failed before.
 
 Queueing a command now copies it once more. A crowd on a value of 1 MiB is served 32 to a round, and those that the timeout overtakes get `NOTAPPLIED`.

@@ -56,6 +56,7 @@ A full connection now reads up to 8 MiB ahead, and notes when each part came. Th
 | Take unread input to be as old as the last empty socket | A connection that stays busy could never write a settled key again |
 
 The gateway's tests `remedies` have each route and the crowd, and four of the six failed before. The other two pin what must not change. crates/quorate/tests/commands/gateway/remedies.rs has the unparsed write on real processes.
+Each of these was later seen to fail with one rule taken out: the marks, the wait, the refusal of stuck writes, or the exception for loads or for crowds.
 
 Each write now takes a shared lock four times. In three alternating runs of redis-benchmark on 32 cores, with 16 connections 64 deep, that did not show. `SET`s of random keys ran at 47,000 to 55,000 a second,
 and before at 37,000 to 50,000. Those of one key ran at 241,000 to 258,000, and before at 230,000 to 253,000.

@@ -37,7 +37,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | A16 | A liar beside a restore of every disk can still void keys | [restore-voids-intact-keys](bug-restore-voids-intact-keys.md) |
 | A3 | A lifetime can count from a little before its write, with a slow clock or through `put_expiring` | [lifetime-counts-from-an-old-reading](bug-lifetime-counts-from-an-old-reading.md) |
 | B5 | A backup fails if writes outrun its reads, and beside 0.2.0's servers unless the writers pause. None of over five million records was run. With a reader's credential and no sweeper, a crashed transaction can fail it. A stolen credential can stall writes for one second in ten | [backup-holds-half-of-a-transaction](bug-backup-holds-half-of-a-transaction.md) |
-| B14 | django-redis's `incr` and Laravel's rate limiter now raise an error, and still don't work | [frameworks-hide-a-refusal](bug-frameworks-hide-a-refusal.md) |
 | D1 | With full disks, values near 1 MiB and one member out, two open proposals may stop a namespace's updates. It was seen once | [reserve-takes-the-whole-disk](bug-reserve-takes-the-whole-disk.md) |
 | D3 | Bad sectors still need `salvage` if they hit the same key, lie beside a lost disk or 0.2.0's servers, or outlast a restart in mid-merge | [two-bad-sectors-stop-a-group](bug-two-bad-sectors-stop-a-group.md) |
 | D5 | An accept that takes over 10 s to arrive is still outbid, and a listing gives up a member whose page outlasts the timeout | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
@@ -48,7 +47,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 ## Seen once or twice, with no script
 
-- E6: Django's `set_many` is refused past a transaction's limits. The manual now says so, and nothing else changed.
 - A credential that a rotation dropped is still served ciphertext, and passes `status`.
 - After disks are restored from before a rotation, `MSET`s of new keys fail, and so does a gateway's `SET` of an unrepaired key.
 - `import` refuses 0.1.0's export of an empty namespace, which [can't be told from a killed one](bug-empty-export-of-the-first-release.md).
@@ -63,16 +61,14 @@ A name in brackets is a file in journal/.
 
 | | Bug |
 |---|---|
-| K5 | A Redis client's own retry applies a pipeline twice: about 2 million commands, a go-redis that gives no name, over 32 MiB of plain `SET`s from redis-py, or any reconnect with default retries. Jedis and go-redis 9 were never run (gateway-timeouts) |
 | K9 | A resumed import leaves keys alone if someone put the old values back (resumed-jobs) |
 | K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls on a key fail. The owner must then choose between a thief's value and losing keys (rotation-and-restores) |
 | K11 | After all of a group's disks are restored, a carried record that a liar kept can outrank later puts (rotation-and-restores) |
 | K14 | A wrong override, or a server restored with its memory, can lose writes. So can liars, lost disks and old disks that together pass 2f (copies-of-a-server, independent-check) |
 | K16 | A reader's "expired" can go back to "present". The recorded load showed it 40 times (expiry) |
-| K17 | Forwarding gateways trust each other's answers and clocks (routing) |
 | K19 | A revoked or expired writer can plant values through one liar until a rotation (revoked-write-backs) |
 | K21 | A liar and an owner can give a merging replica any number of credentials. At 1 GiB of notes, every commit of every namespace fails (credential-bounds) |
-| K23 | A handshake flood from thousands of networks displaces honest callers (sharing-connections). Password guesses are not limited |
+| K23 | A handshake flood from thousands of networks displaces honest callers (sharing-connections) |
 | K25 | Overload leaves small writes unknown too: 5% of saturated puts through gateways. At twice capacity the wallet mix decays from 154,000 to 45,000 a second (flow-on-separate-machines) |
 | K26 | A client whose rounds take over 3 s can be aborted on every try, and 4,096 transfers in flight give errors with no known cause (sweep-transactions, transactions) |
 | K27 | Nothing mends a status record that a stolen writer has corrupted. New transactions avoid it |
@@ -95,6 +91,11 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 | K13 | Two operator directories can fork the map if the operator wrongly gives `--only-signer` or `--assume-newest`, or beside release 0.2.0 | [killed-apply-lets-the-map-fork](bug-killed-apply-lets-the-map-fork.md) |
 | C4 | A rotation that is made beside release 0.2.0 has no sweep. Until the next one, a key that a dropped writer planted can appear, or its updates can wait for a silent server | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md) |
 | K20 | Until a rotation has heard from every server, a liar can replay a ballot ceiling from 0.1.0 whose signer is kept | [old-ceiling-blocks-updates-again](bug-old-ceiling-blocks-updates-again.md) |
+| B14 | django-redis's `incr` and Laravel's rate limiter need scripts, and raise an error | [frameworks-hide-a-refusal](bug-frameworks-hide-a-refusal.md) |
+| E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bug-set-many-passes-a-transactions-limits.md) |
+| K5 | A Redis library whose retries are on can apply a write twice. Jedis, Lettuce and go-redis 9 were never run | [client-retries-apply-twice](bug-client-retries-apply-twice.md) |
+|  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bug-long-error-shifts-phpredis-replies.md) |
+| K17 | Forwarding gateways trust each other's answers | [forwarding-gateways-trust-each-other](bug-forwarding-gateways-trust-each-other.md) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
 |  | Restoring a group's disks can leave a transaction that spans groups in halves | [restored-disks-split-a-transaction](bug-restored-disks-split-a-transaction.md) |
 
@@ -107,7 +108,5 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 - An unreadable record that is overwritten between two reviews may keep a peer's merges from counting until a restart.
 - A put that erases a validated lock during a snapshot. Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
 - `SETTLE` of keys that were never written spends a full namespace's overdraft. A group that serves reads but stalls writes never counts as silent.
-- After 4,096 unknown writes, every failed comparison of a connection writes.
-- phpredis may stay inside `MULTI` after `UNSUPPORTED`. A client that gives no name and resends, such as an older Lettuce, may apply an unknown `EXEC` twice. A `WATCH` that timed out may record its version later.
 - `TTL` under a wrong clock, and transactions across groups whose clocks differ. Keys that are given one deadline may not expire together if one already had it.
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it.

@@ -32,6 +32,9 @@ $cache = new Illuminate\\Cache\\Repository(new Illuminate\\Cache\\RedisStore($re
 $limiter = new Illuminate\\Cache\\RateLimiter($cache);
 try { CALL; } catch (RedisException $error) { echo $error->getMessage(); }
 """
+FAILED_MULTI = """
+try { $redis->transaction(fn ($it) => $it->hSet("h", "f", "v")); } catch (RedisException) {}
+"""
 
 
 class Django(unittest.TestCase):
@@ -45,6 +48,13 @@ class Django(unittest.TestCase):
         self.assertEqual([cache.has_key("a"), cache.has_key("b")], [False, True])
         cache.delete_many(["b", "visits"])
         self.assertEqual(cache.get_or_set("visits", 7), 7)
+
+    def test_set_many_past_a_transactions_limits_raises_and_stores_nothing(self) -> None:
+        for count, size in [(10, 30_000), (1100, 1)]:
+            values = {f"many{count}.{index}": "v" * size for index in range(count)}
+            with self.assertRaises(redis.ResponseError):
+                cache.set_many(values)
+            self.assertEqual(cache.get_many(values), {})
 
     def test_sessions(self) -> None:
         session = SessionStore()
@@ -72,6 +82,7 @@ class Scripts(unittest.TestCase):
         for database, call, cause in [
             ("0", '$limiter->hit("login")', "unknown command 'EVAL'"),
             ("0", "$cache->flush()", "unknown command 'FLUSHDB'"),
+            ("0", FAILED_MULTI + '$cache->put("a", 1, 60)', "until DISCARD"),
             ("1", '$limiter->tooManyAttempts("login", 5)', "only database 0"),
         ]:
             command = ["php", "-r", LARAVEL.replace("CALL", call), database]

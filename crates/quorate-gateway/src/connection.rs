@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::admission::Strangers;
 use crate::budget::{Account, Budget};
 use crate::deadlines::{Arrival, Deadlines};
+use crate::guesses::Source;
 use crate::heartbeat::Heartbeat;
 use crate::input::Input;
 use crate::lanes::Lanes;
@@ -57,6 +58,7 @@ pub(crate) struct Shared<S> {
 /// What is known of a connection before it is read.
 pub(crate) struct Accepted {
     pub(crate) id: i64,
+    pub(crate) source: Source,
     /// Of the thread that serves it.
     pub(crate) heartbeat: Arc<Heartbeat>,
     /// How long its first input may have waited for it to be accepted.
@@ -68,7 +70,7 @@ pub(crate) async fn serve<S: Store>(
     accepted: Accepted,
     shared: &Shared<S>,
 ) -> io::Result<()> {
-    let Accepted { id, heartbeat, delay } = accepted;
+    let Accepted { id, source, heartbeat, delay } = accepted;
     let deadlines = Deadlines::new(shared.timeout, Instant::now() - delay);
     let window = Window::new(shared.in_flight.clone(), shared.timeout);
     let sender = Sender::new(shared.unanswered.clone());
@@ -81,7 +83,7 @@ pub(crate) async fn serve<S: Store>(
         delay,
         paused_before: None,
         account: Account::new(shared.budget.clone()),
-        session: Session::new(id, shared.password.clone()),
+        session: Session::new(id, source, shared.password.clone()),
         is_stranger: true,
         pipeline: Pipeline::new(lanes),
         parser: Parser::new(),

@@ -11,6 +11,7 @@
 //! | What is bounded | By |
 //! |---|---|
 //! | Connections | `admission`, and `stall` for a peer that keeps one waiting |
+//! | Wrong passwords | `guesses` |
 //! | Memory | `budget`. A `batch` reserves its replies' room before it writes |
 //! | Operations in flight | `window` |
 //! | The time to answer | `deadlines`, and `heartbeat` for a thread that was paused |
@@ -29,6 +30,7 @@ mod deadlines;
 mod describe;
 mod expiry;
 mod forward;
+mod guesses;
 mod heartbeat;
 mod input;
 mod lanes;

@@ -12,6 +12,7 @@ use crate::command::is;
 use crate::resp::{Protocol, Reply};
 use crate::store::Failure;
 
+pub(crate) const UNSUPPORTED: &str = "UNSUPPORTED";
 /// A part of the script with which django-redis and django-valkey increment a key.
 const DJANGO_INCREMENT: &str = ".call('INCRBY', KEYS[1], ARGV[1])";
 
@@ -59,7 +60,7 @@ impl Library {
     /// phpredis must raise it.
     pub(crate) fn unsupported(self, protocol: Protocol, cause: impl Display) -> Reply {
         match (self, protocol) {
-            (Self::Unnamed, Protocol::Resp2) => Reply::Error(format!("UNSUPPORTED {cause}")),
+            (Self::Unnamed, Protocol::Resp2) => Reply::Error(format!("{UNSUPPORTED} {cause}")),
             _ => Reply::error(cause),
         }
     }

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use tokio_util::either::Either;
 
 use crate::Listen;
+use crate::guesses::Source;
 
 /// Pools open thousands of connections at once.
 const BACKLOG: u32 = 4096;
@@ -89,6 +90,14 @@ impl Listener {
             Self::Tcp(listener) => Either::Left(listener.accept().await?.0),
             Self::Unix(listener, ..) => Either::Right(listener.accept().await?.0),
         })
+    }
+}
+
+/// It fails if the peer has reset the connection.
+pub(crate) fn source(stream: &Stream) -> io::Result<Source> {
+    match stream {
+        Either::Left(tcp) => tcp.peer_addr().map(|address| address.ip().into()),
+        Either::Right(_) => Ok(Source::LOCAL),
     }
 }
 

@@ -11,9 +11,13 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
 
+use crate::guesses::{Guess, Guesses, Source};
 use crate::{Args, Listen};
 
 const MAX_PASSWORD: usize = 1024;
+/// Guesses of a password this long are not limited. A limit lets a guesser shut out the callers that
+/// share its address, as behind a proxy.
+const LONG_PASSWORD: usize = 32;
 
 pub(crate) struct Security {
     pub(crate) password: Option<Password>,
@@ -39,13 +43,17 @@ impl Security {
     }
 }
 
-/// A password's digest, so that comparing takes the same time whatever the lengths.
 #[derive(Clone)]
-pub(crate) struct Password(Digest);
+pub(crate) struct Password {
+    /// Comparing digests takes the same time whatever the lengths.
+    digest: Digest,
+    guesses: Option<Arc<Guesses>>,
+}
 
 impl Password {
     pub(crate) fn new(password: &str) -> Self {
-        Self(digest(&SHA256, password.as_bytes()))
+        let guesses = (password.len() < LONG_PASSWORD).then(Arc::default);
+        Self { digest: digest(&SHA256, password.as_bytes()), guesses }
     }
 
     fn load(path: &Path) -> anyhow::Result<Self> {
@@ -61,8 +69,14 @@ impl Password {
         Ok(Self::new(password))
     }
 
-    pub(crate) fn matches(&self, given: &[u8]) -> bool {
-        verify_slices_are_equal(self.0.as_ref(), digest(&SHA256, given).as_ref()).is_ok()
+    pub(crate) fn check(&self, given: &[u8], source: Source) -> Guess {
+        let given: [u8; 32] = digest(&SHA256, given).as_ref().try_into().expect("it has 32 bytes");
+        let is_right = verify_slices_are_equal(self.digest.as_ref(), &given).is_ok();
+        match &self.guesses {
+            Some(guesses) => guesses.count(source, given, is_right),
+            None if is_right => Guess::Right,
+            None => Guess::Wrong,
+        }
     }
 }
 
@@ -202,7 +216,9 @@ mod tests {
         for saved in ["a secret", "a secret\n", "\u{feff}a secret\r\n\r\n"] {
             std::fs::write(&file, saved).unwrap();
             let password = Security::load(&args).unwrap().password.unwrap();
-            assert!(password.matches(b"a secret") && !password.matches(b"a secre"));
+            let guesses =
+                ["a secret", "a secre"].map(|it| password.check(it.as_bytes(), Source::LOCAL));
+            assert_eq!(guesses, [Guess::Right, Guess::Wrong]);
         }
         for saved in ["", "\n", "two\nlines"] {
             std::fs::write(&file, saved).unwrap();

@@ -27,7 +27,7 @@ use crate::clients::{Clients, Current};
 use crate::connection::{self, Accepted, Shared};
 use crate::forward::{Agent, Origin};
 use crate::limits::{DEFAULT_TIMEOUT, PATIENCE, SHARED_BYTES, STOCK_TIMEOUT};
-use crate::listener::{Listener, Stream, await_delivery, detach, has_input};
+use crate::listener::{Listener, Stream, await_delivery, detach, has_input, source};
 use crate::metrics::Metrics;
 use crate::probe::{Probe, Readings};
 use crate::security::{Security, Tls};
@@ -184,9 +184,10 @@ async fn accept(
         // Under TLS, a peer sends commands only after the gateway has answered it.
         let has_waited = !pause.is_zero() && tls.is_none() && has_input(&stream);
         let delay = if has_waited { pause } else { Duration::ZERO };
+        let Ok(source) = source(&stream) else { continue };
         let (stream, tls, shared) = (detach(stream), tls.map(Tls::acceptor), shared.clone());
         threads.spawn(connections, |heartbeat| {
-            let (accepted, own) = (Accepted { id, heartbeat, delay }, shared.clone());
+            let (accepted, own) = (Accepted { id, source, heartbeat, delay }, shared.clone());
             let may_be_stranger = tls.is_some() || shared.password.is_some();
             // Each future that wraps this one would hold it twice.
             let talk = Box::pin(async move { converse(stream?()?, tls, accepted, &own).await });

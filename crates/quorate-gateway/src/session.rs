@@ -9,7 +9,8 @@ use crate::call::Call;
 use crate::command::{self, COMMANDS, Command, Gather, Handler, Work, check_keys, is};
 use crate::describe::{REDIS_VERSION, unknown_subcommand};
 use crate::expiry::too_distant;
-use crate::library::Library;
+use crate::guesses::{Guess, Source};
+use crate::library::{Library, UNSUPPORTED};
 use crate::resp::{Protocol, Reply, integer, quote};
 use crate::security::Password;
 use crate::transaction::Transaction;
@@ -20,6 +21,7 @@ const NO_SCRIPTS: &str = "UNSUPPORTED the gateway runs no scripts, which django-
 
 pub(crate) struct Session {
     id: i64,
+    source: Source,
     password: Option<Password>,
     name: Option<Bytes>,
     /// The keys under WATCH, and the commands since MULTI.
@@ -28,6 +30,9 @@ pub(crate) struct Session {
     in_transaction: bool,
     /// Whether a command of the transaction has been refused, so that EXEC must fail.
     is_spoiled: bool,
+    /// Whether phpredis may have raised that refusal. Its caller then never sends EXEC, and would take
+    /// QUEUED for the success of each later command.
+    may_be_stranded: bool,
     /// Whether the last SELECT asked for a database that does not exist. Some clients go on after
     /// the error, and their commands are not meant for this one.
     wants_other_database: bool,
@@ -52,15 +57,17 @@ pub(crate) struct Plan<'a> {
 }
 
 impl Session {
-    pub(crate) fn new(id: i64, password: Option<Password>) -> Self {
+    pub(crate) fn new(id: i64, source: Source, password: Option<Password>) -> Self {
         Self {
             id,
+            source,
             authenticated: password.is_none(),
             password,
             name: None,
             transaction: Transaction::default(),
             in_transaction: false,
             is_spoiled: false,
+            may_be_stranded: false,
             wants_other_database: false,
             wants_tracking: false,
             protocol: Protocol::default(),
@@ -117,6 +124,8 @@ impl Session {
     /// Notes that a command is refused with `error`, so that no part of its transaction runs.
     pub(crate) fn refuse(&mut self, error: Reply) -> Reply {
         self.is_spoiled |= self.in_transaction;
+        self.may_be_stranded |= self.in_transaction
+            && matches!(&error, Reply::Error(text) if text.starts_with(UNSUPPORTED));
         error
     }
 
@@ -199,6 +208,9 @@ impl Session {
             }
             Self { wants_tracking: true, .. } => {
                 "tracking is not supported, and commands are refused until CLIENT TRACKING OFF"
+            }
+            Self { may_be_stranded: true, .. } => {
+                "a command of this transaction was refused, and so are the others until DISCARD"
             }
             _ => return Ok(()),
         };
@@ -317,13 +329,21 @@ impl Session {
     }
 
     fn log_in(&mut self, user: &[u8], given: &[u8]) -> Result<(), Reply> {
-        let matches = self.password.as_ref().is_none_or(|password| password.matches(given));
-        if !matches || user != b"default" {
-            let wrong = "WRONGPASS invalid username-password pair or user is disabled.";
-            return Err(Reply::Error(wrong.into()));
+        let guess = match &self.password {
+            _ if user != b"default" => Guess::Wrong,
+            Some(password) => password.check(given, self.source),
+            None => Guess::Right,
+        };
+        self.authenticated |= guess == Guess::Right;
+        match guess {
+            Guess::Right => Ok(()),
+            Guess::Wrong => Err(Reply::Error(
+                "WRONGPASS invalid username-password pair or user is disabled.".into(),
+            )),
+            Guess::TooSoon => Err(Reply::error(
+                "too many wrong passwords have come from this address; try again in a second",
+            )),
         }
-        self.authenticated = true;
-        Ok(())
     }
 
     pub(crate) fn client(&mut self, arguments: &[Bytes]) -> Reply {
@@ -378,7 +398,8 @@ impl Session {
     }
 
     pub(crate) fn reset(&mut self, _: &[Bytes]) -> Reply {
-        *self = Self { library: self.library, ..Self::new(self.id, self.password.take()) };
+        *self =
+            Self { library: self.library, ..Self::new(self.id, self.source, self.password.take()) };
         Reply::Status("RESET")
     }
 
@@ -423,7 +444,7 @@ impl Session {
     }
 
     fn end_transaction(&mut self) -> Transaction {
-        (self.in_transaction, self.is_spoiled) = (false, false);
+        (self.in_transaction, self.is_spoiled, self.may_be_stranded) = (false, false, false);
         std::mem::take(&mut self.transaction)
     }
 }

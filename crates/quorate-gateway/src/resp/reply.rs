@@ -5,6 +5,9 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 
+/// phpredis reads no more of an error to `EXEC`, and takes the rest for the next reply.
+const MAX_ERROR: usize = 250;
+
 /// The version of RESP that a connection has chosen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Protocol {
@@ -86,12 +89,11 @@ impl Reply {
         let resp3 = protocol == Protocol::Resp3;
         match self {
             Self::Status(text) => line(b'+', text.as_bytes(), out),
-            // A cause can quote a replica, and a line break in it would forge a reply.
-            Self::Error(text) => line(b'-', text.replace(char::is_control, " ").as_bytes(), out),
+            Self::Error(text) => line(b'-', one_line(text).as_bytes(), out),
             Self::Broken(text) => {
                 // phpredis takes each stray byte for an item.
                 header(b'*', text.len() + 4, out);
-                line(b'?', text.replace(char::is_control, " ").as_bytes(), out);
+                line(b'?', one_line(text).as_bytes(), out);
             }
             Self::Integer(number) => header(b':', *number, out),
             Self::Bulk(bytes) => blob(b'$', bytes, out),
@@ -115,6 +117,18 @@ impl Reply {
             Self::Verbatim(text) => blob(b'$', text.as_bytes(), out),
         }
     }
+}
+
+/// An error's text as it is sent. A long one loses its middle, since its end says how to go on.
+fn one_line(text: &str) -> String {
+    // A cause can quote a replica, and a line break in it would forge a reply.
+    let mut text = text.replace(char::is_control, " ");
+    if text.len() > MAX_ERROR {
+        let kept = (MAX_ERROR - "...".len()) / 2;
+        let middle = text.floor_char_boundary(kept)..text.ceil_char_boundary(text.len() - kept);
+        text.replace_range(middle, "...");
+    }
+    text
 }
 
 fn line(kind: u8, text: &[u8], out: &mut Vec<u8>) {

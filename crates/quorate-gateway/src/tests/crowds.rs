@@ -98,7 +98,8 @@ async fn a_set_does_not_stand_in_for_an_erase_which_ends_more() {
     sleep(MOMENT).await;
     let mut erase = gateway.send_and_close("ERASE k").await;
     let mut set = gateway.send_and_close("SET k new").await;
-    assert_eq!(erase.replies().await + &set.replies().await, "+OK|+OK|");
+    let replies = join_all([open.replies(), erase.replies(), set.replies()]).await;
+    assert_eq!(replies, ["+OK|"; 3]);
     assert_eq!(gateway.connect().ask("GET k").await, "$3|new|");
 }
 

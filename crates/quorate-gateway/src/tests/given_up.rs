@@ -121,3 +121,18 @@ async fn a_shutdown_answers_a_slowed_pipeline_within_one_timeout() {
     assert_eq!(gateway.started().len(), saved);
     assert!(replies[saved..].iter().all(|reply| reply.starts_with("-NOTAPPLIED")));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_with_too_many_unknown_writes_to_remember_settles_every_key_that_it_updates() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.state().usual_fate = Some(Fate::Unknown);
+    peer.send(each("INCR", 4097)).await;
+    assert!(peer.first_lines(4097).await.iter().all(|reply| reply.starts_with("-UNKNOWN")));
+    sleep(DEFAULT_TIMEOUT).await;
+    gateway.state().usual_fate = None;
+    gateway.started();
+    assert_eq!(peer.ask("SETNX 4096 other|DEL absent").await, ":0|:0|");
+    assert_eq!(gateway.started(), ["rewrite"; 2]);
+    assert_eq!(peer.ask("GET 4096|GET absent").await, "$1|1|$-1|");
+}

@@ -7,6 +7,7 @@ mod failed_exec;
 mod given_up;
 mod lifetimes;
 mod limits;
+mod logins;
 mod memory;
 mod mends;
 mod ordering;
@@ -34,6 +35,7 @@ use crate::action::{Value, convert};
 use crate::budget::Budget;
 use crate::call::Call;
 use crate::connection::{self, Accepted, Shared};
+use crate::guesses::Source;
 use crate::heartbeat::Heartbeat;
 use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
 use crate::mend;
@@ -253,7 +255,12 @@ impl Gateway {
     fn connect(&self) -> Peer {
         let (stream, theirs) = tokio::io::duplex(1 << 16);
         let shared = self.0.clone();
-        let accepted = Accepted { id: 7, heartbeat: self.1.clone(), delay: Duration::ZERO };
+        let accepted = Accepted {
+            id: 7,
+            heartbeat: self.1.clone(),
+            delay: Duration::ZERO,
+            source: Source::LOCAL,
+        };
         let task = tokio::spawn(async move { connection::serve(theirs, accepted, &shared).await });
         Peer { stream, task }
     }

@@ -71,3 +71,16 @@ async fn a_refused_watch_aborts_the_next_transaction() {
         assert!(peer.ask("MULTI|INCR j|EXEC").await.ends_with("|*1|:1|"));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_a_refusal_has_left_inside_multi_gets_no_command_confirmed() {
+    let mut peer = Gateway::new().connect();
+    for (end, reply) in [("DISCARD", "+OK|"), ("EXEC", "-EXECABORT")] {
+        assert!(peer.ask("MULTI|SET a 1|HSET h f v").await.starts_with("+OK|+QUEUED|-UNSUPPORTED"));
+        for command in ["SET b 1", "GET b"] {
+            assert!(peer.ask(command).await.starts_with("-UNSUPPORTED not executed"));
+        }
+        assert!(peer.ask(end).await.starts_with(reply));
+        assert_eq!(peer.ask("MULTI|GET b|EXEC").await, "+OK|+QUEUED|*1|$-1|");
+    }
+}

@@ -2,10 +2,12 @@
 
 mod forwarding;
 mod given_up;
+mod idle;
 mod pauses;
 mod remedies;
 mod renewal;
 mod stopping;
+mod watches;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
