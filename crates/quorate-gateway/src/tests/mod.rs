@@ -15,6 +15,7 @@ mod pauses;
 mod refusals;
 mod remedies;
 mod transactions;
+mod turns;
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
