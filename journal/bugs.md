@@ -43,7 +43,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | D8 | A full namespace may refuse the delete of a 0.1.0 key with a long name and a tiny value. Accepted proposals can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md) |
 | D12 | On an overloaded machine, up to a tenth of the admitted writes of large values still end as unknown | [overload-of-large-values-ends-as-unknown](bug-overload-of-large-values-ends-as-unknown.md) |
 | D13 | A paused crowd of 0.2.0's clients still takes a turn each | [paused-crowd-blocks-a-key](bug-paused-crowd-blocks-a-key.md) |
-|  | Under a skewed clock, transactions that keep recreating a key with a short lifetime may still starve a reader | [one-member-starves-a-merged-transaction](bug-one-member-starves-a-merged-transaction.md) |
 
 ## Seen once or twice, with no script
 
@@ -65,7 +64,6 @@ A name in brackets is a file in journal/.
 | K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls on a key fail. The owner must then choose between a thief's value and losing keys (rotation-and-restores) |
 | K11 | After all of a group's disks are restored, a carried record that a liar kept can outrank later puts (rotation-and-restores) |
 | K14 | A wrong override, or a server restored with its memory, can lose writes. So can liars, lost disks and old disks that together pass 2f (copies-of-a-server, independent-check) |
-| K16 | A reader's "expired" can go back to "present". The recorded load showed it 40 times (expiry) |
 | K19 | A revoked or expired writer can plant values through one liar until a rotation (revoked-write-backs) |
 | K21 | A liar and an owner can give a merging replica any number of credentials. At 1 GiB of notes, every commit of every namespace fails (credential-bounds) |
 | K23 | A handshake flood from thousands of networks displaces honest callers (sharing-connections) |

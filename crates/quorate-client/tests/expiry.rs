@@ -164,3 +164,27 @@ fn a_wrong_clock_expires_nothing_early_and_serves_nothing_late() -> Result<(), E
     assert!(times.has_passed(times.earlier) && !times.has_passed(times.earlier + 1));
     Ok(())
 }
+
+/// To the client, its own clock is 1.9 s ahead, and has passed the deadline.
+#[test]
+fn a_fast_clock_delays_no_read_of_a_live_key_beside_a_deleted_one() -> Result<(), Error> {
+    let (cluster, set_leads) = skewed_cluster();
+    let client = cluster.client();
+    // One member is a liar that backs the client.
+    set_leads([-1900, -1900, -1900, 0]);
+    let write = |lease: Option<Content>, gone: Option<Content>| {
+        let key = |name: &str| Declared { name: name.into(), may_write: true, required: None };
+        let set = move |all: &mut [_]| all.clone_from_slice(&[lease.clone(), gone.clone()]);
+        futures_executor::block_on(client.transact_declared(vec![key("lease"), key("gone")], set))
+    };
+    // On a busy machine the key may really expire first.
+    for _ in 0..5 {
+        write(None, Some(Content::string(Vec::new())))?;
+        let deadline = Some(Now::read().wall - SECOND / 100);
+        write(Some(Content { deadline, ..Content::string(Vec::new()) }), None)?;
+        if futures_executor::block_on(client.snapshot(["lease", "gone"]))?[0].is_some() {
+            return Ok(());
+        }
+    }
+    panic!("every snapshot waited until the key had expired");
+}

@@ -12,6 +12,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::ArgGroup;
 use futures_executor::block_on;
 use quorate_client::{Certificate, Client, Content, MAX_VALUE};
+use quorate_protocol::time::Now;
 use serde_json::{Value, json};
 
 use crate::cli::Global;
@@ -194,7 +195,9 @@ fn show_ttl(client: &Client, key: &[u8], global: &Global) -> anyhow::Result<Exit
     let content = client.get_content(key).wait()?;
     let left = match content {
         Some(Content { deadline: Some(deadline), .. }) => {
-            Some(deadline.saturating_sub(client.times(key).wait()?.later) / 1000)
+            // A lifetime that this machine has set counts from its own clock, if that is ahead.
+            let now = client.times(key).wait()?.later.max(Now::read().wall);
+            Some(deadline.saturating_sub(now) / 1000)
         }
         _ => None,
     };

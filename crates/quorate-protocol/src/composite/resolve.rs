@@ -4,12 +4,13 @@
 //! intent or a deadline goes on here, and ends with a plaintext that has no intent and has not expired.
 
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Poll;
 
 use super::executor::Handle;
 use super::expiry;
 use super::transaction::intent::{self, intent_of};
+use super::transaction::renewal;
 use crate::client::{Cause, Failure, Operation, Success, Times};
 use crate::envelope::{self, Content, Envelope, Nonce, Space};
 use crate::error::{Error, Reason};
@@ -81,7 +82,7 @@ impl Sequel {
                 } else {
                     Rest::Update
                 };
-                let update = Update(Arc::new(std::mem::replace(operation, Operation::Get).into()));
+                let update = Update::new(std::mem::replace(operation, Operation::Get));
                 *operation = update.guarded(None);
                 (rest(update), latest)
             }
@@ -104,10 +105,7 @@ impl Sequel {
         async move {
             self.finish(&handle, found).await.map_err(|error| Failure {
                 outcome_unknown: error.is_outcome_unknown(),
-                cause: match error.reason() {
-                    Reason::Protocol(cause) => cause.clone(),
-                    _ => Cause::BadStatus,
-                },
+                cause: cause_of(error.reason()),
             })
         }
     }
@@ -131,54 +129,92 @@ impl Sequel {
             }
             Rest::Update(update) => {
                 let found = intent::write_through(handle, self.id, found, || update.guarded(None));
-                expiry::write_through(handle, call, found.await?, |times| {
-                    update.guarded(Some(times))
-                })
-                .await
+                let guarded = |times| update.guarded(Some(times));
+                let found = expiry::write_through(handle, call, found.await?, guarded).await?;
+                if !update.lock().is_renewal {
+                    return Ok(found);
+                }
+                renewal::renew(handle, found, move |found| at_once(update.lock().call(found))).await
             }
         }
     }
 }
 
+fn cause_of(reason: &Reason) -> Cause {
+    match reason {
+        Reason::Protocol(cause) => cause.clone(),
+        Reason::Undecided(undecided) => cause_of(&undecided.1),
+        _ => Cause::BadStatus,
+    }
+}
+
+/// A function that has no answer yet writes nothing.
+fn at_once(answer: Poll<Option<Vec<u8>>>) -> Option<Vec<u8>> {
+    if let Poll::Ready(written) = answer { written } else { None }
+}
+
 /// A caller's update, which can be started again.
 #[derive(Clone)]
-struct Update(Arc<Mutex<Operation>>);
+struct Update(Arc<Mutex<Function>>);
+
+struct Function {
+    operation: Operation,
+    /// Whether its last result was not written because that would have renewed the key.
+    is_renewal: bool,
+}
+
+impl Function {
+    fn call(&mut self, found: Option<&[u8]>) -> Poll<Option<Vec<u8>>> {
+        match &mut self.operation {
+            Operation::Poll(function) => function(found),
+            Operation::Swap(swap) => Poll::Ready(swap.1(found)),
+            Operation::Update(function) | Operation::Overwrite(_, function) => {
+                Poll::Ready(function(found))
+            }
+            _ => unreachable!("no other operation has a function"),
+        }
+    }
+}
 
 impl Update {
-    /// An operation like it, which writes nothing over an intent and keeps the key's mark. Over a
-    /// deadline it writes only if that has not passed by `times`, unless it is an overwrite.
+    fn new(operation: Operation) -> Self {
+        Self(Arc::new(Mutex::new(Function { operation, is_renewal: false })))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Function> {
+        self.0.lock().expect("its function catches panics")
+    }
+
+    /// An operation like it, which writes nothing over an intent and keeps the key's mark. Unless it is
+    /// an overwrite, it writes over a deadline only if `times` are before that, and never renews a key.
     fn guarded(&self, times: Option<Times>) -> Operation {
         let update = self.clone();
-        let at_once = |update: Self| {
-            Box::new(move |found: Option<&[u8]>| match update.call(found, times) {
-                Poll::Ready(written) => written,
-                Poll::Pending => None,
-            })
-        };
-        match &*self.0.lock().expect("its function catches panics") {
+        let quick =
+            |update: Self| Box::new(move |found: Option<&[u8]>| at_once(update.call(found, times)));
+        match &self.lock().operation {
             Operation::Poll(_) => Operation::Poll(Box::new(move |found| update.call(found, times))),
-            Operation::Swap(swap) => Operation::Swap(Box::new((swap.0, at_once(update)))),
-            Operation::Overwrite(size, _) => Operation::Overwrite(*size, at_once(update)),
-            _ => Operation::Update(at_once(update)),
+            Operation::Swap(swap) => Operation::Swap(Box::new((swap.0, quick(update)))),
+            Operation::Overwrite(size, _) => Operation::Overwrite(*size, quick(update)),
+            _ => Operation::Update(quick(update)),
         }
     }
 
     fn call(&self, found: Option<&[u8]>, times: Option<Times>) -> Poll<Option<Vec<u8>>> {
         let old = found.and_then(envelope::unless_plain);
-        let mut operation = self.0.lock().expect("its function catches panics");
-        let is_blind = matches!(*operation, Operation::Overwrite(..));
-        let may_have_passed = |deadline| times.is_none_or(|times| times.has_passed(deadline));
+        let mut function = self.lock();
+        function.is_renewal = false;
+        let is_blind = matches!(function.operation, Operation::Overwrite(..));
+        let may_have_passed = |deadline| times.is_none_or(|times| !times.is_before(deadline));
         if old.is_some_and(|old| old.intent.is_some())
             || !is_blind && expiry::deadline_of(found).is_some_and(may_have_passed)
         {
             return Poll::Ready(None);
         }
-        let written = match &mut *operation {
-            Operation::Poll(function) => std::task::ready!(function(found)),
-            Operation::Swap(swap) => swap.1(found),
-            Operation::Update(function) | Operation::Overwrite(_, function) => function(found),
-            _ => unreachable!("no other operation has a function"),
-        };
+        let written = std::task::ready!(function.call(found));
+        function.is_renewal = !is_blind && expiry::renews(found, written.as_deref());
+        if function.is_renewal {
+            return Poll::Ready(None);
+        }
         let Some(mark) = old.and_then(|old| old.mark) else { return Poll::Ready(written) };
         let new = written.as_deref().and_then(Envelope::decode);
         Poll::Ready(new.map(|new| Envelope { mark: Some(mark), ..new }.encode()))

@@ -1,22 +1,25 @@
 //! What time it is, for a key's deadline.
 //!
 //! A client has two times: its own and the replicas'. With f liars and one wrong clock, the earlier
-//! of them is never ahead of the true time, and the later is never behind it.
+//! of them is never ahead of the true time, and the later is never behind it. A deadline between the
+//! two is in doubt, and a call waits that out, as Spanner does with its TrueTime.
 
 use std::ops::RangeInclusive;
 
 use super::quorum::Faults;
-use crate::time::{Micros, Now, SECOND};
+use crate::time::{MILLISECOND, Micros, Now, SECOND};
 
 /// How far a client's clock may be from the replicas'.
 pub const CLOCK_TOLERANCE: Micros = 2 * SECOND;
+/// How far two clocks may differ and both count as right.
+pub const CLOCK_AGREEMENT: Micros = 100 * MILLISECOND;
 
 /// A client's time and the replicas', since the Unix epoch. They agree within [`CLOCK_TOLERANCE`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Times {
     /// A deadline has passed only if this has reached it.
     pub earlier: Micros,
-    /// A new deadline counts from this.
+    /// A key is found only if this is short of its deadline. A new deadline counts from this.
     pub later: Micros,
 }
 
@@ -24,6 +27,16 @@ impl Times {
     /// Whether a key with this deadline has expired.
     pub fn has_passed(&self, deadline: Micros) -> bool {
         deadline <= self.earlier
+    }
+
+    /// Whether a key with this deadline was alive when the clocks were read.
+    pub(crate) fn is_before(&self, deadline: Micros) -> bool {
+        self.later < deadline
+    }
+
+    /// Whether this deadline has passed by every right clock, so that no later call finds its key alive.
+    pub(crate) fn has_passed_for_all(&self, deadline: Micros) -> bool {
+        self.has_passed(deadline.saturating_add(CLOCK_AGREEMENT))
     }
 
     /// Brings `later` up to date, for times that were asked for at `asked` and have come by `now`.
@@ -51,8 +64,10 @@ pub(crate) fn times(
     let (first, last) = own.into_inner();
     let replicas = last.clamp(lowest, highest);
     let own = replicas.clamp(first.min(last), last);
-    let times = Times { earlier: own.min(replicas), later: own.max(replicas) };
-    let gap = times.later - times.earlier;
+    let (earlier, later) = (own.min(replicas), own.max(replicas));
+    // Unless f is 0, a right clock is among 2f+1. So the client's fast clock leaves nothing in doubt.
+    let ceiling = if faults.0 > 0 { clocks[2 * faults.0].1 } else { later };
+    let (times, gap) = (Times { earlier, later: later.min(ceiling) }, later - earlier);
     Some(if gap <= CLOCK_TOLERANCE { Ok(times) } else { Err(gap) })
 }
 
@@ -79,6 +94,10 @@ fn liars_and_one_wrong_clock_move_neither_time_the_wrong_way() {
         (&[100, 100][..], 100..=100, None),
         (&[100, 100, 900], 100..=100, Some(Ok((100, 100)))),
         (&[0, 100, 100], 100..=100, Some(Ok((100, 100)))),
+        // 2f+1 members overrule the client's fast clock.
+        (&[100, 100, 100], 102..=102, Some(Ok((100, 100)))),
+        (&[100, 100, 100, 900], 102..=102, Some(Ok((100, 100)))),
+        (&[0, 99, 100], 100..=100, Some(Ok((99, 100)))),
         // A liar backs the client's wrong clock.
         (&[100, 100, 102], 102..=102, Some(Ok((100, 102)))),
         (&[98, 100, 100, 100], 98..=98, Some(Ok((98, 100)))),

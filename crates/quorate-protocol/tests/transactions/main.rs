@@ -1,6 +1,7 @@
 //! The real rules for transactions, over atomic keys, in schedules that each test writes out.
 
 mod cuts;
+mod deadlines;
 mod floods;
 mod full;
 mod giving_up;

@@ -76,7 +76,7 @@ fn a_short_lifetime_starves_no_call_that_also_reads_a_deleted_key() {
     world.lag = 1200 * MILLISECOND;
     let mut calls = Vec::new();
     for _ in 0..20 {
-        drop(world.set(&renewer, "lease", (1, Some(world.time - 200 * MILLISECOND))));
+        drop(world.set(&renewer, "lease", (1, Some(world.time + 1000 * MILLISECOND))));
         world.pass(200 * MILLISECOND);
         let read = client.transact_declared(world.deadline(), declare("n lease gone"), |_| ());
         calls.push((read, client.snapshot(world.deadline(), names("lease gone"))));

@@ -42,6 +42,8 @@ pub struct World {
     pub time: Micros,
     /// How far the earlier time is behind.
     pub lag: Micros,
+    /// How far both times are behind.
+    pub offset: Micros,
     pub fate: Schedule,
     /// Whether the namespace is at its quota.
     pub is_full: bool,
@@ -55,6 +57,8 @@ pub struct World {
     clients: Vec<Option<Executor>>,
     started: Vec<Started>,
     dangling: Vec<(Id, Operation)>,
+    /// The results of the operations that [`World::start`] has started.
+    results: Vec<Result<Success, Failure>>,
 }
 
 /// Only the first 15 bytes of a name count.
@@ -76,6 +80,18 @@ pub fn declare(keys: &str) -> Vec<Declared> {
     names(keys).into_iter().map(|name| Declared { name, may_write: true, required: None }).collect()
 }
 
+fn sift(
+    executor: &mut Executor,
+    mut outputs: Vec<Output>,
+    results: &mut Vec<Result<Success, Failure>>,
+) {
+    executor.sift(&mut outputs, |_| {});
+    for output in outputs {
+        let Output::Done(_, result) = output else { unreachable!("only results go in") };
+        results.push(result);
+    }
+}
+
 impl World {
     pub fn new() -> Self {
         let (records, clients, started, dangling) = Default::default();
@@ -84,6 +100,7 @@ impl World {
         Self {
             time: 1000 * SECOND,
             lag: 0,
+            offset: 0,
             is_full: false,
             fate,
             layout,
@@ -94,6 +111,7 @@ impl World {
             clients,
             started,
             dangling,
+            results: Vec::new(),
         }
     }
 
@@ -133,6 +151,25 @@ impl World {
         let content = Some(Content { deadline, ..Content::string(vec![value]) });
         client
             .transact_declared(self.deadline(), declare(keys), move |all| all.fill(content.clone()))
+    }
+
+    /// Starts an operation as the driver of the client with this number does. One may be under way.
+    pub fn start(&mut self, client: usize, name: &str, mut operation: Operation) {
+        let (id, deadline) = (id(Space::User, name.as_bytes()), self.time + 30 * SECOND);
+        let (now, growth) = (Now { steady: self.time, wall: self.time }, Growth::None);
+        let executor = self.clients[client].as_mut().unwrap();
+        executor.follow(now, 0, (id, &mut operation), &(deadline..=deadline));
+        self.started.push(Started { client, token: 0, id, operation, growth, deadline });
+    }
+
+    /// Waits for that operation.
+    pub fn finish(&mut self) -> Result<Success, Failure> {
+        let end = self.time + 60 * SECOND;
+        while self.results.is_empty() {
+            assert!(self.time < end, "the operation never ends");
+            self.round();
+        }
+        self.results.remove(0)
     }
 
     /// The key's record as it is.
@@ -199,6 +236,7 @@ impl World {
                 let (operation, growth) = operation.bare();
                 self.started.push(Started { client, token, id, operation, growth, deadline });
             });
+            sift(executor, Vec::new(), &mut self.results);
         }
         self.operations += self.started.len() - earlier;
         self.peak = self.peak.max(self.started.len());
@@ -228,7 +266,7 @@ impl World {
                 }
             };
             let executor = self.clients[client].as_mut().unwrap();
-            executor.sift(&mut vec![Output::Done(token, result)], |_| {});
+            sift(executor, vec![Output::Done(token, result)], &mut self.results);
         }
     }
 
@@ -246,8 +284,10 @@ impl World {
             Operation::Put(plaintext) => Some(plaintext.clone()),
             Operation::Update(function) => function(found),
             Operation::Poll(function) => std::task::ready!(function(found)),
-            Operation::Clock(_) => {
-                let times = Times { earlier: self.time - self.lag, later: self.time };
+            // A real client may answer with any clocks from that moment on.
+            Operation::Clock(since) => {
+                let later = since.wall.saturating_sub(self.offset);
+                let times = Times { earlier: later.saturating_sub(self.lag), later };
                 success.times = Some(Box::new(times));
                 None
             }

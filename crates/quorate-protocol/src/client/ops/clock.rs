@@ -12,7 +12,7 @@ use crate::client::jobs::{Completion, JobId};
 use crate::client::{Cause, Cipher, Client, Progress, Success};
 use crate::map::GroupId;
 use crate::record::Id;
-use crate::rules::clock::{self, Times};
+use crate::rules::clock::{self, CLOCK_AGREEMENT, Times};
 use crate::time::{MILLISECOND, Micros, Now, SECOND};
 use crate::wire::{Lookup, Request};
 
@@ -74,6 +74,14 @@ impl Clock {
         let now = cx.now.steady;
         match cx.times(round.group, self.began) {
             None => return Progress::Waiting,
+            // The last members may end a doubt that a liar keeps up. They get at least as long again.
+            Some(Ok(times))
+                if times.later - times.earlier > CLOCK_AGREEMENT
+                    && round.is_waiting()
+                    && now + self.began.steady <= 2 * *self.quorate_at.get_or_insert(now) =>
+            {
+                return Progress::Waiting;
+            }
             Some(Ok(times)) => self.jobs.iter().for_each(|&(job, _)| cx.tell_times(job, times)),
             Some(Err(_))
                 if round.is_waiting() && now < *self.quorate_at.get_or_insert(now) + GRACE =>

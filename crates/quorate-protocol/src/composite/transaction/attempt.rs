@@ -8,16 +8,16 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 
-use futures_util::future::{Either, join_all, select, try_join};
+use futures_util::future::{Either, select, try_join};
 
 use super::intent::{self, intent_of, is_under_intent, put_of};
-use super::scheduler::{Claim, Ending, Member, Retries};
+use super::scheduler::{Claim, Cohort, Ending, Member, Retries, Turn};
 use super::status::{self, Entry, Listed, Place, Status, Updated, Writes};
 use super::{MAX_TRANSACTION_BYTES, recovery};
 use crate::certificate::Certificate;
-use crate::client::{Growth, Operation, Success};
+use crate::client::{Growth, Operation, Success, Times};
 use crate::composite::executor::{Handle, all};
-use crate::composite::expiry::{self, Life};
+use crate::composite::expiry;
 use crate::composite::resolve::Seen;
 use crate::envelope::{Content, Envelope, Space, TransactionId};
 use crate::error::{Error, ErrorKind, Reason};
@@ -45,7 +45,7 @@ enum Halt {
     Changed,
     /// A key that is not locked has expired.
     Expired,
-    /// A key may have expired with one that is absent.
+    /// A key's deadline is in doubt.
     Expiring,
     /// This group does not answer.
     Stalled(GroupId),
@@ -76,7 +76,7 @@ struct Key {
 
 impl Key {
     fn deadline(&self) -> Option<Micros> {
-        self.claim.seen.as_ref()?.content.as_ref()?.deadline
+        deadline_of(&self.claim.seen.as_ref()?.content)
     }
 }
 
@@ -91,6 +91,8 @@ struct Attempt {
     /// The members that it has left for a later attempt.
     retries: Retries,
     writes: Writes,
+    /// A renewal that is too large for the entry. Its attempt writes nothing else.
+    oversized: Writes,
     place: Option<Place>,
 }
 
@@ -125,6 +127,17 @@ fn size(content: &Option<Content>) -> usize {
     content.as_ref().map_or(0, |content| content.bytes.len())
 }
 
+fn deadline_of(content: &Option<Content>) -> Option<Micros> {
+    content.as_ref()?.deadline
+}
+
+/// The deadlines that a member gives to more than one key.
+fn shared_deadlines(claims: &[Claim], contents: &[Option<Content>]) -> BTreeSet<Micros> {
+    let (written, mut all) = (claims.iter().zip(contents), BTreeSet::new());
+    let deadlines = written.filter(|(claim, _)| claim.may_write).filter_map(|it| deadline_of(it.1));
+    deadlines.filter(|&deadline| !all.insert(deadline)).collect()
+}
+
 /// Whether `new` takes a longer record than `old`, once both have a mark.
 fn grows(name: &[u8], old: &Option<Content>, new: &Option<Content>) -> bool {
     let length = |content: &Option<Content>| {
@@ -140,10 +153,19 @@ impl Attempt {
         let members = members.into_iter().map(|member| (member, false)).collect();
         let third = handle.deadline.saturating_sub(handle.now().steady) / 3;
         let longest_silence = handle.with(|it| it.statuses.patience_up_to(third));
-        let (keys, groups, retries, writes, place) = Default::default();
+        let (keys, groups, retries, writes, oversized, place) = Default::default();
         let handle = handle.clone();
-        let mut attempt =
-            Self { handle, keys, groups, longest_silence, members, retries, writes, place };
+        let mut attempt = Self {
+            handle,
+            keys,
+            groups,
+            longest_silence,
+            members,
+            retries,
+            writes,
+            oversized,
+            place,
+        };
         attempt.excuse_stalled();
         for claim in attempt.members.iter().flat_map(|(member, _)| &member.claims) {
             let (may_hold, certificate, fault, has_expired) = Default::default();
@@ -193,14 +215,16 @@ impl Attempt {
         self.excuse()?;
         self.unlist_refused_locks(id).await?;
 
-        self.check_deadlines(began).await?;
-        self.run_functions(id).await;
+        self.check_deadlines().await?;
+        self.run_functions(id, began).await;
         let claimed = self.claimed();
         for (&id, _) in self.keys.iter().filter(|(id, key)| key.has_expired && claimed.contains(id))
         {
             self.writes.entry(id).or_insert(None);
         }
-        if self.writes.is_empty() {
+        if !self.oversized.is_empty() {
+            return self.write_oversized(id).await;
+        } else if self.writes.is_empty() {
             return self.validate(id).await.map(|()| None);
         }
         self.decide(id).await
@@ -254,41 +278,22 @@ impl Attempt {
     }
 
     /// Takes the locked keys that have expired for absent. That is right once the commit has deleted
-    /// them, since validation comes after these times. It excuses the members of other expired keys,
-    /// and those that have a key which may have expired with another that is absent.
-    async fn check_deadlines(&mut self, began: Now) -> Result<(), Halt> {
+    /// them, since validation comes after these times. It excuses the members of other keys that may
+    /// have expired.
+    ///
+    /// The times come after the locks and the entry, so a reader that has found neither has either
+    /// found the key alive, or has read earlier clocks.
+    async fn check_deadlines(&mut self) -> Result<(), Halt> {
         let claimed = self.claimed();
         let is_timed = |id: &&Id| self.keys[id].deadline().is_some();
         let Some(&timed) = claimed.iter().find(is_timed) else { return Ok(()) };
-        let lives = |member: &Member| {
-            let claims = member.claims.iter().map(|claim| &self.keys[&claim.id].claim);
-            let life = |seen: &Seen| (seen.mark, Life::of(seen));
-            Vec::from_iter(claims.filter_map(|it| Some((it.name.clone(), life(it.seen.as_ref()?)))))
-        };
-        let lives = Vec::from_iter(self.members.iter().map(|(member, _)| lives(member)));
-        let horizons = join_all(lives.iter().map(|lives| {
-            expiry::partly_expired(&self.handle, lives.iter().map(|(name, life)| (name, *life)))
-        }))
-        .await;
-        let times = expiry::times(&self.handle, timed, began).await;
-        let mut members = std::mem::take(&mut self.members).into_iter();
-        for ((lives, horizon), member) in lives.iter().zip(horizons).zip(&mut members) {
-            let deadlines = || lives.iter().filter_map(|(_, (_, life))| life.deadline());
-            match (horizon, &times) {
-                (Ok(Some(horizon)), Ok(times))
-                    if deadlines().any(|it| it <= horizon && !times.has_passed(it)) =>
-                {
-                    self.dismiss(member, &Halt::Expiring);
-                }
-                (Err(error), _) => _ = self.dismiss(member, &error.into()),
-                _ => self.members.push(member),
-            }
-        }
+        let times = expiry::times(&self.handle, timed, self.handle.now()).await;
         for key in self.keys.values_mut().filter(|key| key.fault.borrow().is_none()) {
             let Some(deadline) = key.deadline() else { continue };
             *key.fault.get_mut() = match &times {
                 Err(error) => Some(error.clone().into()),
-                Ok(times) if !times.has_passed(deadline) => None,
+                Ok(times) if times.is_before(deadline) => None,
+                Ok(times) if !times.has_passed(deadline) => Some(Halt::Expiring),
                 Ok(_) if key.claim.required.is_some() => Some(Halt::Changed),
                 Ok(_) if !key.claim.locks => Some(Halt::Expired),
                 Ok(_) => {
@@ -388,11 +393,15 @@ impl Attempt {
 
     /// Runs the functions in order, each on what the earlier ones have left. Together they get half of
     /// the transaction's patience, so that one whose caller is slow does not have them all aborted.
-    async fn run_functions(&mut self, id: TransactionId) {
+    async fn run_functions(&mut self, id: TransactionId, began: Now) {
         let end = self.handle.deadline.min(self.handle.now().steady + id.patience() / 2);
-        let (mut room, mut shortages) = (MAX_TRANSACTION_BYTES, BTreeMap::new());
+        let (mut room, mut shortages, mut times) = (MAX_TRANSACTION_BYTES, BTreeMap::new(), None);
         for (mut member, _) in std::mem::take(&mut self.members) {
-            if member.commitment.is_given_up() || self.handle.now().steady >= end {
+            let is_closed = self.handle.now().steady >= end || !self.oversized.is_empty();
+            if member.commitment.is_given_up()
+                || is_closed
+                || self.would_find_expired(&member, began, &mut times).await
+            {
                 self.defer(member, true);
                 continue;
             }
@@ -422,8 +431,14 @@ impl Attempt {
                     continue;
                 }
             };
+            let shared = shared_deadlines(&member.claims, &contents);
             let changes = member.claims.iter().zip(seen).zip(contents);
-            let changes = changes.filter(|((_, seen), content)| seen.content != *content);
+            // Only marks tell a multi-get of keys that expire together.
+            let changes = changes.filter(|((claim, seen), content)| {
+                let is_shared = deadline_of(content).is_some_and(|it| shared.contains(&it));
+                seen.content != *content
+                    || is_shared && claim.may_write && claim.locks && seen.mark.is_none()
+            });
             let changes = Vec::from_iter(changes);
             let mut refusal = None;
             for ((claim, seen), content) in &changes {
@@ -439,6 +454,15 @@ impl Attempt {
             let changes =
                 Vec::from_iter(changes.into_iter().map(|((claim, _), new)| (claim.id, new)));
             match changes.iter().map(|(_, content)| size(content)).sum::<usize>() {
+                bytes if bytes > MAX_TRANSACTION_BYTES && member.turn == Turn::Renewal => {
+                    if self.members.is_empty() && self.keys.len() == 1 {
+                        self.members.push((member, true));
+                        self.oversized.extend(changes);
+                    } else {
+                        member.cohort = Cohort::Alone;
+                        self.defer(member, true);
+                    }
+                }
                 bytes if bytes > MAX_TRANSACTION_BYTES => {
                     _ = member.caller.send(Err(Error::NotApplied(Reason::TransactionTooLarge)));
                 }
@@ -450,6 +474,23 @@ impl Attempt {
                 }
             }
         }
+    }
+
+    /// Whether an earlier member has given one of its keys a deadline that may have passed. `known`
+    /// keeps the times.
+    async fn would_find_expired(
+        &self,
+        member: &Member,
+        began: Now,
+        known: &mut Option<Option<Times>>,
+    ) -> bool {
+        let deadline = |claim: &Claim| deadline_of(self.writes.get(&claim.id)?);
+        let deadlines = member.claims.iter().filter_map(|claim| Some((deadline(claim)?, claim.id)));
+        let Some((soonest, key)) = deadlines.min() else { return false };
+        if known.is_none() {
+            *known = Some(expiry::times(&self.handle, key, began).await.ok());
+        }
+        !known.flatten().is_some_and(|times| times.is_before(soonest))
     }
 
     /// Refuses a change that would grow a full namespace. What the attempt itself writes is refused
@@ -545,6 +586,18 @@ impl Attempt {
                 return Err(doubt.map_or(halt, Halt::Unknown));
             }
             (result, is_first) = (commit().await, false);
+        }
+    }
+
+    /// Commits an entry with no writes, and has the cleanup write the value. Another client's cleanup
+    /// may come first, and keeps the old one. The entry stays until either has, and so readers wait.
+    async fn write_oversized(&self, id: TransactionId) -> Result<Option<Certificate>, Halt> {
+        self.decide(id).await?;
+        let &key = self.oversized.keys().next().expect("it has a renewal");
+        match intent::clean(&self.handle, key, id, Some(&self.oversized)).await {
+            Ok(cleaned) => cleaned.certificate.ok_or(Halt::Conflict).map(Some),
+            Err(error) if error.is_outcome_unknown() => Err(Halt::Unknown(error)),
+            Err(error) => Err(error.into()),
         }
     }
 

@@ -108,6 +108,16 @@ pub(in crate::composite) async fn read_through(
     key: Id,
     read: Success,
 ) -> Result<Success, Error> {
+    read_or_wait(handle, key, read, false).await
+}
+
+/// The same. If the old content `may_be_renewed`, it gives that only once the transaction has ended.
+pub(in crate::composite) async fn read_or_wait(
+    handle: &Handle,
+    key: Id,
+    read: Success,
+    may_be_renewed: bool,
+) -> Result<Success, Error> {
     let Some(id) = intent_of(&read) else { return Ok(read) };
     let wait = Wait::new(handle, id);
     loop {
@@ -118,9 +128,12 @@ pub(in crate::composite) async fn read_through(
             return Ok(unlocked(key, handle.start(key, Operation::Get).await?, None));
         };
         let is_worth_checking = entry.keys.len() <= FEW_KEYS || wait.so_far() > id.patience() / 4;
-        if entry.writes.is_some()
-            || is_worth_checking && is_undisturbed(handle, (key, id), &status).await?
-        {
+        let is_known = match &entry.writes {
+            Some(writes) => writes.contains_key(&key) || !may_be_renewed,
+            None if may_be_renewed => false,
+            None => is_worth_checking && is_undisturbed(handle, (key, id), &status).await?,
+        };
+        if is_known {
             return Ok(unlocked(key, read, entry.writes.as_ref()));
         }
         wait.go_on(true).await?;
@@ -145,13 +158,23 @@ async fn is_undisturbed(
 }
 
 async fn changed_keys(handle: &Handle, entry: &Entry) -> Result<Rc<[Id]>, Error> {
+    let began = handle.now();
+    // A reader may have seen a key expire, which leaves its version as it is.
+    let is_alive = async |key: Id, found: Option<&[u8]>| match expiry::deadline_of(found) {
+        None => true,
+        Some(deadline) => {
+            expiry::times(handle, key, began).await.is_ok_and(|times| times.is_before(deadline))
+        }
+    };
     let check = async |listed: &Listed| {
         let now = handle.start(listed.id, Operation::Get).await?;
         let is_same = match listed.is_locked {
             true => {
                 intent_of(&now) == Some(entry.id) || put_of(now.version) == put_of(listed.version)
             }
-            false => now.version == listed.version,
+            false => {
+                now.version == listed.version && is_alive(listed.id, now.found.as_deref()).await
+            }
         };
         Ok::<_, Error>((!is_same).then_some(listed.id))
     };

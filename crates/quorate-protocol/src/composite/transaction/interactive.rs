@@ -10,7 +10,7 @@ use futures_util::future::{self, Either, select};
 use futures_util::{FutureExt, StreamExt};
 
 use super::scheduler::{self, Claim, Ending, Function, Seniority, Turn};
-use super::snapshot::{OPTIMISTIC_PASSES, agree, back_off, expire_alike, get_all};
+use super::snapshot::{OPTIMISTIC_PASSES, agree, back_off, get_all};
 use super::{Committed, Declared, check_names, cost, intent};
 use crate::client::Operation;
 use crate::composite::executor::{Handle, Spawned, Spawner, all};
@@ -123,11 +123,10 @@ impl Transaction {
             if passes > OPTIMISTIC_PASSES {
                 back_off(&handle, passes).await?;
             }
-            let again = get_all(&handle, &own).await?;
-            Ok((expire_alike(&handle, &own, &again).await?, again))
+            get_all(&handle, &own).await
         });
-        let (are_alike, again) = again.await?;
-        let is_snapshot = are_alike && agree(self.seen().map(|(_, seen)| seen), &again);
+        let again = again.await?;
+        let is_snapshot = agree(self.seen().map(|(_, seen)| seen), &again);
         self.known = names.into_iter().zip(again).collect();
         Ok(is_snapshot)
     }

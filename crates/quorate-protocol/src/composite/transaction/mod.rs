@@ -16,6 +16,7 @@ pub(super) mod intent;
 mod interactive;
 mod multi_get;
 mod recovery;
+pub(super) mod renewal;
 mod scheduler;
 mod sharing;
 mod snapshot;
@@ -36,7 +37,6 @@ use self::scheduler::{Claim, Ending, Function, Scheduler, Seniority, Turn};
 use self::sharing::Waiters;
 use self::status::{Status, Statuses};
 use super::executor::{Handle, Spawned, Spawner};
-use super::expiry::Absences;
 use super::resolve::Seen;
 use crate::certificate::Certificate;
 use crate::envelope::{Content, Nonce, TransactionId};
@@ -53,7 +53,6 @@ pub const PATIENCE: Micros = 250 * MILLISECOND;
 
 /// What the transactions of one client share.
 pub(super) struct Transactions {
-    pub(super) absences: Absences,
     scheduler: Scheduler,
     statuses: Statuses,
     /// Who waits for a status record, for the keys that have changed under a transaction, and for an abort.
@@ -65,8 +64,8 @@ pub(super) struct Transactions {
 impl Transactions {
     pub(super) fn new(seed: u64, patience: Micros) -> Self {
         let (scheduler, statuses) = (Scheduler::new(seed), Statuses::new(seed as u8, patience));
-        let (absences, reads, checks, aborts) = Default::default();
-        Self { absences, scheduler, statuses, reads, checks, aborts }
+        let (reads, checks, aborts) = Default::default();
+        Self { scheduler, statuses, reads, checks, aborts }
     }
 }
 

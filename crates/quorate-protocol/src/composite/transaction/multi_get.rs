@@ -4,22 +4,46 @@
 //! key's get began. A rotation may drop a deleted key with its mark, so the same goes for a later
 //! generation. Keys that no transaction has written need no second get.
 //!
-//! Expiry keeps a key's mark. So a key is also read again if it may have expired with one that is absent.
+//! Expiry keeps a key's mark. So a key with a deadline is also read again after another is found absent.
 
 use std::collections::BTreeSet;
 
 use super::snapshot::{OPTIMISTIC_PASSES, back_off, get_all, read_locked};
 use crate::client::Success;
 use crate::composite::executor::Handle;
-use crate::composite::expiry::{self, Life};
 use crate::composite::resolve::Seen;
-use crate::envelope::{self, Nonce};
+use crate::envelope::{self, Content, Nonce};
 use crate::error::Error;
 use crate::record::Version;
 use crate::rotation::FIRST_GENERATION;
+use crate::time::Micros;
 
 /// The most keys that it locks.
 const MAX_LOCKED: usize = 8192;
+
+/// What a read shows of a transaction's keys that may expire together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+enum Life {
+    /// No transaction wrote the key, or it has no deadline.
+    Unaffected,
+    /// The key is absent, and may have expired.
+    Ended,
+    Until(Micros),
+}
+
+impl Life {
+    fn new<B>(mark: Option<Nonce>, content: Option<&Content<B>>) -> Self {
+        match (mark, content) {
+            (None, _) => Self::Unaffected,
+            (_, None) => Self::Ended,
+            (_, Some(content)) => content.deadline.map_or(Self::Unaffected, Self::Until),
+        }
+    }
+
+    fn may_end(self) -> bool {
+        matches!(self, Self::Until(_))
+    }
+}
 
 /// What a get's result shows of the transactions before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -48,7 +72,7 @@ pub fn may_be_torn(results: impl IntoIterator<Item = Provenance>) -> bool {
     let (mut first, mut has_ended, mut may_end) = (None, false, false);
     results.into_iter().any(|Provenance { mark, generation, life }| {
         has_ended |= life == Life::Ended;
-        may_end |= life.deadline().is_some();
+        may_end |= life.may_end();
         *first.get_or_insert((mark, generation)) != (mark, generation) || has_ended && may_end
     })
 }
@@ -72,25 +96,24 @@ pub(super) async fn mend(
         |(name, provenance)| Key { name, provenance, seen: None, is_stale: false, is_hot: false };
     let mut keys = Vec::from_iter(reads.into_iter().map(key));
     let (mut marks, mut generation, mut were_locked) = (BTreeSet::new(), 0, false);
+    let mut absences = BTreeSet::new();
     for pass in 0.. {
         let shown = keys.iter().filter_map(|key| key.provenance.mark);
         let new_marks = BTreeSet::from_iter(shown.filter(|&mark| marks.insert(mark)));
         let latest = keys.iter().map(|key| key.provenance.generation).max().unwrap_or(0);
+        let absent = keys.iter().enumerate().filter(|(_, key)| key.provenance.life == Life::Ended);
+        let known = absences.len();
+        absences.extend(absent.map(|(index, key)| (index, key.provenance.mark)));
         for key in keys.iter_mut().filter(|key| !(were_locked && key.is_hot)) {
             let own = key.provenance.mark.filter(|mark| new_marks.contains(mark));
             key.is_stale |= new_marks.len() > usize::from(own.is_some());
             key.is_stale |= latest > generation && latest > key.provenance.generation;
+            key.is_stale |= absences.len() > known && key.provenance.life.may_end();
             key.is_hot |= pass > 0 && own.is_some();
         }
         generation = generation.max(latest);
         if !keys.iter().any(|key| key.is_stale) {
-            let lives =
-                keys.iter().map(|key| (&key.name, (key.provenance.mark, key.provenance.life)));
-            let Some(horizon) = expiry::partly_expired(&handle, lives).await? else { break };
-            for key in &mut keys {
-                key.is_stale = key.provenance.life.deadline().is_some_and(|it| it <= horizon);
-            }
-            expiry::catch_up(&handle).await?;
+            break;
         }
 
         let hot = || keys.iter().filter(|key| key.is_hot);
@@ -108,7 +131,8 @@ pub(super) async fn mend(
             false => get_all(&handle, &names).await?,
         };
         for (key, seen) in next.iter_mut().zip(results) {
-            key.provenance = Provenance::new(seen.mark, seen.version, Life::of(&seen));
+            let life = Life::new(seen.mark, seen.content.as_ref());
+            key.provenance = Provenance::new(seen.mark, seen.version, life);
             (key.seen, key.is_stale) = (Some(seen), false);
         }
     }

@@ -35,6 +35,8 @@ pub(super) type Decision = Result<Option<Vec<Option<Content>>>, Reason>;
 pub(super) struct Claim {
     pub(super) id: Id,
     pub(super) name: Vec<u8>,
+    /// Whether the member may change it. A key that it only reads may be locked too.
+    pub(super) may_write: bool,
     pub(super) locks: bool,
     pub(super) required: Option<Version>,
     /// What an earlier read has found, if there was one.
@@ -49,6 +51,7 @@ impl Claim {
         Self {
             id: handle.id(Space::User, &name),
             name,
+            may_write,
             locks: may_write,
             required,
             seen,
@@ -82,6 +85,8 @@ pub(super) enum Turn {
     /// Before any has written. All members share one mark, which must never stand for some of them.
     First,
     InOrder,
+    /// Last. It has one key, and may write a value that is too large for an entry.
+    Renewal,
 }
 
 /// Only members of one cohort are merged, so that what keeps failing some does not fail the others.
@@ -94,6 +99,8 @@ pub(super) enum Cohort {
     Overwritten(Id),
     /// They have waited for this group, which has answered since.
     Slow(GroupId),
+    /// It is merged with no other.
+    Alone,
 }
 
 /// The members that an attempt has left, by whether they go before or behind those that wait.
@@ -191,6 +198,7 @@ impl Scheduler {
             let fits = members.first().is_none_or(|first| {
                 keys.len() + member.claims.len() <= MAX_TRANSACTION_KEYS
                     && first.cohort == member.cohort
+                    && member.cohort != Cohort::Alone
             });
             let may_join = |claim: &Claim| match keys.get(&claim.id) {
                 // A version stands for the key before the attempt, so no other member may write it.

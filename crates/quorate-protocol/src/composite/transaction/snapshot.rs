@@ -9,7 +9,6 @@ use futures_util::{FutureExt, future};
 use super::Declared;
 use super::scheduler::{self, Claim, Turn};
 use crate::composite::executor::{Handle, all};
-use crate::composite::expiry::{self, Life};
 use crate::composite::resolve::{self, Seen};
 use crate::error::Error;
 
@@ -21,22 +20,10 @@ pub(super) async fn get_all(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Se
 }
 
 /// Whether no key changed between two passes, so that all held their contents at one instant. Equal
-/// contents would not show that, since a transfer may have been made and reversed.
+/// contents would not show that, since a transfer may have been made and reversed. A key that is
+/// alive in the second pass has not expired with one that was absent in the first.
 pub(super) fn agree<'a>(first: impl IntoIterator<Item = &'a Seen>, second: &[Seen]) -> bool {
     first.into_iter().zip(second).all(|(first, second)| first.version == second.version)
-}
-
-/// Whether keys that expire together are all present or all absent. If not, it waits for the rest.
-pub(super) async fn expire_alike(
-    handle: &Handle,
-    names: &[Vec<u8>],
-    seen: &[Seen],
-) -> Result<bool, Error> {
-    let lives = seen.iter().map(|seen| (seen.mark, Life::of(seen)));
-    match expiry::partly_expired(handle, names.iter().zip(lives)).await? {
-        Some(_) => expiry::catch_up(handle).await.map(|()| false),
-        None => Ok(true),
-    }
 }
 
 /// Waits a little longer before each pass, for a reader that can do nothing else about writers.
@@ -56,7 +43,7 @@ pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<S
             last = get_all(handle, names).await?;
         }
         let earlier = std::mem::replace(&mut last, get_all(handle, names).await?);
-        if agree(&earlier, &last) && expire_alike(handle, names, &last).await? {
+        if agree(&earlier, &last) {
             break;
         }
         passes += 1;
@@ -68,8 +55,9 @@ pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<S
 pub(super) async fn read_locked(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Seen>, Error> {
     let mut distinct = BTreeMap::from_iter(names.iter().map(|name| (name, Seen::default())));
     let declared =
-        |name: &Vec<u8>| Declared { name: name.clone(), may_write: true, required: None };
-    let claims = distinct.keys().map(|name| Claim::new(handle, declared(name), None)).collect();
+        |name: &Vec<u8>| Declared { name: name.clone(), may_write: false, required: None };
+    let claim = |name| Claim { locks: true, ..Claim::new(handle, declared(name), None) };
+    let claims = distinct.keys().copied().map(claim).collect();
     let last = Rc::new(Cell::new(Vec::new()));
     let own = last.clone();
     let function = move |seen: Vec<Seen>| {
