@@ -7,6 +7,11 @@ An independent tester of the core, a model, found it on real processes.
 A group's disks were copied, and 20 keys were set five more times. The group was restored by the manual, with every client stopped, and each key was then set or erased once. Then one server ran on the disk that it had before the
 restore, as a liar could at any time. All 20 keys went back to the values that the restore had erased, on every server.
 
+The tester then showed it twice more with no liar.
+
+- The disks were copied at different moments, and the newest held an open proposal on a base that no copy had. A `SET` after the restore made another record of that version, and the proposal was finished over it, for 21 to 34 of 800 keys.
+- The group was restored while a new group was copying its keys. The newcomers had the erased records, and kept them at the switch.
+
 ## Cause
 
 An update's version is its base's with the step raised. After the restore the new write had step 2, and the erased one step 6. Both were validly signed, and repair spreads the higher record.
@@ -26,7 +31,7 @@ if the restore had undone a rotation.
 
 ## Test
 
-`after_the_manuals_procedure_no_record_that_the_restore_erased_outranks_an_update` runs on real processes. Without the rotation, none of its 40 keys kept its saved value.
+`after_the_manuals_procedure_no_record_that_the_restore_erased_outranks_an_update` runs on real processes. Without the rotation, none of its 40 keys kept its saved value. The tester's three scripts each passed once with the rotation added.
 
 ## Cost
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quorate::dev::NodeEntry;
 use quorate::operator::{Home, Ledger};
 use quorate_client::admin::Admin;
-use quorate_client::{Certificate, Client};
+use quorate_client::{Certificate, Change, Client};
 use quorate_protocol::placement;
 use quorate_protocol::storage::{Commit, Storage};
 
@@ -194,4 +194,40 @@ fn a_saved_write_outlives_a_record_whose_credential_is_lost() {
     eventually("all vote", || dev.run("cluster status --strict").code == 0);
     dev.stop();
     assert_eq!(held(&damaged), Some(saved.stamp));
+}
+
+fn update_all(dev: &Dev, value: &'static str) {
+    let client = client(dev);
+    let update =
+        |key| client.update(format!("key{key}"), move |_| Change::Set(value.into())).wait();
+    (0..KEYS).for_each(|key| drop(update(key).unwrap()));
+}
+
+/// One server comes back with the disk that it had before the restore, as a liar could at any time.
+#[test]
+fn after_the_manuals_procedure_no_record_that_the_restore_erased_outranks_an_update() {
+    let mut dev = Dev::start("--gateways 0");
+    put_all(&dev, "copied");
+    copy_disks(&mut dev);
+    (0..3).for_each(|_| update_all(&dev, "erased"));
+    dev.stop();
+    let nodes = dev.manifest().nodes;
+    let kept = nodes[0].data_dir.with_added_extension("kept");
+    copy_directory(&nodes[0].data_dir, &kept);
+    nodes.iter().for_each(restore_disk);
+
+    dev.resume("");
+    let files = "--owner cluster/client/dev.owner --keep cluster/client/dev.credential";
+    dev.run(&format!("namespace rotate {files} --disks-restored")).ok();
+    assert_eq!(count(&dev, "copied"), KEYS);
+    update_all(&dev, "saved");
+    dev.stop();
+
+    empty(&nodes[0].data_dir);
+    copy_directory(&kept, &nodes[0].data_dir);
+    empty(&nodes[0].runtime_dir);
+    dev.resume("");
+    eventually("all vote", || dev.run("cluster status --strict").code == 0);
+    kill(dev.manifest().nodes[1].pid);
+    assert_eq!(count(&dev, "saved"), KEYS);
 }
