@@ -9,3 +9,5 @@
 **The fix.** They print through `output::report`, which takes both forms. `backup` adds `signer` to its summary.
 
 **Test.** `commands/json.rs`.
+
+**Cost.** A script that passed `--json` and read the plain output must drop the flag. The data path is untouched.

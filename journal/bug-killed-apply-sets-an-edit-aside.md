@@ -8,3 +8,5 @@ but it was written only for a map that the command had signed, and not for one t
 **The fix.** `Ledger::record` writes that file for both kinds.
 
 **Test.** `an_edit_is_kept_after_a_map_was_adopted_into_only_one_of_its_files` in `operator/ledger.rs`.
+
+**Cost.** One more small file is written when a map is adopted.

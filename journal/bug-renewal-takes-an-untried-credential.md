@@ -8,3 +8,5 @@ One such read would not do, since the outage could have ended just before it. Th
 Keeping the old credential at once was rejected: a good renewal would be lost to a short outage, and the old credential might then expire.
 
 `a_credential_is_taken_only_once_it_has_read` runs on real processes, and failed before. A bad credential is now rejected half a second later.
+
+That delay is the only cost, and the data path is untouched.

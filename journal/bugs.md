@@ -60,7 +60,6 @@ A name in brackets is a file in journal/.
 
 | | Bug |
 |---|---|
-| K9 | A resumed import leaves keys alone if someone put the old values back (resumed-jobs) |
 | K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls on a key fail. The owner must then choose between a thief's value and losing keys (rotation-and-restores) |
 | K11 | After all of a group's disks are restored, a carried record that a liar kept can outrank later puts (rotation-and-restores) |
 | K14 | A wrong override, or a server restored with its memory, can lose writes. So can liars, lost disks and old disks that together pass 2f (copies-of-a-server, independent-check) |
@@ -94,6 +93,7 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 | K5 | A Redis library whose retries are on can apply a write twice. Jedis, Lettuce and go-redis 9 were never run | [client-retries-apply-twice](bug-client-retries-apply-twice.md) |
 |  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bug-long-error-shifts-phpredis-replies.md) |
 | K17 | Forwarding gateways trust each other's answers | [forwarding-gateways-trust-each-other](bug-forwarding-gateways-trust-each-other.md) |
+| K9 | A resumed import leaves a key alone if someone has put its old value back | [undone-import-counts-as-later-writes](bug-undone-import-counts-as-later-writes.md) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
 |  | Restoring a group's disks can leave a transaction that spans groups in halves | [restored-disks-split-a-transaction](bug-restored-disks-split-a-transaction.md) |
 

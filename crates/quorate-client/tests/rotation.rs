@@ -3,6 +3,7 @@
 mod support;
 
 use quorate_client::Options;
+use quorate_client::cut::{Cut, Settings};
 use quorate_client::keys::{Access, Role};
 use quorate_client::rotation::{Decree, Rotator};
 use quorate_protocol::crypto::PublicKey;
@@ -79,4 +80,24 @@ fn a_credential_stolen_during_a_rotation_does_not_keep_it_from_ending() {
         rotation.begin(&[kept]);
         rotation.finish();
     });
+}
+
+#[test]
+fn sharing_the_data_key_does_not_restart_a_snapshot() {
+    let cluster = TestCluster::start(1);
+    let kept = cluster.owner.issue(Role::Writer, None);
+    let mut rotation = Rotation::open(&cluster);
+    rotation.begin(&[kept.key.public()]);
+    rotation.finish();
+    let client = cluster.client_with(&kept);
+    client.put("k", "v").wait().unwrap();
+
+    let cut = Cut::take(&client, &Settings::new(std::env::temp_dir()), |_, _| {
+        let new = cluster.owner.issue(Role::Writer, None);
+        let last = rotation.decree.as_ref().unwrap();
+        rotation.publish(&cluster.owner.share(last, &[new.key.public()]).unwrap());
+        // The client hears of the decree with this answer.
+        client.get("k").wait().unwrap();
+    });
+    assert_eq!(cut.unwrap().unwrap().count(), 1);
 }

@@ -240,7 +240,9 @@ impl<'a> Rounds<'a> {
         }
         let rank = |decree: &Option<Decree>| decree.as_ref().map(|decree| decree.rank());
         let rotation = known.into_iter().max_by_key(rank).flatten();
-        if rank(&rotation) > rank(&self.rotation) {
+        // A decree that only shares the key moves and voids no record.
+        let stage = |decree| rank(decree).map(|(generation, complete, _)| (generation, complete));
+        if stage(&rotation) > stage(&self.rotation) {
             return Err(Stop::Rotated(map.clone(), rotation));
         }
         if map.epoch() > self.map.epoch() { Err(Stop::Moved(map.clone())) } else { Ok(()) }

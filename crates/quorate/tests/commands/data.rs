@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::{FileTypeExt, symlink};
 use std::os::unix::net::UnixListener;
 use std::process::Command;
+use std::time::UNIX_EPOCH;
 
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::map::SignedMap;
@@ -273,4 +274,19 @@ fn a_key_expires_and_its_deadline_survives_a_rotation_an_export_and_a_backup() {
     let signer = dev.path("cluster/client/dev.credential");
     other.run(&format!("{restore} --signer {}", signer.display())).ok();
     assert_eq!(other.run("export -").ok(), export);
+}
+
+#[test]
+fn a_resumed_import_does_not_take_a_key_for_expired_by_its_own_clock_alone() {
+    let dev = Dev::start("--gateways 0");
+    let in_half_an_hour = (UNIX_EPOCH.elapsed().unwrap().as_secs() + 1800) * 1_000_000;
+    let line = json!({"key": "live", "value": "v", "expires_at_us": in_half_an_hour});
+    fs::write(dev.path("in"), format!("{line}\noops")).unwrap();
+    dev.run("import in").fails(2, "in:2");
+    fs::write(dev.path("in"), format!("{line}\n")).unwrap();
+    dev.run("del live").ok();
+
+    let resumed = dev.run_an_hour_ahead("import in");
+    assert!(resumed.code != 0 && resumed.stderr.contains("clock"), "{}", resumed.stderr);
+    dev.run("import in").fails(2, "(line 1)");
 }

@@ -197,6 +197,15 @@ impl Dev {
         finish(&mut self.command(line), b"")
     }
 
+    /// Runs the command with a clock that is fast.
+    pub fn run_an_hour_ahead(&self, line: &str) -> Ran {
+        let (real, mut faked) = (self.command(line), Command::new("faketime"));
+        faked.args(["-m", "--exclude-monotonic", "-f", "+1h"]).current_dir(self.dir());
+        faked.arg(real.get_program()).args(real.get_args());
+        faked.envs(real.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        finish(&mut faked, b"")
+    }
+
     /// What `status` says of the node.
     pub fn status_of(&self, name: &str) -> Value {
         let report = self.run("status --json").json();

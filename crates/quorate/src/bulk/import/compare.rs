@@ -21,12 +21,19 @@ pub(super) fn compare<'a>(
     client: &Client,
     entries: &'a [Entry],
 ) -> impl Iterator<Item = Result<(&'a Entry, Found)>> {
-    read_each::<Option<Content>>(client, entries).map(|read| {
+    let mut is_clock_checked = false;
+    read_each::<Option<Content>>(client, entries).map(move |read| {
         let (entry, held) = read?;
         let has_expired =
             || entry.deadline.is_some_and(|at| at <= Now::read().wall + CLOCK_TOLERANCE);
         let found = match held {
-            Some(None) if has_expired() => Found::Same,
+            Some(None) if has_expired() => {
+                // This fails if the machine's clock is far from the replicas'.
+                if !std::mem::replace(&mut is_clock_checked, true) {
+                    client.times(&entry.name).wait()?;
+                }
+                Found::Same
+            }
             Some(None) => Found::Absent,
             Some(Some(held)) if held.bytes == entry.value && held.deadline == entry.deadline => {
                 Found::Same

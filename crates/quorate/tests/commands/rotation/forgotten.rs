@@ -1,13 +1,12 @@
 //! A rotation that a restore has erased from the disks and from the owner's record.
 
-use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
 use super::carries::begin_rotation;
 use super::restores::{copy, restore, with_each_disk};
 use super::{OWNER, issue, left_behind, open, rotator};
-use crate::harness::{Dev, finish};
+use crate::harness::Dev;
 
 /// Erases a rotation, makes another, and offers the first again. Each function rotates, and keeps
 /// the key that it is given. Returns the generations of both.
@@ -41,12 +40,7 @@ fn rotate(dev: &Dev, key: &str) {
 }
 
 fn rotate_with_a_fast_clock(dev: &Dev, key: &str) {
-    let rotate = dev.command(&format!("namespace rotate {OWNER} --keep {key}"));
-    let mut faked = Command::new("faketime");
-    faked.args(["-m", "--exclude-monotonic", "-f", "+1h"]).current_dir(dev.dir());
-    faked.arg(rotate.get_program()).args(rotate.get_args());
-    faked.envs(rotate.get_envs().filter_map(|(name, value)| Some((name, value?))));
-    finish(&mut faked, b"").ok();
+    dev.run_an_hour_ahead(&format!("namespace rotate {OWNER} --keep {key}")).ok();
 }
 
 /// As beside release 0.2.0, which can follow only consecutive generations.
