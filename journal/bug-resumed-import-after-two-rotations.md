@@ -9,4 +9,6 @@ put and deleted looks like one that was never written, and `Version::has_no_put_
 
 **The fix.** That function is false unless the generations are the same or adjacent. The import then stops with 2, and names the lines. The cost is that it also stops for keys that it had really not put, until `--keep-changes` is passed or it starts anew.
 
-**Test.** `two_rotations_may_hide_a_put` in `quorate-client/src/version.rs`.
+A second tester, also a model, met that cost with an import that had put nothing. The error spoke only of deleted keys, so it passed `--keep-changes`, and got exit code 0 and no key. The two cases can't be told apart, so the error and the manual now name both.
+
+**Tests.** `two_rotations_may_hide_a_put` in `quorate-client/src/version.rs`, and `a_resumed_import_says_that_two_rotations_may_hide_that_it_put_nothing`.

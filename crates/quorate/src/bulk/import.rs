@@ -123,8 +123,8 @@ fn report(json: bool, keys: u64, changed: usize) -> Result<()> {
     let mut summary = json!({ "keys": keys });
     if changed > 0 {
         note(format_args!(
-            "Left {} with another value than the file's, written since an earlier run imported \
-             it. Run the command again to put every line.",
+            "Left {} with another value than the file's, since others may have written after an \
+             earlier run. Run the command again to put every line.",
             count(changed, "key")
         ));
         summary["changed_since"] = changed.into();

@@ -92,6 +92,16 @@ fn a_resumed_import_puts_the_keys_that_only_expired_or_were_settled_or_rotated()
     }
 }
 
+#[test]
+fn a_resumed_import_says_that_two_rotations_may_hide_that_it_put_nothing() {
+    let dev = Dev::start("--gateways 0");
+    write_lines(&dev, &[("k", "new")], "");
+    dev.run(&format!("{} import in", reader(&dev))).fails(2, "a write failed");
+    let files = "--owner cluster/client/dev.owner --keep cluster/client/dev.credential";
+    (0..2).for_each(|_| _ = dev.run(&format!("namespace rotate {files}")).ok());
+    dev.run("import in").fails(2, "never put if the data key has been rotated twice");
+}
+
 /// Starts a backup to `b`, and pauses it before it has read a key.
 fn paused_backup(dev: &Dev, reader: &str) -> Background {
     dev.pids().into_iter().for_each(|pid| signal(pid, Signal::STOP));
