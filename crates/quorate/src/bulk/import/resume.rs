@@ -85,9 +85,9 @@ impl Changes {
         if !lines.is_empty() {
             let shown = Vec::from_iter(lines.iter().take(SHOWN).map(u64::to_string)).join(", ");
             bail!(
-                "{} that an earlier run came to may have been deleted or put back since (line \
-                 {shown}{}), or were never put if the data key has been rotated twice; pass \
-                 --keep-changes to leave such keys as they are",
+                "{} that an earlier run came to may have been deleted or put back since, or never \
+                 put if the data key has been rotated twice (line {shown}{}); pass --keep-changes \
+                 to leave such keys as they are",
                 count(lines.len(), "key"),
                 if lines.len() > SHOWN { " and more" } else { "" },
             );
