@@ -30,7 +30,8 @@ There were three.
 
 - A server that 0.2.0 left voting with an orphan over a saved write replaces it only in its next merge. Until then it is one copy short for that key.
 - A merge still passes over a proposal or ceiling whose signer its own decree does not admit. That takes two signed decrees for one generation, of which the higher takes a member off.
-  Such a decree also makes merges pass over that member's saved records, so the proposal is a small part of what the owner has then thrown away. We looked for a fix again, and each of these is worse than the bug.
+  Such a decree also makes merges pass over that member's saved records, so the proposal is a small part of what the owner has then thrown away. An owner that signs such rivals is outside the brief's threat model, and harms only its own namespace, so this stays a limit.
+  An honest owner's decrees can be rivals only after a restore, [beside release 0.2.0](bug-forgotten-decree-undoes-a-rotation.md). We looked for a fix again, and each of these is worse than the bug.
 
 | Rejected | Why |
 |---|---|

@@ -13,7 +13,9 @@ We rejected waiting for a *later* pass: a merge would then end without the check
 
 The cost is that a rebuild now copies the void records that it meets before its first f+1 passes end. They still count as absent.
 
-What is left: a liar may be one of the f+1, and the honest one may have missed a record. That takes a liar beside a restore of every disk.
+What is left: a liar may be one of the f+1, and the honest one may have missed a record. That takes a liar beside a restore of every disk, one server after another. It stays a limit. To hear from f+1 honest members,
+a replica would need 2f+1 claims, so f silent liars could keep the checkpoint from every rebuilt server, with no restore at all. [The procedure](../docs/operations.md#restoring-a-whole-group) stops every member before it restores any, so no
+checkpoint survives it.
 
 ## Checkpoints that are already false
 
@@ -33,7 +35,7 @@ After a restore from before two rotations of 0.1.0, the decree did not list the 
 | Keep the replaced decree, and hand it to merging peers | It needs a new stored fact and a new message, a liar chooses which of several decrees a new disk sees, and stores that have already dropped theirs gain nothing |
 | **Admit any unlisted writer in a void generation that was counted from 1** | Chosen. The first generation already works so. The same holds for a decree that is full |
 
-Such records are never served. The cost is that after this restore, a liar can give a rebuilding server a record that any unlisted writer has signed for that generation. That is the risk which
+[A later fix](bug-second-restore-loses-a-skipped-generation.md) extended that to every void generation. Such records are never served. The cost is that after this restore, a liar can give a rebuilding server a record that any unlisted writer has signed for that generation. That is the risk which
 `--disks-restored` already states. A replica also keeps an unlisted writer's credential until its checkpoint has passed the last completed rotation, where it used to wait only for the first.
 
 ## A true answer after a salvage

@@ -32,9 +32,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 | | Bug | Journal |
 |---|---|---|
-| A4 | A merge still counts a peer whose proposal or ceiling a rival decree does not admit | [merge-passes-over-a-record](bug-merge-passes-over-a-record.md) |
 | A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. The bytes stay in `*.unread`, and nothing reads them back | [read-errors-destroy-intact-data](bug-read-errors-destroy-intact-data.md) |
-| A16 | A liar beside a restore of every disk can still void keys | [restore-voids-intact-keys](bug-restore-voids-intact-keys.md) |
 | A3 | A lifetime can count from a little before its write, with a slow clock or through `put_expiring` | [lifetime-counts-from-an-old-reading](bug-lifetime-counts-from-an-old-reading.md) |
 | B5 | A backup fails if writes outrun its reads, and beside 0.2.0's servers unless the writers pause. None of over five million records was run. With a reader's credential and no sweeper, a crashed transaction can fail it. A stolen credential can stall writes for one second in ten | [backup-holds-half-of-a-transaction](bug-backup-holds-half-of-a-transaction.md) |
 | D1 | With full disks, values near 1 MiB and one member out, two open proposals may stop a namespace's updates. It was seen once | [reserve-takes-the-whole-disk](bug-reserve-takes-the-whole-disk.md) |
@@ -46,8 +44,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 ## Seen once or twice, with no script
 
-- A credential that a rotation dropped is still served ciphertext, and passes `status`.
-- After disks are restored from before a rotation, `MSET`s of new keys fail, and so does a gateway's `SET` of an unrepaired key.
 - `import` refuses 0.1.0's export of an empty namespace, which [can't be told from a killed one](bug-empty-export-of-the-first-release.md).
 - Seed 93001717 failed `Drained` at ca97d0d, and so did one earlier rotating seed with a liar that kept taking new incarnations. Neither is traced.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Neither is traced.
@@ -60,11 +56,7 @@ A name in brackets is a file in journal/.
 
 | | Bug |
 |---|---|
-| K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls on a key fail. The owner must then choose between a thief's value and losing keys (rotation-and-restores) |
-| K11 | After all of a group's disks are restored, a carried record that a liar kept can outrank later puts (rotation-and-restores) |
 | K14 | A wrong override, or a server restored with its memory, can lose writes. So can liars, lost disks and old disks that together pass 2f (copies-of-a-server, independent-check) |
-| K19 | A revoked or expired writer can plant values through one liar until a rotation (revoked-write-backs) |
-| K21 | A liar and an owner can give a merging replica any number of credentials. At 1 GiB of notes, every commit of every namespace fails (credential-bounds) |
 | K23 | A handshake flood from thousands of networks displaces honest callers (sharing-connections) |
 | K25 | Overload leaves small writes unknown too: 5% of saturated puts through gateways. At twice capacity the wallet mix decays from 154,000 to 45,000 a second (flow-on-separate-machines) |
 | K26 | A client whose rounds take over 3 s can be aborted on every try, and 4,096 transfers in flight give errors with no known cause (sweep-transactions, transactions) |
@@ -87,6 +79,12 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 | A15, B7, K7 | A write whose caller gave up before its reply can land after `SETTLE`, `ERASE` or `SET`, if it reaches the gateway after them or [they can't see it](../docs/gateway.md#after-an-unknown-outcome), as through another gateway | [write-of-a-closed-connection-lands-late](bug-write-of-a-closed-connection-lands-late.md) |
 | K13 | Two operator directories can fork the map if the operator wrongly gives `--only-signer` or `--assume-newest`, or beside release 0.2.0 | [killed-apply-lets-the-map-fork](bug-killed-apply-lets-the-map-fork.md) |
 | C4 | A rotation that is made beside release 0.2.0 has no sweep. Until the next one, a key that a dropped writer planted can appear, or its updates can wait for a silent server | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md) |
+| K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls fail on a key whose old record was never saved, until the owner says whether disks were restored | [lost-checkpoint-fails-a-key](bug-lost-checkpoint-fails-a-key.md) |
+| K11 | If clients start before the rotation that ends a restore, their transactions and updates can fail, and a record that a liar kept can outrank their writes | [calls-fail-before-a-restore-is-repaired](bug-calls-fail-before-a-restore-is-repaired.md) |
+| A16 | A liar can void intact keys if a whole group is restored one server after another | [restore-voids-intact-keys](bug-restore-voids-intact-keys.md) |
+| A4 | An owner that signs rival decrees can make merges pass over its own namespace's records, proposals and ceilings | [merge-passes-over-a-record](bug-merge-passes-over-a-record.md) |
+| K19 | A revoked or expired writer can plant values through one liar until a rotation | [revoked-writer-plants-through-a-liar](bug-revoked-writer-plants-through-a-liar.md) |
+| K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bug-merge-takes-any-number-of-credentials.md) |
 | K20 | Until a rotation has heard from every server, a liar can replay a ballot ceiling from 0.1.0 whose signer is kept | [old-ceiling-blocks-updates-again](bug-old-ceiling-blocks-updates-again.md) |
 | B14 | django-redis's `incr` and Laravel's rate limiter need scripts, and raise an error | [frameworks-hide-a-refusal](bug-frameworks-hide-a-refusal.md) |
 | E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bug-set-many-passes-a-transactions-limits.md) |
@@ -101,7 +99,7 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 
 - The CPU that a liar's standings and `Superseded` requests cost.
 - A liar that votes but refuses facts to its peers, and so keeps restarted replicas from taking writes. One that trickles bytes, and so slows every large read.
-- A forgotten, complete decree may outrank a `share` that was made after a restore. Clocks near the year 2106 could use up the generations.
+- Clocks near the year 2106 could use up the generations.
 - A vote may name another incarnation than that of its commit.
 - An unreadable record that is overwritten between two reviews may keep a peer's merges from counting until a restart.
 - A put that erases a validated lock during a snapshot. Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.

@@ -109,17 +109,13 @@ impl Rotation {
 
     /// Whether the signature of `key` counts in a generation after the first.
     pub fn permits(&self, key: &PublicKey, generation: u32) -> bool {
-        // Only a rotation that a restore has erased can have had such a number.
-        let is_skipped = generation < self.generation && generation > self.previous();
-        match self.member(key) {
-            Some(member) => generation <= member.generation && !is_skipped,
-            // A restore can bring back the records of members that were taken off the list, as release
-            // 0.1.0 did after one more rotation. They are void, so only the owner's repair uses them.
-            None if self.members.len() >= MAX_MEMBERS => {
-                generation < self.generations().oldest && !is_skipped
-            }
-            None => generation < self.previous() && generation < FIRST_DATED_GENERATION,
-        }
+        // A restore can bring back records of writers that it does not list, even in a generation that it
+        // skips. Once they are void, only the owner's repair uses them.
+        let Generations { current, previous, oldest, .. } = self.generations();
+        let is_member = |member: &Member| generation <= member.generation;
+        generation < oldest
+            || ([previous, current].contains(&generation)
+                && self.member(key).is_some_and(is_member))
     }
 
     /// What it makes of each generation.

@@ -43,6 +43,22 @@ fn follows(held: &Rotation, last: Option<Rank>) -> bool {
     Some(held.rank()) > last && !last.is_some_and(is_skipped)
 }
 
+/// The members that the register's `held` has added to the rotation of `last`, and `last` lacks.
+///
+/// A complete decree that a restore has erased outranks every share that was made under the restored,
+/// unfinished one. Merges would pass over what those members have saved. Only a number that was skipped
+/// to is sure to name the same rotation in both.
+fn outranked_members(held: &Rotation, last: &Rotation) -> Vec<PublicKey> {
+    let is_same = (held.generation, held.previous()) == (last.generation, last.previous())
+        && last.previous() + 1 < last.generation;
+    let is_lacking = |member: &&Member| {
+        is_same
+            && member.generation == last.generation
+            && !last.permits(&member.key, last.generation)
+    };
+    held.credentials().filter(is_lacking).map(|member| member.key).collect()
+}
+
 impl Rotator {
     /// Writes `next` unless the register is past `last`, and returns what the register held. It
     /// writes in any case, which settles a proposal that a killed command left open.
@@ -72,13 +88,22 @@ impl Rotator {
         }
     }
 
-    /// The latest decree. It delivers one that was agreed, and then not delivered everywhere.
+    /// The latest decree. It delivers one that was agreed, and then not delivered everywhere. It also
+    /// repeats a share that a decree from before a restore has outranked.
     pub fn latest(&mut self) -> Result<Option<Decree>, RotationError> {
         let (agreed, delivered) = (self.swap(None, None)?, self.sync()?);
-        match agreed.filter(|agreed| follows(agreed, rank(delivered.as_ref()))) {
-            Some(agreed) => self.deliver(&self.owner.sign(agreed)?).map(Some),
-            None => Ok(delivered),
+        let Some(agreed) = agreed else { return Ok(delivered) };
+        if follows(&agreed, rank(delivered.as_ref())) {
+            return self.deliver(&self.owner.sign(agreed)?).map(Some);
         }
+        let Some(last) = delivered else { return Ok(None) };
+        let members = outranked_members(&agreed, &last);
+        if members.is_empty() {
+            return Ok(Some(last));
+        }
+        let shared = self.owner.share(&last, &members)?;
+        self.agree(Some(&last), &shared)?;
+        self.deliver(&shared).map(Some)
     }
 }
 

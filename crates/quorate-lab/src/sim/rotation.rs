@@ -240,7 +240,9 @@ impl World {
         let generation = if complete { last } else { self.generation_after(last) };
         let previous = *self.rotator().carries.previous.entry(generation).or_insert(last);
         let member = |key: &SecretKey| Member { key: key.public(), generation, share: "".into() };
-        let mut members: Vec<Member> = self.users.iter().map(|user| member(&user.key)).collect();
+        let keys = self.users.iter().map(|user| &user.key);
+        let mut members =
+            Vec::from_iter(keys.chain(self.lister.iter().map(|it| &it.key)).map(member));
         members.sort_by_key(|member| member.key);
         let namespace = self.keys[0].namespace;
         let mut rotation = Rotation { namespace, generation, complete, serial, members };

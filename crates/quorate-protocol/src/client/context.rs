@@ -259,7 +259,10 @@ impl<C: Cipher> Context<C> {
             Some((map.nodes[&link.node].name.clone(), obstacle))
         });
         let obstacles: Vec<(String, Obstacle)> = found.collect();
-        (obstacles.len() > faults).then(|| Cause::no_quorum(group, faults, obstacles))
+        (obstacles.len() > faults).then(|| {
+            Cause::no_quorum(group, faults, obstacles)
+                .unless_left_behind(self.check_has_key().err())
+        })
     }
 }
 
@@ -277,5 +280,12 @@ impl Cause {
             _ => None,
         });
         denial.map_or(Self::Unavailable { group, obstacles }, Self::Denied)
+    }
+
+    /// Gives `left_behind`, if there is one and a member's refusal may be due to it.
+    pub(crate) fn unless_left_behind(self, left_behind: Option<Self>) -> Self {
+        let is_refusal = |(_, it): &(String, _)| *it == Obstacle::Refused(Refusal::Inapplicable);
+        let is_refused = matches!(&self, Self::Unavailable { obstacles, .. } if obstacles.iter().any(is_refusal));
+        left_behind.filter(|_| is_refused).unwrap_or(self)
     }
 }

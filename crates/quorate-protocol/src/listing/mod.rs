@@ -465,6 +465,14 @@ impl Listing {
             return is_over.then(census).map(Box::new).map(Ending::Listed);
         }
         self.quorate_at = None;
+        let is_refusing =
+            |it: &&Member| it.obstacle == Some(Obstacle::Refused(Refusal::Inapplicable));
+        if let Some(decree) = self.rotation()
+            && !decree.permits(&self.pass.credential.holder().key, decree.generation)
+            && self.members.values().filter(is_refusing).count() > self.map.faults()
+        {
+            return Some(Ending::Failed(Cause::LeftBehind(decree.generation)));
+        }
         // While more than f are sending, one of them is honest and will finish or be held.
         if sending().count() > self.map.faults() {
             self.progressed_at = now;

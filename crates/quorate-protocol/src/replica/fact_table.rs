@@ -70,6 +70,11 @@ impl FactTable {
         self.counts.get(namespace).copied().unwrap_or_default()
     }
 
+    /// How many writers all namespaces together have beyond `each` of their own.
+    pub(crate) fn writers_past(&self, each: usize) -> usize {
+        self.counts.values().map(|counts| counts.writers.saturating_sub(each)).sum()
+    }
+
     /// The namespaces that have a credential, a revocation or an order.
     pub(crate) fn namespaces(&self) -> impl Iterator<Item = Namespace> {
         let orders = self.entries.range(Topic::Order(Namespace([0; 8]))..);

@@ -1,5 +1,8 @@
 //! An owner with many credentials and revocations, alone and with a liar.
 
+mod merges;
+mod outsiders;
+
 use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;

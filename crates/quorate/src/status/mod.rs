@@ -15,7 +15,7 @@ use quorate_client::keys::{Access, Owner, Role};
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::status::{Status, Wait};
-use quorate_protocol::wire::Denial;
+use quorate_protocol::wire::Refusal;
 
 use crate::cli::Global;
 use crate::exit::Exit;
@@ -96,11 +96,14 @@ fn examine(admin: &mut Admin) -> anyhow::Result<Report> {
     Ok(Report::new(admin.map(), &checkup))
 }
 
-/// A denial that f+1 members of one group agree on, so that an honest one is among them.
-fn honest_denial(map: &Map, answers: &Answers<Status>) -> Option<Denial> {
+/// A refusal of the client that f+1 members of one group agree on, so that an honest one is among them.
+fn honest_denial(map: &Map, answers: &Answers<Status>) -> Option<String> {
     map.layout.groups.keys().find_map(|&group| {
         let denial = |node| match answers.get(node)? {
-            Err(Problem::Denied(why)) => Some(*why),
+            Err(Problem::Denied(why)) => Some(why.to_string()),
+            Err(Problem::Refused(Refusal::Inapplicable)) => {
+                Some("the data key was rotated, and this credential was not given it".into())
+            }
             _ => None,
         };
         let denials = || map.layout.members(group).iter().filter_map(denial);

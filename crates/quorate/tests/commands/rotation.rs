@@ -3,9 +3,11 @@
 mod carries;
 mod endings;
 mod forgotten;
+mod lockout;
 mod outdated;
 mod owners;
 mod restores;
+mod returns;
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};

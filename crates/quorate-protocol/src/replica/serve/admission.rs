@@ -167,6 +167,9 @@ impl<S: Storage> Replica<S> {
     /// Finds room for a verified fact that is news. Those that are not a namespace's own, or that only
     /// replace another, always have room.
     pub(crate) fn has_room_for_fact(&mut self, fact: &Fact) -> bool {
+        if matches!(fact, Fact::Writer(credential) if self.is_past_every_bound(credential)) {
+            return false;
+        }
         let namespace = match fact.topic() {
             Topic::Incarnation(_) | Topic::Ceiling(_) | Topic::Order(_) => None,
             topic => topic.namespace(),

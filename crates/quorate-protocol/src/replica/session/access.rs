@@ -7,8 +7,9 @@
 //! merge from a replica brings either all that it was given, or enough to restrict the namespace.
 //!
 //! **Writers.** Clients bring credentials up to the limit, and write-backs and repair up to twice
-//! that. A merge takes all, since any may be needed by a saved record. A completed rotation voids
-//! the records of everyone that it does not list, and their credentials can go.
+//! that. A merge takes more, since any may be needed by a saved record, and does without a peer whose
+//! credentials pass even that bound. A completed rotation voids the records of everyone that it does
+//! not list, and their credentials can go.
 
 use crate::credential::{Credential, Holder};
 use crate::fact::{Fact, Topic};
@@ -18,6 +19,9 @@ use crate::replica::{Outcome, Replica, SessionId};
 use crate::rotation::MAX_MEMBERS;
 use crate::storage::Storage;
 use crate::wire::{Denial, Refusal};
+
+/// How many times the limit on writers all namespaces together may have beyond what repair takes.
+const MERGED_WRITERS: usize = 16;
 
 impl<S: Storage> Replica<S> {
     /// Whether the namespace's rotation gives `holder` the current data key.
@@ -53,6 +57,19 @@ impl<S: Storage> Replica<S> {
         } else {
             Ok(())
         }
+    }
+
+    /// Once a rotation is complete, it serves only those who have the data key. The others keep their
+    /// sessions, in which they are told of a share.
+    pub(crate) fn check_has_data_key(&mut self, session: SessionId) -> Result<(), Refusal> {
+        let Some(credential) = self.sessions.get(session).and_then(|open| open.credential.clone())
+        else {
+            return Ok(());
+        };
+        let decree = self.verifier.rotation(&credential.holder().namespace);
+        let is_shut_out =
+            decree.is_some_and(|decree| decree.complete) && !self.is_owner_or_member(&credential);
+        if is_shut_out { Err(Refusal::Inapplicable) } else { Ok(()) }
     }
 
     /// Ends the sessions of `namespace` that it would no longer open.
@@ -139,12 +156,22 @@ impl<S: Storage> Replica<S> {
                 && self.facts.counts(&namespace).writers < room)
     }
 
+    /// Whether only a merge may bring this credential.
+    pub(crate) fn is_surplus(&self, credential: &Credential) -> bool {
+        self.is_short_of_writer_room(&credential.holder().namespace)
+            && !self.has_member_room(credential)
+    }
+
+    /// Whether not even a merge may. The store repeats every credential in each segment.
+    pub(crate) fn is_past_every_bound(&self, credential: &Credential) -> bool {
+        let limit = self.tuning.limits.writers;
+        self.is_surplus(credential) && self.facts.writers_past(2 * limit) >= MERGED_WRITERS * limit
+    }
+
     /// Whether to keep a credential that a peer or a reader passes on.
     pub(crate) fn wants_writer(&self, credential: &Credential) -> bool {
         let writer = credential.holder();
-        let has_room = !self.is_short_of_writer_room(&writer.namespace)
-            || self.is_merging()
-            || self.has_member_room(credential);
+        let has_room = self.is_merging() || !self.is_surplus(credential);
         self.has_few_writers(&writer.namespace) || (has_room && !self.is_obsolete(&writer))
     }
 

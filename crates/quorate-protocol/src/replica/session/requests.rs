@@ -129,6 +129,7 @@ impl<S: Storage> Replica<S> {
         if request.id().is_some() {
             self.check_closed(&namespace)?;
             self.check_can_follow(session, &namespace)?;
+            self.check_has_data_key(session)?;
         }
         let unheld =
             if writes { self.unless_held(session, namespace, request) } else { Some(request) };
@@ -268,11 +269,12 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Proposals come only by an accept or a merge.
+    /// Proposals come only by an accept or a merge, and surplus credentials only by a merge.
     fn offered(&mut self, session: SessionId, fact: Fact) -> Outcome {
         let needs_receipt = matches!(fact, Fact::Revoked(_) | Fact::Order(_));
         let valid = match fact.topic() {
             Topic::Proposal(..) => false,
+            _ if matches!(&fact, Fact::Writer(credential) if self.is_surplus(credential)) => true,
             Topic::Revoked(holder) if self.evictions.contains(&holder.namespace) => true,
             // It is about to be acknowledged, so it is kept even if a restriction makes it needless.
             topic @ Topic::Revoked(holder) if !self.facts.contains_key(&topic) => {

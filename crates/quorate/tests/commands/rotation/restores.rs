@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use quorate::dev::NodeEntry;
+use quorate_client::keys::Access;
 use quorate_client::{Change, Client};
 use rustix::process::Signal;
 
@@ -242,7 +243,8 @@ fn the_owner_can_say_that_no_disks_were_restored() {
     let [(key, _), _] = ["kept", "old"].map(|name| issue(&dev, name, "writer"));
     take_back(&mut dev, "--config old.toml put stolen stolen");
     let (owner, mut rotator) = rotator(&dev);
-    let begun = owner.begin_rotation(None, &[key.parse().unwrap()]).unwrap();
+    let monitor = Access::load(&dev.path("cluster/client/dev.credential")).unwrap().key.public();
+    let begun = owner.begin_rotation(None, &[key.parse().unwrap(), monitor]).unwrap();
     rotator.deliver(&owner.complete_rotation(&begun).unwrap()).unwrap();
     let nodes = dev.manifest().nodes;
     // A server takes a closed generation's records only while it merges.
