@@ -144,7 +144,8 @@ impl Appender {
             state,
         };
         appender.set_limits();
-        appender.room.open();
+        let is_upgraded = appender.state.segments.read().order[0].name.is_log1();
+        appender.room.open(is_upgraded);
         // Only a checkpoint of the new format names the older segments. If there is no room for
         // one, the first commit tries again.
         if appender.active.name.is_log1()

@@ -82,10 +82,14 @@ impl Room {
     }
 
     /// Takes what it can of the reserve, once that has been sized.
-    pub fn open(&mut self) {
+    ///
+    /// A short reserve usually means that essential commits have had their part. They get a little in any
+    /// case, or a replica could never record its recovery. But a store that `is_upgraded` from `log-1` may
+    /// never have had a whole reserve, and only deletes can give compaction something to free.
+    pub fn open(&mut self, is_upgraded: bool) {
         if self.refill().is_err() {
-            // Essential commits get a little in any case, or a replica could never record its recovery.
-            let usual = self.need(0, 0).min(self.held.saturating_sub(self.margin()));
+            let least = if is_upgraded { self.for_essentials / 2 } else { self.margin() };
+            let usual = self.need(0, 0).min(self.held.saturating_sub(least));
             self.secured = self.secured.max(usual);
         }
     }

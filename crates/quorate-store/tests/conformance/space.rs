@@ -1,6 +1,7 @@
 //! Running out of space, and reclaiming it.
 
 mod long_notes;
+mod upgraded;
 
 use std::fs::{self, File};
 use std::io;
