@@ -144,7 +144,7 @@ impl<S: Storage> Replica<S> {
         let incarnation = Incarnation::new(node, number, self.rng.next_u64(), provisional);
         let signed = Signed::new(&self.next.map.cluster, &self.key, incarnation);
         self.next.identity.begin(signed, self.records.storage.feed_end());
-        self.staging.state(&self.next);
+        self.stage_state_and_loss();
     }
 
     /// Stages `signed` if it is a newer map of this cluster. Returns false if it is forged.
@@ -171,7 +171,7 @@ impl<S: Storage> Replica<S> {
         if is_unnamed || identity.condition != condition {
             self.reincarnate(0);
         }
-        self.staging.state(&self.next);
+        self.stage_state_and_loss();
     }
 
     /// Puts into effect a state that is now on disk.

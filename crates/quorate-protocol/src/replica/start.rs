@@ -53,6 +53,7 @@ impl<S: Storage> Replica<S> {
         let Config { key, map: configured, seed, tuning } = config;
         let mut notes = Notes::read(&storage)?;
         let condition = notes.prove(&disk);
+        let is_only_loss = notes.has_only_discarded(&disk);
         let blank = Identity::new(key.public(), condition);
         let mut identity = Identity { condition, ..notes.identity.take().unwrap_or(blank.clone()) };
         if identity.key != blank.key {
@@ -126,7 +127,7 @@ impl<S: Storage> Replica<S> {
             sessions: Sessions::new(state.map.clone(), standing, seed),
             supply: Supply::default(),
             followers: Followers::new(now.steady, notes.bookmarks, rng.next_u64(), seed),
-            mending: Mending::new(notes.discarded),
+            mending: Mending::new(notes.discarded, is_only_loss),
             neighbour: None,
             reserved: notes.reserved,
             fence_allowed: BTreeMap::new(),

@@ -38,6 +38,8 @@ pub(crate) enum Name {
     Bookmark(NodeId),
     /// The draft for which the next epoch is reserved.
     Reserved,
+    /// Present if the discarded records were all that made it count as lost, when it last did.
+    OnlyLoss,
 }
 
 impl Name {
@@ -252,6 +254,7 @@ pub(crate) struct Notes {
     pub(crate) accepted: Vec<(Name, Vec<Proposal>)>,
     pub(crate) checkpoints: BTreeMap<Namespace, Checkpoint>,
     pub(crate) discarded: BTreeSet<Key>,
+    is_only_loss: bool,
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Damaged> {
@@ -278,10 +281,21 @@ impl Notes {
                     notes.accepted.push((name, proposals));
                 }
                 Name::Discarded => notes.discarded = decode(&value)?,
+                Name::OnlyLoss => notes.is_only_loss = true,
                 Name::Fact(_) => notes.facts.push(decode(&value)?),
             }
         }
         Ok(notes)
+    }
+
+    /// Whether the disk counts as lost for its discarded keys alone. For the others it is then unproven,
+    /// unless its marker shows that the server has since been in another state.
+    pub(crate) fn has_only_discarded(&self, disk: &Disk) -> bool {
+        let is_still_lost = |identity: &Identity| {
+            identity.condition == Condition::Lost
+                && disk.marker.is_none_or(|marker| marker == identity.marker(marker.commit))
+        };
+        self.is_only_loss && !disk.damaged && self.identity.as_ref().is_some_and(is_still_lost)
     }
 
     /// What the disk proves. It votes at once only if it extends the marker of a finished merge.

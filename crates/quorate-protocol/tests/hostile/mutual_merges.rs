@@ -5,9 +5,9 @@ use quorate_protocol::map::Map;
 use quorate_protocol::record::Key;
 use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::Request;
+use quorate_protocol::wire::{Reply, Request};
 
-use crate::group::{Group, OPERATOR, id, key};
+use crate::group::{Group, Memory, OPERATOR, id, key};
 use crate::passes::{NEVER, held, put, write};
 
 #[test]
@@ -104,4 +104,50 @@ fn a_new_map_does_not_make_two_members_lose_every_key() {
     }
     group.run(20 * SECOND);
     assert!((0..4).all(|member| group.is_voting(member)));
+}
+
+/// Runs until members 0 and 1 both count as lost, and returns member 1's disk as it is then.
+fn run_until_lost(group: &mut Group) -> Memory {
+    while group.is_voting(0) || group.is_voting(1) {
+        group.run(MILLISECOND);
+    }
+    group.disks[1].copy()
+}
+
+#[test]
+fn a_restart_or_reboot_does_not_make_two_members_lose_every_key() {
+    for start in [Group::restart, Group::reboot] {
+        let mut group = damage_replaced_records([0, 1]);
+        run_until_lost(&mut group);
+        group.script = Box::new(|_, _, _| 50 * MILLISECOND);
+        for member in 0..2 {
+            group.run(5 * MILLISECOND);
+            start(&mut group, member);
+        }
+        group.run(20 * SECOND);
+        for member in 0..4 {
+            assert!(group.is_voting(member));
+            assert_eq!([0, 1].map(|key| held(&group, member, key)), [Some(2); 2]);
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_is_rolled_back_to_a_merge_has_lost_every_key() {
+    let mut group = damage_replaced_records([0, 1]);
+    let copy = run_until_lost(&mut group);
+    group.run(20 * SECOND);
+    group.disks[1] = copy;
+    // Member 1 can tell only by its marker, since no peer is heard.
+    group.script = Box::new(|_, _, _| NEVER);
+    for _ in 0..2 {
+        group.restart(1);
+        group.run(SECOND);
+        let peer = group.call(1, group.key(2).public(), None);
+        group.send(peer, Request::Fence { request: 1, incarnation: group.incarnation(2, 100) });
+        group.run(10 * MILLISECOND);
+        let replies = group.replies(peer);
+        assert_eq!(replies.last(), Some(&Reply::Done { request: 1 }));
+        assert!(!replies.iter().any(|reply| matches!(reply, Reply::Discarded(_))));
+    }
 }

@@ -56,14 +56,13 @@ pub(crate) struct Mending {
     discarded: BTreeSet<Key>,
     /// Those that the store has yet to be told of.
     to_discard: Vec<Key>,
-    /// Whether those records are all that makes it count as lost. A restart forgets that, since a lost
-    /// disk proves nothing by its marker.
+    /// Whether those records are all that makes it count as lost.
     pub(crate) is_only_loss: bool,
 }
 
 impl Mending {
-    pub(crate) fn new(discarded: BTreeSet<Key>) -> Self {
-        Self { discarded, ..Self::default() }
+    pub(crate) fn new(discarded: BTreeSet<Key>, is_only_loss: bool) -> Self {
+        Self { discarded, is_only_loss, ..Self::default() }
     }
 
     /// How many records are unreadable.
@@ -245,6 +244,16 @@ impl<S: Storage> Replica<S> {
         // The record may have come from a slot's old owners.
         self.next.identity.merged = SlotSet::from_fn(|_| false);
         self.reincarnate(0);
+    }
+
+    /// Stages its next state, and with a lost one whether that is for the discarded keys alone.
+    pub(crate) fn stage_state_and_loss(&mut self) {
+        if self.next.identity.condition == Condition::Lost {
+            let name = Name::OnlyLoss;
+            let note = if self.mending.is_only_loss { name.set(&()) } else { name.delete() };
+            self.staging.replace_note(self.now.steady, note);
+        }
+        self.staging.state(&self.next);
     }
 
     /// The keys for which it counts as lost, unless it does for all or none.
