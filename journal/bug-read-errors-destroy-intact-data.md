@@ -59,7 +59,9 @@ Reads and commits do no new work for it. A record on a bad sector that no peer h
 members of four have bad sectors under one record, and nobody else has it, they never give it up. Its key, and merges that need it, then wait for a put or a
 new disk. A replica with a bad sector starts 10 s later, and reads its store once more.
 
-Errors that hit the same pages for 10 s at a start, and spare most files, still pass for bad sectors. The kept files then have the bytes, but nothing reads them back.
+Errors that hit the same pages for 10 s at a start, and spare most files, still pass for bad sectors. That is a limit. For any wait, a sector that is dead and one that will work a second later have given the same answers, and a replica must get past
+the dead one unaided. On up to f members the mistake costs a merge. On more, the group stops as it does for that many damaged disks, and nothing is lost unless the operator salvages it. The kept files then have the bytes, but no command reads them back.
+To do so at a later start was rejected: by then the store may have dropped those records by a rotation, an eviction or a change of the map, and a dropped record must never return.
 
 ## Tests
 

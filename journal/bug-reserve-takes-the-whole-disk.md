@@ -49,7 +49,7 @@ The smallest part for essential commits is 4 MiB, and a value may have 1 MiB. Wh
 two such proposals with no room to accept either again. The namespace then took no update. That did not recur, but nothing rules out the second half.
 So with one member down and values near 1 MiB, a full group may need space from its operator.
 
-A disk that 0.1.0 filled has no reserve at all, and takes no delete until it is given some space.
+A disk that 0.1.0 filled has no reserve at all. [Its own entry](bug-full-disk-of-the-first-release.md) has that case.
 
 ## What was rejected
 

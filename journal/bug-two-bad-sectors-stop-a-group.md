@@ -16,7 +16,8 @@ Any further loss begins a new incarnation or comes with a new map, and so needs 
 
 At first every new map made it count as lost for all keys, and a second tester stopped a group with two bad sectors during `apply`. Only a map that shows the disk to be old does so now.
 
-The cause is kept in memory only. A lost disk proves nothing by its marker, so after a restart the replica can't rule out a rollback, and counts as lost for every key.
+At first the cause was kept in memory only, so a restart during the merge made the replica count as lost for every key. It is now a note, which is written with each lost state. For its other keys such a disk is like any that
+has rebooted. If its marker shows that the server has been in another state since, it is an old copy, and counts as lost for all.
 
 | Rejected | Why |
 |---|---|
@@ -26,8 +27,9 @@ The cause is kept in memory only. A lost disk proves nothing by its marker, so a
 
 ## What is left
 
-More than f members that give up the same key, or one beside f lost disks, still wait for `salvage`. That key may have no honest copy of its last write. So do members that are restarted during their short merge, or run 0.2.0.
+More than f members that give up the same key, or one beside f lost disks, still wait for `salvage`. That is a limit. The key's last write may have been on just those members and on f liars, and the others can't tell that from a write that they have. To vote would risk
+an old answer. A member of 0.2.0 can't name its keys, so it counts as a lost disk until it is upgraded.
 
 ## Tests and cost
 
-`two_members_that_give_up_different_keys_vote_again` failed before the fix. Three tests beside it check that the group still waits where it must. The group has no quorum while the two merge.
+`two_members_that_give_up_different_keys_vote_again` and `a_restart_or_reboot_does_not_make_two_members_lose_every_key` each failed before its fix. Four tests beside them check that the group still waits where it must, and one has the mutant `rolled-back-loss-is-partial`. The group has no quorum while the two merge.

@@ -26,17 +26,15 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Hot reads | A transaction can time out if it reads a key that others keep writing. | [steady_puts_starve_a_transaction_that_reads_them](../tests/known-issues/clients/steady_puts_starve_a_transaction_that_reads_them.py), [transactions_that_read_hot_keys_time_out](../tests/known-issues/contention/transactions_that_read_hot_keys_time_out.py) | [one-member-starves-a-merged-transaction](bug-one-member-starves-a-merged-transaction.md) |
 | Refused writes | A gateway can refuse writes, with no fault, if many callers of one key half-close their connections after pipelines such as `SET` and `MSET`. | [known_issue_a_crowd_that_half_closes_behind_transactions_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [overwrites-refuse-each-other](bug-overwrites-refuse-each-other.md) |
 | D10 | A transaction or an `EXISTS` of many large values can take a gateway hundreds of MiB past its memory limits. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py), [exists_holds_gigabytes_of_values](../tests/known-issues/gateway/exists_holds_gigabytes_of_values.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
-| Full 0.1.0 disks | Disks that 0.1.0 filled refuse deletes until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [reserve-takes-the-whole-disk](bug-reserve-takes-the-whole-disk.md) |
+| Full 0.1.0 disks | Disks that 0.1.0 filled to the last half megabyte refuse deletes until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bug-full-disk-of-the-first-release.md) |
 
 ## Left by a fix, with no script
 
 | | Bug | Journal |
 |---|---|---|
-| A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. The bytes stay in `*.unread`, and nothing reads them back | [read-errors-destroy-intact-data](bug-read-errors-destroy-intact-data.md) |
 | A3 | A lifetime can count from a little before its write, with a slow clock or through `put_expiring` | [lifetime-counts-from-an-old-reading](bug-lifetime-counts-from-an-old-reading.md) |
 | B5 | A backup fails if writes outrun its reads, and beside 0.2.0's servers unless the writers pause. None of over five million records was run. With a reader's credential and no sweeper, a crashed transaction can fail it. A stolen credential can stall writes for one second in ten | [backup-holds-half-of-a-transaction](bug-backup-holds-half-of-a-transaction.md) |
 | D1 | With full disks, values near 1 MiB and one member out, two open proposals may stop a namespace's updates. It was seen once | [reserve-takes-the-whole-disk](bug-reserve-takes-the-whole-disk.md) |
-| D3 | Bad sectors still need `salvage` if they hit the same key, lie beside a lost disk or 0.2.0's servers, or outlast a restart in mid-merge | [two-bad-sectors-stop-a-group](bug-two-bad-sectors-stop-a-group.md) |
 | D5 | An accept that takes over 10 s to arrive is still outbid, and a listing gives up a member whose page outlasts the timeout | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
 | D8 | A full namespace may refuse the delete of a 0.1.0 key with a long name and a tiny value. Accepted proposals can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md) |
 | D12 | On an overloaded machine, up to a tenth of the admitted writes of large values still end as unknown | [overload-of-large-values-ends-as-unknown](bug-overload-of-large-values-ends-as-unknown.md) |
@@ -56,19 +54,15 @@ A name in brackets is a file in journal/.
 
 | | Bug |
 |---|---|
-| K14 | A wrong override, or a server restored with its memory, can lose writes. So can liars, lost disks and old disks that together pass 2f (copies-of-a-server, independent-check) |
-| K23 | A handshake flood from thousands of networks displaces honest callers (sharing-connections) |
 | K25 | Overload leaves small writes unknown too: 5% of saturated puts through gateways. At twice capacity the wallet mix decays from 154,000 to 45,000 a second (flow-on-separate-machines) |
 | K26 | A client whose rounds take over 3 s can be aborted on every try, and 4,096 transfers in flight give errors with no known cause (sweep-transactions, transactions) |
 | K27 | Nothing mends a status record that a stolen writer has corrupted. New transactions avoid it |
 | K28 | Nine seeds of 0.2.0 failed `Liveness`. A new seed of the same shape is [fixed](bug-get-at-the-end-of-a-burst-fails.md), and those nine can't be replayed (sweep-failures) |
 | K29 | Outdated offers can jam a namespace's updates until a restart. A merge can wait for ever on proposals that a liar left on an honest peer (abandoned-proposals) |
-| K30 | A liar can force a merge at any time and then stonewall it. A replica that must merge can't while f others are silent or lie about their standing (merge-to-the-end) |
 | K31 | One honest "forgotten" and f silent liars hold an update until its deadline, and that client's other updates of the key behind it (hot-keys, simulator) |
 | K34 | A hostile writer can fill the replicas that have room, and block the others' merges. A namespace past its overdraft can't read keys on which replicas disagree (quotas) |
 | K36 | A rotation under load once outlasted the check's 90 s, and may have been stuck (independent-check) |
 | K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks (expiry) |
-| K37 | A paused replica once died with nothing in its log (chaos) |
 
 ## Limits that stay
 
@@ -77,6 +71,11 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 | | Limit | The argument |
 |---|---|---|
 | A15, B7, K7 | A write whose caller gave up before its reply can land after `SETTLE`, `ERASE` or `SET`, if it reaches the gateway after them or [they can't see it](../docs/gateway.md#after-an-unknown-outcome), as through another gateway | [write-of-a-closed-connection-lands-late](bug-write-of-a-closed-connection-lands-late.md) |
+| A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. On more than f members, that needs `salvage` | [read-errors-destroy-intact-data](bug-read-errors-destroy-intact-data.md) |
+| D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks or 0.2.0's servers | [two-bad-sectors-stop-a-group](bug-two-bad-sectors-stop-a-group.md) |
+| K14 | A wrong override, or a server restored with its memory, can lose writes. So can liars, lost disks and old disks that together pass 2f | [false-override-loses-writes](bug-false-override-loses-writes.md) |
+| K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bug-handshake-flood-displaces-callers.md) |
+| K30 | A liar can force one more merge on a replica that lost its disk during a merge. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bug-forced-merge-is-stonewalled.md) |
 | K13 | Two operator directories can fork the map if the operator wrongly gives `--only-signer` or `--assume-newest`, or beside release 0.2.0 | [killed-apply-lets-the-map-fork](bug-killed-apply-lets-the-map-fork.md) |
 | C4 | A rotation that is made beside release 0.2.0 has no sweep. Until the next one, a key that a dropped writer planted can appear, or its updates can wait for a silent server | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md) |
 | K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls fail on a key whose old record was never saved, until the owner says whether disks were restored | [lost-checkpoint-fails-a-key](bug-lost-checkpoint-fails-a-key.md) |

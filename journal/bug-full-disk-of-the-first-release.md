@@ -1,0 +1,39 @@
+# Disks that 0.1.0 filled refused deletes after the upgrade
+
+**Found by** an independent tester of the store's fixes, a model. Release 0.1.0 kept no reserve, and was itself stuck for good on a full disk. This is partly fixed.
+
+## Cause
+
+There were two. In the tester's script, 0.1.0 leaves 0 to 8 KiB free, which does not hold the upgrade's first checkpoint. But a disk with 4 MiB free refused deletes too, although the same space worked if it was added after the start.
+A start that finds the reserve short takes that to mean that essential commits have had their part, and keeps nearly all that is left for compaction. Compaction has nothing to free until keys are deleted.
+
+## Fix
+
+While a store has segments of `log-1`, a start leaves essential commits half of their part. These runs filled 48 MiB disks with values of 100 KB under 0.1.0, added space, upgraded, and deleted half of the keys at random. Each was run once.
+
+| Space added | Before | After |
+|---|---|---|
+| 1 MiB | No delete | The deletes work. New keys still don't, since no segment's current records fit in the reserve |
+| 2 MiB or 4 MiB | No delete | The deletes work, the reserve fills, and new keys are saved |
+| 6 MiB | Everything works | Not run |
+
+## What is left, and what was considered
+
+With less than an eighth of the part for essential commits free, which is 512 KiB in a small store, the replica serves reads and refuses deletes. It needs no restart once it is given space.
+
+If no byte is free and every record is current, as in the script, there is no fix. A delete must be on the disk before its record may be destroyed, and nothing else there can be spared.
+A disk that also holds garbage could be freed in principle. These were not built:
+
+| Idea | Why not |
+|---|---|
+| Punch holes where superseded records lie | One checksum covers a whole frame of `log-1`, and the upgrade rebuilds summaries from frames. A kill at the wrong time would turn every full member of a group into a damaged one |
+| Cut off the old summaries, which can be rebuilt | They have 44 B a record, so large values give less than a page, and they alone say which damage is old |
+| Drop a segment, and fetch it from the peers again | They are full too, and would do the same |
+
+## Cost
+
+Each restart of an upgraded store on a full disk may hand essential commits more of compaction's part, until the old segments are gone. Nothing on the data path changed.
+
+## Tests
+
+`space::upgraded` in the store's tests failed before the fix. The script in `tests/known-issues/store` shows what is left.
