@@ -47,8 +47,8 @@ The design had been checked in a small model, in which all proposals had one siz
 - **A useless offer costs its member time**, 2 s for each MiB, and a chosen proposal gives its share back. An honest backlog drains at full speed.
 - **A batch that is sent again drops the shares of offers that have lapsed.**
 
-One gap is left. A client may reconnect to one replica before it notices that another has restarted, and so put an outdated offer in that one's share. If
-that happens for every honest member at once, and the liars don't help, the jam lasts until a restart or a rotation. No run has shown it.
+One gap was left. A client may reconnect to one replica before it notices that another has restarted, and so put an outdated offer in that one's share. If
+that happens for every honest member at once, and the liars don't help, the jam lasted until a restart or a rotation. It was [later shown, and fixed](bug-outdated-offers-jam-a-namespace.md).
 
 ## What the first version got wrong
 

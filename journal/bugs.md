@@ -43,7 +43,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 ## Seen once or twice, with no script
 
 - `import` refuses 0.1.0's export of an empty namespace, which [can't be told from a killed one](bug-empty-export-of-the-first-release.md).
-- Seed 93001717 failed `Drained` at ca97d0d, and so did one earlier rotating seed with a liar that kept taking new incarnations. Neither is traced.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Neither is traced.
 - Under a heavy load of `MSET`s, 1 to 3% of writes failed during each export, in one run. Beside exports that ran back to back, 1 to 19% of transactions on hot keys timed out.
 - Pipelined transfers to one merchant, with 256 in flight, make under 100 a second and many errors. From separate connections they make 2,300.
@@ -57,9 +56,6 @@ A name in brackets is a file in journal/.
 | K25 | Overload leaves small writes unknown too: 5% of saturated puts through gateways. At twice capacity the wallet mix decays from 154,000 to 45,000 a second (flow-on-separate-machines) |
 | K26 | A client whose rounds take over 3 s can be aborted on every try, and 4,096 transfers in flight give errors with no known cause (sweep-transactions, transactions) |
 | K27 | Nothing mends a status record that a stolen writer has corrupted. New transactions avoid it |
-| K28 | Nine seeds of 0.2.0 failed `Liveness`. A new seed of the same shape is [fixed](bug-get-at-the-end-of-a-burst-fails.md), and those nine can't be replayed (sweep-failures) |
-| K29 | Outdated offers can jam a namespace's updates until a restart. A merge can wait for ever on proposals that a liar left on an honest peer (abandoned-proposals) |
-| K31 | One honest "forgotten" and f silent liars hold an update until its deadline, and that client's other updates of the key behind it (hot-keys, simulator) |
 | K34 | A hostile writer can fill the replicas that have room, and block the others' merges. A namespace past its overdraft can't read keys on which replicas disagree (quotas) |
 | K36 | A rotation under load once outlasted the check's 90 s, and may have been stuck (independent-check) |
 | K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks (expiry) |
@@ -93,6 +89,8 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 | K9 | A resumed import leaves a key alone if someone has put its old value back | [undone-import-counts-as-later-writes](bug-undone-import-counts-as-later-writes.md) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
 |  | Restoring a group's disks can leave a transaction that spans groups in halves | [restored-disks-split-a-transaction](bug-restored-disks-split-a-transaction.md) |
+| K29 | A liar with a writer's key can leave so many proposals on an honest replica that a later merge waits for a restart, an eviction or an honest writer | [outdated-offers-jam-a-namespace](bug-outdated-offers-jam-a-namespace.md#a-merge-that-waits-on-an-overfilled-peer) |
+| K31 | If a put overtakes an update, one honest "forgotten" and f silent members hold that update until its deadline, and that client's other updates of the key behind it | [forgotten-instance-holds-an-update](bug-forgotten-instance-holds-an-update.md) |
 
 ## Leads that nobody has tried
 

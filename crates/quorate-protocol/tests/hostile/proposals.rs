@@ -174,6 +174,28 @@ fn a_liar_with_a_writer_can_give_a_merge_only_so_many_proposals() {
     assert!(!group.is_voting(3));
 }
 
+/// The liar fills member 3's limit twice, and is honest from then on.
+#[test]
+fn a_merge_waits_for_restarts_if_a_liar_has_overfilled_an_honest_peer() {
+    let (mut group, writer) = flood_a_merge(Limits { open_proposal_bytes: 1, ..Limits::default() });
+    group.restart(3);
+    group.run(3 * SECOND);
+    group.script = Box::new(|_, _, _| MILLISECOND);
+    group.restart(3);
+    group.run(3 * SECOND);
+    assert!(group.is_voting(3));
+
+    group.reboot(1);
+    group.run(20 * SECOND);
+    assert!(!group.is_voting(1), "it counted a peer without taking all of its proposals");
+    for _ in 0..2 {
+        group.restart(1);
+        group.run(3 * SECOND);
+    }
+    assert!(group.is_voting(1));
+    assert_eq!(open_bytes(&group, 1, &writer), open_bytes(&group, 3, &writer));
+}
+
 #[test]
 fn merges_stop_short_of_what_the_store_can_hold() {
     let (open_proposal_bytes, max_proposal_bytes) = (1, 8 * MIB);

@@ -8,12 +8,12 @@ use quorate_protocol::map::NodeId;
 use quorate_protocol::proposal::Proposal;
 use quorate_protocol::replica::logged_proposals;
 use quorate_protocol::storage::Storage;
-use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::Reply;
 
 use super::{A, ALL, B, C, D, L};
 use crate::sim::env::Host;
-use crate::sim::user::Kind::{Get, Update};
+use crate::sim::user::Kind::{Get, Put, Update};
 use crate::sim::user::PATIENCE;
 use crate::sim::values::forged;
 use crate::sim::world::World;
@@ -99,9 +99,17 @@ impl World {
 
     /// With no help from the fourth server, an update of a fresh key succeeds and no proposal stays open.
     fn expect_no_jam(&mut self) {
-        self.restart_server(L, 30 * SECOND);
+        self.expect_no_jam_after(0);
+    }
+
+    /// The same, once a writer has been connected for this long.
+    fn expect_no_jam_after(&mut self, delay: Micros) {
+        self.restart_server(L, delay + 30 * SECOND);
         self.abandoners.spare_all();
         let (user, key) = (self.newcomer(), self.add_key());
+        self.run_for(delay);
+        let signed = self.users[user].client.as_ref().map_or(0, |client| client.counters().batches);
+        self.expect(signed <= 10 * delay / SECOND, &format!("its adopter signed {signed} batches"));
         self.submit(user, key, Update, PATIENCE);
         self.run_for(20 * SECOND);
         let left = self.backlog()["bytes of open proposals"];
@@ -171,11 +179,25 @@ pub fn liar_offers_first(world: &mut World) {
 
 /// Writers take offers, and then every replica restarts and finds another proposal to be its oldest.
 pub fn offers_from_before_a_restart(world: &mut World) {
+    restart_under_offers(world, true);
+}
+
+/// The same, and each writer goes on as if its offer still stood.
+pub fn offers_outlive_a_restart(world: &mut World) {
+    restart_under_offers(world, false);
+}
+
+fn restart_under_offers(world: &mut World, is_noticed: bool) {
     world.shrink_room(6);
     let shrunk = std::mem::take(&mut world.plan.replica.limits);
     world.kill(ALL);
     world.abandon(&[(3 + A, &[A]), (3 + B, &[B]), (3 + C, &[C])]);
     world.abandon(&[(A, &[A]), (B, &[B]), (C, &[C])]);
+    // A restart keeps the proposals' order until they have left their batches, and a commit says so.
+    world.run_for(4 * SECOND);
+    let (user, key) = (world.newcomer(), world.add_key());
+    world.perform(user, Put, key, ALL);
+    world.stop_user(user);
     world.plan.replica.limits = shrunk;
     let mut adopters = Vec::new();
     for (member, next) in RING {
@@ -185,8 +207,11 @@ pub fn offers_from_before_a_restart(world: &mut World) {
         adopters.push(user);
     }
     world.kill(ALL);
-    adopters.into_iter().for_each(|user| world.talk(user, ALL));
-    world.expect_no_jam();
+    for (user, (member, _)) in adopters.into_iter().zip(RING) {
+        let heard = ALL.iter().copied().filter(|&server| is_noticed || server != member);
+        world.talk(user, &Vec::from_iter(heard));
+    }
+    world.expect_no_jam_after(if is_noticed { 0 } else { 120 * SECOND });
 }
 
 /// The proposal's base is a put that only a liar has, so an update of the key would build below it.

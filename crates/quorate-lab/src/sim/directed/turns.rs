@@ -3,7 +3,9 @@
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use super::{A, ALL, B, C, D, L};
+use crate::history::Outcome;
 use crate::sim::user::Kind::{Get, Put, Swap, Update};
+use crate::sim::user::PATIENCE;
 use crate::sim::world::World;
 
 /// A and a liar say that they accepted a proposal, which then loses.
@@ -63,6 +65,30 @@ pub fn pursuit_without_a_quorum(world: &mut World) {
     world.talk(0, ALL);
     world.run_for(3 * SECOND);
     world.expect(world.users[0].is_idle(), "the pursuit waited for the liar");
+}
+
+/// A put overtakes an update, A restarts, and D is silent. Nothing shows the proposer that D is the
+/// liar, so it waits. Other clients, and its own gets and other keys, must not wait with it.
+pub fn overtaken_pursuit_without_a_quorum(world: &mut World) {
+    world.submit(0, 0, Update, 5 * SECOND);
+    world.exchange_until_signed(0, 1, ALL);
+    world.perform(1, Put, 0, ALL);
+    world.turn_liar(D, "silent");
+    world.kill(&[A]);
+    world.talk(0, ALL);
+    for (user, kind, key) in [(1, Update, 0), (0, Get, 0), (0, Update, 1)] {
+        world.submit(user, key, kind, PATIENCE);
+    }
+    let before = world.oracle.history.len();
+    world.run_for(3 * SECOND);
+    let have_ended = world.oracle.history.len() == before + 3;
+    world.expect(have_ended, "other operations waited for the pursuit");
+    world.expect(!world.users[0].is_idle(), "the pursuit ended without a quorum");
+    world.submit(0, 0, Update, PATIENCE);
+    world.run_for(3 * SECOND);
+    let outcomes = world.oracle.history.iter().skip(before + 3).map(|entry| entry.outcome);
+    let is_over = outcomes.eq([Outcome::Unknown, Outcome::Done]);
+    world.expect(is_over, "the key's next update did not run at the pursuit's deadline");
 }
 
 /// A proposer that lost comes back after the winner is forgotten, and the key's line with it.

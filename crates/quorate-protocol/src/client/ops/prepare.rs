@@ -42,7 +42,7 @@ pub(crate) struct Preemption {
     /// An honest replica has promised this much.
     pub(crate) proven: Micros,
     /// A quorum would take a ballot above this, if all of them told the truth.
-    claimed: Micros,
+    pub(crate) claimed: Micros,
     /// How much of that the ceilings shown bear out. The answer to an accept shows none.
     pub(crate) credible: Micros,
 }

@@ -199,7 +199,7 @@ impl Proposer {
     /// Notes that the ballot failed, and returns the time that the next must pass.
     pub(crate) fn outbid(&mut self, preemption: Preemption, was_accepting: bool) -> Micros {
         self.lacked_room =
-            was_accepting && self.ballot.is_some_and(|b| b.time == preemption.proven);
+            was_accepting && self.ballot.is_some_and(|b| b.time == preemption.claimed);
         self.losses += 1;
         self.overruns += u32::from(was_accepting);
         self.preemptions = if preemption.proven == 0 { self.preemptions + 1 } else { 0 };

@@ -400,7 +400,7 @@ impl Acceptor {
         self.expire(now, memory);
         self.offers.sweep(self.open.namespaces());
         self.superseded.retain(|_, own| own.bytes() > 0);
-        self.open.sweep();
+        self.open.sweep(now);
         self.queued.retain(|_, count| *count > 0);
         let is_crowded = self.lines.len() > self.limits.idle_promises;
         self.lines.retain(|key, line| {

@@ -22,7 +22,11 @@ use crate::record::{Key, MAX_CIPHERTEXT, Namespace, Version};
 use crate::replica::log::staging::Note;
 use crate::replica::state::Name;
 use crate::table::hasher;
-use crate::time::Micros;
+use crate::time::{Micros, SECOND};
+
+/// By this long after a replica's start, no writer still acts on an offer from before it. A writer
+/// gives an offer up after 60 s.
+const OUTDATED_OFFERS_END: Micros = 120 * SECOND;
 
 /// Gives the order in which instances were opened here. A higher ballot does not change it.
 pub(crate) type Serial = u64;
@@ -83,6 +87,8 @@ pub(crate) struct OpenProposals {
     /// The sum of [`Holdings::shared`].
     shared: usize,
     last_serial: Serial,
+    /// When to empty the reserves. The first sweep sets it.
+    reserves_lapse: Option<Micros>,
     /// A lower limit on each namespace's, for a disk that has little room.
     pub(crate) disk_limit: usize,
 }
@@ -100,6 +106,7 @@ impl OpenProposals {
             bytes: 0,
             shared: 0,
             last_serial: 0,
+            reserves_lapse: None,
             disk_limit: usize::MAX,
         }
     }
@@ -120,8 +127,24 @@ impl OpenProposals {
     }
 
     /// Gives back the room that a burst took.
-    pub(crate) fn sweep(&mut self) {
+    pub(crate) fn sweep(&mut self, now: Micros) {
         self.entries.retain(|_, _| true);
+        if now >= *self.reserves_lapse.get_or_insert(now + OUTDATED_OFFERS_END) {
+            self.reserves_lapse = Some(Micros::MAX);
+            self.empty_reserves();
+        }
+    }
+
+    /// Counts the reserves' proposals as ordinary ones, as a start does.
+    ///
+    /// A writer that has not noticed a member's restart may fill that member's place with a proposal
+    /// that is no longer its oldest. Doing this only once keeps a bound on what the reserves let in.
+    fn empty_reserves(&mut self) {
+        let entries = self.entries.values().flatten();
+        let reserved = entries.filter(|entry| matches!(entry.room, Room::Reserve(_)));
+        for instance in Vec::from_iter(reserved.map(|entry| entry.proposal.instance())) {
+            self.move_to(&instance, Room::Ordinary);
+        }
     }
 
     fn entries_of(&self, key: &Key) -> &[Entry] {
