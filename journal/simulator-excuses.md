@@ -20,3 +20,49 @@ Seed 91002043 was the check's own fault. The calm gave a full disk its room back
 demands that retry first, which must come.
 
 Rotating seed 92002441 is [the wait that a late carry causes](bug-key-appears-after-its-rotation.md#what-is-left). One member was dead and another held the carry. That seed's replicas have room for one proposal, so the carry also blocked another key's update.
+
+## A second pass
+
+A model that had written none of these checks read them again.
+
+| Check | What it let through | Now |
+|---|---|---|
+| `check_adoption` | It counted any peer's feed, also one of the server's own group, and a peer that was both read and declared counted twice. A pass that put slots off never did count, since it lies in the epoch before the switch | It counts distinct members of each group that held the slots, and leaves such passes out by name |
+| `judge_carries` | A late carry, if f+1 servers had ever shown one to any client | Only if the rotation had no sweep, and they showed it to the client that proposes it |
+| `a_job_that_is_run_again_keeps_nothing_of_its_earlier_run` | A part that was kept from the first run, or a key that was deleted between the runs | It checks that the first run left a part and a partial export, deletes 200 keys, and checks that the part is replaced |
+| The import whose earlier run was undone | A run that stopped but had written, and wrong values | It checks both, and also undoes the whole of the earlier run |
+| The gateway's count of forwarded gets | An agent that declined the first get, so that none was ever served | The gateways' timeouts are too long for that to be slowness, and the count is exactly 2 |
+| `a_first_rotation_ends` | Any error of a put, and any failure of `rotate`, any number of times | A put may fail only for room. A run may fail only on a full disk, and each later one must resume the first. The values are compared |
+| `during_an_outage` | For a while it ran only the copy that is no snapshot | That was already undone. It is exact |
+
+`nothing_settles_a_key_while_its_answered_put_is_still_running` had been deleted when `SET` became an update. Its promise now rests on two things: a gateway answers `UNKNOWN` only after the write's deadline,
+and a client proposes nothing after that. The second had a test and a mutant. The first now has `a_write_that_is_still_running_is_answered_only_after_its_deadline`, and a settle on the same gateway runs on real processes.
+Neither new test was seen to fail, since no fault was found.
+
+`a_restored_rotation_that_is_under_way_does_not_pass_for_the_new_one` had never been seen to fail. It fails under the new mutant `restored-rotation-suffices`.
+
+## Three rules of transactions
+
+Random seeds of the model catch none of these. Each now has a mutant that a direct test catches.
+
+| Rule | Mutant | Test |
+|---|---|---|
+| A key that is only read is validated by its version | `reads-validated-by-value`, which it already had | `a_key_that_changed_and_came_back...` |
+| A key is locked once for each id | `locked-twice` | `a_lock_that_lands_after_its_owner_gave_up_holds_nobody_up`. It sees the second lock, and no wrong answer, since that takes a writer that also breaks the next rule |
+| A writer that has waited for a decision prepares again | `writer-keeps-its-prepare` | `an_update_that_has_waited_does_not_build_on_what_an_intent_covered`, on the model. A minute of random seeds had missed it |
+
+## Seed 93001717
+
+It failed `Drained` with 1,914 staged bytes, and the fault was the check's. Two liars took new incarnations, and 20 servers passed those on, so some replica was always staging one. The check allows that if each replica
+is empty at a moment of its own, and all are once the liars stop. But it first waited 110 s for all to be empty together, and the run used up its 10 million steps in 98 s. The second half then had no step left.
+
+The check now stops that wait a second after it began, if each replica has been empty by then, or else as soon as each has. With that change alone the seed passes, in 285,000 steps. A failure of `Drained` names its step.
+
+A rotating seed had failed in the same way, at f = 3 and beside such a liar. Nobody had kept its number, so the same cause is likely and not shown.
+
+## Deadlines
+
+The bank's values now get deadlines in about a tenth of all seeds. An expiry enters the history as a delete of that value, which may take effect at any time from the deadline on. So the search for a serial order needed no change.
+Two direct checks cover the rest: no call that begins after a deadline finds the value, and a transaction's values go together.
+
+The first 2,000 seeds had 201 such runs, and five failed for one reason. A transaction that was merged behind another saw what that had written, although its deadline had passed. That is [fixed](bug-expired-key-comes-back.md). With that fix, 2,456 more such runs passed.

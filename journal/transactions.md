@@ -83,7 +83,7 @@ Runs of the whole cluster make under one commit a seed. So the same executor and
 
 - Validating a read by its value needs a change, its reversal and a put inside one attempt. A test on a real cluster checks the rule directly.
 - Locking again after a lock of unknown outcome seems harmless here. It matters only if an update can prepare on an intent before it learns the decision, and none does.
-  So that rule has no mutant, and neither has the rule that a writer prepares again after an abort. The code keeps both.
+  So a direct test catches the mutant `locked-twice`. [The rule that a writer prepares again](simulator-excuses.md#three-rules-of-transactions) has a mutant too.
 
 **The model found one fault, at seed 14.** A transaction that met an older, crashed one gave way after 8 rounds and began again, so it never waited long enough to abort it.
 It now waits for the holder after it has given up its locks.

@@ -5,6 +5,7 @@
 
 mod calls;
 mod cluster;
+mod expiry;
 pub mod model;
 
 use std::cell::{Cell, RefCell};
@@ -26,8 +27,10 @@ use quorate_protocol::time::{Micros, Now};
 
 pub use self::calls::Kind;
 use self::calls::{Caller, Ledger, Record};
+use self::expiry::{Drift, Timed};
 use super::env::{Env, Host};
 use super::oracle::Check;
+use super::world::EPOCH;
 use crate::history::{Outcome, Transaction, check_transactions};
 
 /// The bank's tokens count from here, which is above those of users' other operations.
@@ -68,6 +71,11 @@ pub struct Bank {
     /// The ids of the status records and receipts that have been written.
     hidden: BTreeSet<Id>,
     patience: Micros,
+    /// The shortest and the longest lifetime of a value, if values get deadlines.
+    lifetimes: Option<(Micros, Micros)>,
+    /// The true time at each start and end in the history.
+    times: BTreeMap<u64, Micros>,
+    readers: BTreeSet<u32>,
     tellers: BTreeMap<usize, Rc<Teller>>,
     calls: Vec<Call>,
     answers: BTreeMap<Token, Answer>,
@@ -89,6 +97,9 @@ impl Bank {
             mix: Vec::new(),
             hidden: BTreeSet::new(),
             patience,
+            lifetimes: None,
+            times: BTreeMap::new(),
+            readers: BTreeSet::new(),
             tellers: BTreeMap::new(),
             calls: Vec::new(),
             answers: BTreeMap::new(),
@@ -114,9 +125,17 @@ impl Bank {
         self.ticks
     }
 
+    /// A tick for a start or an end in the history.
+    fn timed_tick(&mut self, env: &Env) -> u64 {
+        let tick = self.tick();
+        self.times.insert(tick, EPOCH + env.now);
+        tick
+    }
+
     /// Makes the executor of a client that starts with this seed.
     pub fn open(&mut self, user: usize, may_write: bool, seed: [u8; 32]) -> Executor {
         let ((spawner, jobs), (now, wake, started)) = (Spawner::new(), Default::default());
+        self.readers.extend((!may_write).then_some(user as u32));
         self.tellers.insert(user, Rc::new(Teller { spawner, may_write, now, wake, started }));
         let (seed, patience) = (seed.map(|byte| !byte), self.patience);
         Executor::new(Setup {
@@ -130,10 +149,10 @@ impl Bank {
     }
 
     /// The user's client has died. Its calls never return.
-    pub fn close(&mut self, user: usize) {
+    pub fn close(&mut self, env: &Env, user: usize) {
         self.tellers.remove(&user);
         for call in Vec::from_iter(self.calls.extract_if(.., |call| call.user == user)) {
-            self.record(&call, Outcome::Pending);
+            self.record(env, &call, Outcome::Pending);
         }
     }
 
@@ -141,9 +160,12 @@ impl Bank {
     pub fn begin(&mut self, env: &mut Env, user: usize, kind: Kind, deadline: Micros) {
         let Some(teller) = self.tellers.get(&user).cloned() else { return };
         let kind = if teller.may_write { kind } else { kind.for_a_reader() };
-        let (start, record, ledger) = (self.tick(), Record::default(), self.ledger.clone());
-        env.trace(Host::User(user), format_args!("begins bank call {start}: {kind:?}"));
-        let caller = Caller { teller, deadline, record: record.clone(), ledger, start };
+        let (start, record, ledger) =
+            (self.timed_tick(env), Record::default(), self.ledger.clone());
+        let lifetimes = self.lifetimes.filter(|_| env.chance(0.7));
+        let expiry = lifetimes.map(|(least, most)| EPOCH + env.now + env.between(least, most));
+        env.trace(Host::User(user), format_args!("begins bank call {start}: {kind:?} {expiry:?}"));
+        let caller = Caller { teller, deadline, record: record.clone(), ledger, start, expiry };
         let future = caller.call(env, kind, &self.accounts, &self.unresolved);
         self.calls.push(Call { user, kind, start, record, future });
     }
@@ -213,12 +235,12 @@ impl Bank {
                 self.breach.get_or_insert(format!("{:?}: {error}", call.kind));
             }
         }
-        self.record(call, outcome);
+        self.record(env, call, outcome);
     }
 
-    fn record(&mut self, call: &Call, outcome: Outcome) {
+    fn record(&mut self, env: &Env, call: &Call, outcome: Outcome) {
         let (client, start, end, record) =
-            (call.user as u32, call.start, self.tick(), call.record.take());
+            (call.user as u32, call.start, self.timed_tick(env), call.record.take());
         for (reads, writes) in record.operations {
             self.history.push(Transaction { client, reads, writes, start, end, outcome });
         }
@@ -234,8 +256,14 @@ impl Bank {
         self.breach = self.breach.take().or(record.tear);
     }
 
-    pub fn judge(&self) -> Result<(), (Check, String)> {
-        let verdict = check_transactions(&self.history).err().map(|error| error.to_string());
+    /// Judges the history of clients whose times had this `drift`.
+    fn judge(&self, drift: Drift) -> Result<(), (Check, String)> {
+        let (Self { history, times, readers, .. }, books) = (self, self.ledger.books());
+        let timed = Timed { history, deadlines: &books.deadlines, times, readers, drift };
+        if let Some(detail) = timed.late_find().or_else(|| timed.partial_expiry()) {
+            return Err((Check::Expired, detail));
+        }
+        let verdict = check_transactions(&timed.with_expiries()).err().map(|it| it.to_string());
         self.breach.clone().or(verdict).map_or(Ok(()), |detail| Err((Check::Serializable, detail)))
     }
 }

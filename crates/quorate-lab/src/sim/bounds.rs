@@ -27,6 +27,7 @@ const BURST_KEYS: usize = 8;
 /// What replicas keep for `proposal_memory`, so that only some runs wait for it.
 const REMEMBERED: [&str; 2] = ["bytes of superseded proposals", "promises"];
 const STAGED: &str = "staged bytes";
+const LONGEST_DRAIN: Micros = 2 * PATIENCE + 20 * SECOND;
 
 /// Draws limits that a run of a few operations can reach. Each is left alone half of the time.
 pub fn shrink(env: &mut Env, latency: Micros) -> Limits {
@@ -156,20 +157,20 @@ impl World {
     }
 
     /// Runs until no honest replica holds any of `name`. If that moment never comes, returns those
-    /// that held some throughout.
-    fn drain(&mut self, name: &str) -> Result<(), BTreeSet<NodeId>> {
+    /// that held some throughout. Once none has, it waits only until `enough` has passed.
+    fn drain(&mut self, name: &str, enough: Micros) -> Result<(), BTreeSet<NodeId>> {
         let holders = |world: &Self| -> BTreeSet<NodeId> {
             let held = world.backlogs().filter(|&(_, other, size)| other == name && size > 0);
             held.map(|(node, ..)| node).collect()
         };
         let throughout = RefCell::new(holders(self));
-        let is_empty = |world: &Self| {
-            let holders = holders(world);
-            throughout.borrow_mut().retain(|node| holders.contains(node));
-            holders.is_empty()
-        };
-        let has_drained = self.run_until(2 * PATIENCE + 20 * SECOND, is_empty);
-        if has_drained { Ok(()) } else { Err(throughout.into_inner()) }
+        let end = self.env.now + enough;
+        self.run_until(LONGEST_DRAIN, |world| {
+            let (holders, mut throughout) = (holders(world), throughout.borrow_mut());
+            throughout.retain(|node| holders.contains(node));
+            holders.is_empty() || throughout.is_empty() && world.env.now > end
+        });
+        if holders(self).is_empty() { Ok(()) } else { Err(throughout.into_inner()) }
     }
 
     /// The same, while the liars are switched off.
@@ -178,7 +179,7 @@ impl World {
         for index in Vec::from_iter(liars.map(|(&index, _)| index)) {
             self.stop_server(index);
         }
-        let outcome = self.drain(name);
+        let outcome = self.drain(name, LONGEST_DRAIN);
         self.restart_liars();
         outcome
     }
@@ -190,15 +191,16 @@ impl World {
     fn demand_drained(&mut self, is_patient: bool) {
         let names = self.backlog().into_keys();
         for name in names.filter(|name| is_patient || !REMEMBERED.contains(name)) {
-            let mut outcome = self.drain(name);
-            let has_liars = self.servers.values().any(|server| server.liar);
-            if name == STAGED && has_liars && outcome.as_ref().is_err_and(BTreeSet::is_empty) {
+            let may_churn = name == STAGED && self.servers.values().any(|server| server.liar);
+            let mut outcome = self.drain(name, if may_churn { SECOND } else { LONGEST_DRAIN });
+            if may_churn && outcome.as_ref().is_err_and(BTreeSet::is_empty) {
                 self.env.count("calm: liars kept some replica staging");
                 outcome = self.drain_without_liars(name);
             }
             if outcome.is_err() {
                 let left = self.backlog().get(name).copied().unwrap_or(0);
-                self.oracle.fail(Check::Drained, format!("{left} {name} are left"));
+                let detail = format!("{left} {name} are left at step {}", self.steps);
+                self.oracle.fail(Check::Drained, detail);
             }
         }
     }

@@ -35,6 +35,8 @@ pub enum Check {
     Linearizable,
     /// The history of the bank's accounts is strictly serializable, and no multi-get is torn.
     Serializable,
+    /// No call finds a value after its deadline, or only a part of a transaction's values expired.
+    Expired,
     /// At most f of the honest replicas that answer for a key lack what was saved or read.
     Durable,
     /// A replica that ends a merge holds all that was saved before it began.

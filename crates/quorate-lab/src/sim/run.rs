@@ -99,6 +99,7 @@ impl World {
         self.nemesis.storming = false;
         self.nemesis.over = true;
         self.abandoners.spare_all();
+        self.mend_clocks();
         self.network.weather = self.plan.weather.fair();
         self.network.release(&mut self.env, |_, _| true);
         for twin in Vec::from_iter(self.servers.range(TWIN..).map(|(&index, _)| index)) {
@@ -205,9 +206,7 @@ impl World {
             .into_iter()
             .for_each(|i| self.retire_machine(i));
         self.oracle.judge_history(self.rotator.is_some());
-        if let Err((check, detail)) = self.bank.judge() {
-            self.oracle.fail(check, detail);
-        }
+        self.judge_bank();
     }
 }
 

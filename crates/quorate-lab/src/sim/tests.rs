@@ -10,6 +10,7 @@ fn seeds_pass_and_reach_the_rare_paths() {
         "audit: perjury proved",
         "bank: transaction committed",
         "bank: transaction unknown",
+        "bank: values have deadlines",
         "calm: rebuilt from an empty disk",
         "change: dead newcomer swapped",
         "change: drain",

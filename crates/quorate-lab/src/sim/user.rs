@@ -176,7 +176,7 @@ impl World {
         self.oracle.unknowns.client_died(index as u32);
         self.users[index].in_doubt.clear();
         self.users[index].executor = None;
-        self.bank.close(index);
+        self.bank.close(&self.env, index);
         let Some(client) = self.users[index].client.take() else { return };
         let [_, two, more] = client.counters().read_rounds;
         self.env.add("read: two rounds", two);
@@ -274,7 +274,7 @@ impl World {
             }
             Packet::Reply(Reply::Abandoned(_)) if self.abandoners.offers_are_lost => return,
             Packet::Reply(reply) => {
-                self.note_shown_carries(node, &reply);
+                self.note_shown_carries(index, node, &reply);
                 Event::Reply(node, reply)
             }
             Packet::Close | Packet::Request(_) => Event::Disconnected(node, "closed".into()),
@@ -443,6 +443,7 @@ impl World {
             Cause::NoRoom { .. } => "failure: no room",
             Cause::Denied(Denial::DiskFull) if self.nemesis.has_filled_disks => "failure: no room",
             Cause::Forgotten => "failure: forgotten",
+            Cause::ClockSkew { .. } if self.may_refuse_deadlines() => "failure: clocks differ",
             Cause::Locked if self.bank.is_open() => "failure: locked",
             Cause::Restored(_) if self.rotator.as_ref().is_some_and(|r| r.is_undone) => {
                 "failure: restored"

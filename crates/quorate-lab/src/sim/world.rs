@@ -34,6 +34,9 @@ pub struct Process {
     pub paused_until: Micros,
     /// How far its wall clock is ahead.
     pub skew: i64,
+    /// The most that it was ahead, and behind, when it was read.
+    pub most_ahead: Micros,
+    pub most_behind: Micros,
     /// When it was started. Its steady clock counts from then.
     pub born: Micros,
     poll_at: Option<Micros>,
@@ -102,6 +105,9 @@ impl World {
         let (now, wall) =
             (self.env.now, EPOCH + self.env.now - self.env.now % self.plan.clock_grain);
         let process = self.process(host);
+        let most =
+            if process.skew > 0 { &mut process.most_ahead } else { &mut process.most_behind };
+        *most = process.skew.unsigned_abs().max(*most);
         Now { steady: now - process.born, wall: wall.saturating_add_signed(process.skew) }
     }
 

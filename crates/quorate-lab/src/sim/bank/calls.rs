@@ -19,6 +19,7 @@ use quorate_protocol::time::Micros;
 use rand::seq::SliceRandom;
 
 use super::Teller;
+use super::expiry::Deadlines;
 use crate::history::{Cells, Outcome, Value};
 use crate::sim::env::Env;
 use crate::sim::values::Lineage;
@@ -119,11 +120,30 @@ pub struct Books {
     pub repeats: bool,
     /// For each number, the lineages that the run which wrote it had read in the keys that it wrote.
     runs: Vec<BTreeMap<u64, Lineage>>,
+    pub deadlines: Deadlines,
+}
+
+impl Books {
+    fn deadline(&self, key: &Use, value: &Bytes) -> Option<Micros> {
+        self.deadlines.get(&(key.account, cell(key, value).1?)).copied()
+    }
 }
 
 impl Ledger {
     pub fn books(&self) -> MutexGuard<'_, Books> {
         self.0.lock().expect("a run has one thread")
+    }
+
+    /// A value of `key`, with the deadline that it was given.
+    fn content(&self, key: &Use, value: Bytes) -> Option<Content> {
+        let deadline = self.books().deadline(key, &value);
+        value.map(|bytes| Content { deadline, ..Content::string(bytes) })
+    }
+
+    fn plaintext(&self, key: &Use, value: Bytes) -> Vec<u8> {
+        let content = self.content(key, value);
+        let content = content.as_ref().map(Content::borrowed);
+        Envelope { content, ..Envelope::plain(&key.name, None) }.encode()
     }
 }
 
@@ -136,6 +156,9 @@ struct Use {
     reads: bool,
     writes: bool,
     deletes: bool,
+    /// That of the value that it writes, unless it keeps the one of the value that it has read.
+    deadline: Option<Micros>,
+    keeps_deadline: bool,
 }
 
 type Bytes = Option<Vec<u8>>;
@@ -164,6 +187,11 @@ fn apply((ledger, record): &(Ledger, Record), keys: &[Use], old: &[Bytes]) -> Ve
         _ if books.repeats => Some(encode(&vec![1 - read((key, old)).last().unwrap_or(&0)])),
         _ => Some(encode(&[read((key, old)), vec![number]].concat())),
     }));
+    for (key, old) in uses().filter(|it| it.0.writes) {
+        let kept = books.deadline(key, old).filter(|_| key.reads);
+        let deadline = if key.keeps_deadline { kept } else { key.deadline };
+        books.deadlines.extend(deadline.map(|deadline| ((key.account, number), deadline)));
+    }
     let reads = uses().filter(|it| it.0.reads).map(|(key, old)| cell(key, old));
     let writes = keys.iter().zip(&new).filter(|it| it.0.writes).map(|(key, new)| cell(key, new));
     record.notes().operations = vec![(reads.collect(), writes.collect())];
@@ -176,6 +204,8 @@ pub struct Caller {
     pub record: Record,
     pub ledger: Ledger,
     pub start: u64,
+    /// The deadline of the values that it writes, if they get a new one.
+    pub expiry: Option<Micros>,
 }
 
 impl Caller {
@@ -196,7 +226,11 @@ impl Caller {
                 (false, true),
             ]);
             let (name, deletes) = ([&id.0[..], b"$"].concat(), env.chance(0.1));
-            Use { account, id, name, reads: reads || is_audit, writes: writes || is_audit, deletes }
+            let (reads, writes) = (reads || is_audit, writes || is_audit);
+            // An interactive transaction can only keep a deadline.
+            let keeps_deadline = matches!(kind, Kind::Transact | Kind::Audit)
+                || self.expiry.is_some() && env.chance(0.2);
+            Use { account, id, name, reads, writes, deletes, deadline: self.expiry, keeps_deadline }
         }));
         keys.shuffle(&mut env.rng);
         keys.truncate(if is_audit { accounts.len() } else { env.one_of([1, 2, 2, 2, 3, 4]) });
@@ -214,8 +248,7 @@ impl Caller {
                 }
                 Kind::Put => {
                     let value = apply(&self.books(), &keys[..1], &[None]).remove(0);
-                    let put =
-                        Operation::Put(Envelope::plain(&keys[0].name, value.as_deref()).encode());
+                    let put = Operation::Put(self.ledger.plaintext(&keys[0], value));
                     self.start(keys[0].id, put).await.map(drop)
                 }
                 Kind::Update => {
@@ -296,7 +329,7 @@ impl Caller {
                 .value()
                 .map(Vec::from);
             let new = apply(&books, &keys, &[old]).remove(0);
-            Some(Envelope::plain(&keys[0].name, new.as_deref()).encode())
+            Some(books.0.plaintext(&keys[0], new))
         })
     }
 
@@ -341,7 +374,8 @@ impl Caller {
         let books = self.books();
         let function = move |contents: &mut [Option<Content>]| {
             let old = Vec::from_iter(contents.iter().map(|it| it.clone().map(|it| it.bytes)));
-            let new = apply(&books, &keys, &old).into_iter().map(|new| new.map(Content::string));
+            let new = keys.iter().zip(apply(&books, &keys, &old));
+            let new = new.map(|(key, new)| books.0.content(key, new));
             contents.iter_mut().zip(new).for_each(|(content, new)| *content = new);
             // What was read under the watch must still be there at the commit.
             books.1.notes().operations[0].0.extend(watched);

@@ -1,14 +1,16 @@
 //! The bank's part in a run of the whole cluster.
 
+use quorate_protocol::client::CLOCK_TOLERANCE;
+use quorate_protocol::error::{Error, ErrorKind};
 use quorate_protocol::record::Key;
-use quorate_protocol::time::Micros;
+use quorate_protocol::time::{MILLISECOND, Micros};
 use quorate_protocol::wire::Request;
 
-use super::Kind;
+use super::{Drift, Kind};
 use crate::sim::env::Host;
 use crate::sim::oracle::Check;
 use crate::sim::user::PATIENCE;
-use crate::sim::world::World;
+use crate::sim::world::{Process, World};
 
 impl World {
     /// Gives a share of the storms a bank. Returns how many calls to make on it.
@@ -21,8 +23,90 @@ impl World {
             self.bank.accounts.push(self.keys[key].id);
         }
         self.bank.mix = Kind::mix(&mut self.env);
-        self.bank.ledger.books().repeats = self.env.chance(0.2);
+        match self.env.below(5) {
+            0 => self.bank.ledger.books().repeats = true,
+            1 | 2 if self.plan.clock_grain < CLOCK_TOLERANCE => self.enter_deadlines(),
+            _ => {}
+        }
         self.env.one_of([6, 12, 20])
+    }
+
+    /// Has most values expire during the storm, while the liars' clocks and one other are wrong.
+    fn enter_deadlines(&mut self) {
+        self.env.count("bank: values have deadlines");
+        let (latency, storm) = (self.plan.weather.latency, self.plan.storm);
+        self.bank.lifetimes = Some((4 * latency, self.env.one_of([60 * latency, storm])));
+        let servers = self.servers.keys().map(|&index| Host::Server(index));
+        let hosts = Vec::from_iter(servers.chain((0..self.users.len()).map(Host::User)));
+        let user = Host::User(self.env.below(self.users.len()));
+        let wrong = [Some(user), Some(user), self.env.pick(&hosts), None];
+        let (wrong, skew) = (self.env.one_of(wrong), self.env.between(8 * latency, 2 * storm));
+        let skew = self.env.one_of([1, -1]) * skew as i64;
+        for host in hosts {
+            if self.is_liar(host) || Some(host) == wrong {
+                self.process(host).skew = skew;
+            }
+        }
+    }
+
+    fn is_liar(&self, host: Host) -> bool {
+        matches!(host, Host::Server(index) if self.servers.get(&index).is_none_or(|it| it.liar))
+    }
+
+    /// How far the clocks of the users, and those of the honest servers, have been from the true time.
+    fn drifts(&self) -> [Drift; 2] {
+        let (mut drifts, grain) = ([Drift::default(); 2], self.plan.clock_grain - 1);
+        for (&host, process) in self.processes.iter().filter(|it| !self.is_liar(*it.0)) {
+            let drift = match host {
+                Host::User(_) => &mut drifts[0],
+                Host::Server(_) => &mut drifts[1],
+                Host::Operator | Host::Lister => continue,
+            };
+            drift.ahead = drift.ahead.max(process.most_ahead);
+            drift.behind = drift.behind.max(process.most_behind + grain);
+        }
+        drifts
+    }
+
+    /// Whether two honest clocks have been too far apart for a call that meets a deadline.
+    pub fn may_refuse_deadlines(&self) -> bool {
+        let [users, servers] = self.drifts();
+        let gap = (users.ahead + servers.behind).max(servers.ahead + users.behind);
+        self.bank.lifetimes.is_some() && gap > CLOCK_TOLERANCE
+    }
+
+    /// Sets the clocks right if they are too far apart for the calm's calls to succeed.
+    pub fn mend_clocks(&mut self) {
+        let hosts = Vec::from_iter(self.processes.keys().copied());
+        hosts.into_iter().for_each(|host| _ = self.clock(host));
+        if self.may_refuse_deadlines() {
+            self.processes.values_mut().for_each(|process| process.skew = 0);
+        }
+    }
+
+    pub fn judge_bank(&mut self) {
+        let [users, servers] = self.drifts();
+        let is_wrong = |&(&host, process): &(&Host, &Process)| {
+            let matters = matches!(host, Host::User(_) | Host::Server(_)) && !self.is_liar(host);
+            matters && process.most_ahead + process.most_behind > 0
+        };
+        let (wrong, grain) =
+            (self.processes.iter().filter(is_wrong).count(), self.plan.clock_grain);
+        // Past one wrong clock nothing is promised, but a client still goes by two times that lie
+        // between honest clocks, and only the earlier expires a key.
+        let drift = Drift {
+            ahead: users.ahead.min(servers.ahead),
+            behind: if wrong > 1 { users.behind.max(servers.behind) } else { grain - 1 },
+            misleads_readers: wrong > 1 || grain > 100 * MILLISECOND,
+        };
+        if let Err((check, detail)) = self.bank.judge(drift) {
+            self.oracle.fail(check, detail);
+        }
+        let is_skew = |error: &&Error| error.kind() == ErrorKind::Clock;
+        let refusal = self.bank.failures.iter().find(is_skew).cloned();
+        if let Some(error) = refusal.filter(|_| !self.may_refuse_deadlines()) {
+            self.oracle.fail(Check::Contract, format!("a bank call failed: {error}"));
+        }
     }
 
     pub fn call_bank(&mut self, user: usize) {

@@ -17,7 +17,7 @@ use quorate_protocol::record::{Id, Key, Namespace, Stamp, Version};
 use quorate_protocol::time::{Micros, Now, SECOND};
 use rand::RngExt;
 
-use super::{Bank, Kind};
+use super::{Bank, Drift, Kind};
 use crate::sim::env::{Env, Host};
 use crate::sim::oracle::{Check, Finding};
 use crate::sim::{Run, catching_panics};
@@ -46,6 +46,20 @@ enum Event {
     /// A put lands, or an update does unless its base has another successor.
     Write(Running, Record, Record),
     End((usize, u64, Token), Result<Success, Failure>),
+}
+
+impl Event {
+    /// The user whose client it belongs to, unless nobody waits for it any longer.
+    fn user(&self) -> Option<usize> {
+        match self {
+            Self::Read(it) | Self::Evaluate(it, _) | Self::Write(it, ..) => {
+                it.waiter.map(|it| it.0)
+            }
+            Self::Call(user) | Self::Crash(user) | Self::Poll(user) | Self::End((user, ..), _) => {
+                Some(*user)
+            }
+        }
+    }
 }
 
 struct Model {
@@ -112,14 +126,8 @@ impl Model {
 
     fn next(&mut self, event: Event) {
         let longest = if self.env.chance(self.stragglers) { self.worst } else { STEP };
-        let user = match &event {
-            Event::Read(it) | Event::Evaluate(it, _) | Event::Write(it, ..) => {
-                it.waiter.map(|it| it.0)
-            }
-            Event::End((user, ..), _) => Some(*user),
-            _ => None,
-        };
-        let delay = self.env.up_to(longest) + if user == Some(0) { self.distance } else { 0 };
+        let delay =
+            self.env.up_to(longest) + if event.user() == Some(0) { self.distance } else { 0 };
         self.after(delay, event);
     }
 
@@ -153,7 +161,7 @@ impl Model {
         }) {
             return Err((Check::Drained, "a status record keeps an entry".into()));
         }
-        self.bank.judge()
+        self.bank.judge(Drift::default())
     }
 
     fn drain(&mut self) {
@@ -175,7 +183,7 @@ impl Model {
                 }
                 Event::Crash(user) => {
                     self.env.trace(Host::User(user), format_args!("crashes"));
-                    self.bank.close(user);
+                    self.bank.close(&self.env, user);
                     let executor = self.bank.open(user, user != 2, self.env.rng.random());
                     self.clients[user] = (executor, self.clients[user].1 + 1);
                 }
@@ -335,6 +343,15 @@ mod tests {
         fn envelopes(&self) -> impl Iterator<Item = Envelope<'_>> {
             self.records.values().filter_map(|(_, it)| Envelope::decode(it.as_deref()?))
         }
+
+        /// Takes a client's next steps off the agenda.
+        fn pause(&mut self, user: usize) -> Vec<Event> {
+            self.agenda.extract_if(.., |_, it| it.user() == Some(user)).map(|it| it.1).collect()
+        }
+
+        fn resume(&mut self, events: Vec<Event>) {
+            events.into_iter().for_each(|event| self.after(0, event));
+        }
     }
 
     /// The first client, which has this round trip, has just locked every account.
@@ -348,6 +365,33 @@ mod tests {
         model
     }
 
+    /// The transaction commits, a put erases its intent, and its entry goes, all while the update waits.
+    #[test]
+    fn an_update_that_has_waited_does_not_build_on_what_an_intent_covered() {
+        for seed in 0..100 {
+            let mut model = locked(seed, 0);
+            let owner = model.pause(0);
+            model.bank.accounts.truncate(1);
+            model.begin(1, Kind::Update, 60 * SECOND);
+            let end = model.env.now + 10 * STEP;
+            model.run_until(|it| it.env.now > end);
+            let waiter = model.pause(1);
+            model.resume(owner);
+            model.run_until(|it| !it.bank.history.is_empty());
+            let owner = model.pause(0);
+            model.begin(3, Kind::Put, 60 * SECOND);
+            for events in [Vec::new(), owner, waiter] {
+                model.resume(events);
+                model.drain();
+            }
+            assert_eq!(model.bank.history.len(), 3);
+            assert_eq!(
+                (model.bank.failures.len(), model.bank.judge(Drift::default())),
+                (0, Ok(()))
+            );
+        }
+    }
+
     #[test]
     fn a_far_client_is_not_aborted_by_a_near_one() {
         for seed in 0..20 {
@@ -357,7 +401,10 @@ mod tests {
             let statuses = Vec::from_iter(model.envelopes().filter(|it| it.space == Space::Status));
             // One status record, with no abort and no entry.
             assert_eq!(Vec::from_iter(statuses.iter().flat_map(Envelope::value)), [[0; 8]]);
-            assert_eq!((model.bank.failures.len(), model.bank.judge()), (0, Ok(())));
+            assert_eq!(
+                (model.bank.failures.len(), model.bank.judge(Drift::default())),
+                (0, Ok(()))
+            );
         }
     }
 
@@ -368,7 +415,10 @@ mod tests {
             model.after(0, Event::Crash(0));
             model.begin(1, kind, SECOND);
             model.drain();
-            assert_eq!((model.bank.failures.len(), model.bank.judge()), (0, Ok(())));
+            assert_eq!(
+                (model.bank.failures.len(), model.bank.judge(Drift::default())),
+                (0, Ok(()))
+            );
         }
     }
 
@@ -379,7 +429,10 @@ mod tests {
             model.after(0, Event::Crash(0));
             model.begin(1, kind, 7 * SECOND);
             model.drain();
-            assert_eq!((model.bank.failures.len(), model.bank.judge()), (0, Ok(())));
+            assert_eq!(
+                (model.bank.failures.len(), model.bank.judge(Drift::default())),
+                (0, Ok(()))
+            );
         }
     }
 }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_protocol::incarnation::Standing;
-use quorate_protocol::map::{Epoch, NodeId, Phase, slot};
+use quorate_protocol::map::{Epoch, NodeId, Phase, SLOTS, slot};
 use quorate_protocol::record::{Key, Version};
 use quorate_protocol::replica::Event;
 use quorate_protocol::storage::Storage;
@@ -49,12 +49,8 @@ impl World {
     /// Sees what reaches a server.
     pub fn observe_event(&mut self, index: usize, event: &Event) {
         let (namespace, epoch) = (self.keys[0].namespace, self.epoch_of(index));
-        if let Event::PeerReply(_, Reply::Page { page, .. }) = event
-            && self.is_recovering_in_copy(index)
-        {
-            self.oracle.passes.put_off.insert((index, page.next.issuer, page.next.position));
-        }
-        let Passes { given, ended, .. } = &mut self.oracle.passes;
+        let may_put_off = self.is_recovering_in_copy(index);
+        let Passes { given, put_off, ended, .. } = &mut self.oracle.passes;
         let mut give = |key, version: Version| {
             let highest = given.entry((index, key)).or_insert(version);
             *highest = version.max(*highest);
@@ -69,6 +65,9 @@ impl World {
             }
             Event::PeerReply(_, Reply::Fetched { records, .. }) => {
                 records.iter().for_each(|record| give(record.key, record.version));
+            }
+            Event::PeerReply(_, Reply::Page { page, .. }) if may_put_off => {
+                put_off.insert((index, page.next.issuer, page.next.position));
             }
             Event::PeerReply(peer, Reply::Page { page, .. }) if page.remaining == 0 => {
                 ended.entry((index, epoch)).or_default().insert(*peer);
@@ -87,16 +86,27 @@ impl World {
         }
     }
 
-    /// A server that has merged new slots has read 2f+1 feeds in this epoch, less those declared in it.
+    /// A server that has merged new slots has read, in this epoch, 2f+1 feeds of each group that held
+    /// some of them, less those declared in it.
     pub fn check_adoption(&mut self, index: usize, now: &Standing) {
         let server = &self.servers[&index];
         let was_adopting = (server.standing.as_ref())
             .is_some_and(|was| was.adopting && was.is_voting() && was.epoch == now.epoch);
-        let count = |peers: &BTreeMap<_, BTreeSet<NodeId>>| {
-            peers.get(&(index, now.epoch)).map_or(0, BTreeSet::len)
+        let map = self.operator.maps.iter().find(|map| map.epoch() == now.epoch);
+        let Some(map) = map.filter(|_| was_adopting && !now.adopting && !server.liar) else {
+            return;
         };
-        let heard = count(&self.oracle.passes.ended) + count(&self.oracle.passes.declared);
-        if was_adopting && !now.adopting && !server.liar && heard < self.operator.map().quorum() {
+        let Phase::Switching { previous, .. } = &map.phase else { return };
+        let (owned, held) = (map.layout.slots_of(server.node), previous.slots_of(server.node));
+        let gained = (0..SLOTS).filter(|&slot| owned.contains(slot) && !held.contains(slot));
+        let Passes { ended, declared, .. } = &self.oracle.passes;
+        let is_heard = |peer: &&NodeId| {
+            let peers = [ended, declared].map(|peers| peers.get(&(index, now.epoch)));
+            peers.into_iter().flatten().any(|peers| peers.contains(peer))
+        };
+        let sources = BTreeSet::from_iter(gained.map(|slot| previous.slots[slot]));
+        let counts = sources.iter().map(|&it| previous.members(it).iter().filter(is_heard).count());
+        if let Some(heard) = counts.min().filter(|&heard| heard < map.quorum()) {
             self.oracle.fail(Check::Merged, format!("s{index} adopts slots from {heard} peers"));
         }
     }

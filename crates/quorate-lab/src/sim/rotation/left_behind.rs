@@ -32,23 +32,23 @@ pub struct Carries {
     pub ended: BTreeMap<u32, u64>,
     /// The ballots under which each value was proposed.
     ballots: BTreeSet<(Value, Ballot)>,
-    /// The servers that have shown a proposal to carry each key into each generation.
-    shown: BTreeMap<(Id, u32), BTreeSet<NodeId>>,
+    /// The servers that have shown each user a proposal to carry each key into each generation.
+    shown: BTreeMap<(usize, Id, u32), BTreeSet<NodeId>>,
 }
 
 impl World {
     /// Sees what a client is sent.
-    pub fn note_shown_carries(&mut self, node: NodeId, reply: &Reply) {
+    pub fn note_shown_carries(&mut self, user: usize, node: NodeId, reply: &Reply) {
         if let (Some(rotator), Reply::Promised { proposals, .. }) = (&mut self.rotator, reply) {
             for proposal in proposals.iter().filter(|proposal| is_carried(&proposal.version)) {
-                let carry = (proposal.key.id, proposal.version.generation);
+                let carry = (user, proposal.key.id, proposal.version.generation);
                 rotator.carries.shown.entry(carry).or_default().insert(node);
             }
         }
     }
 
     /// Sees what a client sends. No value may skip a generation. And once a rotation has ended, only
-    /// an operation that was running may propose a carry, unless it had no sweep and f+1 servers show one.
+    /// an operation that was running may propose a carry, unless it had no sweep and f+1 servers have shown its client one.
     pub fn judge_carries(&mut self, user: usize, request: &Request) {
         let (Some(rotator), Request::Write { batch, .. }) = (&mut self.rotator, request) else {
             return;
@@ -75,13 +75,13 @@ impl World {
                 self.oracle.fail(Check::Settled, detail);
             }
 
+            let shown = carries.shown.get(&(user, *id, generation)).map_or(0, BTreeSet::len);
             let user = &self.users[user];
             let known = user.client.as_ref().and_then(Client::rotation);
             let is_late = carried_from.is_some()
                 && known.is_some_and(|known| known.complete)
                 && carries.ended.get(&generation).is_some_and(|&at| at < user.oldest_running());
             let is_new = bid.is_some_and(|bid| carries.ballots.insert((value, bid.ballot)));
-            let shown = carries.shown.get(&(*id, generation)).map_or(0, BTreeSet::len);
             let is_swept = known.is_some_and(|known| known.generations().sweep() == Sweep::Ended);
             let may_be_chosen = !is_swept && shown > self.plan.faults.into();
             if is_late && is_new && !may_be_chosen && !rotator.is_undone {
