@@ -66,5 +66,7 @@ pub(super) fn reserve(
     // A reservation lasts, so none is made for a draft that could not get enough.
     let draft =
         if is_free { own } else { rivals.into_iter().find(|it| is_granted(&ask(it, true)))? };
-    is_granted(&ask(&draft, false)).then(|| draft.body.0.clone())
+    let is_reserved = is_granted(&ask(&draft, false));
+    // A server may have shown a newer map meanwhile, which no assumption outweighs.
+    (is_reserved && admin.map().epoch() == map.epoch()).then(|| draft.body.0.clone())
 }
