@@ -37,8 +37,6 @@ That last load varies much on a busy machine. In 10 s it committed 9,826, 17,951
 
 ## What is left
 
-- A transaction that reads a key which is put more often than once in about five rounds still times out. A put never waits, so no lock helps. The gateway's `SET` is an update, and does wait.
-  Reading one such key last, in place of validating it, looks sound. It was not tried, since it changes what an entry tells gets and snapshots.
 - Transfers to one merchant from a few pipelined connections make about 90 a second, and the excess is refused as not applied. A connection's commands on one key must take effect in order, and an attempt
   may defer any member, so they can't be merged without a chain of dependent commits. The same 256 transfers in flight, each on a connection of its own, made 2,295 a second with no error.
 - A client whose rounds take over 3 s can still be aborted on every try. A longer patience would let a crashed client hold a key for more than the 10 s that are promised.

@@ -23,7 +23,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
-| Hot reads | A transaction can time out if it reads a key that others keep writing. | [steady_puts_starve_a_transaction_that_reads_them](../tests/known-issues/clients/steady_puts_starve_a_transaction_that_reads_them.py), [transactions_that_read_hot_keys_time_out](../tests/known-issues/contention/transactions_that_read_hot_keys_time_out.py) | [one-member-starves-a-merged-transaction](bug-one-member-starves-a-merged-transaction.md) |
 | Refused writes | A gateway can refuse writes, with no fault, if many callers of one key half-close their connections after pipelines such as `SET` and `MSET`. | [known_issue_a_crowd_that_half_closes_behind_transactions_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [overwrites-refuse-each-other](bug-overwrites-refuse-each-other.md) |
 | D10 | A transaction or an `EXISTS` of many large values can take a gateway hundreds of MiB past its memory limits. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py), [exists_holds_gigabytes_of_values](../tests/known-issues/gateway/exists_holds_gigabytes_of_values.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to the last half megabyte refuse deletes until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bug-full-disk-of-the-first-release.md) |
@@ -91,6 +90,7 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 |  | Restoring a group's disks can leave a transaction that spans groups in halves | [restored-disks-split-a-transaction](bug-restored-disks-split-a-transaction.md) |
 | K29 | A liar with a writer's key can leave so many proposals on an honest replica that a later merge waits for a restart, an eviction or an honest writer | [outdated-offers-jam-a-namespace](bug-outdated-offers-jam-a-namespace.md#a-merge-that-waits-on-an-overfilled-peer) |
 | K31 | If a put overtakes an update, one honest "forgotten" and f silent members hold that update until its deadline, and that client's other updates of the key behind it | [forgotten-instance-holds-an-update](bug-forgotten-instance-holds-an-update.md) |
+| Hot puts | A transaction times out if it writes a key that is put all the time, or reads two such keys | [hot-key-starves-its-readers](bug-hot-key-starves-its-readers.md) |
 
 ## Leads that nobody has tried
 
@@ -100,6 +100,6 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 - A vote may name another incarnation than that of its commit.
 - An unreadable record that is overwritten between two reviews may keep a peer's merges from counting until a restart.
 - A put that erases a validated lock during a snapshot. Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
-- `SETTLE` of keys that were never written spends a full namespace's overdraft. A group that serves reads but stalls writes never counts as silent.
-- `TTL` under a wrong clock, and transactions across groups whose clocks differ. Keys that are given one deadline may not expire together if one already had it.
+- `SETTLE` of keys that were never written spends a full namespace's overdraft.
+- `TTL` under a wrong clock, and transactions across groups whose clocks differ.
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it.

@@ -29,6 +29,20 @@ pub(super) struct Call {
     pub(super) caller: oneshot::Sender<Ended>,
 }
 
+/// A call's place in the window.
+#[derive(Clone, Copy)]
+pub(super) struct Permit {
+    group: GroupId,
+    may_write: bool,
+}
+
+/// What a task needs of a group. One whose disks hang still serves reads.
+#[derive(Clone, Copy)]
+pub(super) enum Need {
+    Reads,
+    Writes,
+}
+
 /// What the window knows of one group.
 #[derive(Default)]
 struct Lane {
@@ -38,6 +52,11 @@ struct Lane {
     running: usize,
     /// Since when calls have waited for the group with no answer.
     unanswered_since: Option<Micros>,
+    /// How many of the running calls may write, and since when such calls have waited with none saved.
+    writing: usize,
+    unsaved_since: Option<Micros>,
+    /// Whether one has gone unanswered since the last was saved.
+    has_failed_write: bool,
 }
 
 pub(super) struct Calls {
@@ -76,8 +95,10 @@ impl Calls {
         self.layout.as_ref().map_or(1, |layout| layout.groups.len())
     }
 
-    pub(super) fn unanswered_since(&self, group: GroupId) -> Option<Micros> {
-        self.lanes.get(&group)?.unanswered_since
+    pub(super) fn unanswered_since(&self, group: GroupId, need: Need) -> Option<Micros> {
+        let lane = self.lanes.get(&group)?;
+        let unsaved = lane.unsaved_since.filter(|_| matches!(need, Need::Writes));
+        lane.unanswered_since.into_iter().chain(unsaved).min()
     }
 
     /// How many calls each group may have in flight.
@@ -97,9 +118,9 @@ impl Calls {
         queue.push_back(call);
     }
 
-    /// Gives the calls that may begin, each with the group in which it has a place. It fails those
-    /// that are still held at their deadlines.
-    pub(super) fn take(&mut self, now: Micros) -> Vec<(Call, Option<GroupId>)> {
+    /// Gives the calls that may begin, each with its place if it takes one. It fails those that are
+    /// still held at their deadlines.
+    pub(super) fn take(&mut self, now: Micros) -> Vec<(Call, Option<Permit>)> {
         let mut calls = Vec::from_iter(self.passing.drain(..).map(|call| (call, None)));
         let share = self.share();
         for (&group, lane) in &mut self.lanes {
@@ -109,7 +130,12 @@ impl Calls {
                 if !matches!(call.operation, Operation::Get) || !call.caller.is_canceled() {
                     lane.running += 1;
                     lane.unanswered_since.get_or_insert(now);
-                    calls.push((call, Some(group)));
+                    let may_write = matches!(call.operation, Operation::Overdraw(..));
+                    if may_write {
+                        lane.writing += 1;
+                        lane.unsaved_since.get_or_insert(now);
+                    }
+                    calls.push((call, Some(Permit { group, may_write })));
                 }
             }
         }
@@ -137,15 +163,24 @@ impl Calls {
     }
 
     /// Frees the place of a call that has ended.
-    pub(super) fn ended(&mut self, now: Micros, group: GroupId, result: &Ended) {
-        let lane = self.lanes.entry(group).or_default();
+    pub(super) fn ended(&mut self, now: Micros, permit: Permit, result: &Ended) {
+        let lane = self.lanes.entry(permit.group).or_default();
         lane.running -= 1;
+        lane.writing -= usize::from(permit.may_write);
         let cause = result.as_ref().err().map(|failure| &failure.cause);
-        if !matches!(
+        let is_answered = !matches!(
             cause,
             Some(Cause::Deadline { .. } | Cause::Unavailable { .. } | Cause::Overloaded)
-        ) {
+        );
+        if is_answered {
             lane.unanswered_since = (lane.running > 0).then_some(now);
+        }
+        // An update that writes nothing needs no disk, and so says nothing of the others.
+        let is_saved = result.as_ref().is_ok_and(|success| success.certificate.is_some());
+        lane.has_failed_write =
+            !is_saved && (lane.has_failed_write || permit.may_write && !is_answered);
+        if is_saved || lane.writing == 0 && !lane.has_failed_write {
+            lane.unsaved_since = (lane.writing > 0).then_some(now);
         }
         let Ok(Success { found, .. }) = result else { return };
         let found = found.as_deref().unwrap_or_default();

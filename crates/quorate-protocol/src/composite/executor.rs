@@ -19,7 +19,7 @@ use futures_util::{FutureExt, StreamExt};
 use rand::rngs::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 
-use super::calls::{Call, Calls, Ended};
+use super::calls::{Call, Calls, Ended, Need, Permit};
 use super::resolve::Sequel;
 use super::transaction::Transactions;
 use crate::certificate::Certificate;
@@ -145,8 +145,7 @@ impl Wake for Signal {
 
 /// Who waits for an operation's result.
 enum Waiter {
-    /// With the group in whose share of the window it has a place.
-    Task(oneshot::Sender<Ended>, Option<GroupId>),
+    Task(oneshot::Sender<Ended>, Option<Permit>),
     Driver(Sequel),
 }
 
@@ -234,10 +233,10 @@ impl Executor {
         self.handle.shared.now.set(now);
         self.run_tasks();
         let calls = self.handle.shared.calls.borrow_mut().take(now.steady);
-        for (Call { id, operation, deadline, latest, caller }, group) in calls {
+        for (Call { id, operation, deadline, latest, caller }, permit) in calls {
             self.calls_made = self.calls_made.wrapping_add(1);
             let token = Token::from(self.calls_made) << 32 | OWN | Token::from(self.calls_made);
-            self.waiters.insert(token, Waiter::Task(caller, group));
+            self.waiters.insert(token, Waiter::Task(caller, permit));
             submit(token, id, operation, deadline..=latest);
         }
     }
@@ -253,10 +252,8 @@ impl Executor {
             let Output::Done(token, result) = output else { return true };
             let take = |result: &mut Ended| std::mem::replace(result, Ok(Success::default()));
             match self.waiters.remove(token) {
-                Some(Waiter::Task(sender, group)) => {
-                    group
-                        .into_iter()
-                        .for_each(|group| calls.borrow_mut().ended(now, group, result));
+                Some(Waiter::Task(sender, permit)) => {
+                    permit.into_iter().for_each(|it| calls.borrow_mut().ended(now, it, result));
                     result.iter().flat_map(|success| &success.certificate).for_each(&mut saved);
                     _ = sender.send(take(result));
                 }
@@ -393,19 +390,19 @@ impl Handle {
         self.shared.calls.borrow().group_of(id)
     }
 
-    /// Whether one of several groups has answered no task for `longest`, although it was asked.
-    pub(super) fn is_silent(&self, group: GroupId, longest: Micros) -> bool {
+    /// Whether one of several groups has met no task's `need` for `longest`, although it was asked.
+    pub(super) fn is_silent(&self, group: GroupId, need: Need, longest: Micros) -> bool {
         let calls = self.shared.calls.borrow();
-        let since = calls.unanswered_since(group).filter(|_| calls.groups() > 1);
+        let since = calls.unanswered_since(group, need).filter(|_| calls.groups() > 1);
         since.is_some_and(|since| self.now().steady > since + longest)
     }
 
-    /// Waits until one of `groups` is silent, if there is more than one.
+    /// Waits until one of `groups` saves no writes, if there is more than one.
     pub(super) async fn until_silent(&self, groups: &BTreeSet<GroupId>, longest: Micros) {
         if groups.len() < 2 {
             return std::future::pending().await;
         }
-        while !groups.iter().any(|&group| self.is_silent(group, longest)) {
+        while !groups.iter().any(|&group| self.is_silent(group, Need::Writes, longest)) {
             self.sleep_until(self.now().steady + 1 + longest / 4).await;
         }
     }

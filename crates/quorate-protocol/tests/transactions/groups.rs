@@ -1,11 +1,12 @@
 //! A group that stalls fails only the transactions that have a key in it.
 
+use quorate_protocol::client::Operation;
 use quorate_protocol::composite::PATIENCE;
 use quorate_protocol::envelope::Space;
 use quorate_protocol::map::{SLOTS, slot};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{Fate, World, id};
+use crate::world::{Fate, World, declare, id, names};
 
 /// Group 1 has the keys that begin with `s`, and half of the status records.
 fn two_groups() -> World {
@@ -57,4 +58,30 @@ fn a_transaction_that_has_waited_for_its_group_commits_once_that_is_back() {
     world.pass(SECOND);
     world.heal();
     calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());
+}
+
+#[test]
+fn a_group_that_serves_only_reads_fails_only_the_transactions_that_write_to_it() {
+    let mut world = two_groups();
+    let client = world.client(true, PATIENCE);
+    world.fate = Box::new(|id, operation| match operation {
+        Operation::Update(_) | Operation::Poll(_) if slot(&id) % 2 == 1 => Fate::Stalls,
+        _ => Fate::Runs,
+    });
+    let mut calls = Vec::new();
+    for turn in 0..200 {
+        let pay = |payer| world.set(&client, &format!("hot {payer}{turn}"), (1, None));
+        let mut keys = declare("bill sad");
+        keys[1].may_write = false;
+        let bill = client.transact_declared(world.deadline(), keys, |all| all[0] = None);
+        calls.push([pay("s"), pay("a"), bill]);
+        drop(client.snapshot(world.deadline(), names("sad")));
+        world.pass(30 * MILLISECOND);
+    }
+    for (turn, [stalled, healthy, bill]) in calls.into_iter().enumerate() {
+        world.wait(healthy).unwrap();
+        world.wait(stalled).unwrap_err();
+        // The first ones may choose a status record there, before the group is known to stall.
+        assert!(world.wait(bill).is_ok() || turn < 50);
+    }
 }

@@ -6,6 +6,7 @@ mod floods;
 mod full;
 mod giving_up;
 mod groups;
+mod hot_reads;
 mod locks;
 mod merging;
 mod reads;

@@ -18,7 +18,7 @@ use crate::certificate::Certificate;
 use crate::client::{Growth, Operation, Success, Times};
 use crate::composite::executor::{Handle, all};
 use crate::composite::expiry;
-use crate::composite::resolve::Seen;
+use crate::composite::resolve::{self, Seen};
 use crate::envelope::{Content, Envelope, Space, TransactionId};
 use crate::error::{Error, ErrorKind, Reason};
 use crate::map::GroupId;
@@ -94,6 +94,9 @@ struct Attempt {
     /// A renewal that is too large for the entry. Its attempt writes nothing else.
     oversized: Writes,
     place: Option<Place>,
+    /// A key that puts keep changing. The attempt takes effect at the moment when it reads that key,
+    /// since its other keys are read or locked before then, and validated afterwards.
+    read_last: Option<Id>,
 }
 
 pub(super) async fn run(handle: Handle, members: Vec<Member>) {
@@ -150,6 +153,8 @@ fn grows(name: &[u8], old: &Option<Content>, new: &Option<Content>) -> bool {
 impl Attempt {
     fn new(handle: &Handle, mut members: Vec<Member>) -> Self {
         members.sort_by_key(|member| member.turn);
+        let cohort = members.first().map(|member| member.cohort);
+        let read_last = if let Some(Cohort::ReadsLast(key)) = cohort { Some(key) } else { None };
         let members = members.into_iter().map(|member| (member, false)).collect();
         let third = handle.deadline.saturating_sub(handle.now().steady) / 3;
         let longest_silence = handle.with(|it| it.statuses.patience_up_to(third));
@@ -165,6 +170,7 @@ impl Attempt {
             writes,
             oversized,
             place,
+            read_last,
         };
         attempt.excuse_stalled();
         for claim in attempt.members.iter().flat_map(|(member, _)| &member.claims) {
@@ -215,6 +221,7 @@ impl Attempt {
         self.excuse()?;
         self.unlist_refused_locks(id).await?;
 
+        self.read_last_key().await?;
         self.check_deadlines().await?;
         self.run_functions(id, began).await;
         let claimed = self.claimed();
@@ -267,6 +274,10 @@ impl Attempt {
 
     /// Reads a key that it does not lock or that has a required version, unless a member has.
     async fn read(&self, Key { claim, .. }: &Key) -> Result<Option<Seen>, Halt> {
+        if self.read_last == Some(claim.id) {
+            // Its entry then lists no version, so gets of its other keys wait for its decision.
+            return Ok(None);
+        }
         let is_known = claim.seen.as_ref().is_some_and(|seen| seen.version.is_some());
         if claim.required.is_none() && (claim.locks || is_known) {
             return Ok(claim.seen.clone());
@@ -275,6 +286,12 @@ impl Attempt {
         let seen = Seen::new(&claim.name, &intent::unlocked(claim.id, found, None))?;
         let has_changed = claim.required.is_some() && claim.required != seen.version;
         if has_changed { Err(Halt::Changed) } else { Ok(Some(seen)) }
+    }
+
+    async fn read_last_key(&mut self) -> Result<(), Halt> {
+        let Some(key) = self.read_last.and_then(|id| self.keys.get_mut(&id)) else { return Ok(()) };
+        key.claim.seen = Some(resolve::get(&self.handle, &key.claim.name).await?);
+        Ok(())
     }
 
     /// Takes the locked keys that have expired for absent. That is right once the commit has deleted
@@ -529,20 +546,32 @@ impl Attempt {
             match put_of(now.version) != put_of(before) {
                 _ if is_valid => Ok(()),
                 false if claim.locks => Err(Halt::Aborted),
-                by_put => Err(Halt::Disturbed { key: claim.id, by_put }),
+                by_put => {
+                    // Another's lock changes the version too, and locking for that would never end.
+                    let content = Seen::new(&claim.name, &now).ok().map(|now| now.content);
+                    if !by_put && content.as_ref() != claim.seen.as_ref().map(|it| &it.content) {
+                        let now = self.handle.now().steady;
+                        self.handle.with(|it| it.scheduler.note_contention(claim.id, now));
+                    }
+                    Err(Halt::Disturbed { key: claim.id, by_put })
+                }
             }
         };
-        all(self.claimed().iter().map(|id| check(&self.keys[id]))).await.map(drop)
+        let claimed = self.claimed().into_iter().filter(|&id| self.read_last != Some(id));
+        all(claimed.map(|id| check(&self.keys[&id]))).await.map(drop)
     }
 
     /// Validates and commits. The commit's prepare overlaps the validation, and waits for its verdict.
     async fn decide(&self, id: TransactionId) -> Result<Option<Certificate>, Halt> {
         let (handle, verdict) = (&self.handle, Arc::new(OnceLock::<Option<Writes>>::new()));
+        let version = |key: Id| self.keys[&key].claim.seen.as_ref()?.version;
+        let read = self.read_last.and_then(|key| Some((key, version(key)?)));
+        let read = read.filter(|(_, version)| !is_under_intent(*version));
         let commit = || {
             let verdict = verdict.clone();
             status::update(handle, (id.status, true), move |status| match verdict.get() {
                 Some(writes) => {
-                    Poll::Ready(writes.as_ref().is_some_and(|it| status.commit(id, it)))
+                    Poll::Ready(writes.as_ref().is_some_and(|it| status.commit(id, it, read)))
                 }
                 None => Poll::Pending,
             })

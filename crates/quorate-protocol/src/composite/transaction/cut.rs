@@ -112,6 +112,7 @@ impl Decisions {
             };
             let (mut held, mut missing, mut has_changed_read, mut is_unsure) =
                 (None, Vec::new(), false, false);
+            let mut read_last = None;
             for listed in &entry.keys {
                 match (keys.get(&listed.id), listed.is_locked) {
                     (Some(key), true) if key.locker == Some(entry.id) => {
@@ -123,12 +124,23 @@ impl Decisions {
                     (Some(key), false) if let Some(read) = listed.version => {
                         has_changed_read |= key.version != plain_if_absent(read);
                     }
+                    (Some(key), false) if read_last.is_none() => {
+                        read_last = Some((listed.id, key.version));
+                    }
                     (_, false) => is_unsure = true,
                 }
             }
             let may_be_erased = missing.iter().any(|(_, is_unlocked)| !is_unlocked);
-            let overtaken = Overtaken { id: entry.id, held: held?, missing, has_changed_read };
-            (has_changed_read || is_unsure || may_be_erased).then_some(overtaken)
+            let overtaken = Overtaken {
+                id: entry.id,
+                held: held?,
+                missing,
+                has_changed_read,
+                read_last,
+                is_unsure,
+            };
+            (has_changed_read || is_unsure || read_last.is_some() || may_be_erased)
+                .then_some(overtaken)
         };
         self.open().filter_map(examine).collect()
     }
@@ -147,8 +159,7 @@ impl Decisions {
     pub fn resolve(&self, id: Id, plaintext: Vec<u8>) -> Option<Vec<u8>> {
         let entry =
             locker(&plaintext).and_then(|it| self.0.values().find_map(|(s, _)| s.entry(it)));
-        let read =
-            Success { found: Some(plaintext), version: None, times: None, certificate: None };
+        let read = Success { found: Some(plaintext), ..Success::default() };
         intent::unlocked(id, read, entry.and_then(|entry| entry.writes.as_ref())).found
     }
 }

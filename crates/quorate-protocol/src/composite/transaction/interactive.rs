@@ -10,7 +10,7 @@ use futures_util::future::{self, Either, select};
 use futures_util::{FutureExt, StreamExt};
 
 use super::scheduler::{self, Claim, Ending, Function, Seniority, Turn};
-use super::snapshot::{OPTIMISTIC_PASSES, agree, back_off, get_all};
+use super::snapshot::{OPTIMISTIC_PASSES, back_off, changed, get_all, is_between};
 use super::{Committed, Declared, check_names, cost, intent};
 use crate::client::Operation;
 use crate::composite::executor::{Handle, Spawned, Spawner, all};
@@ -37,6 +37,8 @@ pub struct Transaction {
     reply: Option<Reply>,
     /// A run whose read has failed can't commit, whatever the function makes of the error.
     failure: Option<Error>,
+    /// The keys that the last check read, and those of them that had changed, while `known` is its result.
+    checked: Option<(Vec<Name>, BTreeSet<Name>)>,
 }
 
 impl Transaction {
@@ -126,15 +128,22 @@ impl Transaction {
             get_all(&handle, &own).await
         });
         let again = again.await?;
-        let is_snapshot = agree(self.seen().map(|(_, seen)| seen), &again);
-        self.known = names.into_iter().zip(again).collect();
+        let after = changed(&names, self.seen().map(|(_, seen)| seen), &again);
+        let after = BTreeSet::from_iter(after.into_iter().cloned());
+        let is_snapshot = after.is_empty()
+            || self
+                .checked
+                .as_ref()
+                .is_some_and(|(all, before)| *all == names && is_between(before, &after));
+        self.known = names.iter().cloned().zip(again).collect();
+        self.checked = Some((names, after));
         Ok(is_snapshot)
     }
 
     /// Submits the last run. The attempts send `reruns` what the keys hold when they need another.
     fn submit(
         &self,
-        keys: &[Declared],
+        (keys, locks_reads): (&[Declared], bool),
         seniority: Seniority,
         reruns: mpsc::UnboundedSender<(Vec<Seen>, Reply)>,
     ) -> Spawned<Ending> {
@@ -147,7 +156,8 @@ impl Transaction {
         self.spawner.run_charged(cost(self.deadline, &keys, values), async move |handle| {
             let claim =
                 |(key, (read, _)): (_, &(Option<Seen>, _))| Claim::new(&handle, key, read.clone());
-            let claims = keys.into_iter().zip(&run).map(claim).collect();
+            let mut claims = Vec::from_iter(keys.into_iter().zip(&run).map(claim));
+            claims.iter_mut().for_each(|claim| claim.locks |= locks_reads);
             let mut last = Some(run);
             let function: Function = Box::new(move |seen| {
                 let is_same = |((read, _), now): (&(Option<Seen>, _), &Seen)| {
@@ -202,8 +212,9 @@ impl Spawner {
         (deadline, may_write): (Micros, bool),
         mut function: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
     ) -> Result<Committed<T>, E> {
-        let (known, reads, writes, reply, failure) = Default::default();
-        let mut run = Transaction { spawner: self, deadline, known, reads, writes, reply, failure };
+        let (known, reads, writes, reply, failure, checked) = Default::default();
+        let mut run =
+            Transaction { spawner: self, deadline, known, reads, writes, reply, failure, checked };
         let (mut seniority, mut passes) = (Seniority::default(), 0);
         let mut result = run.run(&mut function).await?;
         let certificates = 'commit: loop {
@@ -220,11 +231,12 @@ impl Spawner {
                 BTreeSet::from_iter(run.seen().map(|(name, _)| name).chain(run.writes.keys()));
             check_names(names.iter().copied())?;
             let keys = Vec::from_iter(names.into_iter().map(|name| {
-                let may_write = locks_reads || run.writes.contains_key(name);
+                let may_write = run.writes.contains_key(name);
                 Declared { name: name.clone(), may_write, required: None }
             }));
             let (sender, mut reruns) = mpsc::unbounded();
-            let mut ending = run.submit(&keys, seniority, sender);
+            run.checked = None;
+            let mut ending = run.submit((&keys, locks_reads), seniority, sender);
             let ending = loop {
                 let (seen, reply) = match select(&mut ending, reruns.next()).await {
                     Either::Left((ending, _)) => break ending,

@@ -21,10 +21,12 @@ use crate::error::{Error, Reason};
 use crate::map::GroupId;
 use crate::record::{Id, Version};
 use crate::table::{Table, table};
-use crate::time::Micros;
+use crate::time::{Micros, SECOND};
 
 /// Past this many waiting transactions, a client refuses more.
 const MAX_WAITING: usize = 1 << 14;
+/// For how long attempts lock a key that they only read, after an update of it has failed one.
+const CONTENDED: Micros = SECOND;
 
 /// Maps what a member's keys hold to their new contents, or to `None` if it needs other keys.
 pub(super) type Function = Box<dyn FnMut(Vec<Seen>) -> LocalBoxFuture<'static, Decision>>;
@@ -97,6 +99,8 @@ pub(super) enum Cohort {
     Retry,
     /// A put of this key, which they claim, has failed a validation.
     Overwritten(Id),
+    /// The same, for a key that they only read. Their attempts read it last, and don't validate it.
+    ReadsLast(Id),
     /// They have waited for this group, which has answered since.
     Slow(GroupId),
     /// It is merged with no other.
@@ -151,11 +155,29 @@ pub(super) struct Scheduler {
     taken: Table<Id, ()>,
     wanted: Table<Id, ()>,
     waiting: VecDeque<Member>,
+    /// The keys that are locked for those who read them, and until when.
+    contended: BTreeMap<Id, Micros>,
 }
 
 impl Scheduler {
     pub(super) fn new(seed: u64) -> Self {
-        Self { taken: table(seed), wanted: table(seed), waiting: VecDeque::new() }
+        let (waiting, contended) = Default::default();
+        Self { taken: table(seed), wanted: table(seed), waiting, contended }
+    }
+
+    /// One stale read fails every member of an attempt, so newcomers must not bring it again.
+    pub(super) fn note_contention(&mut self, id: Id, now: Micros) {
+        self.contended.retain(|_, until| now < *until);
+        self.contended.insert(id, now + CONTENDED);
+    }
+
+    fn lock_contended(&self, member: &mut Member, now: Micros) {
+        for claim in member.claims.iter_mut().filter(|claim| !claim.locks) {
+            claim.locks = self.contended.get(&claim.id).is_some_and(|&until| now < until)
+                && claim.required.is_none()
+                && claim.refusal.is_none()
+                && member.cohort != Cohort::ReadsLast(claim.id);
+        }
     }
 
     fn is_free(&self, id: Id) -> bool {
@@ -167,7 +189,8 @@ impl Scheduler {
     }
 
     /// Starts an attempt for `member`, or has it wait for its keys.
-    pub(super) fn admit(&mut self, handle: &Handle, member: Member) {
+    pub(super) fn admit(&mut self, handle: &Handle, mut member: Member) {
+        self.lock_contended(&mut member, handle.now().steady);
         if member.locked().all(|id| self.is_free(id)) {
             self.start(handle, vec![member]);
         } else {
@@ -190,11 +213,12 @@ impl Scheduler {
     }
 
     /// Takes the members that can go on together, and leaves the others in their order.
-    fn next_members(&mut self) -> Vec<Member> {
+    fn next_members(&mut self, now: Micros) -> Vec<Member> {
         // Each of their keys, with whether it is locked and the version that it must have.
         let (mut members, mut keys) = (Vec::<Member>::new(), BTreeMap::new());
         self.wanted.clear();
-        for member in std::mem::take(&mut self.waiting) {
+        for mut member in std::mem::take(&mut self.waiting) {
+            self.lock_contended(&mut member, now);
             let fits = members.first().is_none_or(|first| {
                 keys.len() + member.claims.len() <= MAX_TRANSACTION_KEYS
                     && first.cohort == member.cohort
@@ -230,7 +254,7 @@ impl Scheduler {
         }
         self.waiting.extend(retries.last);
         retries.first.into_iter().rev().for_each(|member| self.waiting.push_front(member));
-        while let members = self.next_members()
+        while let members = self.next_members(handle.now().steady)
             && !members.is_empty()
         {
             self.start(handle, members);

@@ -1,7 +1,7 @@
 //! Reads of several keys at one instant.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use futures_util::{FutureExt, future};
@@ -19,11 +19,22 @@ pub(super) async fn get_all(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Se
     all(names.iter().map(|name| resolve::get(handle, name))).await
 }
 
-/// Whether no key changed between two passes, so that all held their contents at one instant. Equal
+/// The keys that changed between two passes. If none did, all held their contents at one instant. Equal
 /// contents would not show that, since a transfer may have been made and reversed. A key that is
 /// alive in the second pass has not expired with one that was absent in the first.
-pub(super) fn agree<'a>(first: impl IntoIterator<Item = &'a Seen>, second: &[Seen]) -> bool {
-    first.into_iter().zip(second).all(|(first, second)| first.version == second.version)
+pub(super) fn changed<'a, 'b>(
+    names: &'a [Vec<u8>],
+    first: impl IntoIterator<Item = &'b Seen>,
+    second: &[Seen],
+) -> BTreeSet<&'a Vec<u8>> {
+    let passes = names.iter().zip(first.into_iter().zip(second));
+    passes.filter(|(_, (first, second))| first.version != second.version).map(|it| it.0).collect()
+}
+
+/// Whether the second of three passes is a snapshot, given the keys that changed `before` and `after`
+/// it. One key may have, since the others held their contents when it was read.
+pub(super) fn is_between<T: Ord>(before: &BTreeSet<T>, after: &BTreeSet<T>) -> bool {
+    before.union(after).count() <= 1
 }
 
 /// Waits a little longer before each pass, for a reader that can do nothing else about writers.
@@ -33,22 +44,30 @@ pub(super) async fn back_off(handle: &Handle, passes: u32) -> Result<(), Error> 
 }
 
 pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Seen>, Error> {
-    let (mut last, mut passes) = (get_all(handle, names).await?, 0);
-    while names.len() > 1 {
-        if passes >= OPTIMISTIC_PASSES {
-            if handle.may_write() {
-                return read_locked(handle, names).await;
-            }
-            back_off(handle, passes).await?;
-            last = get_all(handle, names).await?;
+    let mut passes = 0;
+    loop {
+        let first = get_all(handle, names).await?;
+        if names.len() <= 1 {
+            return Ok(first);
         }
-        let earlier = std::mem::replace(&mut last, get_all(handle, names).await?);
-        if agree(&earlier, &last) {
-            break;
+        let second = get_all(handle, names).await?;
+        let before = changed(names, &first, &second);
+        if before.is_empty() {
+            return Ok(second);
         }
-        passes += 1;
+        drop(first);
+        let third = get_all(handle, names).await?;
+        let after = changed(names, &second, &third);
+        if after.is_empty() || is_between(&before, &after) {
+            return Ok(second);
+        }
+        drop((second, third));
+        if handle.may_write() {
+            return read_locked(handle, names).await;
+        }
+        passes += OPTIMISTIC_PASSES;
+        back_off(handle, passes).await?;
     }
-    Ok(last)
 }
 
 /// Reads the keys in a transaction that locks them and changes nothing.

@@ -15,6 +15,7 @@ use super::recovery;
 use super::sharing::share;
 use crate::certificate::Certificate;
 use crate::client::{Cause, Growth, Operation};
+use crate::composite::calls::Need;
 use crate::composite::executor::Handle;
 use crate::crypto::encode;
 use crate::envelope::{Content, Envelope, Nonce, Space, TransactionId};
@@ -98,8 +99,18 @@ impl Status {
         entry.map(|entry| entry.keys.retain(|key| !keys.contains(&key.id))).is_some()
     }
 
-    pub(super) fn commit(&mut self, id: TransactionId, writes: &Writes) -> bool {
-        let entry = self.entries.iter_mut().find(|entry| entry.id == id);
+    /// It also lists the version of the key that was `read_last`, by which a copy places the commit.
+    pub(super) fn commit(
+        &mut self,
+        id: TransactionId,
+        writes: &Writes,
+        read_last: Option<(Id, Version)>,
+    ) -> bool {
+        let mut entry = self.entries.iter_mut().find(|entry| entry.id == id);
+        for listed in entry.iter_mut().flat_map(|entry| &mut entry.keys) {
+            let read = read_last.filter(|(key, _)| *key == listed.id);
+            listed.version = read.map(|(_, version)| version).or(listed.version);
+        }
         entry.map(|entry| entry.writes = Some(writes.clone())).is_some()
     }
 
@@ -200,8 +211,9 @@ impl Statuses {
             });
             suited.take(SPREAD.into()).min_by_key(|(_, running)| *running).map(|(number, _)| number)
         };
-        let near = least_busy(&|group| groups.contains(&group));
-        near.or_else(|| least_busy(&|group| !handle.is_silent(group, patience))).unwrap_or(home)
+        let saves = |group| !handle.is_silent(group, Need::Writes, patience);
+        let near = least_busy(&|it| groups.contains(&it) && (groups.len() == 1 || saves(it)));
+        near.or_else(|| least_busy(&saves)).unwrap_or(home)
     }
 }
 
@@ -259,6 +271,16 @@ impl Drop for Place {
 
 pub(super) fn id_of(handle: &Handle, number: u8) -> Id {
     handle.id(Space::Status, &[number])
+}
+
+/// Ends once `group` has saved a write, for which this writes one of its records as it is.
+pub(super) async fn probe(handle: &Handle, group: GroupId) -> Result<(), Error> {
+    let number = handle.with(|it| it.statuses.choose(handle, &BTreeSet::from([group])));
+    let rewritten = update(handle, (number, false), |_| Poll::Ready(true)).await;
+    match unless_unreadable(handle, number, rewritten) {
+        Err(error) if !error.is_conflict() => Err(error.into_not_applied()),
+        _ => Ok(()),
+    }
 }
 
 /// Has the client's attempts pass over a record for a while.

@@ -5,12 +5,13 @@ use futures_util::future::pending;
 
 use super::{Attempt, Halt, OPTIMISTIC_ATTEMPTS};
 use crate::certificate::Certificate;
-use crate::client::{Cause, Operation};
+use crate::client::Cause;
+use crate::composite::calls::Need;
 use crate::composite::executor::Handle;
-use crate::composite::transaction::scheduler::{Cohort, Ending, Member};
+use crate::composite::transaction::scheduler::{Claim, Cohort, Ending, Member};
+use crate::composite::transaction::status;
 use crate::error::Error;
 use crate::map::GroupId;
-use crate::record::Id;
 
 impl Attempt {
     /// Takes out the members that have a key with a fault. The others go on without those keys.
@@ -43,8 +44,8 @@ impl Attempt {
     /// Takes out the members that need a group which does not answer, before anything is locked.
     pub(super) fn excuse_stalled(&mut self) {
         for (member, has_written) in std::mem::take(&mut self.members) {
-            let groups = member.claims.iter().map(|claim| self.handle.group_of(&claim.id));
-            let silent = groups.filter(|_| !member.is_patient()).find(|&it| self.is_silent(it));
+            let mut claims = member.claims.iter().filter(|_| !member.is_patient());
+            let silent = claims.find_map(|claim| self.silent_group(claim));
             match silent {
                 Some(group) => _ = self.dismiss((member, has_written), &Halt::Stalled(group)),
                 None => self.members.push((member, has_written)),
@@ -52,23 +53,27 @@ impl Attempt {
         }
     }
 
-    fn is_silent(&self, group: GroupId) -> bool {
-        self.handle.is_silent(group, self.longest_silence)
+    /// The key's group, if that does not do what the claim needs.
+    fn silent_group(&self, claim: &Claim) -> Option<GroupId> {
+        let need = if claim.locks { Need::Writes } else { Need::Reads };
+        let group = self.handle.group_of(&claim.id);
+        self.handle.is_silent(group, need, self.longest_silence).then_some(group)
     }
 
     /// Ends once one of the attempt's groups does not answer, and others wait for its other keys.
     pub(super) async fn stall(&self) -> Halt {
-        let group_of = |id: &Id| self.handle.group_of(id);
         if self.groups.len() < 2 || self.members.iter().any(|(member, _)| member.is_patient()) {
             return pending().await;
         }
         loop {
             self.handle.sleep_until(self.handle.now().steady + 1 + self.longest_silence / 4).await;
-            let Some(&group) = self.groups.iter().find(|&&it| self.is_silent(it)) else { continue };
-            let is_elsewhere = |id: &Id| !self.is_silent(group_of(id));
-            let is_wanted = |id: &Id| self.handle.with(|it| it.scheduler.is_wanted(id));
-            if self.members.iter().any(|(it, _)| it.claims.iter().all(|it| is_elsewhere(&it.id)))
-                || self.keys.keys().any(|id| is_wanted(id) && is_elsewhere(id))
+            let claims = || self.keys.values().map(|key| &key.claim);
+            let Some(group) = claims().find_map(|claim| self.silent_group(claim)) else { continue };
+            let is_elsewhere = |claim: &Claim| self.silent_group(claim).is_none();
+            let is_wanted =
+                |claim: &Claim| self.handle.with(|it| it.scheduler.is_wanted(&claim.id));
+            if self.members.iter().any(|(it, _)| it.claims.iter().all(is_elsewhere))
+                || claims().any(|claim| is_wanted(claim) && is_elsewhere(claim))
             {
                 return Halt::Stalled(group);
             }
@@ -87,6 +92,7 @@ impl Attempt {
         for claim in &mut member.claims {
             let is_pessimistic = member.seniority.failures >= OPTIMISTIC_ATTEMPTS;
             claim.locks |= is_pessimistic && claim.refusal.is_none();
+            claim.locks &= member.cohort != Cohort::ReadsLast(claim.id);
             claim.seen.take_if(|_| !claim.locks);
         }
         if is_first { &mut self.retries.first } else { &mut self.retries.last }.push(member);
@@ -124,10 +130,10 @@ impl Attempt {
             }
             (Halt::Failed(error) | Halt::NoRoom(error), _) => Err(error.clone()),
             (&Halt::Stalled(group), _) => {
-                let mut ids = member.claims.iter().map(|claim| claim.id);
-                match ids.find(|id| self.handle.group_of(id) == group) {
-                    Some(key) => self.handle.spawn(await_group(self.handle.clone(), member, key)),
-                    None => self.defer(member, true),
+                if member.claims.iter().any(|claim| self.silent_group(claim) == Some(group)) {
+                    self.handle.spawn(await_group(self.handle.clone(), member, group));
+                } else {
+                    self.defer(member, true);
                 }
                 return false;
             }
@@ -149,9 +155,11 @@ impl Attempt {
             Halt::Expired => *failures = OPTIMISTIC_ATTEMPTS.max(*failures),
             Halt::Expiring => return false,
             Halt::Disturbed { key, by_put: true }
-                if member.claims.iter().any(|claim| claim.id == key) =>
+                if let Some(claim) = member.claims.iter().find(|claim| claim.id == key) =>
             {
-                member.cohort = Cohort::Overwritten(key);
+                let only_reads = !claim.may_write && claim.required.is_none();
+                member.cohort =
+                    if only_reads { Cohort::ReadsLast(key) } else { Cohort::Overwritten(key) };
                 return false;
             }
             // Until they have failed with every key locked, their locks may cover the newcomers' reads.
@@ -164,13 +172,13 @@ impl Attempt {
     }
 }
 
-/// Keeps a member out of the scheduler until the group of its `key` answers.
-fn await_group(handle: Handle, mut member: Member, key: Id) -> impl Future<Output = ()> {
+/// Keeps a member out of the scheduler until `group` saves writes.
+fn await_group(handle: Handle, mut member: Member, group: GroupId) -> impl Future<Output = ()> {
     member.running_until.set(Some(member.deadline));
-    member.cohort = Cohort::Slow(handle.group_of(&key));
+    member.cohort = Cohort::Slow(group);
     async move {
-        match handle.until(member.deadline).start(key, Operation::Get).await {
-            Ok(_) if handle.now().steady < member.deadline => {
+        match status::probe(&handle.until(member.deadline), group).await {
+            Ok(()) if handle.now().steady < member.deadline => {
                 member.running_until.take();
                 member.claims.iter_mut().for_each(|claim| claim.seen = None);
                 handle.with(|it| it.scheduler.admit(&handle, member));

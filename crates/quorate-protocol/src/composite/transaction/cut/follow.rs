@@ -2,15 +2,16 @@
 //!
 //! A decision leaves no lasting trace, so each is watched from just after that instant.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use futures_util::future::{OptionFuture, try_join3};
 
-use super::has_same_put;
+use super::{has_same_put, plain_if_absent};
 use crate::client::{Cause, Operation};
 use crate::composite::executor::{Handle, Spawned, Spawner, all};
 use crate::composite::transaction::intent::intent_of;
-use crate::composite::transaction::status::{self, Status, Writes};
+use crate::composite::transaction::status::{self, Entry, Status, Writes};
 use crate::envelope::{self, Nonce, TransactionId};
 use crate::error::Error;
 use crate::record::{Id, Version};
@@ -26,6 +27,10 @@ pub struct Overtaken {
     pub(super) missing: Vec<(Id, bool)>,
     /// Whether a key that it only reads has changed.
     pub(super) has_changed_read: bool,
+    /// A key that it reads after its entry is added, with the copy's version.
+    pub(super) read_last: Option<(Id, Version)>,
+    /// Whether the copy can't tell that of some other key.
+    pub(super) is_unsure: bool,
 }
 
 /// The writes of the open transactions that a copy must have.
@@ -61,12 +66,12 @@ impl Overtaken {
             let (read, held, has_locked) = try_join3(get(record), get(self.held.0), locked).await?;
             let status = Status::decode(self.id.status, read.found.as_deref())?;
             let is_next = open_at.and_then(|it| it.successor(it.generation)) == read.version;
-            match status.entry(self.id).map(|entry| &entry.writes) {
+            match status.entry(self.id).map(|entry| (entry, &entry.writes)) {
                 _ if has_locked => return Ok(None),
-                Some(Some(writes)) => return self.place(handle, writes).await,
+                Some((entry, Some(writes))) => return self.place(handle, entry, writes).await,
                 // A transaction that will commit cleans up only once its entry says that it has.
-                Some(None) if was_cleaned => return Ok(None),
-                Some(None) => open_at = read.version,
+                Some((_, None)) if was_cleaned => return Ok(None),
+                Some((_, None)) => open_at = read.version,
                 // A commit takes a step of its own, and its entry outlasts its intents.
                 None if is_next || intent_of(&get(self.held.0).await?) == Some(self.id) => {
                     return Ok(None);
@@ -80,10 +85,24 @@ impl Overtaken {
     }
 
     /// The same, once it has committed.
-    async fn place(&self, handle: &Handle, writes: &Writes) -> Result<Option<Writes>, Error> {
+    async fn place(
+        &self,
+        handle: &Handle,
+        entry: &Entry,
+        writes: &Writes,
+    ) -> Result<Option<Writes>, Error> {
+        let order = self.read_last.and_then(|(key, copied)| {
+            let read = entry.keys.iter().find(|listed| listed.id == key)?.version?;
+            Some(plain_if_absent(read).cmp(&copied))
+        });
+        let has_changed_read = self.has_changed_read || order == Some(Ordering::Less);
+        let is_unchanged = self.missing.is_empty() && !has_changed_read && !self.is_unsure;
+        if order == Some(Ordering::Greater) || order == Some(Ordering::Equal) && is_unchanged {
+            return Ok(None);
+        }
         // Since that key changed, every read of its own keys has waited for this decision. So it can
         // take its place at the instant, if it did not take it before.
-        if self.missing.is_empty() && self.has_changed_read {
+        if self.missing.is_empty() && has_changed_read {
             return Ok(Some(writes.clone()));
         }
         let written = || self.missing.iter().filter(|(key, _)| writes.contains_key(key));

@@ -1,0 +1,165 @@
+//! A key that others keep writing starves no transaction that reads it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use futures_util::FutureExt;
+use quorate_protocol::client::Operation;
+use quorate_protocol::composite::{Committed, Copied, Decisions, PATIENCE, Spawned, Spawner};
+use quorate_protocol::envelope::{Content, Envelope, Space};
+use quorate_protocol::error::Error;
+use quorate_protocol::time::{MILLISECOND, Micros};
+
+use crate::world::{Fate, World, declare, id, is_status, names};
+
+/// Puts the time into `price` in every round, until the call ends.
+fn under_puts<T>(world: &mut World, call: impl Future<Output = T>) -> T {
+    let mut call = Box::pin(call);
+    loop {
+        world.put("price", world.time.to_le_bytes().into());
+        if let Some(result) = call.as_mut().now_or_never() {
+            return result;
+        }
+        world.pass(MILLISECOND);
+    }
+}
+
+fn time(bytes: &[u8]) -> Micros {
+    Micros::from_le_bytes(bytes.try_into().unwrap())
+}
+
+/// Copies `price` to `total`.
+fn copy_price(world: &World, client: &Spawner) -> Spawned<Option<Committed<()>>> {
+    let mut keys = declare("total price");
+    keys[1].may_write = false;
+    client.transact_declared(world.deadline(), keys, |all| all[0] = all[1].clone())
+}
+
+#[test]
+fn puts_of_one_key_starve_no_call_that_reads_it() {
+    for may_write in [false, true] {
+        let mut world = World::new();
+        let (client, began) = (world.client(may_write, PATIENCE), world.time);
+        let snapshot = client.snapshot(world.deadline(), names("price total"));
+        let seen = under_puts(&mut world, snapshot).unwrap();
+        assert!(time(&seen[0].content.as_ref().unwrap().bytes) >= began);
+
+        let read = client.clone().transact((world.deadline(), may_write), async |tx| {
+            let [price, _] = tx.get_many(["price", "total"]).await?;
+            if may_write {
+                tx.set("total", price.unwrap());
+            }
+            Ok::<_, Error>(())
+        });
+        under_puts(&mut world, read).unwrap();
+        if may_write {
+            let copy = copy_price(&world, &client);
+            under_puts(&mut world, copy).unwrap().unwrap();
+        }
+    }
+}
+
+/// `a` is always put before `b`, and is read a round sooner.
+#[test]
+fn a_snapshot_takes_no_pass_around_which_two_keys_have_changed() {
+    let mut world = World::new();
+    let (client, mut turn) = (world.client(false, PATIENCE), 0);
+    world.fate = Box::new(move |key, _| {
+        turn += usize::from(key == id(Space::User, b"b"));
+        if key == id(Space::User, b"b") && turn % 2 == 1 { Fate::Waits } else { Fate::Runs }
+    });
+    let mut snapshot = client.snapshot(world.deadline(), names("a b"));
+    for round in 0..20 {
+        ["a", "b"].into_iter().for_each(|name| world.put(name, vec![round]));
+        world.pass(MILLISECOND);
+    }
+    let seen = world.wait(&mut snapshot).unwrap();
+    assert_eq!(seen[0].content, seen[1].content);
+}
+
+/// A transaction that reads `price` last, and waits before that read or else before its commit.
+fn paused_copy(has_read: bool) -> (World, Spawned<Option<Committed<()>>>) {
+    let mut world = World::new();
+    let (client, mut reads) = (world.client(true, PATIENCE), 0);
+    world.fate = Box::new(move |key, operation| {
+        reads += usize::from(key == id(Space::User, b"price"));
+        let is_commit = is_status(key) && matches!(operation, Operation::Poll(_));
+        // Its first attempt reads the price twice.
+        let waits = if has_read {
+            reads >= 3 && is_commit
+        } else {
+            reads >= 3 && !is_status(key) && key != id(Space::User, b"total")
+        };
+        if waits { Fate::Waits } else { Fate::Runs }
+    });
+    let mut copy = copy_price(&world, &client);
+    for _ in 0..40 {
+        world.put("price", world.time.to_le_bytes().into());
+        world.pass(MILLISECOND);
+    }
+    assert!(world.is_locked("total") && (&mut copy).now_or_never().is_none());
+    (world, copy)
+}
+
+#[test]
+fn a_get_waits_for_a_transaction_that_has_read_a_key_last() {
+    let (mut world, copy) = paused_copy(true);
+    let reader = world.client(false, PATIENCE);
+    let mut get = reader.snapshot(world.deadline(), names("total"));
+    world.pass(100 * MILLISECOND);
+    assert!((&mut get).now_or_never().is_none());
+    world.heal();
+    world.wait(copy).unwrap();
+    assert!(world.wait(get).unwrap()[0].content.is_some());
+}
+
+#[test]
+fn a_copy_has_a_transaction_only_if_that_read_its_last_key_before_the_instant() {
+    for (has_read, is_put_again) in [(true, false), (false, false), (false, true)] {
+        let (mut world, _copy) = paused_copy(has_read);
+        let mut decisions = Decisions::default();
+        for status in (0..=u8::MAX).map(|number| id(Space::Status, &[number])) {
+            decisions.note(1, status, world.read(status).found.as_deref()).unwrap();
+        }
+        let copied = |key| {
+            let read = world.read(key);
+            (key, Copied::new(read.version.unwrap(), &read.found.unwrap(), 0))
+        };
+        let keys = BTreeMap::from_iter(decisions.open_keys().into_iter().map(copied));
+        let total = id(Space::User, b"total");
+        let locked = world.read(total).found.unwrap();
+        let followed =
+            world.client(false, PATIENCE).follow(world.deadline(), decisions.overtaken(&keys));
+        if is_put_again {
+            world.put("price", vec![0]);
+        }
+        world.heal();
+        decisions.include(world.wait(followed).unwrap());
+        let resolved = decisions.resolve(total, locked).unwrap();
+        assert_eq!(Envelope::decode(&resolved).unwrap().content.is_some(), has_read);
+    }
+}
+
+/// Each transaction of two clients writes one of four keys, and reads another.
+#[test]
+fn transactions_that_read_each_others_hot_keys_rarely_run_twice() {
+    let mut world = World::new();
+    let clients = [(); 2].map(|()| world.client(true, PATIENCE));
+    let (mut calls, runs) = (Vec::new(), Arc::new(AtomicUsize::new(0)));
+    for turn in 0..900usize {
+        let (written, read) = (turn / 2 % 4, (turn / 2 + 1 + turn / 8 % 3) % 4);
+        let mut keys = declare(&format!("hot{written} hot{read} own{turn}"));
+        keys[1].may_write = false;
+        let runs = runs.clone();
+        let write = move |all: &mut [Option<Content>]| {
+            runs.fetch_add(1, Relaxed);
+            all[0] = Some(Content::string(turn.to_le_bytes().into()));
+        };
+        calls.push(clients[turn % 2].transact_declared(world.deadline(), keys, write));
+        world.pass(MILLISECOND);
+    }
+    calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());
+    let runs = runs.load(Relaxed);
+    assert!(runs < 1200, "900 transactions ran {runs} times");
+}
