@@ -151,3 +151,25 @@ fn a_disk_that_is_rolled_back_to_a_merge_has_lost_every_key() {
         assert!(!replies.iter().any(|reply| matches!(reply, Reply::Discarded(_))));
     }
 }
+
+#[test]
+#[should_panic(expected = "the intact key has no quorum")]
+fn known_issue_one_key_that_two_members_give_up_stops_the_others() {
+    let mut group = damage_replaced_records([0, 0]);
+    group.run(20 * SECOND);
+    assert!((0..4).all(|member| held(&group, member, 1) == Some(2)));
+    let voters = (0..4).filter(|&member| group.is_voting(member)).count();
+    assert!(voters >= 3, "the intact key has no quorum");
+}
+
+/// Member 3 lies. It has kept an incarnation that member 0 took for a merge, and lost with its disk.
+#[test]
+#[should_panic(expected = "the liar keeps an honest member from voting")]
+fn known_issue_a_liar_forces_a_merge_and_then_ignores_it() {
+    let mut group = Group::new();
+    group.script = Box::new(|from, _, _| if from == 3 { NEVER } else { MILLISECOND });
+    let liar = group.call(0, group.key(3).public(), None);
+    group.send(liar, Request::Learn(Fact::Incarnation(group.incarnation(0, 2))));
+    group.run(20 * SECOND);
+    assert!(group.is_voting(0), "the liar keeps an honest member from voting");
+}

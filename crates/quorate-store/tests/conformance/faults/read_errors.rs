@@ -169,3 +169,22 @@ fn a_rescue_changes_nothing_if_errors_come_and_go() {
         assert!(Image::of(dir.path()).0 == image.0, "{fault}");
     }
 }
+
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
+#[should_panic(expected = "a record stays lost")]
+fn known_issue_records_do_not_return_when_errors_pass_after_a_rescue() {
+    if let Some(dir) = child_dir() {
+        quorate_store::rescue(dir, options()).unwrap();
+        // The child runs under the same attribute, so this is how it passes. The parent judges the store.
+        panic!("a record stays lost");
+    }
+    let (image, model) = filled();
+    let (dir, name) = (image.restore(), first_segment(&image));
+    assert!(matches!(inject(dir.path(), [dir.path().join(name)], READS_FAIL), (true, 1..)));
+    assert_eq!(kept(dir.path()), [image.0[name].clone()]);
+    let store = open(dir.path());
+    for (key, record) in &model.records {
+        assert!(store.reader.record(key) == Ok(Some(record.clone())), "a record stays lost");
+    }
+}
