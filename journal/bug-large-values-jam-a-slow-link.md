@@ -36,3 +36,6 @@ One slow or dripping member can add 100 ms to a call that asked it for a value, 
 A put that outlasts its timeout is still sent once more, so the link is busy for twice its time. A get still fetches at least two copies, because it leaves its lookup before the first has come.
 An accept of a new proposal that takes over 10 s to arrive is still outbid, whatever the update's timeout. A listing still gives up a member whose page takes longer than the timeout.
 Replicas of 0.2.0 still repeat their offers every 2 s, which no client can stop.
+
+`known_issue_an_update_whose_accept_outlasts_its_promise_is_never_saved` shows the accept. It takes a value of 1 MiB, under 100 kB/s to each member, and a timeout that was raised to match. A replica could keep a promise for minutes
+while its turn has not ended. But every crashed proposer leaves such a promise, and a prepare does not say how large its value will be. That was weighed on paper, and not built.

@@ -25,3 +25,6 @@ The tester and we both first blamed the guess at an update's size. Refusing an u
 ## Cost
 
 An overload of both kinds at once can have twice the limit under way.
+
+It was timed only together with every earlier fix, in three alternating runs of 3 s against 0.2.0, with f = 1 on 32 cores. The library's uniform puts made 143,000, 142,000 and 148,000 a second, against 158,000, 167,000 and 140,000.
+Its gets made 284,000, 299,000 and 299,000, against 292,000, 291,000 and 284,000. So the tenth that gets had [seemed to lose](cost-of-the-stall-fixes.md) did not show again.

@@ -25,6 +25,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | Refused writes | A gateway can refuse writes, with no fault, if many callers of one key half-close their connections after pipelines such as `SET` and `MSET`. | [known_issue_a_crowd_that_half_closes_behind_transactions_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [overwrites-refuse-each-other](bug-overwrites-refuse-each-other.md) |
 | D10 | A transaction or an `EXISTS` of many large values can take a gateway hundreds of MiB past its memory limits. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py), [exists_holds_gigabytes_of_values](../tests/known-issues/gateway/exists_holds_gigabytes_of_values.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
+| D5 | An update is never saved if its value takes over 10 s to reach the servers, and a listing gives up a member whose page outlasts the timeout. | [known_issue_an_update_whose_accept_outlasts_its_promise_is_never_saved](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to the last half megabyte refuse deletes until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bug-full-disk-of-the-first-release.md) |
 
 ## Left by a fix, with no script
@@ -34,15 +35,10 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | A3 | A lifetime can count from a little before its write, with a slow clock or through `put_expiring` | [lifetime-counts-from-an-old-reading](bug-lifetime-counts-from-an-old-reading.md) |
 | B5 | A backup fails if writes outrun its reads, and beside 0.2.0's servers unless the writers pause. None of over five million records was run. With a reader's credential and no sweeper, a crashed transaction can fail it. A stolen credential can stall writes for one second in ten | [backup-holds-half-of-a-transaction](bug-backup-holds-half-of-a-transaction.md) |
 | D1 | With full disks, values near 1 MiB and one member out, two open proposals may stop a namespace's updates. It was seen once | [reserve-takes-the-whole-disk](bug-reserve-takes-the-whole-disk.md) |
-| D5 | An accept that takes over 10 s to arrive is still outbid, and a listing gives up a member whose page outlasts the timeout | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
 | D8 | A full namespace may refuse the delete of a 0.1.0 key with a long name and a tiny value. Accepted proposals can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md) |
-| D12 | On an overloaded machine, up to a tenth of the admitted writes of large values still end as unknown | [overload-of-large-values-ends-as-unknown](bug-overload-of-large-values-ends-as-unknown.md) |
-| D13 | A paused crowd of 0.2.0's clients still takes a turn each | [paused-crowd-blocks-a-key](bug-paused-crowd-blocks-a-key.md) |
 
 ## Seen once or twice, with no script
 
-- `import` refuses 0.1.0's export of an empty namespace, which [can't be told from a killed one](bug-empty-export-of-the-first-release.md).
-- Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Neither is traced.
 - Under a heavy load of `MSET`s, 1 to 3% of writes failed during each export, in one run. Beside exports that ran back to back, 1 to 19% of transactions on hot keys timed out.
 - Pipelined transfers to one merchant, with 256 in flight, make under 100 a second and many errors. From separate connections they make 2,300.
 
@@ -52,7 +48,6 @@ A name in brackets is a file in journal/.
 
 | | Bug |
 |---|---|
-| K25 | Overload leaves small writes unknown too: 5% of saturated puts through gateways. At twice capacity the wallet mix decays from 154,000 to 45,000 a second (flow-on-separate-machines) |
 | K26 | A client whose rounds take over 3 s can be aborted on every try, and 4,096 transfers in flight give errors with no known cause (sweep-transactions, transactions) |
 | K27 | Nothing mends a status record that a stolen writer has corrupted. New transactions avoid it |
 | K34 | A hostile writer can fill the replicas that have room, and block the others' merges. A namespace past its overdraft can't read keys on which replicas disagree (quotas) |
@@ -85,6 +80,9 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 | K5 | A Redis library whose retries are on can apply a write twice. Jedis, Lettuce and go-redis 9 were never run | [client-retries-apply-twice](bug-client-retries-apply-twice.md) |
 |  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bug-long-error-shifts-phpredis-replies.md) |
 | K17 | Forwarding gateways trust each other's answers | [forwarding-gateways-trust-each-other](bug-forwarding-gateways-trust-each-other.md) |
+| D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bug-overload-leaves-small-writes-unknown.md), and its [test](../crates/quorate-protocol/tests/hostile/slow_clients.rs) |
+| D13 | A paused crowd of 0.2.0's clients still takes a turn each | [paused-crowd-blocks-a-key](bug-paused-crowd-blocks-a-key.md), and its [test](../crates/quorate-protocol/tests/hostile/lines.rs) |
+|  | `import` refuses 0.1.0's export of an empty namespace | [empty-export-of-the-first-release](bug-empty-export-of-the-first-release.md) |
 | K9 | A resumed import leaves a key alone if someone has put its old value back | [undone-import-counts-as-later-writes](bug-undone-import-counts-as-later-writes.md) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
 |  | Restoring a group's disks can leave a transaction that spans groups in halves | [restored-disks-split-a-transaction](bug-restored-disks-split-a-transaction.md) |
@@ -103,3 +101,4 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 - `SETTLE` of keys that were never written spends a full namespace's overdraft.
 - `TTL` under a wrong clock, and transactions across groups whose clocks differ.
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it.
+- Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Six later changes, under up to 73,000 operations a second, gave no error.

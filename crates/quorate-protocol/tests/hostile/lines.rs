@@ -108,16 +108,29 @@ fn prepare(group: &mut Group, caller: Caller, time: Micros) {
     group.send(caller, Request::Prepare { request: time, prepare });
 }
 
-#[test]
-fn a_paused_crowd_holds_up_a_line_for_seconds_and_not_for_a_turn_each() {
+fn update_behind_a_paused_crowd(is_of_an_older_release: bool) {
     let mut group = Group::new();
     let writer = group.writer(1);
     for member in 0..4 {
         let paused = writer.call(&mut group, member);
+        if is_of_an_older_release {
+            group.tell(member, replica::Event::Downgraded(paused.1, 3));
+        }
         (1..=600).for_each(|time| prepare(&mut group, paused, time));
     }
     let ended = update(group, 5 * SECOND..=5 * SECOND, |_, _, _, _| {});
-    assert!(matches!(ended, (Ok(()), _)), "{ended:?}");
+    assert!(matches!(ended, (Ok(()), _)), "the crowd held the update up: {ended:?}");
+}
+
+#[test]
+fn a_paused_crowd_holds_up_a_line_for_seconds_and_not_for_a_turn_each() {
+    update_behind_a_paused_crowd(false);
+}
+
+#[test]
+#[should_panic(expected = "the crowd held the update up")]
+fn known_issue_a_paused_crowd_of_an_older_release_takes_a_turn_each() {
+    update_behind_a_paused_crowd(true);
 }
 
 /// Lines up a high ballot, and then lower ones for four seconds of turns, one every `gap`. Returns

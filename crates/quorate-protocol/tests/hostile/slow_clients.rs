@@ -210,3 +210,25 @@ fn one_writer_of_large_values_gets_no_small_write_refused() {
         assert!(saved.iter().all(|&count| count >= 5), "{saved:?}");
     }
 }
+
+/// The accept takes 16 s to reach the members, which forget a promise after 10 s.
+#[test]
+#[should_panic(expected = "the update had time for all of its rounds")]
+fn known_issue_an_update_whose_accept_outlasts_its_promise_is_never_saved() {
+    let mut wired = Wired::new();
+    wired.up.speeds = [speed(16_000); 4];
+    let (now, update) = (wired.group.clock(), Box::new(|_: Option<&[u8]>| Some(vec![7; LARGE])));
+    wired.client.submit(now, 1, id(1), Operation::Update(update), now.steady + 120 * SECOND);
+    assert_eq!(wired.finish(1).err(), None, "the update had time for all of its rounds");
+}
+
+#[test]
+#[should_panic(expected = "overload is refused as not applied")]
+fn known_issue_a_write_that_is_under_way_when_its_link_slows_down_ends_as_unknown() {
+    let mut wired = Wired::new();
+    wired.up.speed = speed(50);
+    wired.submit(1, Operation::Put(vec![7; LARGE]));
+    wired.run(100 * MILLISECOND);
+    wired.up.speed = speed(5000);
+    assert!(!wired.finish(1).unwrap_err().outcome_unknown, "overload is refused as not applied");
+}
