@@ -92,7 +92,8 @@ The gateway's tests `pauses` and `a_set_behind_a_slow_mget_ends_an_overdue_write
 
 ## Cost
 
-Each `SET` and `ERASE` adds an entry to a table, which holds up to 524,288. For about 100 ms after a pause, a write that really came after a remedy of its key may get `NOTAPPLIED`. A slowed pipeline of under 4,096 keys can have
+Each `SET` and `ERASE` adds an entry to a table, which holds up to 524,288. In the same benchmark as above, with the fix for crowds, `SET`s of random keys ran at 48,100 to 54,000 a second, and before at 49,700 to 51,900.
+Those of one key ran at 230,000 to 249,000, and before at 234,000 to 242,000. For about 100 ms after a pause, a write that really came after a remedy of its key may get `NOTAPPLIED`. A slowed pipeline of under 4,096 keys can have
 another connection's overdue write refused.
 
 ## The limits that stay

@@ -24,7 +24,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | Refused writes | A gateway can refuse writes, with no fault, if many callers of one key half-close their connections after pipelines such as `SET` and `MSET`. | [known_issue_a_crowd_that_half_closes_behind_transactions_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [overwrites-refuse-each-other](bug-overwrites-refuse-each-other.md) |
-| D10 | A transaction or an `EXISTS` of many large values can take a gateway hundreds of MiB past its memory limits. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py), [exists_holds_gigabytes_of_values](../tests/known-issues/gateway/exists_holds_gigabytes_of_values.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
+| D10 | A transaction of many large values can take a gateway hundreds of MiB past its memory limits. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
 | D5 | An update is never saved if its value takes over 10 s to reach the servers, and a listing gives up a member whose page outlasts the timeout. | [known_issue_an_update_whose_accept_outlasts_its_promise_is_never_saved](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to the last half megabyte refuse deletes until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bug-full-disk-of-the-first-release.md) |
 
@@ -60,7 +60,7 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 
 | | Limit | The argument |
 |---|---|---|
-| A15, B7, K7 | A write whose caller gave up before its reply can land after `SETTLE`, `ERASE` or `SET`, if it reaches the gateway after them or [they can't see it](../docs/gateway.md#after-an-unknown-outcome), as through another gateway | [write-of-a-closed-connection-lands-late](bug-write-of-a-closed-connection-lands-late.md) |
+| A15, B7, K7 | A write whose caller gave up before its reply can land after `SETTLE`, `ERASE` or `SET`, if it reaches the gateway after them or [they can't see it](../docs/gateway.md#after-an-unknown-outcome), as through another gateway | [write-of-a-closed-connection-lands-late](bug-write-of-a-closed-connection-lands-late.md), [known_issue_a_write_that_a_proxy_holds_takes_effect_after_its_remedy](../crates/quorate-gateway/src/tests/given_up.rs) |
 | A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. On more than f members, that needs `salvage` | [read-errors-destroy-intact-data](bug-read-errors-destroy-intact-data.md), and [its test](../crates/quorate-store/tests/conformance/faults/read_errors.rs) |
 | D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks or 0.2.0's servers | [two-bad-sectors-stop-a-group](bug-two-bad-sectors-stop-a-group.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
 | K14 | A wrong override, or a server restored with its memory, can lose writes. So can liars, lost disks and old disks that together pass 2f | [false-override-loses-writes](bug-false-override-loses-writes.md) |
@@ -75,10 +75,11 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 | K19 | A revoked or expired writer can plant values through one liar until a rotation | [revoked-writer-plants-through-a-liar](bug-revoked-writer-plants-through-a-liar.md) |
 | K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bug-merge-takes-any-number-of-credentials.md) |
 | K20 | Until a rotation has heard from every server, a liar can replay a ballot ceiling from 0.1.0 whose signer is kept | [old-ceiling-blocks-updates-again](bug-old-ceiling-blocks-updates-again.md) |
-| B14 | django-redis's `incr` and Laravel's rate limiter need scripts, and raise an error | [frameworks-hide-a-refusal](bug-frameworks-hide-a-refusal.md) |
-| E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bug-set-many-passes-a-transactions-limits.md) |
+| B14 | django-redis's `incr` and Laravel's rate limiter need scripts, and raise an error | [frameworks-hide-a-refusal](bug-frameworks-hide-a-refusal.md), [the cases of `Scripts`](../tests/redis-clients/frameworks.py) |
+| E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bug-set-many-passes-a-transactions-limits.md), [test_set_many_past_a_transactions_limits_raises_and_stores_nothing](../tests/redis-clients/frameworks.py) |
 | K5 | A Redis library whose retries are on can apply a write twice. Jedis, Lettuce and go-redis 9 were never run | [client-retries-apply-twice](bug-client-retries-apply-twice.md) |
 |  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bug-long-error-shifts-phpredis-replies.md) |
+|  | phpredis returns `false` for a failed `mget`. A failed `WATCH` aborts the next transaction of a pooled connection | [small-differences-from-redis](bug-small-differences-from-redis.md) |
 | K17 | Forwarding gateways trust each other's answers | [forwarding-gateways-trust-each-other](bug-forwarding-gateways-trust-each-other.md) |
 | D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bug-overload-leaves-small-writes-unknown.md), and its [test](../crates/quorate-protocol/tests/hostile/slow_clients.rs) |
 | D13 | A paused crowd of 0.2.0's clients still takes a turn each | [paused-crowd-blocks-a-key](bug-paused-crowd-blocks-a-key.md), and its [test](../crates/quorate-protocol/tests/hostile/lines.rs) |
@@ -99,6 +100,6 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 - An unreadable record that is overwritten between two reviews may keep a peer's merges from counting until a restart.
 - A put that erases a validated lock during a snapshot. Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
 - `SETTLE` of keys that were never written spends a full namespace's overdraft.
-- `TTL` under a wrong clock, and transactions across groups whose clocks differ.
+- Transactions across groups whose clocks differ.
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Six later changes, under up to 73,000 operations a second, gave no error.

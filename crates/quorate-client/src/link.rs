@@ -48,8 +48,8 @@ pub(crate) enum Completion {
     Queue { mailbox: usize, slot: usize },
 }
 
-/// A [`Queue`](crate::Queue)'s slot for an operation, and the plaintext and version that it found.
-pub(crate) type Ended = (usize, Result<(Option<Vec<u8>>, Option<Version>), Error>);
+/// A [`Queue`](crate::Queue)'s slot for an operation, the plaintext and version that it found, and its `replaced_bytes`.
+pub(crate) type Ended = (usize, Result<(Option<Vec<u8>>, Option<Version>, u32), Error>);
 
 /// The results that wait for one [`Queue`](crate::Queue).
 #[derive(Default)]
@@ -279,7 +279,8 @@ impl Inbox {
             let mailbox = &mut queue.mailboxes[number];
             mailbox.running -= 1;
             if !mailbox.is_closed {
-                let found = result.as_mut().map(|success| (success.found.take(), success.version));
+                let found =
+                    result.as_mut().map(|it| (it.found.take(), it.version, it.replaced_bytes));
                 mailbox.ended.push((slot, found.map_err(|failure| failure.clone().into())));
                 wakers.extend(mailbox.waker.take());
             } else if mailbox.running == 0 {

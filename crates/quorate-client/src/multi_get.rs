@@ -30,6 +30,19 @@ pub struct MultiGet {
     mending: Option<Spawned<Vec<Option<Seen>>>>,
 }
 
+impl Client {
+    /// Like [`multi_get`](Self::multi_get), for the gateway's `EXISTS`. It has one timeout, and
+    /// holds only the values of the keys that it reads `at_once`.
+    #[doc(hidden)]
+    pub fn presence(&self, names: Vec<Vec<u8>>, at_once: usize) -> Spawned<Vec<bool>> {
+        self.spawner().presence(
+            Now::read().steady.saturating_add(self.timeout_micros()),
+            names,
+            at_once,
+        )
+    }
+}
+
 impl MultiGet {
     pub(crate) fn new(client: Client, names: Vec<Name>) -> Self {
         let longest = names.iter().map(|name| name.len()).max().unwrap_or(0);

@@ -157,8 +157,12 @@ impl Queue {
         while let Some((slot, result)) = ended.next() {
             ended.as_slice().get(AHEAD - 1).into_iter().for_each(prefetch);
             let (tag, finish) = self.unfinished.remove(slot);
-            let success =
-                result.map(|(found, version)| Success { found, version, ..Success::default() });
+            let success = result.map(|(found, version, replaced_bytes)| Success {
+                found,
+                version,
+                replaced_bytes,
+                ..Success::default()
+            });
             let provenance = success.as_ref().ok().map(Provenance::of);
             each(tag, finish.output(success), provenance);
         }
@@ -212,7 +216,7 @@ impl Queue {
 
 /// Another core wrote the plaintext. Its end is read first, since that has the name.
 fn prefetch((_, result): &Ended) {
-    if let Ok((Some(plaintext), _)) = result {
+    if let Ok((Some(plaintext), ..)) = result {
         (0..plaintext.len()).rev().step_by(64).take(8).for_each(|at| prefetch_index(plaintext, at));
     }
 }

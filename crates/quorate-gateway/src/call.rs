@@ -1,19 +1,19 @@
 //! The operations that span several keys, and how the library runs them.
 
 use bytes::Bytes;
-use futures_util::FutureExt;
 use futures_util::future::{join_all, try_join_all};
 use quorate_client::{Client, TransactionId};
 use tokio::time::{Instant, timeout_at};
 
 use crate::budget::Reservation;
 use crate::lanes::{NO_ROOM, OVERDUE};
-use crate::mend::{self, Mend};
+use crate::mend::{self, Mend, Values};
 use crate::reading::Reading;
 use crate::resp::Reply;
 use crate::steps::Outcome;
 use crate::store::Failure;
 use crate::transaction::{Transaction, Watched};
+use crate::window::reads_at_once;
 
 /// Null would say that a key has been written, and a client that watches nothing would miss it.
 const FAILED_WATCH: &str = "EXECABORT Transaction discarded because an earlier WATCH failed.";
@@ -94,12 +94,8 @@ impl Call {
                 Some(Reply::OK)
             }
             Self::Mend(mends) => {
-                let get_all = |keys: Vec<Bytes>| {
-                    client().multi_get(&keys).map(|values| {
-                        values.into_iter().map(|value| Ok(value?.map(Bytes::from))).collect()
-                    })
-                };
-                let results = join_all(mends.iter().map(|mend| mend.read(get_all))).await;
+                let read = |mend| Mend::read(mend, |keys| get_all(client(), keys, mend));
+                let results = join_all(mends.iter().map(read)).await;
                 Some(mend::reply(&mends, results)?).filter(|it| fits(it.size()))
             }
             Self::Resolve(id) => {
@@ -108,6 +104,16 @@ impl Call {
         };
         reply.ok_or_else(|| Failure::not_applied(NO_ROOM))
     }
+}
+
+async fn get_all(client: Client, keys: Vec<Bytes>, mend: &Mend) -> Values {
+    if mend.wants_values {
+        let values = client.multi_get(&keys).await;
+        return values.into_iter().map(|value| Ok(value?.map(Bytes::from))).collect();
+    }
+    let names = keys.into_iter().map(Vec::from).collect();
+    let presence = client.presence(names, reads_at_once(mend.largest)).await?;
+    Ok(presence.into_iter().map(|is_present| is_present.then(Bytes::new)).collect())
 }
 
 /// Waits for a step that writes nothing of its caller's.

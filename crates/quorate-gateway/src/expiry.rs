@@ -143,10 +143,15 @@ pub(crate) fn expire(rest: &[Bytes], unit: Unit, command: &str) -> Result<Action
 }
 
 pub(crate) fn getex(rest: &[Bytes]) -> Result<Action, Reply> {
+    // An option may be repeated, and its last time counts.
     let expiry = match rest {
         [] => return Ok(Action::Get),
-        [option] if is(option, "persist") => Expiry::Never,
-        [option, time] => {
+        _ if rest.iter().all(|option| is(option, "persist")) => Expiry::Never,
+        [.., option, time]
+            if rest
+                .chunks(2)
+                .all(|pair| pair.len() == 2 && pair[0].eq_ignore_ascii_case(option)) =>
+        {
             Unit::of(option).ok_or_else(Reply::syntax_error)?.positive(time, "getex")?
         }
         _ => return Err(Reply::syntax_error()),

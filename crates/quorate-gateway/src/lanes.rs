@@ -362,7 +362,14 @@ impl<S: Store> Lanes<S> {
         account: &mut Account,
     ) {
         let found_bytes = found.as_ref().map_or(0, |value| value.bytes.len());
-        self.window.saw(found_bytes);
+        self.window.saw(provenance.map_or(found_bytes, |it| it.bytes_read().max(found_bytes)));
+        let step = &mut self.steps[first];
+        let has_deadline = found.as_ref().is_some_and(|value| value.deadline.is_some());
+        if has_deadline && step.action.needs_time() && step.reading.is_none() {
+            // It went without the time, and needs that after all.
+            step.needs_time = true;
+            return self.resume(Some(first));
+        }
         if !matches!(run.method, Method::Get) && self.unsettled.len() < MAX_UNSETTLED {
             self.unsettled.remove(&self.steps[first].lane);
         }
@@ -396,11 +403,18 @@ impl<S: Store> Lanes<S> {
     }
 
     fn fail(&mut self, first: StepId, run: Run, failure: Failure, now: Instant) {
-        if run.deadline <= now + self.deadlines.margin() {
+        let is_overdue = run.deadline <= now + self.deadlines.margin();
+        if is_overdue {
             self.deadlines.timed_out(self.steps.ids().end);
         }
         if run.method == Method::Call {
             return self.end_call(first, Err(failure));
+        }
+        let step = &self.steps[first];
+        if run.method == Method::Clock && step.action.is_read() && !is_overdue {
+            // `TTL` needs no time if the key has no deadline, and otherwise its get fails as this did.
+            self.steps[first].needs_time = false;
+            return self.resume(Some(first));
         }
         if failure.outcome_unknown {
             self.fence(first, run.last);

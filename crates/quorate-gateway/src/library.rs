@@ -10,6 +10,7 @@ use bytes::Bytes;
 
 use crate::command::is;
 use crate::resp::{Protocol, Reply};
+use crate::steps::Outcome;
 use crate::store::Failure;
 
 pub(crate) const UNSUPPORTED: &str = "UNSUPPORTED";
@@ -74,20 +75,18 @@ impl Library {
             && str::from_utf8(script).is_ok_and(|script| script.contains(DJANGO_INCREMENT))
     }
 
-    /// The reply to an `EXEC` of so many `commands` that has failed.
+    /// The reply to an `EXEC` of so many `commands`.
     ///
     /// A caller with no name may be phpredis, which drops an error, or an old redis-py, which takes a lost
     /// connection for a failed `WATCH`, or a program that takes any array for a commit.
-    pub(crate) fn failed_exec(
-        self,
-        protocol: Protocol,
-        commands: usize,
-        failure: Failure,
-    ) -> Reply {
-        match (self, protocol, failure.outcome_unknown, failure.into_reply()) {
+    pub(crate) fn exec_reply(self, protocol: Protocol, commands: usize, outcome: Outcome) -> Reply {
+        let is_unknown = outcome.as_ref().is_err_and(|failure| failure.outcome_unknown);
+        match (self, protocol, is_unknown, outcome.unwrap_or_else(Failure::into_reply)) {
             (Self::Unnamed, Protocol::Resp2, true, Reply::Error(text)) => Reply::Broken(text),
-            (Self::RedisRs, _, _, error) => Reply::Array(vec![error; commands.max(1)]),
-            (.., error) => error,
+            (Self::RedisRs, _, _, error @ Reply::Error(_)) => {
+                Reply::Array(vec![error; commands.max(1)])
+            }
+            (.., reply) => reply,
         }
     }
 }

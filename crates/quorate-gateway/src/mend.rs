@@ -13,6 +13,8 @@ pub(crate) struct Mend {
     pub(crate) keys: Vec<Bytes>,
     /// If not, an empty value stands for each that is present.
     pub(crate) wants_values: bool,
+    /// The longest value that its gets found. A rider has none, since its values fit in memory.
+    pub(crate) largest: usize,
 }
 
 pub(crate) type Values = Result<Vec<Option<Bytes>>, Failure>;
@@ -40,7 +42,8 @@ impl Mend {
 /// A later command may have found an older value. So the reply ends before the first command that
 /// failed, or that disagrees with an earlier one about a key.
 pub(crate) fn reply(mends: &[Mend], results: impl IntoIterator<Item = Values>) -> Outcome {
-    let (mut shown, mut replies) = (HashMap::default(), Vec::new());
+    // What each key has shown, and whether that was its value or only its presence.
+    let (mut shown, mut replies) = (HashMap::<_, (Option<Bytes>, bool)>::default(), Vec::new());
     for (mend, values) in mends.iter().zip(results) {
         let values = match values {
             Ok(values) => values,
@@ -48,13 +51,20 @@ pub(crate) fn reply(mends: &[Mend], results: impl IntoIterator<Item = Values>) -
             Err(_) => break,
         };
         let pairs = || mend.keys.iter().zip(&values);
-        if pairs().any(|(key, value)| shown.get(key).is_some_and(|earlier| earlier != value)) {
+        let disagrees = |(key, value): (_, &Option<Bytes>)| match shown.get(key) {
+            Some((earlier, true)) if mend.wants_values => earlier != value,
+            Some((earlier, _)) => earlier.is_some() != value.is_some(),
+            None => false,
+        };
+        if pairs().any(disagrees) {
             break;
         }
-        shown.extend(pairs().map(|(key, value)| (key, value.clone())));
-        let kept = |bytes| if mend.wants_values { bytes } else { Bytes::new() };
-        let items = values.into_iter().map(|value| Reply::optional(value.map(kept)));
-        replies.push(Reply::Array(items.collect()));
+        for (key, value) in pairs() {
+            if mend.wants_values || !shown.contains_key(key) {
+                shown.insert(key, (value.clone(), mend.wants_values));
+            }
+        }
+        replies.push(Reply::Array(values.into_iter().map(Reply::optional).collect()));
     }
     Ok(Reply::Array(replies))
 }
@@ -65,7 +75,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_key_that_is_named_twice_is_read_once() {
-        let mend = Mend { keys: ["a", "b", "a"].map(Bytes::from).into(), wants_values: true };
+        let mend =
+            Mend { keys: ["a", "b", "a"].map(Bytes::from).into(), wants_values: true, largest: 0 };
         let get_all = async |keys: Vec<Bytes>| {
             assert_eq!(keys, ["a", "b"]);
             Ok(vec![Some("1".into()), None])
@@ -74,9 +85,29 @@ mod tests {
     }
 
     #[test]
+    fn a_command_that_shows_only_presence_hides_no_disagreement() {
+        let mends = [true, false, true, true].map(|wants_values| Mend {
+            keys: vec!["a".into()],
+            wants_values,
+            largest: 0,
+        });
+        for (values, agreed) in [
+            ([Some("new"), Some(""), Some("new"), Some("new")], 4),
+            ([Some("new"), Some(""), Some("old"), Some("old")], 2),
+            ([Some("new"), None, Some("new"), Some("new")], 1),
+        ] {
+            let results = values.map(|value| Ok(vec![value.map(Bytes::from)]));
+            assert!(matches!(reply(&mends, results), Ok(Reply::Array(it)) if it.len() == agreed));
+        }
+    }
+
+    #[test]
     fn a_later_command_shows_no_other_value_of_a_key_than_an_earlier_one() {
-        let mends = ["b", "c", "d", "e"]
-            .map(|own| Mend { keys: vec!["a".into(), own.into()], wants_values: true });
+        let mends = ["b", "c", "d", "e"].map(|own| Mend {
+            keys: vec!["a".into(), own.into()],
+            wants_values: true,
+            largest: 0,
+        });
         let results = ["new", "new", "old", "new"].map(|a| Ok(vec![Some(a.into()), None]));
         let agreed = Reply::Array(vec![Reply::text("new"), Reply::Null]);
         assert_eq!(reply(&mends, results), Ok(Reply::Array(vec![agreed; 2])));

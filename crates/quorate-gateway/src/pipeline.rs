@@ -144,7 +144,11 @@ impl<S: Store> Pipeline<S> {
                 keys.iter().for_each(|key| self.lanes.push(key, action.clone(), arrived));
                 let may_tear = gather.may_tear(keys);
                 let mend = may_tear.then(|| {
-                    let mend = Mend { keys: keys.into(), wants_values: action.returns_value() };
+                    let mend = Mend {
+                        keys: keys.into(),
+                        wants_values: action.returns_value(),
+                        largest: 0,
+                    };
                     self.lanes.push_call(Call::Mend(vec![mend]), arrived)
                 });
                 Shape { gather, own: keys.len(), all: keys.len() + mend.unwrap_or(0) }
@@ -194,8 +198,8 @@ impl<S: Store> Pipeline<S> {
             };
             metrics.record(slot.command, &outcome, now.read - slot.began);
             let reply = match (outcome, slot.queued) {
-                (Err(failure), Some(commands)) => {
-                    slot.sender.failed_exec(slot.protocol, commands, failure)
+                (outcome, Some(commands)) => {
+                    slot.sender.exec_reply(slot.protocol, commands, outcome)
                 }
                 (outcome, _) => outcome.unwrap_or_else(Failure::into_reply),
             };

@@ -32,6 +32,11 @@ const LEAST_LOAD: usize = 32 * load(Method::Update);
 const FIRST_LOAD: usize = 512 * load(Method::Update);
 const MOST_LOAD: usize = 8192 * load(Method::Update);
 
+/// How many values of this size one connection may read at once.
+pub(crate) fn reads_at_once(size: usize) -> usize {
+    CONNECTION_BYTES / size.max(LEAST_BYTES)
+}
+
 /// Roughly what an operation costs the cluster.
 const fn load(method: Method) -> usize {
     match method {
@@ -87,7 +92,7 @@ pub(crate) struct Window {
     wants_load: bool,
     /// What it has yet to add to the shared limit on load.
     growth: isize,
-    /// The largest recent value. It fades by an eighth with each operation.
+    /// The largest recent value. It fades by an eighth with each operation that reads a key.
     recent: usize,
     /// What a new connection assumes in place of `recent`. It fades alike.
     assumed: usize,
@@ -171,7 +176,9 @@ impl Window {
             took if took > 2 * eighth => load / 8,
             _ => load,
         };
-        [self.recent, self.assumed] = [self.recent, self.assumed].map(|size| size * 7 / 8);
+        if method != Method::Clock {
+            [self.recent, self.assumed] = [self.recent, self.assumed].map(|size| size * 7 / 8);
+        }
     }
 
     /// Tells the other connections what this one has in flight, and works out its limits.

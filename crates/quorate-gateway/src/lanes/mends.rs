@@ -62,6 +62,7 @@ impl<S: Store> Lanes<S> {
             let own = Mend {
                 keys: gets.clone().map(|get| self.steps[get].key.clone()).collect(),
                 wants_values: self.steps[gets.start].action != Action::Exists,
+                largest: 0,
             };
             let place = *places.entry(own.clone()).or_insert(mends.len());
             if place == mends.len() {
@@ -77,6 +78,8 @@ impl<S: Store> Lanes<S> {
             mends.truncate(1);
             riders.clear();
         }
+        let gets = mend - mends[0].keys.len() as StepId..mend;
+        mends[0].largest = gets.map(|get| self.steps[get].found_bytes).max().unwrap_or(0);
         let join = self.joins.get_mut(&mend).expect("it has a call");
         (join.call, join.riders) = (Some(Call::Mend(mends)), Some(riders));
         is_needed || is_torn

@@ -89,3 +89,13 @@ fn a_long_error_fits_the_buffer_of_phpredis_and_keeps_its_code_and_advice() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn redis_rs_gets_the_error_of_a_limit_for_each_command_too() {
+    let gateway = Gateway::new();
+    gateway.fill(1, 1 << 20);
+    let mut peer = gateway.connect();
+    peer.ask("CLIENT SETINFO LIB-NAME redis-rs").await;
+    let replies = peer.ask("MULTI|INCR a|APPEND 0 more|EXEC").await;
+    assert!(replies.starts_with(&format!("{QUEUED}*2|-NOTAPPLIED ")), "{replies}");
+}

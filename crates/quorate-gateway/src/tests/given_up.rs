@@ -136,3 +136,18 @@ async fn a_connection_with_too_many_unknown_writes_to_remember_settles_every_key
     assert_eq!(gateway.started(), ["rewrite"; 2]);
     assert_eq!(peer.ask("GET 4096|GET absent").await, "$1|1|$-1|");
 }
+
+/// Nothing in its bytes tells the write from one that was sent after the erase.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the erased key came back")]
+async fn known_issue_a_write_that_a_proxy_holds_takes_effect_after_its_remedy() {
+    let gateway = Gateway::new();
+    let (mut caller, mut proxy) = tokio::io::duplex(64);
+    let (mut upstream, mut other) = (gateway.connect(), gateway.connect());
+    caller.write_all(b"SET session old\n").await.unwrap();
+    drop(caller);
+    assert_eq!(other.ask("ERASE session").await, "+OK|");
+    tokio::io::copy(&mut proxy, &mut upstream.stream).await.unwrap();
+    upstream.replies().await;
+    assert!(other.ask("GET session").await == "$-1|", "the erased key came back");
+}

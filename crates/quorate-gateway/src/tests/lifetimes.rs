@@ -55,3 +55,24 @@ async fn a_deadline_that_no_record_can_hold_is_refused() {
         assert!(reply.starts_with("-ERR invalid expire time"), "{command} gave {reply}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_the_ttl_of_a_key_with_a_deadline_needs_the_clocks() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    peer.ask("SET lasting 1|SET brief 1 EX 100").await;
+    for (key, reply) in [("lasting", ":-1|"), ("absent", ":-2|"), ("brief", ":100|")] {
+        gateway.script([Fate::NotApplied]);
+        assert_eq!(peer.ask(&format!("TTL {key}")).await, reply);
+    }
+    gateway.script([Fate::NotApplied; 2]);
+    assert!(peer.ask("TTL brief").await.starts_with("-NOTAPPLIED"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn getex_takes_a_repeated_option() {
+    let mut peer = Gateway::new().connect();
+    let commands =
+        "SET k v|GETEX k EX 5 ex 100|TTL k|GETEX k PERSIST PERSIST|TTL k|GETEX k EX 5 PX 5";
+    assert_eq!(peer.ask(commands).await, "+OK|$1|v|:100|$1|v|:-1|-ERR syntax error|");
+}

@@ -11,6 +11,7 @@ mod logins;
 mod memory;
 mod mends;
 mod ordering;
+mod pacing;
 mod pauses;
 mod refusals;
 mod remedies;
@@ -27,7 +28,8 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use quorate_protocol::client::Times;
+use quorate_client::Provenance;
+use quorate_protocol::client::{Success, Times};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -93,6 +95,8 @@ struct State {
     most_in_flight: usize,
     /// The most commands that one mend has read.
     most_mended: usize,
+    /// The length of the expired value that each operation reads first.
+    expired_bytes: u32,
     started: Vec<&'static str>,
 }
 
@@ -165,7 +169,10 @@ impl Queue for Calls {
             let most = &mut self.0.0.lock().unwrap().most_mended;
             *most = mends.len().max(*most);
         }
-        let call = self.0.run(kind, key, deadline, |values, key| {
+        let replaced_bytes = self.0.0.lock().unwrap().expired_bytes;
+        let success = Success { replaced_bytes, ..Success::default() };
+        let provenance = (replaced_bytes > 0).then(|| Provenance::of(&success));
+        let call = self.0.run(kind, key, deadline, move |values, key| {
             let found = values.get(&key).cloned().flatten();
             match operation {
                 Operation::Get | Operation::Settle => {}
@@ -189,12 +196,15 @@ impl Queue for Calls {
                 }
                 Operation::Call(Call::Mend(mends), _) => {
                     let read = |key| values.get(key).cloned().flatten().map(|it| it.bytes);
-                    let results = mends.iter().map(|mend| Ok(mend.keys.iter().map(read).collect()));
+                    let results = mends.iter().map(|mend| {
+                        let kept = |bytes| if mend.wants_values { bytes } else { Bytes::new() };
+                        Ok(mend.keys.iter().map(|key| read(key).map(kept)).collect())
+                    });
                     return Done::Reply(mend::reply(&mends, results).unwrap());
                 }
                 Operation::Call(..) => unimplemented!("only a cluster has versions and marks"),
             }
-            Done::Value(found, None)
+            Done::Value(found, provenance)
         });
         self.1.push(call.map(move |found| (tag, found)).boxed());
     }

@@ -124,6 +124,15 @@ pub struct Success {
     /// Present if it wrote. Updates that were applied together share the certificate of their
     /// combined result.
     pub certificate: Option<Certificate>,
+    /// The length of a plaintext that it read first, and that `found` has replaced, as when a key has expired.
+    pub replaced_bytes: u32,
+}
+
+impl Success {
+    /// The length of the longest plaintext that it read. Whoever paces reads by their size needs this.
+    pub fn bytes_read(&self) -> usize {
+        self.found.as_ref().map_or(0, Vec::len).max(self.replaced_bytes as usize)
+    }
 }
 
 /// How an operation failed.

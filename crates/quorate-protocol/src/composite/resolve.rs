@@ -103,7 +103,9 @@ impl Sequel {
         let handle = handle.until(self.latest.min(handle.now().steady + self.timeout));
         let handle = handle.patient_until(self.latest);
         async move {
-            self.finish(&handle, found).await.map_err(|error| Failure {
+            let replaced_bytes = found.bytes_read() as u32;
+            let finished = self.finish(&handle, found).await;
+            finished.map(|last| Success { replaced_bytes, ..last }).map_err(|error| Failure {
                 outcome_unknown: error.is_outcome_unknown(),
                 cause: cause_of(error.reason()),
             })

@@ -8,7 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
 
 use super::{MAX_BYTES, Runtime, ScanPosition, Window};
-use crate::client::Operation;
+use crate::client::{Operation, Success};
 use crate::envelope::{Envelope, Space};
 use crate::error::{Error, Reason};
 use crate::map::{Map, SLOTS, SlotSet};
@@ -334,12 +334,11 @@ impl<R: Lists> Group<R> {
             }
             let next = ready!(self.running.poll_next_unpin(context));
             let ((number, began), read) = next.expect("the next id's read is running");
+            let size = read.as_ref().ok().map(Success::bytes_read);
+            size.into_iter().for_each(|size| self.window.ended(began, runtime.now(), size));
+            *largest = size.unwrap_or(0).max(*largest - *largest / 16);
             let mut read = read.map(|success| success.found);
-            if let Ok(found) = &read {
-                self.window.ended(began, runtime.now(), found.as_ref().map_or(0, Vec::len));
-            }
             let plaintext = read.as_mut().ok().and_then(Option::as_mut);
-            *largest = plaintext.as_ref().map_or(0, |p| p.len()).max(*largest - *largest / 16);
             if let Some(plaintext) = plaintext.filter(|_| *purpose == Purpose::Carry) {
                 *plaintext = Vec::new();
             }
@@ -348,3 +347,6 @@ impl<R: Lists> Group<R> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,7 +5,7 @@ use quorate_protocol::composite::{Declared, PATIENCE, Provenance, Seen, Spawner,
 use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{Fate, World, id, names};
+use crate::world::{Fate, World, declare, id, names};
 
 fn first_reads(world: &World, keys: &str) -> Vec<(Vec<u8>, Provenance)> {
     let read = |name: Vec<u8>| (name.clone(), Provenance::of(&world.read(id(Space::User, &name))));
@@ -115,4 +115,33 @@ fn a_key_that_expires_fails_a_readers_watch() {
         assert_eq!(committed.unwrap().is_none(), has_expired);
         world.pass(2 * SECOND);
     }
+}
+
+#[test]
+fn a_test_of_presence_reads_few_keys_at_once_and_shows_no_half_of_a_transaction() {
+    let mut world = World::new();
+    let (writer, reader) = (world.client(true, PATIENCE), world.client(false, PATIENCE));
+    let others = Vec::from_iter((0..100).map(|key| key.to_string()));
+    others.iter().for_each(|key| world.put(key, vec![1]));
+    let keys = names(&format!("a {} b", others.join(" ")));
+    let presence = reader.presence(world.deadline(), keys, 2);
+    world.pass(5 * MILLISECOND);
+    assert_eq!(world.peak, 2);
+    world.wait(world.set(&writer, "a b", (1, None))).unwrap();
+    assert_eq!(world.wait(presence).unwrap(), [true; 102]);
+}
+
+#[test]
+fn a_get_of_a_key_that_has_expired_says_how_much_it_read() {
+    let mut world = World::new();
+    let writer = world.client(true, PATIENCE);
+    let content =
+        Content { deadline: Some(world.time + SECOND), ..Content::string(vec![0; 100_000]) };
+    let set = move |all: &mut [_]| all.fill(Some(content.clone()));
+    world.wait(writer.transact_declared(world.deadline(), declare("k"), set)).unwrap();
+    world.pass(2 * SECOND);
+    world.start(0, "k", Operation::Get);
+    let read = world.finish().unwrap();
+    let sizes = (Provenance::of(&read).bytes_read(), read.found.unwrap().len());
+    assert!(sizes.0 > 100_000 && sizes.1 < 1000, "{sizes:?}");
 }

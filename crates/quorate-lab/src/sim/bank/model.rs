@@ -243,7 +243,7 @@ impl Model {
         });
         self.end(
             &mut running,
-            Ok(Success { found, version: Some(version), times: None, certificate }),
+            Ok(Success { found, version: Some(version), certificate, ..Success::default() }),
         );
     }
 

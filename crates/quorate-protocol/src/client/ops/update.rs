@@ -294,8 +294,8 @@ impl Updates {
                 Success {
                     found,
                     version,
-                    times: None,
                     certificate: certificate.clone().filter(|_| wrote),
+                    ..Success::default()
                 },
             );
         }

@@ -145,7 +145,22 @@ impl Spawner {
         deadline: Micros,
         reads: Vec<(Vec<u8>, Provenance)>,
     ) -> Spawned<Vec<Option<Seen>>> {
-        self.run((deadline, Error::NotApplied), |handle| multi_get::mend(handle, reads))
+        self.run((deadline, Error::NotApplied), |handle| {
+            multi_get::mend(handle, reads, multi_get::Keep::Value)
+        })
+    }
+
+    /// Whether each key is present. It shows no transaction by half, and holds only the values of the
+    /// keys that it reads `at_once`.
+    pub fn presence(
+        &self,
+        deadline: Micros,
+        names: Vec<Vec<u8>>,
+        at_once: usize,
+    ) -> Spawned<Vec<bool>> {
+        self.run((deadline, Error::NotApplied), move |handle| {
+            multi_get::presence(handle, names, at_once)
+        })
     }
 
     /// A version of `name` to require. It finishes an intent first, whose cleanup would change that.

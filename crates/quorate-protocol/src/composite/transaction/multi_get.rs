@@ -8,10 +8,12 @@
 
 use std::collections::BTreeSet;
 
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+
 use super::snapshot::{OPTIMISTIC_PASSES, back_off, get_all, read_locked};
 use crate::client::Success;
 use crate::composite::executor::Handle;
-use crate::composite::resolve::Seen;
+use crate::composite::resolve::{self, Seen};
 use crate::envelope::{self, Content, Nonce};
 use crate::error::Error;
 use crate::record::Version;
@@ -45,32 +47,43 @@ impl Life {
     }
 }
 
-/// What a get's result shows of the transactions before it.
+/// What a get's result shows of the transactions before it, and how much it read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Provenance {
     mark: Option<Nonce>,
     generation: u32,
     life: Life,
+    bytes_read: u32,
 }
 
 impl Provenance {
     /// That of a get's result.
-    pub fn of(Success { found, version, .. }: &Success) -> Self {
-        let envelope = found.as_deref().and_then(envelope::unless_plain);
+    pub fn of(success: &Success) -> Self {
+        let envelope = success.found.as_deref().and_then(envelope::unless_plain);
         let (mark, content) = envelope.map_or((None, None), |it| (it.mark, it.content));
-        Self::new(mark, *version, Life::new(mark, content.as_ref()))
+        let bytes_read = success.bytes_read() as u32;
+        Self { bytes_read, ..Self::new(mark, success.version, Life::new(mark, content.as_ref())) }
+    }
+
+    /// The length of the longest record that the get read. A key that has expired shows none of it.
+    pub fn bytes_read(&self) -> usize {
+        self.bytes_read as usize
+    }
+
+    fn of_seen(seen: &Seen) -> Self {
+        Self::new(seen.mark, seen.version, Life::new(seen.mark, seen.content.as_ref()))
     }
 
     fn new(mark: Option<Nonce>, version: Option<Version>, life: Life) -> Self {
         let generation = version.unwrap_or_default().generation.max(FIRST_GENERATION);
-        Self { mark, generation, life }
+        Self { mark, generation, life, bytes_read: 0 }
     }
 }
 
 /// Whether gets with these results need [mending](crate::composite::Spawner::mend_torn_reads).
 pub fn may_be_torn(results: impl IntoIterator<Item = Provenance>) -> bool {
     let (mut first, mut has_ended, mut may_end) = (None, false, false);
-    results.into_iter().any(|Provenance { mark, generation, life }| {
+    results.into_iter().any(|Provenance { mark, generation, life, .. }| {
         has_ended |= life == Life::Ended;
         may_end |= life.may_end();
         *first.get_or_insert((mark, generation)) != (mark, generation) || has_ended && may_end
@@ -87,10 +100,45 @@ struct Key {
     is_hot: bool,
 }
 
+/// What a mend keeps of each value.
+#[derive(Clone, Copy)]
+pub(super) enum Keep {
+    Value,
+    /// It reads so many keys at once, and drops each value as soon as that has come.
+    Presence {
+        at_once: usize,
+    },
+}
+
+async fn read(handle: &Handle, names: &[Vec<u8>], keep: Keep) -> Result<Vec<Seen>, Error> {
+    let Keep::Presence { at_once } = keep else { return get_all(handle, names).await };
+    let emptied = |mut seen: Seen| {
+        seen.content.iter_mut().for_each(|content| content.bytes = Vec::new());
+        seen
+    };
+    let gets = names.iter().map(|name| resolve::get(handle, name).map_ok(emptied));
+    stream::iter(gets).buffered(at_once.max(1)).try_collect().await
+}
+
+/// Whether each key is present.
+pub(super) async fn presence(
+    handle: Handle,
+    names: Vec<Vec<u8>>,
+    at_once: usize,
+) -> Result<Vec<bool>, Error> {
+    let keep = Keep::Presence { at_once };
+    let first = read(&handle, &names, keep).await?;
+    let reads = names.into_iter().zip(first.iter().map(Provenance::of_seen)).collect();
+    let later = mend(handle, reads, keep).await?;
+    let last = first.into_iter().zip(later).map(|(first, later)| later.unwrap_or(first));
+    Ok(last.map(|seen| seen.content.is_some()).collect())
+}
+
 /// Gives each key's later result, or `None` if its first one stands.
 pub(super) async fn mend(
     handle: Handle,
     reads: Vec<(Vec<u8>, Provenance)>,
+    keep: Keep,
 ) -> Result<Vec<Option<Seen>>, Error> {
     let key =
         |(name, provenance)| Key { name, provenance, seen: None, is_stale: false, is_hot: false };
@@ -128,11 +176,10 @@ pub(super) async fn mend(
         let names = Vec::from_iter(next.iter().map(|key| key.name.clone()));
         let results = match were_locked {
             true => read_locked(&handle, &names).await?,
-            false => get_all(&handle, &names).await?,
+            false => read(&handle, &names, keep).await?,
         };
         for (key, seen) in next.iter_mut().zip(results) {
-            let life = Life::new(seen.mark, seen.content.as_ref());
-            key.provenance = Provenance::new(seen.mark, seen.version, life);
+            key.provenance = Provenance::of_seen(&seen);
             (key.seen, key.is_stale) = (Some(seen), false);
         }
     }

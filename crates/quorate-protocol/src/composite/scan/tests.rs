@@ -1,0 +1,60 @@
+//! A scan is paced by the values that it reads, even if they have expired.
+
+use std::task::Waker;
+
+use futures_util::stream::{self, Iter};
+
+use super::*;
+
+/// Every key held the largest value, and has expired. Each read ends at once.
+#[derive(Default)]
+struct Expired {
+    started: u64,
+}
+
+impl Runtime for Expired {
+    type Call = Ready<Result<Success, Error>>;
+
+    fn start(&mut self, _: Id, _: Operation) -> Self::Call {
+        self.started += 1;
+        future::ready(Ok(Success { replaced_bytes: MAX_VALUE as u32, ..Success::default() }))
+    }
+
+    fn start_until(&mut self, id: Id, operation: Operation, _: Micros) -> Self::Call {
+        self.start(id, operation)
+    }
+
+    fn now(&self) -> Micros {
+        self.started
+    }
+
+    fn id(&self, _: &[u8]) -> Id {
+        unreachable!("no key has a name")
+    }
+}
+
+impl Lists for Expired {
+    type Listing = Iter<std::array::IntoIter<Listed, 2>>;
+
+    fn list(&mut self, _: usize, _: &SlotSet) -> Result<Self::Listing, Reason> {
+        let ids = (0..1000u128).map(|number| Id(number.to_be_bytes())).collect();
+        Ok(stream::iter([Listed::Ids(ids), Listed::End]))
+    }
+}
+
+#[test]
+fn values_that_have_expired_keep_the_window_small() {
+    let limits =
+        Limits { purpose: Purpose::Read, reads: 1000, bytes: MAX_BYTES, largest: MAX_VALUE };
+    let position = ScanPosition::default();
+    let mut part = Part { runtime: Expired::default(), position, group: None, limits };
+    let mut group = part.list().unwrap().unwrap();
+    let (Part { runtime, position, limits, .. }, waker) = (&mut part, Waker::noop());
+    while let Poll::Ready(Step::Read(..)) =
+        group.poll_step(runtime, position, limits, &mut Context::from_waker(waker))
+    {
+        (group.last, group.done) = (group.ids.pop_front(), group.done + 1);
+        assert!(group.running.len() <= MAX_BYTES / MAX_VALUE, "{} reads", group.running.len());
+    }
+    assert_eq!(group.done, 1000);
+}
