@@ -211,6 +211,32 @@ fn one_writer_of_large_values_gets_no_small_write_refused() {
     }
 }
 
+/// Some callers write 8 KB at a time and others 30 KB, over a link of 4 MB/s.
+#[test]
+fn an_overload_of_two_sizes_shares_one_limit() {
+    for (small, large) in [(100, 40), (300, 40)] {
+        let mut wired = Wired::new();
+        wired.up.speed = speed(262);
+        let (mut idle, mut saved, mut unknown) = (Vec::from_iter(0..small + large), 0, 0);
+        for step in 0..200 {
+            let now = wired.group.clock();
+            for caller in idle.drain(..) {
+                let size = if caller < small { 8000 } else { 30_000 };
+                let write = Operation::Overwrite(size, Box::new(move |_| Some(vec![7; size])));
+                let deadline = now.steady + 1500 * MILLISECOND;
+                wired.client.submit(now, caller, id(caller as usize), write, deadline);
+            }
+            wired.run(SECOND / 10);
+            for (caller, result) in std::mem::take(&mut wired.ended) {
+                idle.push(caller);
+                saved += usize::from(step >= 100 && result.is_ok());
+                unknown += usize::from(step >= 100 && result.is_err_and(|it| it.outcome_unknown));
+            }
+        }
+        assert!(saved > 700 && unknown < saved / 20, "{saved} saved, {unknown} unknown");
+    }
+}
+
 /// The accept takes 16 s to reach the members, which forget a promise after 10 s.
 #[test]
 #[should_panic(expected = "the update had time for all of its rounds")]

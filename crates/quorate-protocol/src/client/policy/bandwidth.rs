@@ -8,6 +8,8 @@ use crate::time::{Micros, SECOND};
 
 /// Values of this size fill a link before their number fills a batch.
 pub(crate) const LARGE: usize = 16 << 10;
+/// Writes of this size can reach the limit on bytes before that on their number.
+const HEAVY: usize = 2 << 10;
 const FIRST_BYTES: usize = 2 << 20;
 const LEAST_BYTES: usize = 256 << 10;
 const MOST_BYTES: usize = 16 << 20;
@@ -61,7 +63,7 @@ impl Bandwidth {
         left: Micros,
     ) -> bool {
         let spare = self.batch_time / 2;
-        self.is_large(size) && waited > spare && left < rounds * self.batch_time + spare
+        self.load(size) >= HEAVY && waited > spare && left < rounds * self.batch_time + spare
     }
 
     /// `size` is zero for an update that has yet to run.

@@ -85,8 +85,8 @@ struct Boarded {
     admitted_reads: usize,
 }
 
-/// The writes of one class of size. Small and large ones each have the whole [limit](Bandwidth::limit),
-/// so that one large value does not keep the small writes waiting until it is saved.
+/// The writes of one class of size. Small and large ones share the [limit](Bandwidth::limit), but a
+/// few small ones may pass it, so that one large value does not hold them back until it is saved.
 #[derive(Default)]
 struct Lane {
     waiting: VecDeque<Waiting>,
@@ -140,11 +140,20 @@ impl Queue {
         self.reads.len() + self.lanes.iter().map(|lane| lane.waiting.len()).sum::<usize>()
     }
 
+    fn begun_bytes(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.begun_bytes).sum()
+    }
+
+    /// How many more bytes each lane may begin.
+    fn spare_bytes(&self) -> [usize; 2] {
+        let shared = self.bandwidth.limit.saturating_sub(self.begun_bytes());
+        [shared.max(LARGE.saturating_sub(self.lanes[0].begun_bytes)), shared]
+    }
+
     /// The waiting writes of each lane that has bytes to spare, with the lane's place.
     fn open_lanes(&self) -> impl Iterator<Item = (usize, &VecDeque<Waiting>)> {
-        let lanes = self.lanes.iter().enumerate();
-        let open = lanes.filter(|(_, lane)| lane.begun_bytes < self.bandwidth.limit);
-        open.map(|(at, lane)| (at, &lane.waiting))
+        let (spare, lanes) = (self.spare_bytes(), self.lanes.iter().enumerate());
+        lanes.filter(move |(at, _)| spare[*at] > 0).map(|(at, lane)| (at, &lane.waiting))
     }
 
     /// How many operations the next batch could take.
@@ -183,7 +192,7 @@ impl Queue {
     fn shed(&mut self, now: Micros, signal: Signal) -> Option<Waiting> {
         let longest = if self.is_overloaded { LONGEST_WAIT_IN_OVERLOAD } else { Micros::MAX };
         let (room, write_room) = self.flow.room();
-        let Bandwidth { limit, update_bytes, .. } = self.bandwidth;
+        let (spare, update_bytes) = (self.spare_bytes(), self.bandwidth.update_bytes);
         let mut is_any_held = false;
         let mut take = |queue: &mut VecDeque<Waiting>, room: usize| {
             let is_held = queue.len() > room;
@@ -198,8 +207,8 @@ impl Queue {
             })
         };
         let shed = take(&mut self.reads, room).or_else(|| {
-            self.lanes.iter_mut().find_map(|lane| {
-                let (count, spare) = (lane.waiting.len(), limit.saturating_sub(lane.begun_bytes));
+            self.lanes.iter_mut().zip(spare).find_map(|(lane, spare)| {
+                let count = lane.waiting.len();
                 let fit = count * spare / lane.waiting_bytes.max(count * update_bytes).max(1);
                 let room = if spare > 0 { write_room.min(fit.max(1)) } else { 0 };
                 take(&mut lane.waiting, room).inspect(|it| lane.waiting_bytes -= it.work.bytes())
@@ -254,8 +263,7 @@ impl<C: Cipher> Client<C> {
             next = group.checked_add(1);
             let (on_wire, queue) = (self.cx.outbox.on_wire(group), self.cx.queue(group));
             queue.flow.expire(now);
-            let [small, large] = &queue.lanes;
-            queue.bandwidth.review(now, small.begun_bytes.max(large.begun_bytes), on_wire);
+            queue.bandwidth.review(now, queue.begun_bytes(), on_wire);
             loop {
                 self.cx.release_places();
                 self.shed(group);
