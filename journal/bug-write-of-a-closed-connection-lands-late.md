@@ -90,6 +90,9 @@ last timeout. A write that is read just after a pause is refused if a remedy tha
 
 The gateway's tests `pauses` and `a_set_behind_a_slow_mget_ends_an_overdue_write` failed before, and so did crates/quorate/tests/commands/gateway/pauses.rs on real processes. Both scripts failed on the old build, and passed three times on the new.
 
+A tester of this fix, a model, put 4,300 `GET`s between the `SET` and its close, and 20 of 20 later `SET`s were replaced. The write started before the gateway had read as far as the close. So if input is still unread after a pause, the writes that waited through it count as
+abandoned. Input that is read ahead now remembers the pause too, and the remedies are kept until it has been parsed. `a_long_pipeline_that_waited_through_a_pause_hides_neither_its_close_nor_its_write` failed before, and the script now passes three times of three.
+
 ## Cost
 
 Each `SET` and `ERASE` adds an entry to a table, which holds up to 524,288. In the same benchmark as above, with the fix for crowds, `SET`s of random keys ran at 48,100 to 54,000 a second, and before at 49,700 to 51,900.

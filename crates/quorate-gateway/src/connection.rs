@@ -155,7 +155,13 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             delay.max(self.paused_before.map_or(delay, |before| paused.saturating_sub(before)));
         let arrival = Arrival { read: now, earliest: now - pause.max(self.delay) };
         self.pipeline.lanes.deadlines.woke(arrival);
+        self.input.pause = arrival.read - arrival.earliest;
         let mut intake = self.take_requests(cx, arrival)?;
+        if !self.input.pause.is_zero()
+            && (intake != Intake::Drained || !self.parser.is_between_requests())
+        {
+            self.pipeline.lanes.abandon_held();
+        }
         let made_room = self.run(cx, arrival)?;
         if self.pipeline.is_cut() {
             (self.session.ended, intake) = (true, Intake::Ended);
@@ -321,7 +327,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             }
         };
         self.pipeline.lanes.deadlines.library = self.session.library;
-        self.pipeline.lanes.sender.receive(self.input.received, arrival.read - arrival.earliest);
+        self.pipeline.lanes.sender.receive(self.input.received, self.input.waited);
         if let Some(plan) = plan {
             let size = size.max(std::mem::take(&mut self.consumed));
             self.pipeline.push(plan, size, room, self.session.protocol, arrival);

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, ReadBuf};
@@ -16,7 +17,7 @@ use crate::resp::Parser;
 /// The buffer's usual size, and the most in one part of the backlog.
 const READ_BYTES: usize = 16 << 10;
 /// What the backlog spends on each part, with room to grow.
-const PART_OVERHEAD: usize = 2 * size_of::<(BytesMut, Instant)>();
+const PART_OVERHEAD: usize = 2 * size_of::<(BytesMut, Instant, Duration)>();
 /// The buffer for a long word grows by this factor whenever it is full, so a length that is only
 /// declared costs nothing.
 const GROWTH: usize = 4;
@@ -26,9 +27,13 @@ pub(crate) struct Input {
     pub(crate) buffer: BytesMut,
     /// When the end of `buffer` was read from the socket.
     pub(crate) received: Instant,
+    /// The pause of the thread that it may have waited through.
+    pub(crate) waited: Duration,
+    /// The same, for what is read next.
+    pub(crate) pause: Duration,
     has_grown: bool,
-    /// What follows `buffer`, and when each part was read. It is read ahead while the pipeline is full.
-    backlog: VecDeque<(BytesMut, Instant)>,
+    /// What follows `buffer`, with those two times for each part. It is read ahead while the pipeline is full.
+    backlog: VecDeque<(BytesMut, Instant, Duration)>,
     backlog_bytes: usize,
     /// The room for the backlog's next part.
     spare: BytesMut,
@@ -42,6 +47,8 @@ impl Input {
         Self {
             buffer,
             received: Instant::now(),
+            waited: Duration::ZERO,
+            pause: Duration::ZERO,
             has_grown,
             backlog,
             backlog_bytes,
@@ -64,9 +71,9 @@ impl Input {
         if self.has_grown && parser.is_between_requests() {
             (self.buffer, self.has_grown) = (BytesMut::new(), false);
         }
-        if let Some((part, received)) = self.backlog.pop_front() {
+        if let Some((part, received, waited)) = self.backlog.pop_front() {
             self.backlog_bytes -= part.len() + PART_OVERHEAD;
-            self.received = received;
+            (self.received, self.waited) = (received, waited);
             self.make_room(part.len(), parser.wanted());
             self.buffer.extend_from_slice(&part);
             return Poll::Ready(Ok(part.len()));
@@ -80,7 +87,7 @@ impl Input {
         let least = if missing > 0 { missing.min(READ_BYTES / 8) } else { READ_BYTES / 8 };
         self.make_room(least, parser.wanted());
         let read = ready!(poll_read_buf(std::pin::pin!(socket), cx, &mut self.buffer));
-        self.received = Instant::now();
+        (self.received, self.waited) = (Instant::now(), self.pause);
         Poll::Ready(read)
     }
 
@@ -101,7 +108,7 @@ impl Input {
         if self.has_ended {
             return Poll::Pending;
         }
-        self.backlog.push_back((self.spare.split(), Instant::now()));
+        self.backlog.push_back((self.spare.split(), Instant::now(), self.pause));
         self.backlog_bytes += length + PART_OVERHEAD;
         Poll::Ready(Ok(length))
     }

@@ -57,7 +57,7 @@ struct State {
     backlogs: BTreeSet<(bool, Duration, u64)>,
     /// For the writes in that input.
     marks: Marks,
-    /// The remedies of the last timeout, for the writes that lie in the sockets of a paused thread.
+    /// The latest remedies, for the writes that lay in the sockets of a paused thread.
     recent: Marks,
 }
 
@@ -162,7 +162,8 @@ impl Sender {
         }
         if let Some(remedy) = remedy {
             let is_set = remedy <= Remedy::Set;
-            state.recent.forget_up_to(received.saturating_sub(timeout));
+            let oldest = received.min(state.oldest_backlog(false)).min(state.oldest_backlog(true));
+            state.recent.forget_up_to(oldest.saturating_sub(timeout));
             // The other connection's mark must stay, for this one's next write of the key.
             if !(is_overtaken || is_set && is_overtaken_if_abandoned) {
                 state.recent.add((key, is_set), (received, sender), !is_set);
@@ -171,6 +172,7 @@ impl Sender {
         Ticket {
             all: self.all.clone(),
             place,
+            is_held: self.earliest.is_some(),
             is_overtaken_if_abandoned,
             has_taken: Cell::new(false),
         }
@@ -209,7 +211,9 @@ impl Drop for Sender {
 pub(crate) struct Ticket {
     all: Arc<UnansweredWrites>,
     place: Place,
-    /// Whether it waited through a pause, and another connection's `SET` was read before it.
+    /// Whether it may have waited through a pause.
+    pub(crate) is_held: bool,
+    /// Whether it did, and another connection's `SET` was read before it.
     is_overtaken_if_abandoned: bool,
     /// Whether it runs in place of other connections' offers.
     has_taken: Cell<bool>,

@@ -26,6 +26,15 @@ impl<S: Store> Lanes<S> {
         }
     }
 
+    /// Call it after a pause, if the rest of the input is unread. The peer's close may lie behind that, so
+    /// the writes that waited through the pause count as abandoned.
+    pub(crate) fn abandon_held(&mut self) {
+        for id in self.steps.ids() {
+            let held = self.steps[id].ticket.iter_mut().filter(|ticket| ticket.is_held);
+            held.for_each(|ticket| ticket.abandon());
+        }
+    }
+
     /// Enters a step among the gateway's unanswered writes.
     pub(super) fn enter(&mut self, id: StepId) {
         let (remedy, timeout) = (self.remedy(&self.steps[id]), self.deadlines.timeout());

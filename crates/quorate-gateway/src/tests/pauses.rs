@@ -52,3 +52,28 @@ async fn a_pause_refuses_no_write_that_nothing_may_have_overtaken() {
         assert_eq!(after_a_pause(remedy, write, false).await, (replies.into(), "$1|1|".into()));
     }
 }
+
+/// The close lies behind more than the connection takes at once, and so may the write.
+#[tokio::test(start_paused = true)]
+async fn a_long_pipeline_that_waited_through_a_pause_hides_neither_its_close_nor_its_write() {
+    let (write, reads) = ("SET k old EX 100\n", super::each("GET", 6000));
+    for commands in [[write, &reads], [&reads, write]] {
+        for round in [30, 400] {
+            let gateway = Gateway::new();
+            let (mut closed, mut other) = (gateway.connect(), gateway.connect());
+            closed.ask("PING").await;
+            gateway.state().usual_fate = Some(Fate::After(round));
+            other.send("SET k new\n").await;
+            advance(Duration::from_millis(400)).await;
+            sleep(Duration::from_millis(2)).await;
+            closed.send(commands.concat()).await;
+            closed.stream.shutdown().await.unwrap();
+            assert_eq!(other.replies().await, "+OK|");
+            // This makes the gateway forget the remedies that it no longer needs.
+            sleep(Duration::from_secs(1)).await;
+            other.ask("SET j 1").await;
+            closed.replies().await;
+            assert_eq!(other.ask("GET k").await, "$3|new|", "rounds of {round} ms");
+        }
+    }
+}
