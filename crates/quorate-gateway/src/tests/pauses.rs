@@ -57,7 +57,7 @@ async fn a_pause_refuses_no_write_that_nothing_may_have_overtaken() {
 #[tokio::test(start_paused = true)]
 async fn a_long_pipeline_that_waited_through_a_pause_hides_neither_its_close_nor_its_write() {
     let (write, reads) = ("SET k old EX 100\n", super::each("GET", 6000));
-    for commands in [[write, &reads], [&reads, write]] {
+    for commands in [["SET k old\n", &reads], [write, &reads], [&reads, write]] {
         for round in [30, 400] {
             let gateway = Gateway::new();
             let (mut closed, mut other) = (gateway.connect(), gateway.connect());
