@@ -30,7 +30,7 @@ A proposer now pauses whenever a member that it needs for a quorum has refused f
 ## A merge that waits on an overfilled peer
 
 A liar can give a merging replica as many proposals as a merge takes from one peer, and can do so again after a restart. That honest replica is then over the limit itself, and a later merge
-does not count it. `a_merge_waits_for_restarts_if_a_liar_has_overfilled_an_honest_peer` shows the wait, and that restarts of the merging replica end it. So does an eviction, or any honest writer, by adoption.
+does not count it. `known_issue_a_merge_waits_on_an_honest_peer_that_a_liar_has_overfilled` shows the wait, and the test after it that restarts of the merging replica end it. So does an eviction, or any honest writer, by adoption.
 
 This stays, as a limit. The liar must hold a writer's key of a namespace that no honest writer serves, since otherwise the proposals are adopted. The threat model has only servers that lie.
 

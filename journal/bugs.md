@@ -87,8 +87,8 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 | K9 | A resumed import leaves a key alone if someone has put its old value back | [undone-import-counts-as-later-writes](bug-undone-import-counts-as-later-writes.md) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
 |  | Restoring a group's disks can leave a transaction that spans groups in halves | [restored-disks-split-a-transaction](bug-restored-disks-split-a-transaction.md) |
-| K29 | A liar with a writer's key can leave so many proposals on an honest replica that a later merge waits for a restart, an eviction or an honest writer | [outdated-offers-jam-a-namespace](bug-outdated-offers-jam-a-namespace.md#a-merge-that-waits-on-an-overfilled-peer) |
-| K31 | If a put overtakes an update, one honest "forgotten" and f silent members hold that update until its deadline, and that client's other updates of the key behind it | [forgotten-instance-holds-an-update](bug-forgotten-instance-holds-an-update.md) |
+| K29 | A liar with a writer's key can leave so many proposals on an honest replica that a later merge waits for a restart, an eviction or an honest writer. [A test](../crates/quorate-protocol/tests/hostile/proposals.rs) shows it | [outdated-offers-jam-a-namespace](bug-outdated-offers-jam-a-namespace.md#a-merge-that-waits-on-an-overfilled-peer) |
+| K31 | If a put overtakes an update, one honest "forgotten" and f silent members hold that update until its deadline, and that client's other updates of the key behind it. [A test](../crates/quorate-lab/src/sim/directed/turns.rs) shows it | [forgotten-instance-holds-an-update](bug-forgotten-instance-holds-an-update.md) |
 | Hot puts | A transaction times out if it writes a key that is put all the time, or reads two such keys | [hot-key-starves-its-readers](bug-hot-key-starves-its-readers.md) |
 
 ## Leads that nobody has tried

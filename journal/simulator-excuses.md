@@ -66,3 +66,12 @@ The bank's values now get deadlines in about a tenth of all seeds. An expiry ent
 Two direct checks cover the rest: no call that begins after a deadline finds the value, and a transaction's values go together.
 
 The first 2,000 seeds had 201 such runs, and five failed for one reason. A transaction that was merged behind another saw what that had written, although its deadline had passed. That is [fixed](bug-expired-key-comes-back.md). With that fix, 2,456 more such runs passed.
+
+That first workload was too weak. It caught 2 of 12 mutants of expiry in a minute each, since few calls came near a deadline. Each deadline now draws further calls around it, and the model has deadlines too, with
+one slow clock and others that differ by 100 ms. Random seeds of the model then caught 9 of 14 within 20 s each. All have direct tests as well.
+
+With 42 calls that overlap, the search ran out of steps in 2 of about 1,300 runs. It now places an optional write of one key only just before an operation that reads it, which decided one of the two.
+A run with deadlines also makes at most 24 calls.
+
+One of 250,000 new seeds of the model failed, with no deadline in it: the last sweep said that an entry was left. The client's own drop of that entry had begun first and landed later. A real client keeps the order of a key's
+updates, and the model does not. That gap in the model stays.

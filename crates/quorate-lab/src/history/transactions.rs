@@ -28,6 +28,16 @@ pub struct Transaction {
     pub outcome: Outcome,
 }
 
+impl Transaction {
+    /// What it writes, if it uses one key and need never take effect. Any order can then leave it out,
+    /// or have it just before an operation that reads that.
+    fn deferrable_write(&self) -> Option<&(u64, Option<Value>)> {
+        let [cell] = &self.writes[..] else { return None };
+        let has_one_key = self.reads.iter().all(|(key, _)| *key == cell.0);
+        (has_one_key && self.outcome != Outcome::Done).then_some(cell)
+    }
+}
+
 /// Why a history did not pass.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unserializable {
@@ -66,7 +76,15 @@ pub fn check_transactions(history: &[Transaction]) -> Result<(), Unserializable>
         }
         let fits =
             |(_, it): &(usize, &&Transaction)| it.reads.iter().all(|cell| position.has(cell));
-        let mut choices = Vec::from_iter(candidates().filter(fits));
+        let may_hold = |cell: &_| {
+            position.has(cell) || candidates().any(|(_, it)| it.deferrable_write() == Some(cell))
+        };
+        let is_due = |(_, it): &(usize, &&Transaction)| {
+            it.deferrable_write().is_none_or(|cell| {
+                candidates().any(|(_, it)| it.reads.contains(cell) && it.reads.iter().all(may_hold))
+            })
+        };
+        let mut choices = Vec::from_iter(candidates().filter(fits).filter(is_due));
         // A read that fits can always go first. Otherwise the most urgent operation is tried first.
         match choices.iter().find(|(_, operation)| operation.writes.is_empty()) {
             Some(&read) => choices = vec![read],

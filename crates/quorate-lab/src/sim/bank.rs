@@ -73,6 +73,9 @@ pub struct Bank {
     patience: Micros,
     /// The shortest and the longest lifetime of a value, if values get deadlines.
     lifetimes: Option<(Micros, Micros)>,
+    /// The delays after which to make further calls, around a deadline, and how many more may be added.
+    revisits: Vec<Micros>,
+    revisits_left: usize,
     /// The true time at each start and end in the history.
     times: BTreeMap<u64, Micros>,
     readers: BTreeSet<u32>,
@@ -98,6 +101,8 @@ impl Bank {
             hidden: BTreeSet::new(),
             patience,
             lifetimes: None,
+            revisits: Vec::new(),
+            revisits_left: 0,
             times: BTreeMap::new(),
             readers: BTreeSet::new(),
             tellers: BTreeMap::new(),
@@ -114,6 +119,24 @@ impl Bank {
 
     pub fn is_open(&self) -> bool {
         !self.accounts.is_empty()
+    }
+
+    fn enter_deadlines(&mut self, env: &mut Env, lifetimes: (Micros, Micros)) {
+        env.count("bank: values have deadlines");
+        (self.lifetimes, self.revisits_left) = (Some(lifetimes), 12);
+    }
+
+    /// Draws the deadline of a call's values, if they get one.
+    fn draw_expiry(&mut self, env: &mut Env, kind: Kind) -> Option<Micros> {
+        let (least, most) = self.lifetimes.filter(|_| kind.sets_deadlines() && env.chance(0.8))?;
+        let lifetime = env.between(least, most);
+        let count = self.revisits_left.min(4);
+        self.revisits_left -= count;
+        for _ in 0..count {
+            let offset = env.between(least / 4, lifetime);
+            self.revisits.push(env.one_of([lifetime - offset, lifetime + offset]));
+        }
+        Some(EPOCH + env.now + lifetime)
     }
 
     pub fn owns(&self, id: Id) -> bool {
@@ -162,8 +185,7 @@ impl Bank {
         let kind = if teller.may_write { kind } else { kind.for_a_reader() };
         let (start, record, ledger) =
             (self.timed_tick(env), Record::default(), self.ledger.clone());
-        let lifetimes = self.lifetimes.filter(|_| env.chance(0.7));
-        let expiry = lifetimes.map(|(least, most)| EPOCH + env.now + env.between(least, most));
+        let expiry = self.draw_expiry(env, kind);
         env.trace(Host::User(user), format_args!("begins bank call {start}: {kind:?} {expiry:?}"));
         let caller = Caller { teller, deadline, record: record.clone(), ledger, start, expiry };
         let future = caller.call(env, kind, &self.accounts, &self.unresolved);

@@ -174,9 +174,8 @@ fn a_liar_with_a_writer_can_give_a_merge_only_so_many_proposals() {
     assert!(!group.is_voting(3));
 }
 
-/// The liar fills member 3's limit twice, and is honest from then on.
-#[test]
-fn a_merge_waits_for_restarts_if_a_liar_has_overfilled_an_honest_peer() {
+/// The liar fills member 3's limit twice, and is honest from then on. Member 1 then merges.
+fn merge_from_an_overfilled_peer() -> (Group, Writer) {
     let (mut group, writer) = flood_a_merge(Limits { open_proposal_bytes: 1, ..Limits::default() });
     group.restart(3);
     group.run(3 * SECOND);
@@ -187,7 +186,18 @@ fn a_merge_waits_for_restarts_if_a_liar_has_overfilled_an_honest_peer() {
 
     group.reboot(1);
     group.run(20 * SECOND);
-    assert!(!group.is_voting(1), "it counted a peer without taking all of its proposals");
+    (group, writer)
+}
+
+#[test]
+#[should_panic(expected = "the merge waits")]
+fn known_issue_a_merge_waits_on_an_honest_peer_that_a_liar_has_overfilled() {
+    assert!(merge_from_an_overfilled_peer().0.is_voting(1), "the merge waits");
+}
+
+#[test]
+fn restarts_end_a_merge_from_an_overfilled_peer_with_all_of_its_proposals() {
+    let (mut group, writer) = merge_from_an_overfilled_peer();
     for _ in 0..2 {
         group.restart(1);
         group.run(3 * SECOND);

@@ -74,6 +74,11 @@ impl Kind {
         matches!(self, Self::Transact | Self::Declared | Self::Watched | Self::Audit)
     }
 
+    /// An interactive transaction can only keep a deadline.
+    pub fn sets_deadlines(self) -> bool {
+        matches!(self, Self::Put | Self::Update | Self::Swap | Self::Declared | Self::Watched)
+    }
+
     pub fn coverage(self, outcome: Outcome) -> &'static str {
         match (self, outcome) {
             (_, Outcome::Done) if self.is_transaction() => "bank: transaction committed",
@@ -227,9 +232,7 @@ impl Caller {
             ]);
             let (name, deletes) = ([&id.0[..], b"$"].concat(), env.chance(0.1));
             let (reads, writes) = (reads || is_audit, writes || is_audit);
-            // An interactive transaction can only keep a deadline.
-            let keeps_deadline = matches!(kind, Kind::Transact | Kind::Audit)
-                || self.expiry.is_some() && env.chance(0.2);
+            let keeps_deadline = !kind.sets_deadlines() || self.expiry.is_some() && env.chance(0.2);
             Use { account, id, name, reads, writes, deletes, deadline: self.expiry, keeps_deadline }
         }));
         keys.shuffle(&mut env.rng);

@@ -7,7 +7,7 @@ use quorate_protocol::time::{MILLISECOND, Micros};
 use quorate_protocol::wire::Request;
 
 use super::{Drift, Kind};
-use crate::sim::env::Host;
+use crate::sim::env::{Host, Task};
 use crate::sim::oracle::Check;
 use crate::sim::user::PATIENCE;
 use crate::sim::world::{Process, World};
@@ -28,19 +28,19 @@ impl World {
             1 | 2 if self.plan.clock_grain < CLOCK_TOLERANCE => self.enter_deadlines(),
             _ => {}
         }
-        self.env.one_of([6, 12, 20])
+        // The checker can't order many more calls than these, if all of them overlap.
+        self.env.one_of([6, 12, 20]).min(24 - self.bank.revisits_left)
     }
 
     /// Has most values expire during the storm, while the liars' clocks and one other are wrong.
     fn enter_deadlines(&mut self) {
-        self.env.count("bank: values have deadlines");
         let (latency, storm) = (self.plan.weather.latency, self.plan.storm);
-        self.bank.lifetimes = Some((4 * latency, self.env.one_of([60 * latency, storm])));
+        self.bank.enter_deadlines(&mut self.env, (16 * latency, storm / 2));
         let servers = self.servers.keys().map(|&index| Host::Server(index));
         let hosts = Vec::from_iter(servers.chain((0..self.users.len()).map(Host::User)));
         let user = Host::User(self.env.below(self.users.len()));
         let wrong = [Some(user), Some(user), self.env.pick(&hosts), None];
-        let (wrong, skew) = (self.env.one_of(wrong), self.env.between(8 * latency, 2 * storm));
+        let (wrong, skew) = (self.env.one_of(wrong), self.env.between(16 * latency, storm));
         let skew = self.env.one_of([1, -1]) * skew as i64;
         for host in hosts {
             if self.is_liar(host) || Some(host) == wrong {
@@ -119,6 +119,10 @@ impl World {
             false => 4 * self.plan.storm,
         };
         self.begin_bank_call(user, kind, timeout);
+        for delay in std::mem::take(&mut self.bank.revisits) {
+            let user = self.env.below(self.users.len());
+            self.env.after(delay, Task::Bank(user));
+        }
     }
 
     fn begin_bank_call(&mut self, user: usize, kind: Kind, timeout: Micros) {

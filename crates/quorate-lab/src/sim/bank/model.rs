@@ -10,20 +10,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::client::{Cause, Failure, Operation, Output, Success, Token};
+use quorate_protocol::client::{Cause, Failure, Operation, Output, Success, Times, Token};
 use quorate_protocol::composite::Executor;
 use quorate_protocol::envelope::{Envelope, Space};
 use quorate_protocol::record::{Id, Key, Namespace, Stamp, Version};
-use quorate_protocol::time::{Micros, Now, SECOND};
+use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
 use rand::RngExt;
 
 use super::{Bank, Drift, Kind};
 use crate::sim::env::{Env, Host};
 use crate::sim::oracle::{Check, Finding};
+use crate::sim::world::EPOCH;
 use crate::sim::{Run, catching_panics};
 
 /// The usual delay of a step.
 const STEP: Micros = 100;
+/// The same, in a run whose values have deadlines. A reader's wait past a deadline is then a few steps.
+const SLOW_STEP: Micros = 20 * MILLISECOND;
 
 type Record = (Version, Option<Vec<u8>>);
 
@@ -79,12 +82,20 @@ struct Model {
     worst: Micros,
     /// What is added to each step of the first client's operations.
     distance: Micros,
+    step: Micros,
+    /// How far each client's earlier time is behind its later one, and how far that is ahead.
+    clocks: [(Micros, Micros); 4],
 }
 
 /// Runs one seed.
 pub fn run(seed: u64, trace: bool) -> Run {
     catching_panics(|| {
-        let mut model = Model::new(Env::new(seed, trace), 10 * STEP);
+        let mut env = Env::new(seed, trace);
+        let has_deadlines = env.chance(0.3);
+        let mut model = Model::new(env, 10 * if has_deadlines { SLOW_STEP } else { STEP });
+        if has_deadlines {
+            model.enter_deadlines();
+        }
         model.storm();
         let finding = model.calm().err().map(|(check, detail)| Finding { check, detail });
         Run { finding, digest: model.events, coverage: model.env.coverage }
@@ -116,7 +127,19 @@ impl Model {
             unknowns,
             worst,
             distance: 0,
+            step: STEP,
+            clocks: Default::default(),
         }
+    }
+
+    /// Has most values expire, while one client's clock is slow and the others differ a little.
+    fn enter_deadlines(&mut self) {
+        (self.step, self.worst) = (SLOW_STEP, SLOW_STEP * self.env.one_of([10, 30]));
+        self.bank.ledger.books().repeats = false;
+        self.bank.enter_deadlines(&mut self.env, (5 * SLOW_STEP, 60 * SLOW_STEP));
+        let ahead = self.env.one_of([0, 100 * MILLISECOND]);
+        self.clocks = self.clocks.map(|_| (0, self.env.one_of([0, ahead])));
+        self.clocks[self.env.below(4)].0 = self.env.one_of([0, 5, 30]) * SLOW_STEP;
     }
 
     fn after(&mut self, delay: Micros, event: Event) {
@@ -125,14 +148,14 @@ impl Model {
     }
 
     fn next(&mut self, event: Event) {
-        let longest = if self.env.chance(self.stragglers) { self.worst } else { STEP };
+        let longest = if self.env.chance(self.stragglers) { self.worst } else { self.step };
         let delay =
             self.env.up_to(longest) + if event.user() == Some(0) { self.distance } else { 0 };
         self.after(delay, event);
     }
 
     fn storm(&mut self) {
-        let length = self.env.one_of([self.worst, 3 * self.worst, 40 * STEP]);
+        let length = self.env.one_of([self.worst, 3 * self.worst, 40 * self.step]);
         let (calls, crashes) = (self.env.one_of([8, 16, 28]), self.env.one_of([0, 0, 1, 3]));
         for index in 0..calls + crashes {
             let (delay, user) = (self.env.up_to(length), self.env.below(self.clients.len()));
@@ -161,7 +184,8 @@ impl Model {
         }) {
             return Err((Check::Drained, "a status record keeps an entry".into()));
         }
-        self.bank.judge(Drift::default())
+        let ahead = self.clocks.iter().map(|(_, ahead)| *ahead).max().unwrap_or(0);
+        self.bank.judge(Drift { ahead, ..Drift::default() })
     }
 
     fn drain(&mut self) {
@@ -176,10 +200,14 @@ impl Model {
             match event {
                 Event::Call(user) => {
                     let kind = self.env.pick(&self.bank.mix).unwrap_or(Kind::Get);
-                    let hasty = self.env.between(10 * STEP, 2 * self.worst);
+                    let hasty = self.env.between(10 * self.step, 2 * self.worst);
                     let timeout =
                         self.env.one_of([hasty, 20 * self.worst, 20 * self.worst, 20 * self.worst]);
                     self.begin(user, kind, timeout);
+                    for delay in std::mem::take(&mut self.bank.revisits) {
+                        let user = self.env.below(self.clients.len());
+                        self.after(delay, Event::Call(user));
+                    }
                 }
                 Event::Crash(user) => {
                     self.env.trace(Host::User(user), format_args!("crashes"));
@@ -265,6 +293,14 @@ impl Model {
             Operation::Get | Operation::Wake | Operation::CheckRoom => {
                 self.succeed(running, record, None)
             }
+            // Any lookup since then may have brought the clocks.
+            Operation::Clock(since) => {
+                let read_at = [since.steady, self.env.now];
+                let (lag, ahead) = running.waiter.map_or((0, 0), |(user, ..)| self.clocks[user]);
+                let later = EPOCH + self.env.one_of(read_at) + ahead;
+                let times = Some(Box::new(Times { earlier: later - lag, later }));
+                self.end(&mut running, Ok(Success { times, ..Success::default() }));
+            }
             Operation::Put(plaintext) => {
                 let version = Version {
                     counter: record.0.counter + 1,
@@ -335,7 +371,6 @@ impl Model {
 #[cfg(test)]
 mod tests {
     use quorate_protocol::composite::PATIENCE;
-    use quorate_protocol::time::MILLISECOND;
 
     use super::*;
 
