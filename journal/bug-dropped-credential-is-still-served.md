@@ -24,4 +24,4 @@ The simulator's lister, and the test `the_owner_can_say_that_no_disks_were_resto
 
 ## Cost
 
-Each request looks up its namespace's decree, and the credential among its members. That was not timed by itself. A client of 0.2.0 that lacks the key reports the group as unavailable.
+Each request looks up its namespace's decree, and the credential among its members. Puts and gets after a rotation [were no slower](bug-key-appears-after-its-rotation.md#cost). A client of 0.2.0 that lacks the key now times out, and does not say why.

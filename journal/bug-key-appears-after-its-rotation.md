@@ -59,6 +59,7 @@ The delete now has the tag 0. No test shows that one.
 ## What is left
 
 A client of 0.2.0 can't finish a carry under a sweep, so its updates of such a key would wait. A rotation therefore has no sweep while that release is in use, and only the first fix holds until the next rotation.
+A liar that poses as that release has the same effect while another server of its group is silent.
 A client of 0.2.0 that returns after a swept rotation, with a put that the rotation caught, may fail to update that key until it is restarted. That release's `rotate --disks-restored` can't repair a swept rotation.
 
 ## Why a million seeds missed it
@@ -80,3 +81,11 @@ Seven in ten rotating seeds sweep, and `Settled` allows no carry at all after th
 ## Cost
 
 A key with a leftover record takes one more round, which was not timed. The sweep reads every key once more, and starts anew if it is interrupted.
+
+We timed 200,000 keys of 300 B on four replicas and 32 AMD EPYC cores, in three alternating runs. The later build also has the other fixes of those twenty minutes, and its sweep still had [the narrower window](bug-rotation-outlasts-the-check.md).
+
+| Seconds | Before | After |
+|---|---|---|
+| `namespace rotate` | 13.4, 10.0, 10.3 | 13.2, 11.4, 13.8 |
+| `import`, after the rotation | 4.2, 3.5, 3.8 | 3.6, 3.5, 3.7 |
+| `list`, after the rotation | 0.85, 0.90, 0.87 | 0.82, 0.86, 0.74 |

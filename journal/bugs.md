@@ -39,6 +39,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 ## Seen once or twice, with no script
 
+- K36: A rotation on an overloaded machine once outlasted the check's 90 s. It was [probably only slow](bug-rotation-outlasts-the-check.md).
 - Under a heavy load of `MSET`s, 1 to 3% of writes failed during each export, in one run. Beside exports that ran back to back, 1 to 19% of transactions on hot keys timed out.
 - Pipelined transfers to one merchant, with 256 in flight, make under 100 a second and many errors. From separate connections they make 2,300.
 
@@ -51,7 +52,6 @@ A name in brackets is a file in journal/.
 | K26 | A client whose rounds take over 3 s can be aborted on every try, and 4,096 transfers in flight give errors with no known cause (sweep-transactions, transactions) |
 | K27 | Nothing mends a status record that a stolen writer has corrupted. New transactions avoid it |
 | K34 | A hostile writer can fill the replicas that have room, and block the others' merges. A namespace past its overdraft can't read keys on which replicas disagree (quotas) |
-| K36 | A rotation under load once outlasted the check's 90 s, and may have been stuck (independent-check) |
 | K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks (expiry) |
 
 ## Limits that stay
@@ -67,14 +67,14 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 | K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bug-handshake-flood-displaces-callers.md) |
 | K30 | A liar can force one more merge on a replica that lost its disk during a merge. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bug-forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
 | K13 | Two operator directories can fork the map if the operator wrongly gives `--only-signer` or `--assume-newest`, or beside release 0.2.0 | [killed-apply-lets-the-map-fork](bug-killed-apply-lets-the-map-fork.md) |
-| C4 | A rotation that is made beside release 0.2.0 has no sweep. Until the next one, a key that a dropped writer planted can appear, or its updates can wait for a silent server | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md) |
-| K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls fail on a key whose old record was never saved, until the owner says whether disks were restored | [lost-checkpoint-fails-a-key](bug-lost-checkpoint-fails-a-key.md) |
+| C4 | A rotation that is made beside release 0.2.0 has no sweep. Until the next one, a key that a dropped writer planted can appear, or its updates can wait for a silent server | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md). The test is [known_issue_a_rotation_without_a_sweep_lets_a_key_appear](../crates/quorate-protocol/tests/hostile/rotations/sweeps.rs) |
+| K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls fail on a key whose old record was never saved, until the owner says whether disks were restored | [lost-checkpoint-fails-a-key](bug-lost-checkpoint-fails-a-key.md). The schedule [thief-reaches-a-laggard](../crates/quorate-lab/src/sim/rotation/restores.rs) expects that failure |
 | K11 | If clients start before the rotation that ends a restore, their transactions and updates can fail, and a record that a liar kept can outrank their writes | [calls-fail-before-a-restore-is-repaired](bug-calls-fail-before-a-restore-is-repaired.md) |
-| A16 | A liar can void intact keys if a whole group is restored one server after another | [restore-voids-intact-keys](bug-restore-voids-intact-keys.md) |
-| A4 | An owner that signs rival decrees can make merges pass over its own namespace's records, proposals and ceilings | [merge-passes-over-a-record](bug-merge-passes-over-a-record.md) |
-| K19 | A revoked or expired writer can plant values through one liar until a rotation | [revoked-writer-plants-through-a-liar](bug-revoked-writer-plants-through-a-liar.md) |
-| K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bug-merge-takes-any-number-of-credentials.md) |
-| K20 | Until a rotation has heard from every server, a liar can replay a ballot ceiling from 0.1.0 whose signer is kept | [old-ceiling-blocks-updates-again](bug-old-ceiling-blocks-updates-again.md) |
+| A16 | A liar can void intact keys if a whole group is restored one server after another | [restore-voids-intact-keys](bug-restore-voids-intact-keys.md). The test is [known_issue_a_liar_voids_a_key_while_its_group_is_restored_in_turn](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
+| A4 | An owner that signs rival decrees can make merges pass over its own namespace's records, proposals and ceilings | [merge-passes-over-a-record](bug-merge-passes-over-a-record.md). The test is [known_issue_a_rival_decree_makes_a_merge_pass_over_a_proposal](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
+| K19 | A revoked or expired writer can plant values through one liar until a rotation | [revoked-writer-plants-through-a-liar](bug-revoked-writer-plants-through-a-liar.md). The test is [known_issue_a_liar_plants_a_revoked_writers_record](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
+| K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bug-merge-takes-any-number-of-credentials.md). [a_merge_does_not_end_without_a_credential_that_it_had_no_room_for](../crates/quorate-protocol/tests/hostile/credentials/merges.rs) shows it |
+| K20 | Until a rotation has heard from every server, a liar can replay a ballot ceiling from 0.1.0 whose signer is kept | [old-ceiling-blocks-updates-again](bug-old-ceiling-blocks-updates-again.md). [a_replayed_ceiling_is_a_floor_while_a_server_may_run_an_older_release](../crates/quorate-protocol/tests/hostile/rotations/old_ceilings.rs) shows it |
 | B14 | django-redis's `incr` and Laravel's rate limiter need scripts, and raise an error | [frameworks-hide-a-refusal](bug-frameworks-hide-a-refusal.md), [the cases of `Scripts`](../tests/redis-clients/frameworks.py) |
 | E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bug-set-many-passes-a-transactions-limits.md), [test_set_many_past_a_transactions_limits_raises_and_stores_nothing](../tests/redis-clients/frameworks.py) |
 | K5 | A Redis library whose retries are on can apply a write twice. Jedis, Lettuce and go-redis 9 were never run | [client-retries-apply-twice](bug-client-retries-apply-twice.md) |

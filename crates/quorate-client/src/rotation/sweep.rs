@@ -4,13 +4,14 @@
 //! It goes through the keys again, and saves each for which a carry may have been chosen. A last decree
 //! then lets proposers ignore all the others.
 
+use quorate_protocol::composite::Purpose;
 use quorate_protocol::rotation::{Decree, Mandate, Sweep};
 use rand::RngExt;
 
 use super::checkpoints::bear;
-use super::{DecreeError, RotationError, Rotator};
-use crate::ScanPosition;
+use super::{Carry, DecreeError, RotationError, Rotator};
 use crate::keys::system_rng;
+use crate::{Scan, ScanPosition};
 
 impl Rotator {
     /// Signs that every key has been carried. No client serves an older record from then on, so call
@@ -38,7 +39,8 @@ impl Rotator {
     ) -> Result<(), RotationError> {
         let Sweep::Running(id) = decree.generations().sweep() else { return Ok(()) };
         let sweeper = self.acting(Mandate { disks: self.disks, sweep: Some(id) })?;
-        let (mut keys, mut errors, mut done) = (sweeper.carry(ScanPosition::default()), 0, 0.0);
+        let scan = Scan::new(&sweeper.client, &ScanPosition::default(), Purpose::Sweep);
+        let (mut keys, mut errors, mut done) = (Carry(scan.skip_unreadable()), 0, 0.0);
         for count in 0_u64.. {
             match keys.wait_next() {
                 None => break,

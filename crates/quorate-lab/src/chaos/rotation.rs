@@ -32,7 +32,7 @@ impl Rotation {
         let decree: Decree = quorate_files::read_public(&path, "rotation")?;
         let log = fs::read_to_string(self.dir.join("rotations.log"))?;
         let progress = log.lines().next_back().filter(|line| line.contains("% "));
-        let stage = if decree.complete { "complete" } else { progress.unwrap_or("begun") };
+        let stage = progress.unwrap_or(if decree.complete { "complete" } else { "begun" });
         Ok(format!("generation {}, {stage}", decree.generation))
     }
 

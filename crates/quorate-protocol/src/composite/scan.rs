@@ -57,6 +57,8 @@ pub enum Purpose {
     Read,
     /// It carries the key into the current generation, deleted or not, and gives an empty entry.
     Carry,
+    /// The same for keys that have been carried once, so that most need only be read.
+    Sweep,
 }
 
 /// A scan of several groups at once. An error does not end it: polled again, it tries again.
@@ -218,7 +220,7 @@ impl<R: Lists> Part<R> {
                 Step::Read(id, read) => {
                     let mut entry = read.and_then(|read| match limits.purpose {
                         Purpose::Read => Entry::of(runtime, id, read),
-                        Purpose::Carry => Ok(read.map(|_| Entry::default())),
+                        Purpose::Carry | Purpose::Sweep => Ok(read.map(|_| Entry::default())),
                     });
                     if let (Err(error), Some(skipped)) = (&entry, &mut *skipped)
                         && error.reason().is_unreadable_record()
@@ -327,7 +329,7 @@ impl<R: Lists> Group<R> {
             for index in self.running.len() + self.finished.len()..ahead.min(self.ids.len()) {
                 let operation = match purpose {
                     Purpose::Read => Operation::Get,
-                    Purpose::Carry => Operation::Carry,
+                    Purpose::Carry | Purpose::Sweep => Operation::Carry,
                 };
                 let call = runtime.start(self.ids[index], operation);
                 self.running.push(join(future::ready((self.done + index as u64, now)), call));
@@ -339,7 +341,7 @@ impl<R: Lists> Group<R> {
             *largest = size.unwrap_or(0).max(*largest - *largest / 16);
             let mut read = read.map(|success| success.found);
             let plaintext = read.as_mut().ok().and_then(Option::as_mut);
-            if let Some(plaintext) = plaintext.filter(|_| *purpose == Purpose::Carry) {
+            if let Some(plaintext) = plaintext.filter(|_| *purpose != Purpose::Read) {
                 *plaintext = Vec::new();
             }
             self.held += weight(&read);

@@ -1,5 +1,6 @@
 //! An owner with many credentials and revocations, alone and with a liar.
 
+mod limits;
 mod merges;
 mod outsiders;
 

@@ -229,3 +229,13 @@ fn a_sweep_counts_no_list_from_a_server_that_would_go_on_accepting_carries() {
     assert!(matches!(list_for_sweep(4), Ending::Listed(_)));
     assert!(matches!(list_for_sweep(3), Ending::Failed(_)));
 }
+
+/// Beside release 0.2.0 a rotation has no sweep, and a carry that f+1 members show is finished.
+#[test]
+#[should_panic(expected = "a key appeared after its rotation")]
+fn known_issue_a_rotation_without_a_sweep_lets_a_key_appear() {
+    let (mut group, _) = rotating(false);
+    assert!([0, 1].into_iter().all(|member| send(&mut group, member, Some(0), "stolen")));
+    let complete = second_generation(&group, true, Extension::implied(2));
+    assert_eq!(carry(&mut group, &complete), 0, "a key appeared after its rotation");
+}
