@@ -258,3 +258,24 @@ fn known_issue_a_write_that_is_under_way_when_its_link_slows_down_ends_as_unknow
     wired.up.speed = speed(5000);
     assert!(!wired.finish(1).unwrap_err().outcome_unknown, "overload is refused as not applied");
 }
+
+/// The link carries one copy of each value in a second, and a gateway's get has a second and a half.
+#[test]
+#[should_panic(expected = "a burst of large gets took too long")]
+fn known_issue_a_burst_of_large_gets_fetches_several_copies_of_each() {
+    let mut wired = Wired::new();
+    for key in 0..40 {
+        wired.submit(key, Operation::Put(vec![7; LARGE]));
+        wired.finish(key).unwrap();
+    }
+    wired.run(SECOND);
+    (wired.down.speed, wired.down.carried) = (speed(25), 0);
+    let began = wired.group.now;
+    (0..40).for_each(|key| wired.submit(key, Operation::Get));
+    (0..40).for_each(|key| _ = wired.finish(key).unwrap());
+    let (took, copies) = (wired.group.now - began, wired.down.carried / LARGE);
+    assert!(
+        took < 1500 * MILLISECOND,
+        "a burst of large gets took too long: {took} for {copies} copies"
+    );
+}
