@@ -47,7 +47,8 @@ impl Author {
         let mut verifier = Verifier::new(cluster, 1);
         // It may sign in any generation.
         let members = vec![Member { key: public, generation: u32::MAX, share: Bytes::new() }];
-        let rotation = Rotation { namespace, generation: 2, complete: false, serial: 0, members };
+        let rotation =
+            Rotation { namespace, generation: u32::MAX, complete: true, serial: 0, members };
         let rotation = Signed::new(&cluster, &secret, rotation);
         verifier.adopt(Decree(Arc::new((admission.clone(), rotation))));
         assert!(
