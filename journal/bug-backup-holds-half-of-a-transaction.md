@@ -101,6 +101,15 @@ These single runs had four servers, the load and the export on four shared cores
 - **A stolen credential can hold writes on each replica for one second in ten,** until it is revoked. The manual promises backups with a reader's credential, and a replica can't tell a backup from a thief.
   A role for holds would be a new kind of credential.
 
+## Why those stay limits
+
+An instant's copy of keys that keep changing needs either their old versions or a pause in the writes. Replicas keep no old versions, and 0.2.0's can't pause. So a backup must fail where a pause of a second is not enough,
+and whoever may ask for a pause may ask in vain. A reader can't decide a crashed transaction, since that takes a write. In each case the command fails, and makes no wrong copy.
+`known_issue_a_namespace_that_changes_in_every_round_gets_no_copy` shows the first.
+
+The pause is also the likely reason why 1 to 3% of a heavy load of `MSET`s failed during each export, and up to 19% of transactions on hot keys beside exports that ran back to back. A hold may take one second of a gateway's 1.5,
+and a transaction that is held keeps its locks. That was not traced or run again. A shorter hold would fail more backups, and a longer timeout for held writes would let them outlive their callers.
+
 ## Rejected
 
 - **Checking the status records alone.** A wallet would never get a backup.

@@ -28,6 +28,17 @@ It now keeps only whether each key is present. It reads 16 MiB at a time, judgin
 
 An `MGET` reads again only values whose reply has already fitted.
 
+## Transactions
+
+`MULTI`, a `DEL` of 200 values of 1 MB, and `EXEC` grew a gateway by 265 MiB or more, and nothing bounded that but the 1,024 keys. A transaction's function is given all of its values, whose sizes are known only once they are read.
+
+A gateway's transaction is now refused once its keys hold 32 MiB, which is more than any reply may have. Counting alone did not help, since all 200 locks were under way before the first value came. So one with over 16 keys goes in waves:
+16 keys, and then 8 MiB at a time by the sizes so far. Merged transactions that pass the limit together are tried again one by one. The window for all such work fell from 64 to 16 MiB, which paces the cleanup.
+The library's own transactions have no such limit, since their callers choose the keys.
+
+`a_transaction_whose_keys_hold_too_much_fails_alone_and_leaves_no_lock` and `a_transaction_with_a_limit_learns_its_values_sizes_from_a_few` test it. An `MSET` or `EXEC` of over 16 keys takes three more rounds.
+
 ## What is left
 
-A transaction holds the values of all its keys. Their sizes are known only once they have been read, in the library, so the gateway can't bound them.
+Four runs now grew the gateway by 108, 108, 108 and 235 MiB. That is bounded, but still past a connection's 64 MiB: each value is copied several times on its way to four replicas, and none of that counts against the gateway's budget.
+A wave also misjudges large values that follow small ones. Charging the budget as values arrive was not tried, for lack of time. The script now fails above 80 MiB.

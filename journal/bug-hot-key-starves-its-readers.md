@@ -24,6 +24,7 @@ A key counts as contended only if its *content* changed. Another reader's lock c
 
 A transaction still times out if it writes a key that is put all the time, or reads two such keys. A put is saved without looking at the key, and replicas keep no old versions.
 So nothing can keep it from landing between a transaction's read and write, and no instant can be shown at which two such keys had given values. Making puts wait would make them updates, which the gateway's `SET` already is.
+`known_issue_puts_starve_a_transaction_that_writes_their_key` shows it.
 
 ## Tests
 

@@ -30,6 +30,9 @@ The price of not doing so: if this machine's clock is slow by some time, and the
 `put_expiring` stays a put, whose value is fixed before its first round. Its lifetime counts from then, and so does its version. Running it as an update would make it wait for locks,
 and it would no longer outrank an unknown put.
 
+What is left stays a limit. A deadline is inside the ciphertext, so it is fixed before the write is signed and sent, and any time may pass before that is saved. No choice of the moment can end that.
+The call's beginning is the bound that holds. `known_issue_a_slow_clock_and_a_slow_answer_shorten_a_lifetime` shows the slow clock.
+
 ## Tests and cost
 
 crates/quorate-lab/tests/cluster/lifetimes.rs runs on real processes, and crates/quorate-gateway/src/tests/lifetimes.rs in virtual time. The mutant is `lifetime-from-the-reading`.

@@ -37,10 +37,7 @@ That last load varies much on a busy machine. In 10 s it committed 9,826, 17,951
 
 ## What is left
 
-- Transfers to one merchant from a few pipelined connections make about 90 a second, and the excess is refused as not applied. A connection's commands on one key must take effect in order, and an attempt
-  may defer any member, so they can't be merged without a chain of dependent commits. The same 256 transfers in flight, each on a connection of its own, made 2,295 a second with no error.
-- A client whose rounds take over 3 s can still be aborted on every try. A longer patience would let a crashed client hold a key for more than the 10 s that are promised.
-- New transactions pass over a corrupted status record, but nothing mends it. Its decisions are lost, so any repair would have to guess whether the locks that name it have committed.
+See [slow clients and overload](bug-transactions-time-out-together.md), and [a corrupted status record](bug-status-record-is-never-mended.md).
 
 ## Tests and cost
 

@@ -25,7 +25,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | Refused writes | A gateway can refuse writes, with no fault, if many callers of one key half-close their connections after pipelines such as `SET` and `MSET`. | [known_issue_a_crowd_that_half_closes_behind_transactions_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [overwrites-refuse-each-other](bug-overwrites-refuse-each-other.md) |
 | Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bug-burst-of-large-gets-times-out.md) |
-| D10 | A transaction of many large values can take a gateway hundreds of MiB past its memory limits. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
+| D10 | A transaction of large values can take a gateway 100 to 250 MiB, where a connection may hold 64. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
 | D5 | An update is never saved if its value takes over 10 s to reach the servers, and a listing gives up a member whose page outlasts the timeout. | [known_issue_an_update_whose_accept_outlasts_its_promise_is_never_saved](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to the last half megabyte refuse deletes until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bug-full-disk-of-the-first-release.md) |
 
@@ -33,16 +33,12 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 | | Bug | Journal |
 |---|---|---|
-| A3 | A lifetime can count from a little before its write, with a slow clock or through `put_expiring` | [lifetime-counts-from-an-old-reading](bug-lifetime-counts-from-an-old-reading.md) |
-| B5 | A backup fails if writes outrun its reads, and beside 0.2.0's servers unless the writers pause. None of over five million records was run. With a reader's credential and no sweeper, a crashed transaction can fail it. A stolen credential can stall writes for one second in ten | [backup-holds-half-of-a-transaction](bug-backup-holds-half-of-a-transaction.md) |
 | D1 | With full disks, values near 1 MiB and one member out, two open proposals may stop a namespace's updates. It was seen once | [reserve-takes-the-whole-disk](bug-reserve-takes-the-whole-disk.md) |
 | D8 | A full namespace may refuse the delete of a 0.1.0 key with a long name and a tiny value. Accepted proposals can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md) |
 
 ## Seen once or twice, with no script
 
 - K36: A rotation on an overloaded machine once outlasted the check's 90 s. It was [probably only slow](bug-rotation-outlasts-the-check.md).
-- Under a heavy load of `MSET`s, 1 to 3% of writes failed during each export, in one run. Beside exports that ran back to back, 1 to 19% of transactions on hot keys timed out.
-- Pipelined transfers to one merchant, with 256 in flight, make under 100 a second and many errors. From separate connections they make 2,300.
 
 ## Admitted in the journal or the manual, and not yet settled
 
@@ -50,10 +46,7 @@ A name in brackets is a file in journal/.
 
 | | Bug |
 |---|---|
-| K26 | A client whose rounds take over 3 s can be aborted on every try, and 4,096 transfers in flight give errors with no known cause (sweep-transactions, transactions) |
-| K27 | Nothing mends a status record that a stolen writer has corrupted. New transactions avoid it |
 | K34 | A hostile writer can fill the replicas that have room, and block the others' merges. A namespace past its overdraft can't read keys on which replicas disagree (quotas) |
-| K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks (expiry) |
 
 ## Limits that stay
 
@@ -90,7 +83,12 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 |  | Restoring a group's disks can leave a transaction that spans groups in halves | [restored-disks-split-a-transaction](bug-restored-disks-split-a-transaction.md) |
 | K29 | A liar with a writer's key can leave so many proposals on an honest replica that a later merge waits for a restart, an eviction or an honest writer. [A test](../crates/quorate-protocol/tests/hostile/proposals.rs) shows it | [outdated-offers-jam-a-namespace](bug-outdated-offers-jam-a-namespace.md#a-merge-that-waits-on-an-overfilled-peer) |
 | K31 | If a put overtakes an update, one honest "forgotten" and f silent members hold that update until its deadline, and that client's other updates of the key behind it. [A test](../crates/quorate-lab/src/sim/directed/turns.rs) shows it | [forgotten-instance-holds-an-update](bug-forgotten-instance-holds-an-update.md) |
-| Hot puts | A transaction times out if it writes a key that is put all the time, or reads two such keys | [hot-key-starves-its-readers](bug-hot-key-starves-its-readers.md) |
+| Hot puts | A transaction times out if it writes a key that is put all the time, or reads two such keys | [hot-key-starves-its-readers](bug-hot-key-starves-its-readers.md), [test](../crates/quorate-protocol/tests/transactions/hot_reads.rs) |
+| A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bug-lifetime-counts-from-an-old-reading.md), [test](../crates/quorate-protocol/src/rules/clock.rs) |
+| B5 | A backup fails if writes outrun its reads, beside 0.2.0's servers unless the writers pause, and for a reader while a crashed transaction is undecided. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bug-backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/snapshots.rs) |
+| K26 | A client whose rounds take over 3 s can be aborted on every try. One pipeline's transactions on one key make about 100 a second, and the excess is refused | [transactions-time-out-together](bug-transactions-time-out-together.md) |
+| K27 | Nothing mends a status record that a stolen writer has corrupted | [status-record-is-never-mended](bug-status-record-is-never-mended.md) |
+| K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks | [deleted-keys-keep-their-memory](bug-deleted-keys-keep-their-memory.md) |
 
 ## Leads that nobody has tried
 

@@ -91,11 +91,23 @@ impl Client {
         keys: Vec<Declared>,
         function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
     ) -> Running<Option<Committed<T>>> {
+        self.transact_within(usize::MAX, keys, function)
+    }
+
+    /// The same, for a caller that must bound its memory. It fails as not applied if the keys hold more
+    /// than `bytes` together.
+    pub fn transact_within<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        keys: Vec<Declared>,
+        function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
+    ) -> Running<Option<Committed<T>>> {
         let keys = keys.into_iter().map(|Declared { name, may_write, required }| {
             composite::Declared { name, may_write, required: required.map(|version| version.0) }
         });
+        let spawner = self.spawner().clone().holding_at_most(bytes);
         let (call, commitment) =
-            self.spawner().transact_revocably(self.deadline(), keys.collect(), function);
+            spawner.transact_revocably(self.deadline(), keys.collect(), function);
         Running(call.boxed(), Some(commitment))
     }
 

@@ -96,6 +96,17 @@ fn a_copy_that_never_catches_up_fails() {
     assert_eq!(cut.unwrap().err(), Some(Unavailable::Busy));
 }
 
+#[test]
+#[should_panic(expected = "the writes have outrun the copy")]
+fn known_issue_a_namespace_that_changes_in_every_round_gets_no_copy() {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client();
+    client.put("k", "old").wait().unwrap();
+    let settings = Settings { patience: Duration::from_millis(200), ..settings() };
+    let cut = Cut::take(&client, &settings, |_, _| _ = client.put("k", "new").wait().unwrap());
+    assert!(cut.unwrap().is_ok(), "the writes have outrun the copy");
+}
+
 /// Answers no get while its flag is set.
 struct Deaf(Arc<AtomicBool>);
 

@@ -15,6 +15,9 @@ use crate::store::Failure;
 use crate::transaction::{Transaction, Watched};
 use crate::window::reads_at_once;
 
+/// How much the keys of a transaction may hold. It is more than fits in a reply.
+const MAX_HELD: usize = 32 << 20;
+
 /// Null would say that a key has been written, and a client that watches nothing would miss it.
 const FAILED_WATCH: &str = "EXECABORT Transaction discarded because an earlier WATCH failed.";
 
@@ -73,7 +76,7 @@ impl Call {
                     transaction.run(&mut [], fits)
                 } else {
                     let run = move |contents: &mut [_]| transaction.run(contents, &mut fits);
-                    let mut running = client().transact_declared(keys, run);
+                    let mut running = client().transact_within(MAX_HELD, keys, run);
                     let committed = match timeout_at(latest, &mut running).await {
                         Ok(ended) => ended?,
                         Err(_) => match running.give_up() {

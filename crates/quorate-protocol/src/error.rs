@@ -126,6 +126,9 @@ pub enum Reason {
         "a transaction may have {MAX_TRANSACTION_KEYS} keys, and write {MAX_TRANSACTION_BYTES} bytes"
     )]
     TransactionTooLarge,
+    /// The values of the transaction's keys have more than this many bytes, which is its caller's limit.
+    #[error("the keys of a transaction may hold {0} bytes together; use several")]
+    KeysTooLarge(usize),
     /// A transaction's declared keys are not distinct, or its function changed one that it may not write.
     #[error("a transaction must declare each key once, and change only those that it may write")]
     Undeclared,
@@ -152,7 +155,9 @@ impl Reason {
             Self::NameTooLong(_) | Self::ValueTooLong(_) | Self::Panicked => {
                 ErrorKind::InvalidInput
             }
-            Self::TransactionTooLarge | Self::Undeclared => ErrorKind::InvalidInput,
+            Self::TransactionTooLarge | Self::KeysTooLarge(_) | Self::Undeclared => {
+                ErrorKind::InvalidInput
+            }
             Self::Undecided(undecided) => undecided.1.kind(),
             Self::Malformed => ErrorKind::BadRecord,
             Self::System(_) | Self::Stopped => ErrorKind::System,

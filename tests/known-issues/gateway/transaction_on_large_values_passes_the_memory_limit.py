@@ -1,10 +1,10 @@
-"""A transaction that deletes large values takes the gateway far past 64 MiB for one connection.
+"""A transaction that deletes large values takes the gateway past 64 MiB for one connection.
 
 Trigger: 200 keys of 1 MB each, and `MULTI`, `DEL` of all of them, `EXEC`: a request of 2 KB that writes no value.
 That is what docs/gateway.md advises for an atomic DEL, and what redis-py's default pipeline sends.
 
-What happens: the transaction reads and locks all of its keys at once, outside the gateway's window and budget,
-and holds several copies of each value.
+What happens: the transaction is refused once its keys hold 32 MiB, but it has several copies of each value by then,
+outside the gateway's budget.
 
 What is right: it commits or is refused, with the connection holding about 64 MiB at most (docs/limits.md).
 
@@ -32,7 +32,7 @@ def main():
         time.sleep(3)
         growth = gateway.memory() - before
         print(f"the reply: {reply!r}")
-        return growth > 256, f"one connection made the gateway's peak memory grow by {growth} MiB"
+        return growth > 80, f"one connection made the gateway's peak memory grow by {growth} MiB"
 
 
 run(main)

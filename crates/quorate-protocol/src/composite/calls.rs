@@ -14,9 +14,9 @@ use crate::record::Id;
 use crate::time::Micros;
 
 /// The calls in flight aim at this many bytes, judging by the values that recent ones found.
-const BYTES: usize = 64 << 20;
+const BYTES: usize = 16 << 20;
 /// What a value counts as until one has been found.
-const FIRST_GUESS: usize = 256 << 10;
+const FIRST_GUESS: usize = 64 << 10;
 
 pub(super) type Ended = Result<Success, Failure>;
 
@@ -93,6 +93,10 @@ impl Calls {
 
     pub(super) fn groups(&self) -> usize {
         self.layout.as_ref().map_or(1, |layout| layout.groups.len())
+    }
+
+    pub(super) fn asked_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.lanes.keys().copied()
     }
 
     pub(super) fn unanswered_since(&self, group: GroupId, need: Need) -> Option<Micros> {

@@ -64,6 +64,7 @@ pub struct Setup {
 pub struct Spawner {
     jobs: mpsc::UnboundedSender<Job>,
     budget: Option<Budget>,
+    max_held: usize,
 }
 
 /// The tasks that a [`Spawner`] has sent.
@@ -73,13 +74,19 @@ impl Spawner {
     /// Makes both ends.
     pub fn new() -> (Self, Jobs) {
         let (sender, receiver) = mpsc::unbounded();
-        (Self { jobs: sender, budget: None }, Jobs(receiver))
+        (Self { jobs: sender, budget: None, max_held: usize::MAX }, Jobs(receiver))
     }
 
     /// The same, whose transactions count against `budget` until they end.
     #[must_use]
     pub fn within(self, budget: Budget) -> Self {
         Self { budget: Some(budget), ..self }
+    }
+
+    /// The same, whose transactions and snapshots fail if their keys hold more than `bytes` together.
+    #[must_use]
+    pub fn holding_at_most(self, bytes: usize) -> Self {
+        Self { max_held: bytes, ..self }
     }
 
     /// Starts a transaction whose arguments have `bytes`, if the budget has room for one on `name`.
@@ -105,9 +112,10 @@ impl Spawner {
         (deadline, stopped): (Micros, fn(Reason) -> Error),
         task: impl FnOnce(Handle) -> F + Send + 'static,
     ) -> Spawned<T> {
-        let (sender, receiver) = oneshot::channel();
+        let ((sender, receiver), max_held) = (oneshot::channel(), self.max_held);
         let sent = self.jobs.unbounded_send(Box::new(move |handle| {
-            handle.spawn(task(handle.until(deadline)).map(|result| _ = sender.send(result)));
+            let own = Handle { max_held, ..handle.until(deadline) };
+            handle.spawn(task(own).map(|result| _ = sender.send(result)));
         }));
         Spawned { receiver, stopped: if sent.is_ok() { stopped } else { Error::NotApplied } }
     }
@@ -192,7 +200,7 @@ impl Executor {
             timers_made,
         });
         Self {
-            handle: Handle { shared, deadline: 0, latest: 0 },
+            handle: Handle { shared, deadline: 0, latest: 0, max_held: usize::MAX },
             jobs,
             tasks: FuturesUnordered::new(),
             waiters: SerialTable::default(),
@@ -326,12 +334,14 @@ pub(super) struct Handle {
     shared: Rc<Shared>,
     pub(super) deadline: Micros,
     latest: Micros,
+    /// How many bytes the keys of its transaction or snapshot may hold.
+    pub(super) max_held: usize,
 }
 
 impl Handle {
     /// The same, with another deadline.
     pub(super) fn until(&self, deadline: Micros) -> Self {
-        Self { shared: self.shared.clone(), deadline, latest: deadline }
+        Self { deadline, latest: deadline, ..self.clone() }
     }
 
     /// The same, for updates that may wait until `latest` in a line that moves.
@@ -395,6 +405,12 @@ impl Handle {
         let calls = self.shared.calls.borrow();
         let since = calls.unanswered_since(group, need).filter(|_| calls.groups() > 1);
         since.is_some_and(|since| self.now().steady > since + longest)
+    }
+
+    /// Whether any group has saved no task's write for `longest`, although it was asked.
+    pub(super) fn has_silent_group(&self, longest: Micros) -> bool {
+        let groups = Vec::from_iter(self.shared.calls.borrow().asked_groups());
+        groups.into_iter().any(|group| self.is_silent(group, Need::Writes, longest))
     }
 
     /// Waits until one of `groups` saves no writes, if there is more than one.

@@ -8,6 +8,7 @@
 mod calls;
 mod executor;
 mod expiry;
+mod held;
 mod position;
 mod resolve;
 mod scan;

@@ -113,3 +113,12 @@ fn liars_and_one_wrong_clock_move_neither_time_the_wrong_way() {
         assert_eq!(judge(clocks, own.clone()), expected, "{clocks:?} and {own:?}");
     }
 }
+
+/// This machine's clock is slow by 20, and the answer takes 30 to come back.
+#[test]
+#[should_panic(expected = "the lifetime counts from before the answer came")]
+fn known_issue_a_slow_clock_and_a_slow_answer_shorten_a_lifetime() {
+    let (asked, now) = (Now { steady: 0, wall: 100 }, Now { steady: 30, wall: 130 });
+    let later = Times { earlier: 120, later: 120 }.advanced(asked, now).later;
+    assert!(later >= 150, "the lifetime counts from before the answer came");
+}

@@ -1,10 +1,14 @@
 //! Work that fans out keeps to its window, and the calls that meet one transaction share their reads.
 
-use quorate_protocol::client::Operation;
+use std::cell::Cell;
+use std::rc::Rc;
+
+use quorate_protocol::client::{Cause, Operation};
 use quorate_protocol::composite::PATIENCE;
+use quorate_protocol::error::{Error, Reason};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{Fate, World, names};
+use crate::world::{Fate, World, declare, names};
 
 const KEYS: usize = 200;
 
@@ -65,4 +69,66 @@ fn large_values_are_read_a_few_at_a_time() {
         world.wait(client.snapshot(world.deadline(), vec![b"large".to_vec(); count])).unwrap();
     }
     assert!(world.peak <= 64, "{} operations were in flight", world.peak);
+}
+
+#[test]
+fn a_transaction_whose_keys_hold_too_much_fails_alone_and_leaves_no_lock() {
+    for may_write in [false, true] {
+        let mut world = World::new();
+        let client = world.client(true, PATIENCE).holding_at_most(2500);
+        ["a", "b", "c"].into_iter().for_each(|name| world.put(name, vec![0; 1000]));
+        let touch = |keys: &str| {
+            let mut keys = declare(keys);
+            keys.iter_mut().for_each(|key| key.may_write = may_write);
+            client.transact_declared(world.deadline(), keys, |_| ())
+        };
+        let calls = ["hot", "hot a b", "hot c", "hot a b c"].map(touch);
+        let errors = calls.map(|call| world.wait(call).err());
+        assert_eq!(errors, [None, None, None, Some(Error::NotApplied(Reason::KeysTooLarge(2500)))]);
+        world.pass(100 * MILLISECOND);
+        assert!(["a", "b", "c"].into_iter().all(|name| !world.is_locked(name)));
+    }
+}
+
+/// The cluster locks or cleans four keys in each round, so it can commit half of these in time.
+#[test]
+fn an_overload_of_transactions_commits_what_it_can_and_refuses_the_rest() {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE);
+    let room = Rc::new(Cell::new(0));
+    let own = room.clone();
+    world.fate = Box::new(move |_, operation| match (operation, own.get()) {
+        (Operation::Update(_), 0) => Fate::Stalls,
+        (Operation::Update(_), left) => {
+            own.set(left - 1);
+            Fate::Runs
+        }
+        _ => Fate::Runs,
+    });
+    let pay = |key| world.set(&client, &format!("a{key} b{key}"), (1, None));
+    let calls = Vec::from_iter((0..3000).map(pay));
+    for _ in 0..1500 {
+        room.set(4);
+        world.pass(MILLISECOND);
+    }
+    world.heal();
+    let errors = Vec::from_iter(calls.into_iter().filter_map(|call| world.wait(call).err()));
+    assert!(errors.len() < 2000, "{} have failed", errors.len());
+    assert!(errors.iter().all(|error| *error == Cause::Overloaded.into()));
+}
+
+#[test]
+fn a_transaction_with_a_limit_learns_its_values_sizes_from_a_few() {
+    for may_write in [false, true] {
+        let mut world = World::new();
+        let client = world.client(true, PATIENCE).holding_at_most(20 << 20);
+        let mut keys = declare(&many_keys());
+        for key in &mut keys {
+            key.may_write = may_write;
+            world.put(str::from_utf8(&key.name).unwrap(), vec![0; 1 << 20]);
+        }
+        let refused = world.wait(client.transact_declared(world.deadline(), keys, |_| ()));
+        assert_eq!(refused, Err(Error::NotApplied(Reason::KeysTooLarge(20 << 20))));
+        assert!(world.peak < 32, "{} operations ran at once", world.peak);
+    }
 }

@@ -85,3 +85,12 @@ fn a_group_that_serves_only_reads_fails_only_the_transactions_that_write_to_it()
         assert!(world.wait(bill).is_ok() || turn < 50);
     }
 }
+
+#[test]
+fn a_stalled_groups_transactions_do_not_keep_every_place() {
+    let mut world = two_groups();
+    let client = world.client(true, PATIENCE);
+    stall(&mut world);
+    (0..1000).for_each(|key| drop(world.set(&client, &format!("s{key}"), (1, None))));
+    world.wait(world.set(&client, "a b", (1, None))).unwrap();
+}

@@ -163,3 +163,12 @@ fn transactions_that_read_each_others_hot_keys_rarely_run_twice() {
     let runs = runs.load(Relaxed);
     assert!(runs < 1200, "900 transactions ran {runs} times");
 }
+
+#[test]
+#[should_panic(expected = "the puts have starved it")]
+fn known_issue_puts_starve_a_transaction_that_writes_their_key() {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE);
+    let call = world.set(&client, "price total", (1, None));
+    assert!(under_puts(&mut world, call).is_ok(), "the puts have starved it");
+}

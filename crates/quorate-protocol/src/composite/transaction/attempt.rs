@@ -11,13 +11,14 @@ use std::task::Poll;
 use futures_util::future::{Either, select, try_join};
 
 use super::intent::{self, intent_of, is_under_intent, put_of};
-use super::scheduler::{Claim, Cohort, Ending, Member, Retries, Turn};
+use super::scheduler::{Claim, Cohort, Ending, Member, Retries, Running, Turn};
 use super::status::{self, Entry, Listed, Place, Status, Updated, Writes};
 use super::{MAX_TRANSACTION_BYTES, recovery};
 use crate::certificate::Certificate;
-use crate::client::{Growth, Operation, Success, Times};
+use crate::client::{Cause, Growth, Operation, Success, Times};
 use crate::composite::executor::{Handle, all};
 use crate::composite::expiry;
+use crate::composite::held::{FIRST_WAVE, Held};
 use crate::composite::resolve::{self, Seen};
 use crate::envelope::{Content, Envelope, Space, TransactionId};
 use crate::error::{Error, ErrorKind, Reason};
@@ -51,6 +52,8 @@ enum Halt {
     Stalled(GroupId),
     /// A full namespace has refused a lock.
     NoRoom(Error),
+    /// Its keys hold too much.
+    TooLarge(Error),
     /// It will never commit.
     Failed(Error),
     /// It may have committed, or may yet.
@@ -94,6 +97,9 @@ struct Attempt {
     /// A renewal that is too large for the entry. Its attempt writes nothing else.
     oversized: Writes,
     place: Option<Place>,
+    held: Held,
+    /// Whether it began with several members.
+    is_merged: bool,
     /// A key that puts keep changing. The attempt takes effect at the moment when it reads that key,
     /// since its other keys are read or locked before then, and validated afterwards.
     read_last: Option<Id>,
@@ -101,8 +107,12 @@ struct Attempt {
 
 pub(super) async fn run(handle: Handle, members: Vec<Member>) {
     let taken = Vec::from_iter(members.iter().flat_map(Member::locked));
+    let running = Running::begin(&handle).await;
     let mut attempt = Attempt::new(&handle, members);
-    let result = attempt.commit().await;
+    let result = match running {
+        Some(_) => attempt.commit().await,
+        None => Err(Halt::Failed(Cause::Overloaded.into())),
+    };
     let is_reported = attempt.report(&result);
     let (retries, groups) = (std::mem::take(&mut attempt.retries), attempt.groups.clone());
     // The client's next attempt waits for the cleanup, so that other clients get the keys in between.
@@ -113,6 +123,7 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
         Either::Left(_) => None,
         Either::Right((_, cleanup)) => Some(cleanup),
     };
+    running.into_iter().for_each(|running| running.end(result.is_ok()));
     if let Err(Halt::GaveWay(key, holder)) = result {
         // It holds nothing now, so it can wait long enough to abort a holder that has crashed.
         _ = intent::clear(&handle, key, holder).await;
@@ -153,6 +164,8 @@ fn grows(name: &[u8], old: &Option<Content>, new: &Option<Content>) -> bool {
 impl Attempt {
     fn new(handle: &Handle, mut members: Vec<Member>) -> Self {
         members.sort_by_key(|member| member.turn);
+        let held = Held::new(members.iter().map(|it| it.max_held).min().unwrap_or(usize::MAX));
+        let is_merged = members.len() > 1;
         let cohort = members.first().map(|member| member.cohort);
         let read_last = if let Some(Cohort::ReadsLast(key)) = cohort { Some(key) } else { None };
         let members = members.into_iter().map(|member| (member, false)).collect();
@@ -170,6 +183,8 @@ impl Attempt {
             writes,
             oversized,
             place,
+            held,
+            is_merged,
             read_last,
         };
         attempt.excuse_stalled();
@@ -194,7 +209,7 @@ impl Attempt {
         let aborts = seniorities().map(|it| it.aborts).max().unwrap_or(0);
         let began = self.handle.now();
         let place = async { Ok(Place::take(&self.handle, &self.groups, birth, aborts).await?) };
-        let reads = all(self.keys.values().map(|key| self.for_key(key, self.read(key))));
+        let reads = self.for_keys(self.keys.values().map(|key| self.for_key(key, self.read(key))));
         let (place, reads) = self.unless_stalled(try_join(place, reads)).await?;
         let id = self.place.insert(place.ok_or(Halt::Conflict)?).id;
         for (Key { claim, .. }, seen) in self.keys.values_mut().zip(reads) {
@@ -209,14 +224,13 @@ impl Attempt {
 
         let locks = {
             let locked = self.keys.values().filter(|key| key.claim.locks);
-            let locks = all(locked.map(|key| self.for_key(key, self.lock(id, key))));
+            let locks = self.for_keys(locked.map(|key| self.for_key(key, self.take(id, key))));
             let both = try_join(locks, self.open(id));
             self.unless_stalled(both).await?.0
         };
         for (key, lock) in self.keys.values_mut().filter(|key| key.claim.locks).zip(locks) {
-            let Some(lock) = lock else { continue };
-            key.claim.seen = Some(Seen::new(&key.claim.name, &lock)?);
-            key.certificate = lock.certificate;
+            let Some((seen, certificate)) = lock else { continue };
+            (key.claim.seen, key.certificate) = (Some(seen), certificate);
         }
         self.excuse()?;
         self.unlist_refused_locks(id).await?;
@@ -244,6 +258,18 @@ impl Attempt {
         match select(pin!(step), pin!(self.stall())).await {
             Either::Left((result, _)) => result,
             Either::Right((halt, _)) => Err(halt),
+        }
+    }
+
+    /// Runs a step for each key. Many small members go at once, as they would by themselves.
+    async fn for_keys<T>(
+        &self,
+        steps: impl Iterator<Item = impl Future<Output = Result<T, Halt>>>,
+    ) -> Result<Vec<T>, Halt> {
+        if self.members.iter().any(|(member, _)| member.claims.len() > FIRST_WAVE) {
+            self.held.in_waves(steps).await
+        } else {
+            all(steps).await
         }
     }
 
@@ -285,7 +311,11 @@ impl Attempt {
         let found = self.handle.start(claim.id, Operation::Get).await?;
         let seen = Seen::new(&claim.name, &intent::unlocked(claim.id, found, None))?;
         let has_changed = claim.required.is_some() && claim.required != seen.version;
-        if has_changed { Err(Halt::Changed) } else { Ok(Some(seen)) }
+        if has_changed {
+            return Err(Halt::Changed);
+        }
+        self.held.add(&seen).map_err(Halt::TooLarge)?;
+        Ok(Some(seen))
     }
 
     async fn read_last_key(&mut self) -> Result<(), Halt> {
@@ -324,13 +354,29 @@ impl Attempt {
         self.excuse()
     }
 
+    /// Locks a key, and gives what that holds.
+    async fn take(
+        &self,
+        id: TransactionId,
+        key: &Key,
+    ) -> Result<(Seen, Option<Certificate>), Halt> {
+        let lock = self.lock(id, key).await?;
+        let seen = Seen::new(&key.claim.name, &lock)?;
+        // A key that was read first is counted already.
+        if key.claim.seen.is_none() {
+            self.held.add(&seen).map_err(Halt::TooLarge)?;
+        }
+        Ok((seen, lock.certificate))
+    }
+
     /// Places an intent. It does so at most once, so a lock of unknown outcome ends the attempt.
     async fn lock(&self, id: TransactionId, key: &Key) -> Result<Success, Halt> {
         let operation = || {
-            let name = key.claim.name.clone();
+            let (name, held) = (key.claim.name.clone(), self.held.clone());
             let lock = Box::new(move |found: Option<&[u8]>| {
                 let old = Envelope::of(Space::User, &name, found).ok()?;
-                old.intent.is_none().then(|| Envelope { intent: Some(id), ..old }.encode())
+                (old.intent.is_none() && held.check().is_ok())
+                    .then(|| Envelope { intent: Some(id), ..old }.encode())
             });
             key.may_hold.set(true);
             let lock = match key.claim.required {
@@ -342,6 +388,7 @@ impl Attempt {
         let mut success = self.handle.start(key.claim.id, operation()).await?;
         while success.certificate.is_none() {
             key.may_hold.set(false);
+            self.held.check().map_err(Halt::TooLarge)?;
             let holder = match intent_of(&success) {
                 _ if key.claim.required.is_some() => return Err(Halt::Changed),
                 None => return Err(Halt::Failed(Error::NotApplied(Reason::Malformed))),
@@ -646,9 +693,10 @@ impl Attempt {
                     recovery::clean_all(handle, id, held().map(|key| key.claim.id), None).await;
                 // A lock that was cut short may be an open proposal. A cleanup that finds no intent
                 // writes nothing, and so does not end it.
-                let was_cut_short = matches!(result, Err(Halt::Failed(_) | Halt::Stalled(_)))
-                    || held().any(|key| matches!(*key.fault.borrow(), Some(Halt::Failed(_))))
-                    || handle.now().steady >= handle.deadline;
+                let was_cut_short =
+                    matches!(result, Err(Halt::Failed(_) | Halt::Stalled(_) | Halt::TooLarge(_)))
+                        || held().any(|key| matches!(*key.fault.borrow(), Some(Halt::Failed(_))))
+                        || handle.now().steady >= handle.deadline;
                 if !is_clean || was_cut_short && held().any(|key| key.certificate.is_none()) {
                     _ = recovery::abort(&recovery::in_background(handle), id).await;
                 } else {

@@ -4,6 +4,8 @@
 //! transaction waits for one. Those that can go on at the same time become the *members* of one
 //! attempt, so a hot key is locked once for hundreds of them.
 
+mod admission;
+
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -11,6 +13,8 @@ use std::rc::Rc;
 use futures_channel::oneshot;
 use futures_util::future::{Either, LocalBoxFuture, select};
 
+use self::admission::Admission;
+pub(super) use self::admission::Running;
 use super::{Commitment, Declared, MAX_TRANSACTION_KEYS, attempt};
 use crate::certificate::Certificate;
 use crate::client::Cause;
@@ -125,6 +129,7 @@ pub(super) struct Member {
     pub(super) function: Function,
     pub(super) turn: Turn,
     pub(super) deadline: Micros,
+    pub(super) max_held: usize,
     pub(super) seniority: Seniority,
     pub(super) cohort: Cohort,
     /// The deadline of the attempt that it is in, if any.
@@ -157,12 +162,13 @@ pub(super) struct Scheduler {
     waiting: VecDeque<Member>,
     /// The keys that are locked for those who read them, and until when.
     contended: BTreeMap<Id, Micros>,
+    admission: Admission,
 }
 
 impl Scheduler {
     pub(super) fn new(seed: u64) -> Self {
-        let (waiting, contended) = Default::default();
-        Self { taken: table(seed), wanted: table(seed), waiting, contended }
+        let (waiting, contended, admission) = Default::default();
+        Self { taken: table(seed), wanted: table(seed), waiting, contended, admission }
     }
 
     /// One stale read fails every member of an attempt, so newcomers must not bring it again.
@@ -279,6 +285,7 @@ pub(super) async fn submit(
         function,
         turn,
         deadline,
+        max_held: handle.max_held,
         seniority,
         cohort: Cohort::Open,
         running_until: running_until.clone(),

@@ -8,7 +8,8 @@ use futures_util::{FutureExt, future};
 
 use super::Declared;
 use super::scheduler::{self, Claim, Turn};
-use crate::composite::executor::{Handle, all};
+use crate::composite::executor::Handle;
+use crate::composite::held::Held;
 use crate::composite::resolve::{self, Seen};
 use crate::error::Error;
 
@@ -16,7 +17,12 @@ use crate::error::Error;
 pub(super) const OPTIMISTIC_PASSES: u32 = 2;
 
 pub(super) async fn get_all(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Seen>, Error> {
-    all(names.iter().map(|name| resolve::get(handle, name))).await
+    let held = Held::new(handle.max_held);
+    let get = async |name: &Vec<u8>| {
+        let seen = resolve::get(handle, name).await?;
+        held.add(&seen).map(|()| seen)
+    };
+    held.in_waves(names.iter().map(get)).await
 }
 
 /// The keys that changed between two passes. If none did, all held their contents at one instant. Equal

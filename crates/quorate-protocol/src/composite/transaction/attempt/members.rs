@@ -129,6 +129,12 @@ impl Attempt {
                 Err(Error::undecided(place.id, error.clone()))
             }
             (Halt::Failed(error) | Halt::NoRoom(error), _) => Err(error.clone()),
+            (Halt::TooLarge(error), _) if !self.is_merged => Err(error.clone()),
+            (Halt::TooLarge(_), _) => {
+                member.cohort = Cohort::Alone;
+                self.defer(member, false);
+                return false;
+            }
             (&Halt::Stalled(group), _) => {
                 if member.claims.iter().any(|claim| self.silent_group(claim) == Some(group)) {
                     self.handle.spawn(await_group(self.handle.clone(), member, group));

@@ -1,0 +1,51 @@
+//! Counts the values that a transaction or snapshot holds, whose sizes are known only as they arrive.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use super::executor::all;
+use super::resolve::Seen;
+use crate::error::{Error, Reason};
+
+/// How many keys are read before any size is known, and the bytes that each later wave aims at.
+pub(super) const FIRST_WAVE: usize = 16;
+const WAVE_BYTES: usize = 8 << 20;
+
+/// Its clones share one count.
+#[derive(Clone)]
+pub(super) struct Held {
+    bytes: Arc<AtomicUsize>,
+    limit: usize,
+}
+
+impl Held {
+    pub(super) fn new(limit: usize) -> Self {
+        Self { bytes: Arc::default(), limit }
+    }
+
+    pub(super) fn add(&self, seen: &Seen) -> Result<(), Error> {
+        self.bytes.fetch_add(seen.content.as_ref().map_or(0, |it| it.bytes.len()), Relaxed);
+        self.check()
+    }
+
+    /// Runs steps that each add a key's value. If there is a limit, they go in waves that fit the sizes
+    /// so far, since a value takes memory before it can be counted.
+    pub(super) async fn in_waves<T, E>(
+        &self,
+        steps: impl IntoIterator<Item = impl Future<Output = Result<T, E>>>,
+    ) -> Result<Vec<T>, E> {
+        let (mut steps, mut outputs) = (steps.into_iter().peekable(), Vec::new());
+        let mut wave = if self.limit == usize::MAX { usize::MAX } else { FIRST_WAVE };
+        while steps.peek().is_some() {
+            let before = self.bytes.load(Relaxed);
+            outputs.extend(all(steps.by_ref().take(wave)).await?);
+            wave = (WAVE_BYTES / ((self.bytes.load(Relaxed) - before) / wave).max(1)).max(1);
+        }
+        Ok(outputs)
+    }
+
+    pub(super) fn check(&self) -> Result<(), Error> {
+        let fits = self.bytes.load(Relaxed) <= self.limit;
+        fits.then_some(()).ok_or(Error::NotApplied(Reason::KeysTooLarge(self.limit)))
+    }
+}
