@@ -370,7 +370,7 @@ pub enum Reply {
         is_open: bool,
         clock: Micros,
     },
-    /// Precedes the refusal of a batch. It names the items whose keys' records it can't use.
+    /// Precedes the refusal of a batch. It names the items whose keys' records it can't use, or that it has no room for.
     Unreadable {
         request: RequestId,
         items: Vec<u16>,

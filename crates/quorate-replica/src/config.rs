@@ -76,7 +76,15 @@ impl Config {
     pub(crate) fn store_options(&self, key: &PublicKey) -> quorate_store::Options {
         let scrub_bytes_per_second = self.tuning.scrub_bytes_per_second;
         let owner = key.0.first_chunk().map(|start| u32::from_be_bytes(*start));
-        quorate_store::Options { scrub_bytes_per_second, owner, ..Default::default() }
+        // Each member may hold another open proposal of the largest value, and each is written twice. New
+        // ones stop at half of this part, so the rest is enough to finish them.
+        let essential_bytes = 16 * quorate_protocol::record::MAX_VALUE as u64;
+        quorate_store::Options {
+            scrub_bytes_per_second,
+            essential_bytes,
+            owner,
+            ..Default::default()
+        }
     }
 
     /// A marker on a disk can be restored together with the store, which then passes for current.

@@ -71,6 +71,11 @@ impl Files {
         self.0.sync_all()
     }
 
+    /// How many bytes the disk can hold.
+    pub fn capacity(&self) -> io::Result<u64> {
+        Ok(fstatvfs(&*self.0).map(|disk| disk.f_blocks * disk.f_frsize)?)
+    }
+
     /// How many bytes the disk has free.
     pub fn free_bytes(&self) -> io::Result<u64> {
         Ok(fstatvfs(&*self.0).map(|disk| disk.f_bavail * disk.f_frsize)?)

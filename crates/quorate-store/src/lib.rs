@@ -32,6 +32,8 @@ pub struct Options {
     /// The size of the log's files while the store is small. Space is reclaimed a file at a time,
     /// and a little over twice this much is held in reserve.
     pub min_segment_bytes: u64,
+    /// The reserve's part for essential commits grows to this size, or to an eighth of the disk if that is less.
+    pub essential_bytes: u64,
     /// Tells this server from others. A new store's identity starts with it, so that the store knows
     /// its own files when another's are mixed in. It is never a reason to refuse a store.
     pub owner: Option<u32>,
@@ -39,7 +41,12 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { scrub_bytes_per_second: 4 << 20, min_segment_bytes: 4 << 20, owner: None }
+        Self {
+            scrub_bytes_per_second: 4 << 20,
+            min_segment_bytes: 4 << 20,
+            essential_bytes: 0,
+            owner: None,
+        }
     }
 }
 

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::map::{SLOTS, SlotSet};
 use quorate_protocol::rotation::{Carried, Decree, Disks, FIRST_GENERATION, Ticket, reached_by};
-use quorate_protocol::wire::{Reply, Request};
+use quorate_protocol::wire::{Refusal, Reply, Request};
 
 use super::{RotationError, Rotator};
 use crate::admin::Admin;
-use crate::{Cause, Error, Reason, ScanPosition};
+use crate::{Cause, Error, Obstacle, Reason, ScanPosition};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// How long replicas get to take a report. Those that must hear it from their peers need a second.
@@ -21,11 +21,20 @@ const REPORT_PATIENCE: Duration = Duration::from_secs(5);
 const LAST_REPORT_GRACE: Duration = Duration::from_millis(500);
 /// How many errors in a row a rotation bears. Carrying a key again is harmless.
 const RETRIES: u32 = 3;
+/// The same for refusals by full disks, where compaction is making room. Each takes a second or more.
+const FULL_DISK_RETRIES: u32 = 30;
 
 /// Counts an error, and fails with it if there have been too many in a row.
 pub(super) fn bear(error: Error, errors: &mut u32) -> Result<(), Error> {
     *errors += 1;
-    if *errors > RETRIES { Err(error) } else { Ok(()) }
+    let is_full = |(_, obstacle): &(_, _)| *obstacle == Obstacle::Refused(Refusal::DiskFull);
+    let retries = match error.reason() {
+        Reason::Protocol(Cause::Unavailable { obstacles, .. }) if obstacles.iter().any(is_full) => {
+            FULL_DISK_RETRIES
+        }
+        _ => RETRIES,
+    };
+    if *errors > retries { Err(error) } else { Ok(()) }
 }
 
 /// What the replicas say before keys are listed.

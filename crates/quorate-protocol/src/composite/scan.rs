@@ -231,6 +231,9 @@ impl<R: Lists> Part<R> {
                         group.running.clear();
                         group.finished.clear();
                         group.held = 0;
+                        if limits.purpose == Purpose::Carry {
+                            group.window.write_failed();
+                        }
                     })?;
                     (group.last, group.done) = (group.ids.pop_front(), group.done + 1);
                     if entry.is_some() {

@@ -69,6 +69,11 @@ impl Window {
         self.bytes
     }
 
+    /// Notes that a write has failed. A group on full disks takes few bytes at a time, so it starts small again.
+    pub fn write_failed(&mut self) {
+        self.bytes = MIN_BYTES;
+    }
+
     /// Notes that an operation has succeeded, and has moved a value of this many bytes.
     pub fn ended(&mut self, began: Micros, now: Micros, bytes: usize) {
         self.fastest = self.fastest.min(now - began);

@@ -1,5 +1,7 @@
 //! Namespaces at their quota, on full disks, and evicted.
 
+mod shares;
+
 use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;

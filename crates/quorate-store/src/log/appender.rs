@@ -23,6 +23,8 @@ const MAX_SEGMENT_BYTES: u64 = 128 << 20;
 /// A longer segment might not take another commit.
 const LONGEST_SEGMENT: u64 = MAX_OFFSET - MAX_COMMIT_BYTES as u64;
 const MAX_FOR_ESSENTIALS: u64 = 1 << 30;
+/// Headroom takes the part for essential commits to at most one part in this many of the disk.
+const HEADROOM_SHARE: u64 = 8;
 /// Bounds the memory that a segment's entries take.
 const MAX_SEGMENT_RECORDS: usize = 1 << 18;
 /// A file grows by whole, aligned steps of this size, and zeros fill the rest of the last. Syncing bytes
@@ -44,6 +46,8 @@ pub struct Appender {
     /// How long a segment should be in a store of this size, if its checkpoint is short.
     pub segment_bytes: u64,
     min_limit: u64,
+    /// The size that the reserve's part for essential commits grows to, however small the store is.
+    with_headroom: u64,
     /// The buffers of the last commit.
     frame: Frame,
     /// A buffer that an older segment no longer needs, for the next segment's entries.
@@ -125,11 +129,13 @@ impl Appender {
         let active = newest.map_or_else(start, Ok)?;
         let notes =
             state.notes.lock().iter().map(|(name, value)| state::note_bytes(name, value)).sum();
+        let capacity = state.directory.files.capacity().unwrap_or(0);
         let mut appender = Self {
             allocated: active.length(),
             checkpoint_bytes: notes,
             segment_bytes: 0,
             min_limit: options.min_segment_bytes,
+            with_headroom: options.essential_bytes.min(capacity / HEADROOM_SHARE),
             frame: Frame::default(),
             spare_entries: Vec::new(),
             failed: false,
@@ -164,8 +170,8 @@ impl Appender {
     pub fn set_limits(&mut self) {
         let live = self.state.segments.read().live_bytes();
         self.segment_bytes = (live / 32).max(self.min_limit).min(MAX_SEGMENT_BYTES);
-        self.room
-            .resize(self.segment_bytes, (live / 256).min(MAX_FOR_ESSENTIALS).max(self.min_limit));
+        let for_essentials = (live / 256).min(MAX_FOR_ESSENTIALS).max(self.min_limit);
+        self.room.resize(self.segment_bytes, for_essentials, self.with_headroom);
         self.size_reserve();
     }
 

@@ -30,6 +30,9 @@ const MAX_LIVE_PERCENT_WHEN_LOW: u64 = 95;
 const MAX_LIVE_PERCENT_WHEN_FULL: u64 = 98;
 /// The same, of its whole length. The rest is then more than the headers of its frames.
 const MAX_LENGTH_PERCENT_WHEN_FULL: u64 = 90;
+/// The headers of moved frames take less than one part in this many of a segment, or than [`MIN_GAIN`] bytes.
+const HEADERS_SHARE: u64 = 1024;
+const MIN_GAIN: u64 = 4096;
 /// A segment is always compacted once one part in this many of its records is dropped. With no such
 /// threshold, a namespace with a record in each segment could have the whole log rewritten at will.
 const DROPPED_SHARE: u64 = 32;
@@ -138,6 +141,11 @@ fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appende
     let has_garbage = (pressure >= Pressure::Low && live * 100 <= all * MAX_LIVE_PERCENT_WHEN_LOW)
         || (pressure >= Pressure::Full && live * 100 <= all * MAX_LIVE_PERCENT_WHEN_FULL)
         || (pressure == Pressure::Critical && live < all);
+    // What a move would leave behind, besides superseded records: old notes, and a longer checkpoint.
+    let has_dead_notes = || {
+        let kept = cost().max(segment.live_bytes() + appender.checkpoint_bytes);
+        kept + (segment.length() / HEADERS_SHARE).max(MIN_GAIN) < segment.length()
+    };
     live == 0
         || segment.has_bad_block.load(Acquire)
         || (segment.name.is_log1() && may_migrate)
@@ -145,6 +153,7 @@ fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appende
         || (pressure >= Pressure::Due && cost() * 100 <= segment.length() * MAX_LIVE_PERCENT)
         // Its garbage may be notes.
         || (pressure >= Pressure::Full && cost() * 100 <= segment.length() * MAX_LENGTH_PERCENT_WHEN_FULL)
+        || (pressure == Pressure::Critical && has_dead_notes())
         // Beside long notes, the new checkpoints may take more than the garbage does.
         || (has_garbage && cost() < segment.length())
 }

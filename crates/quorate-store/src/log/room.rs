@@ -6,6 +6,9 @@
 //!
 //! What compaction needs can grow while the disk is full. Its part then grows only with space that
 //! comes free, and never at the cost of essential commits, which may be what frees some.
+//!
+//! Their part has *headroom*, so that a small store can finish several updates of the largest records. A
+//! store that opens on a full disk may lack that, so it counts only once the reserve has found room for it.
 
 use std::fs::File;
 use std::io;
@@ -52,7 +55,10 @@ pub struct Room {
     secured: u64,
     /// What the compaction under way takes in all. Essential commits must leave that too.
     pledged: u64,
+    /// The part for essential commits, with the headroom that has been found.
     for_essentials: u64,
+    /// The same, with all of its headroom.
+    with_headroom: u64,
     /// What compaction has written since it last freed a segment. It needs that much less.
     pub moved: u64,
     /// What the disk had free when it was last asked, less what the log has taken since.
@@ -70,6 +76,7 @@ impl Room {
             held: 0,
             for_compaction: 0,
             for_essentials: 0,
+            with_headroom: 0,
             moved: 0,
             usual_records: 0,
             most_records: 0,
@@ -94,9 +101,10 @@ impl Room {
         }
     }
 
-    /// Sets the usual length of a segment, and the part for essential commits.
-    pub fn resize(&mut self, segment: u64, for_essentials: u64) {
-        (self.usual_records, self.for_essentials) = (segment, for_essentials);
+    /// Sets the usual length of a segment, and the part for essential commits, without and with headroom.
+    pub fn resize(&mut self, segment: u64, for_essentials: u64, with_headroom: u64) {
+        (self.usual_records, self.with_headroom) = (segment, with_headroom.max(for_essentials));
+        self.for_essentials = self.for_essentials.clamp(for_essentials, self.with_headroom);
     }
 
     /// What it takes to compact a segment with this many bytes of current `records`. Moved records
@@ -153,7 +161,7 @@ impl Room {
     }
 
     fn target(&self) -> u64 {
-        (self.for_compaction + self.for_essentials).next_multiple_of(PAGE)
+        (self.for_compaction + self.with_headroom).next_multiple_of(PAGE)
     }
 
     /// A disk with less than this free is as good as full.
@@ -214,6 +222,8 @@ impl Room {
         let grown = self.grow();
         let left = self.held.saturating_sub(self.for_essentials);
         self.secured = self.secured.max(left).min(self.for_compaction);
+        let found = self.held.saturating_sub(self.for_compaction).min(self.with_headroom);
+        self.for_essentials = self.for_essentials.max(found);
         grown
     }
 

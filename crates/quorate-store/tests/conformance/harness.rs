@@ -16,7 +16,7 @@ use crate::author::{Author, key};
 
 /// Segments are tiny, so that a few commits seal and compact some.
 pub fn options() -> Options {
-    Options { scrub_bytes_per_second: 0, min_segment_bytes: 8 << 10, owner: None }
+    Options { scrub_bytes_per_second: 0, min_segment_bytes: 8 << 10, ..Options::default() }
 }
 
 pub fn open(dir: &Path) -> Opened {

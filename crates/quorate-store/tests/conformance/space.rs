@@ -1,5 +1,6 @@
 //! Running out of space, and reclaiming it.
 
+mod essentials;
 mod long_notes;
 mod upgraded;
 

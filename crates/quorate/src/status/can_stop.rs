@@ -44,8 +44,12 @@ impl Args {
         let is_named = |node: &&Replica| self.servers.contains(&node.name);
         let obstacle = |group| {
             let members = report.nodes.iter().filter(|node| node.group == Some(group));
+            // With more than f full, the group only reads and deletes, which a full member does too.
+            let full = members.clone().filter(|node| node.disk_full).count();
+            let is_full = full > usize::from(report.faults);
             let (named, others): (Vec<_>, Vec<_>) = members.partition(is_named);
-            let unsound: Vec<String> = others.iter().filter_map(|node| why_unsound(node)).collect();
+            let unsound: Vec<String> =
+                others.iter().filter_map(|node| why_unsound(node, is_full)).collect();
             let (left, needed) = (others.len() - unsound.len(), quorum(report));
             (!named.is_empty() && left < needed).then(|| {
                 let left = count(left, "sound member");

@@ -90,12 +90,14 @@ fn full_disks(report: &Report) -> Option<String> {
     })
 }
 
-/// Why a member can't be relied on for a quorum, if it has not just shown that it can.
-pub(super) fn why_unsound(node: &Replica) -> Option<String> {
+/// Why a member can't be relied on for a quorum, if it has not just shown that it can. A full disk is
+/// no reason if its whole group is full.
+pub(super) fn why_unsound(node: &Replica, is_group_full: bool) -> Option<String> {
     let passed = node.read_us.is_some() && node.problem.is_none() && !node.misbehaving;
     let state = if node.misbehaving { "misbehaving".into() } else { label(node.state) };
     let cause = node.problem.as_ref().map(|problem| format!(" ({problem})")).unwrap_or_default();
-    let is_sound = passed && node.state == State::Voting;
+    let is_sound =
+        passed && (node.state == State::Voting || is_group_full && node.state == State::DiskFull);
     (!is_sound).then(|| format!("{} is {state}{cause}", node.name))
 }
 

@@ -253,9 +253,9 @@ fn state(map: &Map, id: NodeId, status: &Status, fault: Option<&Fault>) -> State
         Condition::Voting if matches!(fault, Some(Fault::Failed(_) | Fault::Invalid)) => {
             State::Failing
         }
-        Condition::Voting if status.disk_full => State::DiskFull,
         Condition::Voting if standing.adopting => State::Adopting,
         Condition::Voting if standing.epoch < map.epoch() => State::OldMap,
+        Condition::Voting if status.disk_full => State::DiskFull,
         Condition::Voting if standing.behind => State::Behind,
         Condition::Voting if fault == Some(&Fault::Stale) => State::Stale,
         Condition::Voting => State::Voting,
@@ -344,7 +344,8 @@ mod tests {
     fn a_member_that_is_behind_is_not_relied_on() {
         let mut report = report(|statuses| statuses[0].standing.behind = true);
         report.nodes.iter_mut().for_each(|node| node.read_us = Some(1));
-        let unsound = report.nodes.iter().filter_map(super::super::render::why_unsound);
+        let unsound =
+            report.nodes.iter().filter_map(|node| super::super::render::why_unsound(node, false));
         assert_eq!(Vec::from_iter(unsound), ["s0 is behind"]);
     }
 

@@ -2,14 +2,14 @@
 //! that finds no room can't be taken apart, and would hold up every later one.
 
 use super::space::{Change, Expected, Occupancy, Room, Source};
-use crate::batch::Item;
+use crate::batch::{Batch, Hint, Item};
 use crate::fact::{Fact, Topic};
 use crate::map::slot;
 use crate::record::{Hashed, Key, Namespace, Stamp};
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::{Damaged, Storage, size};
 use crate::time::{Micros, SECOND};
-use crate::wire::{Refusal, Reply};
+use crate::wire::{Refusal, Reply, RequestId};
 
 /// How often repair goes back for skipped records at most. That reads each peer's facts, and its feed
 /// from the bookmark, and a namespace can cause it by filling and freeing its room.
@@ -91,12 +91,16 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Finds room for a record that outranks the one that it holds.
-    pub(crate) fn admit_record(&mut self, key: &Key, length: usize, source: Source) -> Outcome {
+    pub(crate) fn admit_record(&mut self, record: &Hashed, source: Source) -> Outcome {
+        let (key, stamp, length) =
+            (&record.record.key, &record.stamp, record.record.ciphertext.len());
         let occupancy = self.occupancy(key.namespace);
         if occupancy.shortage(size(length)).is_none() {
             return Ok(());
         }
-        let change = self.change(key, length);
+        // It ends an open proposal, as the record of that proposal does.
+        let closes = self.acceptor.open.of_key(key).any(|open| open.stamp() == *stamp);
+        let change = if closes { Change::Halves } else { self.change(key, length) };
         self.draw(&occupancy, (change, source, size(length)))
     }
 
@@ -108,7 +112,7 @@ impl<S: Storage> Replica<S> {
         let source = if is_merge { Source::Merge } else { Source::Repair };
         Ok(self.occupancy(key.namespace).shortage(size(length)).is_none()
             || !self.is_highest(key, &fetched.stamp)?
-            || self.admit_record(key, length, source).is_ok())
+            || self.admit_record(fetched, source).is_ok())
     }
 
     /// Every new segment of the store repeats the open proposals, and compaction can't free them. So as
@@ -126,41 +130,68 @@ impl<S: Storage> Replica<S> {
         self.overdrafts.give_back(namespace, held, self.room());
     }
 
-    /// Finds room for all of a batch. Records that it need not store need none.
+    /// Finds room for all of a batch, or else names the items that have none, so that their writer can sign
+    /// the others again without them. Records that it need not store need none.
     pub(crate) fn admit_batch(
         &mut self,
+        (session, request): (SessionId, RequestId),
         namespace: Namespace,
-        items: &[Item],
+        batch: &Batch,
         stamps: &[Stamp],
     ) -> Outcome {
         self.limit_proposals();
         let mut occupancy = self.occupancy(namespace);
-        let bytes = items.iter().map(|item| size(item.ciphertext.len())).sum();
+        let bytes = batch.items.iter().map(|item| size(item.ciphertext.len())).sum();
         self.check_pace(bytes)?;
         self.expected.arrived(&namespace, bytes);
         if occupancy.shortage(bytes).is_none() {
             return Ok(());
         }
         self.give_back_overdraft(namespace);
-        for (item, stamp) in items.iter().zip(stamps) {
-            let (key, length) = (Key { namespace, id: item.id }, item.ciphertext.len());
-            let is_proposed = self.acceptor.open.of_key(&key).any(|open| open.stamp() == *stamp);
-            let (change, source) = match (item.bid, self.change(&key, length)) {
-                (None, _) if !self.is_highest(&key, stamp)? => continue,
-                // It takes the place of its proposal, which nothing else can free.
-                (None, _) if is_proposed => (Change::Halves, Source::Write),
-                (Some(_), _) if is_proposed => (Change::Replaces, Source::WriteBack),
-                (Some(_), _) if !occupancy.room.can_finish(size(length)) => {
-                    return Err(Refusal::DiskFull.into());
-                }
-                // A proposal frees nothing, and can be made again and again.
-                (Some(_), Change::Halves) => (Change::Replaces, Source::Write),
-                (_, change) => (change, Source::Write),
-            };
-            self.draw(&occupancy, (change, source, size(length)))?;
-            occupancy.used += size(length);
-            occupancy.room = occupancy.room.after(size(length));
+        let (balance, mut refusal, mut items) = (self.overdrafts.balance(namespace), None, vec![]);
+        for (index, (item, stamp)) in (0..).zip(batch.items.iter().zip(stamps)) {
+            let is_adopted = matches!(batch.hint(index), Some(Hint::Adopted(_)));
+            if let Err(error) = self.admit_item(&mut occupancy, item, stamp, is_adopted) {
+                refusal.get_or_insert(error);
+                items.push(index);
+            }
         }
+        let Some(refusal) = refusal else { return Ok(()) };
+        self.overdrafts.refund(balance);
+        if items.len() < batch.items.len() {
+            self.sessions.reply(session, Reply::Unreadable { request, items });
+        }
+        Err(refusal)
+    }
+
+    /// Finds room for one item of a batch, and counts it in `occupancy`.
+    fn admit_item(
+        &mut self,
+        occupancy: &mut Occupancy,
+        item: &Item,
+        stamp: &Stamp,
+        is_adopted: bool,
+    ) -> Outcome {
+        let (key, length) =
+            (Key { namespace: occupancy.namespace, id: item.id }, item.ciphertext.len());
+        let is_proposed = self.acceptor.open.of_key(&key).any(|open| open.stamp() == *stamp);
+        let (change, source) = match (item.bid, self.change(&key, length)) {
+            (None, _) if !self.is_highest(&key, stamp)? => return Ok(()),
+            // It takes the place of its proposal, which nothing else can free.
+            (None, _) if is_proposed => (Change::Halves, Source::Write),
+            (None, change) => (change, Source::Write),
+            (Some(_), _) if is_proposed => (Change::Replaces, Source::Relief),
+            (Some(_), _) if !occupancy.room.can_finish(size(length)) => {
+                return Err(Refusal::DiskFull.into());
+            }
+            // A proposal frees nothing, and can be made again and again.
+            (Some(_), Change::Halves) => (Change::Replaces, Source::Relief),
+            (Some(_), Change::Replaces) if is_adopted => (Change::Replaces, Source::Relief),
+            (Some(_), change) => (change, Source::Proposal),
+        };
+        self.draw(occupancy, (change, source, size(length)))?;
+        occupancy.used += size(length);
+        occupancy.room = occupancy.room.after(size(length));
         Ok(())
     }
 

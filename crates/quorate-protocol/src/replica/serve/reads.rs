@@ -109,7 +109,7 @@ impl<S: Storage> Replica<S> {
             let verified = self.verifier.records(vec![record], &mut self.rng);
             for record in verified.ok_or(Denial::Violation)? {
                 self.check_pace(bytes as u64)?;
-                self.admit_record(&key, record.record.ciphertext.len(), Source::WriteBack)?;
+                self.admit_record(&record, Source::WriteBack)?;
                 self.stage(record)?;
             }
         }

@@ -7,12 +7,13 @@
 //!
 //! | A record that | Is stored |
 //! |---|---|
-//! | Grows its key | Within the overdraft: a quarter for writes and three eighths for small ones, half for repair, all for write-backs |
+//! | Grows its key | Within the overdraft: a quarter for any write, up to seven sixteenths for smaller ones, half for repair, all for write-backs |
 //! | Does not | While half the reserve is left. After that, as much again as the overdraft |
+//! | Is a proposal that is open here already, is adopted, or would halve its key | While a quarter of the reserve is left. After that, as much again as the overdraft |
 //! | Halves its key, as deletes of large values do, closes its open proposal, or comes in a merge | While an eighth of the reserve is left |
 //!
-//! A proposal that is open already may be accepted again within all of the overdraft, so that it can be finished.
-//! For the same reason, a quota never refuses the record that closes it.
+//! Compaction gains little while proposals are open, since each new segment repeats them. So new ones stop
+//! well before the room to finish the open ones is gone, and a quota never refuses the record that closes one.
 //!
 //! Credentials, revocations and decrees have an overdraft of their own, half as large, so that a thief
 //! can't use up the room to revoke it. The last sixteenth of the reserve is the replica's own, so that fences, revocations and evictions go on.
@@ -26,6 +27,9 @@ use crate::wire::Refusal;
 /// The longest ciphertext of a small write. Receipts and aborts are small, and they let a client drop
 /// the large status records that may have used the overdraft up.
 const SMALL: usize = 256;
+/// Past its quarter of the overdraft, a write that is not small may take one part in this many of what is
+/// left of three eighths. So a burst of large writes leaves room for the status records of transactions.
+const WRITE_SHARE: u64 = 16;
 
 /// What a record does to the space that its key takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +56,9 @@ impl Change {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
     Write,
+    Proposal,
+    /// A proposal that leads to more room: it finishes an open one, or would halve its key.
+    Relief,
     Repair,
     WriteBack,
     Merge,
@@ -118,13 +125,31 @@ pub(crate) struct Overdrafts {
     floors: BTreeMap<Namespace, u64>,
     /// Since half the reserve was last left.
     replaced: BTreeMap<Namespace, u64>,
+    /// For [`Source::Relief`], since a quarter of the reserve was last left.
+    relief: BTreeMap<Namespace, u64>,
     /// For facts, since the disk became full.
     facts: BTreeMap<Namespace, u64>,
     /// How many namespaces share the disk.
     namespaces: u64,
 }
 
+/// What one namespace has drawn for records.
+pub(crate) struct Balance(Namespace, [Option<u64>; 3]);
+
 impl Overdrafts {
+    pub(crate) fn balance(&self, namespace: Namespace) -> Balance {
+        let meters = [&self.grown, &self.replaced, &self.relief];
+        Balance(namespace, meters.map(|meter| meter.get(&namespace).copied()))
+    }
+
+    /// Takes back what has been drawn since `balance`, for records that were not stored after all.
+    pub(crate) fn refund(&mut self, Balance(namespace, before): Balance) {
+        let meters = [&mut self.grown, &mut self.replaced, &mut self.relief];
+        for (meter, before) in meters.into_iter().zip(before) {
+            meter.entry(namespace).and_modify(|drawn| *drawn = before.unwrap_or(0).min(*drawn));
+        }
+    }
+
     /// Charges a record of `bytes` that does not fit, or says why it can't be stored. A quota's
     /// overdraft is an eighth of it, and at least `least_overdraft`.
     pub(crate) fn draw(
@@ -139,8 +164,16 @@ impl Overdrafts {
         if keeps(2) || occupancy.room.reserve_left >= reserve_size / 2 {
             self.replaced.clear();
         }
-        let is_unmetered = source == Source::Merge || change == Change::Halves;
-        if (is_unmetered && keeps(8)) || (change != Change::Grows && keeps(2)) {
+        if keeps(4) || occupancy.room.reserve_left >= reserve_size / 4 {
+            self.relief.clear();
+        }
+        let is_unmetered = match (change, source) {
+            (_, Source::Merge) | (Change::Halves, _) => keeps(8),
+            (Change::Replaces, Source::Relief) => keeps(4),
+            (Change::Replaces, _) => keeps(2),
+            (Change::Grows, _) => false,
+        };
+        if is_unmetered {
             return Ok(());
         }
         if !keeps(16) {
@@ -153,13 +186,18 @@ impl Overdrafts {
                 (&mut self.grown, of_disk.min(least_overdraft.max(quota / 8)), shortage)
             }
             (Change::Grows, _) => (&mut self.grown, of_disk, shortage),
+            _ if source == Source::Relief => (&mut self.relief, of_disk, Refusal::DiskFull),
             _ => (&mut self.replaced, of_disk, Refusal::DiskFull),
         };
-        let limit = match source {
-            Source::Write if change == Change::Grows && bytes <= size(SMALL) => limit / 8 * 3,
-            Source::Write if change == Change::Grows => limit / 4,
-            Source::Write | Source::Repair => limit / 2,
-            Source::WriteBack | Source::Merge => limit,
+        let is_small = bytes <= size(SMALL);
+        let limit = match (source, change) {
+            (Source::Write | Source::Proposal, Change::Grows) if is_small => limit / 16 * 7,
+            (Source::Write | Source::Proposal, Change::Grows) => {
+                (limit / 4).max((limit / 8 * 3).saturating_sub(WRITE_SHARE * bytes))
+            }
+            (Source::Proposal, _) if !is_small => limit / 8,
+            (Source::Write | Source::Proposal | Source::Repair, _) => limit / 2,
+            (Source::Relief | Source::WriteBack | Source::Merge, _) => limit,
         };
         let drawn = drawn.entry(occupancy.namespace).or_default();
         if *drawn >= limit {

@@ -195,7 +195,7 @@ impl<S: Storage> Replica<S> {
         if self.staging.is_disk_full() {
             return Err(Refusal::DiskFull.into());
         }
-        self.admit_batch(writer.namespace, &batch.items, &stamps)?;
+        self.admit_batch((account.session, request), writer.namespace, &batch, &stamps)?;
         let (epoch, root) = (self.state.map.epoch(), tree.root());
         let batch = Arc::new(Verified(HashedBatch { writer, batch, stamps, tree }));
         let receipt = Fingerprint::of(&batch_leaf(&root));

@@ -159,12 +159,12 @@ impl<S: Storage> Replica<S> {
         }
         follower.pace.mend_after = self.now.steady;
         for copy in copies {
-            let (key, length) = (copy.record.key, copy.record.ciphertext.len());
+            let key = copy.record.key;
             let is_replaced = self.staging.stamp(&key).is_some();
             if is_replaced {
                 continue;
             }
-            if self.admit_record(&key, length, Source::Merge).is_ok() {
+            if self.admit_record(&copy, Source::Merge).is_ok() {
                 self.staging.records(self.now.steady, key.namespace, [copy.into()]);
                 self.staging.hurry();
             } else {

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::time::Duration;
 
 use quorate_client::{Change, Error, ErrorKind};
 
@@ -34,6 +35,24 @@ fn updates_of_a_large_value_stop_no_other_namespace() {
             eventually("the update is saved", || update().is_ok());
         }
         eventually("a delete is saved", || dev.run("del mine").code == 0);
+    });
+}
+
+#[test]
+fn deletes_go_on_after_a_burst_of_large_updates() {
+    with_own_mounts(|| {
+        let dev = with_small_disks(4, 128);
+        let (_, client) = tenant(&dev);
+        let set = |key: u8, byte| {
+            client.update(format!("k{key}"), move |_| Change::Set(vec![byte; 1_000_000]))
+        };
+        (0..24).for_each(|key| eventually("a key is saved", || set(key, 0).wait().is_ok()));
+        fill_disks(&dev);
+        eventually("a server can be spared", || dev.run("can-stop node-0").code == 0);
+        let hasty = client.clone().with_timeout(Duration::from_secs(2));
+        let overwrite = |key| hasty.update(format!("k{key}"), |_| Change::Set(vec![1; 1_000_000]));
+        Vec::from_iter((1..24).map(overwrite)).into_iter().for_each(|update| drop(update.wait()));
+        eventually("a delete is saved", || hasty.update("k0", |_| Change::Delete).wait().is_ok());
     });
 }
 

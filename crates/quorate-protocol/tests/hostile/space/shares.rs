@@ -1,0 +1,123 @@
+//! What a full namespace may still write once other writes of its own have used their share up.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use quorate_protocol::batch::Hint;
+use quorate_protocol::client::{Operation, Output};
+use quorate_protocol::proposal::Reserve;
+
+use super::*;
+use crate::group::{connected_client, deliver_replies};
+
+/// Member 0 is full, with two fifths of its reserve, and overwrites have spent their overdraft there.
+fn low_on_reserve() -> (Group, Writer) {
+    let mut group = group();
+    let writer = group.writer(1);
+    store(&mut group, &writer, 0..4, 0..30);
+    group.run(2 * SECOND);
+    group.disks[0].set_space(Space { reserve_left: RESERVE * 2 / 5, ..FULL });
+    let overwrite = |counter| write(&mut group, &writer, 0, item(29, counter, VALUE));
+    assert!((2..30).map(overwrite).any(|written| written == Err(Refusal::DiskFull)));
+    (group, writer)
+}
+
+#[test]
+fn a_member_that_takes_no_new_proposal_takes_an_adopted_one() {
+    let (mut group, writer) = low_on_reserve();
+    for key in 0..5 {
+        let (proposal, record) = update(key);
+        assert_eq!(write(&mut group, &writer, 0, proposal.clone()), Err(Refusal::DiskFull));
+        let mut adoption = writer.write(proposal);
+        let Request::Write { batch, .. } = &mut adoption else { unreachable!() };
+        let reserve = Reserve { member: group.node(1), is_oldest: true };
+        Arc::make_mut(batch).hints = vec![(0, Hint::Adopted(reserve))];
+        let caller = writer.call(&mut group, 0);
+        assert_eq!(ask(&mut group, caller, adoption), Ok(()));
+        assert_eq!(write(&mut group, &writer, 0, record), Ok(()));
+    }
+}
+
+#[test]
+fn a_member_that_takes_no_overwrite_takes_the_proposal_of_a_delete() {
+    let (mut group, writer) = low_on_reserve();
+    let emptied = |item| Item { ciphertext: vec![7; TOMBSTONE].into(), ..item };
+    for (proposal, record) in (0..29).map(update) {
+        assert_eq!(write(&mut group, &writer, 0, emptied(proposal)), Ok(()));
+        assert_eq!(write(&mut group, &writer, 0, emptied(record)), Ok(()));
+    }
+}
+
+#[test]
+fn a_write_back_that_closes_a_proposal_has_the_room_of_a_delete() {
+    let mut group = group();
+    let writer = group.writer(1);
+    store(&mut group, &writer, 0..4, 0..2);
+    write(&mut group, &writer, 0, update(0).0).unwrap();
+    group.disks[0].set_space(Space { reserve_left: RESERVE / 2 - 1, ..FULL });
+    let is_spent = |counter| {
+        write(&mut group, &writer, 3, item(1, counter, VALUE)).unwrap();
+        write_back(&mut group, &writer, 1).is_err()
+    };
+    assert!((2..40).any(is_spent));
+    write(&mut group, &writer, 3, update(0).1).unwrap();
+    assert_eq!(write_back(&mut group, &writer, 0), Ok(()));
+}
+
+#[test]
+fn a_burst_of_large_writes_leaves_room_for_a_status_record() {
+    let limits = Limits { quota_overdraft_bytes: 10 * OVERDRAFT, ..Limits::default() };
+    let mut group = Group::tuned(Tuning { limits, ..Tuning::default() });
+    let writer = group.writer(1);
+    order(&mut group, 0, 1, Terms::Quota(0));
+    assert!((0..50).any(|key| write(&mut group, &writer, 0, item(key, 1, VALUE)).is_err()));
+    assert_eq!(write(&mut group, &writer, 0, item(50, 1, 1200)), Ok(()));
+    assert!((51..99).any(|key| write(&mut group, &writer, 0, item(key, 1, 1200)).is_err()));
+    assert_eq!(write(&mut group, &writer, 0, item(99, 1, 168)), Ok(()));
+}
+
+#[test]
+fn a_key_that_has_no_room_fails_no_other_key_of_its_batch() {
+    let mut group = group();
+    let writer = group.writer(1);
+    store(&mut group, &writer, 0..4, 1..9);
+    let (mut client, callers) = connected_client(&mut group);
+    deliver_replies(&mut group, &mut client, &callers);
+    for key in 0..9 {
+        let put = Operation::Put(vec![1; VALUE - 100]);
+        client.submit(group.clock(), 1 + key, id(key as usize), put, group.now + 5 * SECOND);
+    }
+    let (mut saved, mut ended, mut was_shared) = (BTreeSet::new(), 0, false);
+    while ended < 9 {
+        let mut outputs = Vec::new();
+        client.poll(group.clock(), &mut outputs);
+        for output in outputs {
+            match output {
+                Output::Done(token @ 1.., outcome) => {
+                    saved.extend(outcome.ok().map(|_| token - 1));
+                    ended += 1;
+                }
+                Output::Send(_, Request::Hello { .. }) => {}
+                Output::Send(node, request) => {
+                    // The room runs out just after the puts are signed.
+                    if matches!(&request, Request::Write { batch, .. } if batch.items.len() == 9)
+                        && !std::mem::replace(&mut was_shared, true)
+                    {
+                        for member in 0..4 {
+                            order(&mut group, member, 1, Terms::Quota(0));
+                            let grow =
+                                |key| write(&mut group, &writer, member, item(key, 1, VALUE));
+                            assert!((100..120).map(grow).any(|written| written.is_err()));
+                        }
+                    }
+                    let member = (0..4).find(|&member| group.node(member) == node).unwrap();
+                    group.send(callers[member], request);
+                }
+                _ => {}
+            }
+        }
+        deliver_replies(&mut group, &mut client, &callers);
+    }
+    assert!(was_shared);
+    assert_eq!(saved, (1..9).collect());
+}
