@@ -53,6 +53,9 @@ Each of these simpler forms failed on paper.
 | Let the repair after a restore carry as usual | Replicas would refuse it. Its records have a tag of their own, and nobody ignores those |
 | Let a caught write carry itself after the end, as an ordinary creation | Its tag would tell an update beneath it that it was lost, and that one would run twice. It begins again after the sweep, and is unknown during it |
 
+The first form of the sweep could wait for ever, which two of 7,000 new rotating seeds showed (94202665 and 94202730). Carries that no adopter may finish had filled the namespace's room for proposals, so replicas refused
+the sweep's prepares of other keys. A sweep now has room of its own. `a_sweep_finishes_a_carry_while_others_fill_the_room` failed before that.
+
 Working this through showed one more fault. The delete with which a client ends its void put had that put's counter as its tag, so another client's lower put took itself for covered, and reported success on an absent key.
 The delete now has the tag 0. No test shows that one.
 

@@ -2,7 +2,7 @@
 //!
 //! An open proposal may have been chosen, so only a higher record or a closed generation removes it.
 //! A namespace's proposals fill its room, and after that only a writer that adopts an abandoned
-//! proposal can add one, in the reserve of the member that offered it.
+//! proposal can add one, in the reserve of the member that offered it. So can a rotation's sweep.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use super::held::{HeldProposal, in_order};
 use super::key_table::KeyTable;
 use super::logged::LoggedBatches;
 use crate::batch::{BatchEntry, HashedBatch};
+use crate::composite::MAX_BYTES;
 use crate::crypto::Verified;
 use crate::fact::{Fact, Topic};
 use crate::limits::Limits;
@@ -41,6 +42,8 @@ pub(crate) enum Room {
     Reserve(Reserve),
     /// This peer listed it in a merge.
     Merged(NodeId),
+    /// A rotation's sweep proposed it when there was no other room.
+    Sweep,
 }
 
 struct Entry {
@@ -275,6 +278,12 @@ impl OpenProposals {
             Some(&Entry { room: room @ Room::Reserve(own), .. }) if own.is_oldest => Some(room),
             _ => reserve.filter(|r| self.reserve_fits(&namespace, *r, weight)).map(Room::Reserve),
         }
+    }
+
+    /// The further room that a rotation's sweep has. It is as large as what a sweep keeps in flight.
+    pub(crate) fn room_for_sweep(&self, proposal: &HeldProposal) -> Option<Room> {
+        let bytes = self.bytes_in(&proposal.key().namespace, Room::Sweep) + proposal.weight();
+        (bytes <= MAX_BYTES && self.fits_in_total(bytes)).then_some(Room::Sweep)
     }
 
     /// Whether a register may take `proposal`. Its one record needs little room, and with a

@@ -79,7 +79,8 @@ impl<S: Storage> Replica<S> {
     }
 
     /// An update that could not be accepted is refused before it has signed anything. A pursuit, or
-    /// a prepare that will find a proposal to finish, leads to more room.
+    /// a prepare that will find a proposal to finish, leads to more room. So does a sweep, since the room
+    /// may be full of carries that nobody else may finish.
     fn check_proposal_room(
         &mut self,
         &QueuedPrepare { session, key, prepare, .. }: &QueuedPrepare,
@@ -88,7 +89,8 @@ impl<S: Storage> Replica<S> {
         if open.has_room(&key.namespace, 0) {
             return Ok(());
         }
-        let is_new = prepare.pursuit.is_none() && open.first_bid(&key).is_none();
+        let is_sweep = self.verifier.generations(&key.namespace).sweep().owns(&prepare.ballot);
+        let is_new = prepare.pursuit.is_none() && open.first_bid(&key).is_none() && !is_sweep;
         let is_refused = is_new && !open.may_accept(&key.namespace, size_of::<Proposal>());
         self.acceptor.offers.waits(key.namespace, session);
         if is_refused { Err(Refusal::Unfinished.into()) } else { Ok(()) }
@@ -227,7 +229,10 @@ impl<S: Storage> Replica<S> {
                 _ => None,
             };
             let may_fit = !is_register || self.acceptor.open.fits_in_register(&proposal);
-            let room = self.acceptor.open.room_for(&proposal, reserve).filter(|_| may_fit);
+            let open = &self.acceptor.open;
+            let of_sweep =
+                || open.room_for_sweep(&proposal).filter(|_| generations.sweep().owns(&bid.ballot));
+            let room = open.room_for(&proposal, reserve).or_else(of_sweep).filter(|_| may_fit);
             let admitted = match room {
                 _ if !generations.may_accept(&proposal.contents().0, &bid.ballot) => {
                     Err(bid.ballot)

@@ -7,10 +7,12 @@ use quorate_protocol::batch::Item;
 use quorate_protocol::client::{Cipher, Client, Config, Event, Operation, Output, Tuning};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
+use quorate_protocol::limits::Limits;
 use quorate_protocol::listing::{Ending, Listing, Pass};
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::proposal::{Ballot, Bid};
 use quorate_protocol::record::{Key, Version};
+use quorate_protocol::replica;
 use quorate_protocol::rotation::{Decree, Extension, Member, Rotation, Sweep};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
@@ -51,7 +53,10 @@ fn sweeping(group: &Group) -> Decree {
 /// A group that has begun a rotation, and whose members no longer hear each other. The first key may
 /// have a saved record from before.
 fn rotating(has_old_record: bool) -> (Group, Decree) {
-    let mut group = Group::new();
+    rotating_in(Group::new(), has_old_record)
+}
+
+fn rotating_in(mut group: Group, has_old_record: bool) -> (Group, Decree) {
     group.script = Box::new(|_, _, _| 1000 * SECOND);
     let begun = second_generation(&group, false, Extension::implied(2));
     for member in 0..4 {
@@ -187,6 +192,28 @@ fn a_sweep_saves_a_chosen_carry_that_one_member_has_stored() {
     let (mut group, _) = rotating(false);
     assert!([0, 1, 3].into_iter().all(|member| send(&mut group, member, Some(0), "carried")));
     assert!(send(&mut group, 0, None, "carried"));
+    let decree = sweeping(&group);
+    assert!(carry(&mut group, &decree) >= 3);
+}
+
+/// No adopter may finish the carries that fill the room, so the sweep must not wait for one.
+#[test]
+fn a_sweep_finishes_a_carry_while_others_fill_the_room() {
+    let limits = Limits { open_proposal_bytes: 1, ..Limits::default() };
+    let tuning = replica::Tuning { limits, ..Default::default() };
+    let (mut group, _) = rotating_in(Group::tuned(tuning), false);
+    assert!(send(&mut group, 0, Some(0), "carried"));
+    let writer = group.writer(1);
+    let bid = Some(Bid { base: ORIGIN, ballot: Ballot { time: 10, proposer: 0 } });
+    for member in 1..4 {
+        let caller = writer.call(&mut group, member);
+        group.send(caller, writer.ceiling(2, 10));
+        group.send(
+            caller,
+            writer.write(Item { id: id(2), version: CARRIED, bid, ciphertext: "other".into() }),
+        );
+    }
+    group.run(5 * MILLISECOND);
     let decree = sweeping(&group);
     assert!(carry(&mut group, &decree) >= 3);
 }
