@@ -1,10 +1,11 @@
 //! A caller that stops waiting is told the truth, whenever it does so.
 
+use quorate_protocol::client::Operation;
 use quorate_protocol::composite::PATIENCE;
 use quorate_protocol::envelope::Content;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{World, declare, names};
+use crate::world::{Fate, World, declare, is_status, names};
 
 #[test]
 fn a_transaction_that_is_given_up_is_not_applied_or_has_an_id_to_resolve() {
@@ -28,4 +29,24 @@ fn a_transaction_that_is_given_up_is_not_applied_or_has_an_id_to_resolve() {
     }
     outcomes.dedup();
     assert_eq!(outcomes, [Some(false), Some(true), None]);
+}
+
+#[test]
+fn a_commit_that_lands_after_it_was_resolved_as_not_applied_does_nothing() {
+    let mut world = World::new();
+    let (owner, other) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
+    // The first update of the status record adds the entry. Later ones are still on their way.
+    let mut updates = 0;
+    world.fate = Box::new(move |id, operation| {
+        let is_update = is_status(id) && matches!(operation, Operation::Poll(_));
+        updates += usize::from(is_update);
+        if is_update && updates > 1 { Fate::Dangles } else { Fate::Runs }
+    });
+    let id = world.wait(world.set(&owner, "a", (1, None))).unwrap_err().transaction().unwrap();
+    world.pass(20 * MILLISECOND);
+    world.heal();
+    assert_eq!(world.wait(other.resolve(world.deadline(), id)), Ok(false));
+    world.adopt();
+    let seen = world.wait(other.snapshot(world.deadline(), names("a"))).unwrap();
+    assert_eq!(seen[0].content, None);
 }
