@@ -33,6 +33,18 @@ is right about the others. That also ends the last way in which a fast clock sta
 | The simulator, once it wrote deadlines | A member of a merged transaction found what an earlier member had written with a deadline in the past | It waits for the next attempt |
 | An independent tester of clients, a model | `MGET` showed half of two keys to which a transaction had given one deadline. One already had that value, so it was not written and got no mark | Such a key is written if it has no mark |
 
+## What the fix broke
+
+An independent tester of the fix, a model, found these within half an hour.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With one group's clocks 60 ms slow, `MGET` showed half of the keys that had one deadline | A writer deleted a key as soon as its own group had passed the deadline, and the other group still found the twin alive | A writer also lets 100 ms pass, if the key has a mark. An attempt waits for that under its locks, since one with many keys would find another in doubt at each try |
+| A renewal of 300 KB failed 13 times in 14 beside a nearer writer | That writer saw the empty commit, and cleaned up with the old value first | It leaves the cleanup to the owner for one patience |
+
+A get now also waits for a transaction that has *locked* another key which may have expired. The tests are `a_writer_deletes_a_transactions_key_only_once_every_right_clock_agrees` and
+`a_writer_leaves_a_large_renewal_to_its_owner_for_one_patience`, and the mutant is `marked-key-expires-at-once`.
+
 ## Rejected
 
 | Design | Why |

@@ -14,6 +14,9 @@ also in 0.2.0. A backup must know whether such a transaction precedes its instan
 
 A key counts as contended only if its *content* changed. Another reader's lock changes the version too, and two gateways would then keep each other locking a key that nobody writes.
 
+The first version judged deadlines after the last read. An independent tester of the fix, a model, made a transaction take a lease as expired, and read a price that was replaced while the lease was still alive.
+A key must now have expired before that read, or be alive after it. `a_transaction_finds_a_key_expired_only_if_it_was_so_at_its_last_read` shows it, and the mutant is `last-read-outlives-a-key`.
+
 ## Rejected
 
 - **Locking every key that a merged attempt reads.** A setting that all transactions read would become a hot key.

@@ -12,7 +12,7 @@
 use super::executor::Handle;
 use super::transaction::intent;
 use crate::client::{Growth, Operation, Success, Times};
-use crate::envelope::{self, Envelope};
+use crate::envelope::{self, Envelope, Nonce};
 use crate::error::Error;
 use crate::record::{Id, Version};
 use crate::time::{MILLISECOND, Micros, Now};
@@ -39,8 +39,15 @@ pub(super) fn renews(found: Option<&[u8]>, written: Option<&[u8]>) -> bool {
     })
 }
 
+/// Whether a writer may delete a key with this deadline. One that has a mark may expire together with
+/// keys of other groups, so every right clock must agree first.
+pub(super) fn may_delete(deadline: Micros, mark: Option<Nonce>, times: Times) -> bool {
+    if mark.is_some() { times.has_passed_for_all(deadline) } else { times.has_passed(deadline) }
+}
+
 fn has_expired(found: Option<&[u8]>, times: Times) -> bool {
-    deadline_of(found).is_some_and(|deadline| times.has_passed(deadline))
+    let mark = || envelope::unless_plain(found?)?.mark;
+    deadline_of(found).is_some_and(|deadline| may_delete(deadline, mark(), times))
 }
 
 /// The delete that follows a record. It keeps the mark.

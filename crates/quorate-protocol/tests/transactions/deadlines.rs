@@ -196,3 +196,47 @@ fn a_key_that_already_had_a_transactions_deadline_expires_with_its_other_keys() 
     let mark = |name| Envelope::decode(&read(&world, name).found.unwrap()).unwrap().mark;
     assert_eq!(mark(b"lease"), mark(b"other"));
 }
+
+#[test]
+fn a_writer_deletes_a_transactions_key_only_once_every_right_clock_agrees() {
+    for is_transaction in [false, true] {
+        let mut world = World::new();
+        let writer = world.client(true, PATIENCE);
+        world.wait(world.set(&writer, "a b", (1, Some(world.time + SECOND)))).unwrap();
+        world.pass(SECOND);
+        if is_transaction {
+            let read =
+                writer.transact_declared(world.deadline(), declare("a"), |all| all[0].clone());
+            assert_eq!(world.wait(read).unwrap().unwrap().value, None);
+        } else {
+            assert_eq!(get(&mut world, &writer, "a"), Some(false));
+        }
+        world.offset = 90 * MILLISECOND;
+        assert_eq!(get(&mut world, &writer, "b"), Some(false));
+    }
+}
+
+/// The owner stops after its commit, just before the cleanup that writes the value.
+#[test]
+fn a_writer_leaves_a_large_renewal_to_its_owner_for_one_patience() {
+    let (mut world, _, _) = leased(MAX_VALUE);
+    let mut updates = 0;
+    world.fate = Box::new(move |_, operation| {
+        // The first two find the deadline and the renewal, and the third is the lock.
+        updates += usize::from(matches!(operation, Operation::Update(_)));
+        if updates > 3 && matches!(operation, Operation::Update(_)) {
+            Fate::Waits
+        } else {
+            Fate::Runs
+        }
+    });
+    world.start(WRITER, "lease", expire(None));
+    world.pass(50 * MILLISECOND);
+    world.crash();
+    let rival = world.client(true, PATIENCE);
+    let write = world.set(&rival, "lease", (2, None));
+    world.pass(PATIENCE / 2);
+    let found = world.read(id(Space::User, b"lease")).found.unwrap();
+    assert_eq!(Envelope::decode(&found).unwrap().value().unwrap().len(), MAX_VALUE);
+    world.wait(write).unwrap();
+}

@@ -172,3 +172,23 @@ fn known_issue_puts_starve_a_transaction_that_writes_their_key() {
     let call = world.set(&client, "price total", (1, None));
     assert!(under_puts(&mut world, call).is_ok(), "the puts have starved it");
 }
+
+/// The price is the time, so it shows when the transaction took effect.
+#[test]
+fn a_transaction_finds_a_key_expired_only_if_it_was_so_at_its_last_read() {
+    for lifetime in 5..40 {
+        let mut world = World::new();
+        let (client, deadline) =
+            (world.client(true, PATIENCE), world.time + lifetime * MILLISECOND);
+        let content = Some(Content { deadline: Some(deadline), ..Content::string(&b"old"[..]) });
+        let lease = Envelope { content, ..Envelope::plain(b"lease", None) };
+        world.start(0, "lease", Operation::Put(lease.encode()));
+        world.finish().unwrap();
+        let mut keys = declare("lease price");
+        keys[1].may_write = false;
+        let call = client.transact_declared(world.deadline(), keys, |all| all.to_vec());
+        let seen = under_puts(&mut world, call).unwrap().unwrap().value;
+        let price = time(&seen[1].as_ref().unwrap().bytes);
+        assert_eq!(seen[0].is_none(), price >= deadline, "{price} and {deadline}");
+    }
+}

@@ -24,6 +24,7 @@ use crate::envelope::{Content, Envelope, Space, TransactionId};
 use crate::error::{Error, ErrorKind, Reason};
 use crate::map::GroupId;
 use crate::record::Id;
+use crate::rules::clock::CLOCK_AGREEMENT;
 use crate::time::{Micros, Now};
 
 /// How many rounds a transaction that holds a key waits for an older one, before it gives way.
@@ -78,6 +79,15 @@ struct Key {
 }
 
 impl Key {
+    fn is_due(&self, times: Times) -> bool {
+        self.deadline().is_some_and(|deadline| !times.is_before(deadline))
+    }
+
+    fn may_delete(&self, times: Times) -> bool {
+        let mark = self.claim.seen.as_ref().and_then(|seen| seen.mark);
+        self.deadline().is_some_and(|deadline| expiry::may_delete(deadline, mark, times))
+    }
+
     fn deadline(&self) -> Option<Micros> {
         deadline_of(&self.claim.seen.as_ref()?.content)
     }
@@ -235,8 +245,8 @@ impl Attempt {
         self.excuse()?;
         self.unlist_refused_locks(id).await?;
 
-        self.read_last_key().await?;
         self.check_deadlines().await?;
+        self.read_last_key().await?;
         self.run_functions(id, began).await;
         let claimed = self.claimed();
         for (&id, _) in self.keys.iter().filter(|(id, key)| key.has_expired && claimed.contains(id))
@@ -318,10 +328,39 @@ impl Attempt {
         Ok(Some(seen))
     }
 
+    /// Reads the key at whose read the attempt takes effect. The keys that it takes for alive must
+    /// still be so afterwards.
     async fn read_last_key(&mut self) -> Result<(), Halt> {
-        let Some(key) = self.read_last.and_then(|id| self.keys.get_mut(&id)) else { return Ok(()) };
-        key.claim.seen = Some(resolve::get(&self.handle, &key.claim.name).await?);
-        Ok(())
+        let Some(last) = self.read_last else { return Ok(()) };
+        let seen = resolve::get(&self.handle, &self.keys[&last].claim.name).await?;
+        if let Some(timed) = self.timed_key() {
+            let now = self.handle.now();
+            let times = expiry::times(&self.handle, timed, now).await?;
+            for key in self.keys.values().filter(|key| key.is_due(times)) {
+                key.fault.borrow_mut().get_or_insert(Halt::Expiring);
+            }
+        }
+        self.keys.entry(last).and_modify(|key| key.claim.seen = Some(seen));
+        self.excuse()
+    }
+
+    /// One of the members' keys that has a deadline.
+    fn timed_key(&self) -> Option<Id> {
+        self.claimed().into_iter().find(|id| self.keys[id].deadline().is_some())
+    }
+
+    /// Gives newer times, after a short wait, if that ends the doubt about keys that are due by `times`.
+    /// Trying again instead would starve a transaction whose many keys keep expiring.
+    async fn outwait(&self, timed: Id, times: Times) -> Times {
+        let doubtful = self.keys.values().filter(|key| key.is_due(times) && !key.may_delete(times));
+        let Some(latest) = doubtful.filter_map(Key::deadline).max() else { return times };
+        let wait = latest + CLOCK_AGREEMENT - times.earlier;
+        if wait > CLOCK_AGREEMENT * 3 / 2 {
+            return times;
+        }
+        self.handle.sleep_until(self.handle.deadline.min(self.handle.now().steady + wait)).await;
+        let now = self.handle.now();
+        expiry::times(&self.handle, timed, now).await.unwrap_or(times)
     }
 
     /// Takes the locked keys that have expired for absent. That is right once the commit has deleted
@@ -331,16 +370,20 @@ impl Attempt {
     /// The times come after the locks and the entry, so a reader that has found neither has either
     /// found the key alive, or has read earlier clocks.
     async fn check_deadlines(&mut self) -> Result<(), Halt> {
-        let claimed = self.claimed();
-        let is_timed = |id: &&Id| self.keys[id].deadline().is_some();
-        let Some(&timed) = claimed.iter().find(is_timed) else { return Ok(()) };
+        let Some(timed) = self.timed_key() else { return Ok(()) };
         let times = expiry::times(&self.handle, timed, self.handle.now()).await;
+        let times = match times {
+            Ok(first) => Ok((first, self.outwait(timed, first).await)),
+            Err(error) => Err(error),
+        };
         for key in self.keys.values_mut().filter(|key| key.fault.borrow().is_none()) {
-            let Some(deadline) = key.deadline() else { continue };
+            if key.deadline().is_none() {
+                continue;
+            }
             *key.fault.get_mut() = match &times {
                 Err(error) => Some(error.clone().into()),
-                Ok(times) if times.is_before(deadline) => None,
-                Ok(times) if !times.has_passed(deadline) => Some(Halt::Expiring),
+                Ok((first, _)) if !key.is_due(*first) => None,
+                Ok((_, last)) if !key.may_delete(*last) => Some(Halt::Expiring),
                 Ok(_) if key.claim.required.is_some() => Some(Halt::Changed),
                 Ok(_) if !key.claim.locks => Some(Halt::Expired),
                 Ok(_) => {
@@ -665,8 +708,8 @@ impl Attempt {
         }
     }
 
-    /// Commits an entry with no writes, and has the cleanup write the value. Another client's cleanup
-    /// may come first, and keeps the old one. The entry stays until either has, and so readers wait.
+    /// Commits an entry with no writes, and has the cleanup write the value. Once its patience has passed,
+    /// another client's cleanup may come first, and keeps the old one. The entry stays until either has, and so readers wait.
     async fn write_oversized(&self, id: TransactionId) -> Result<Option<Certificate>, Halt> {
         self.decide(id).await?;
         let &key = self.oversized.keys().next().expect("it has a renewal");

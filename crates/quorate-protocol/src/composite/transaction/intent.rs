@@ -83,14 +83,16 @@ impl<'a> Wait<'a> {
         self.handle.now().steady - self.began
     }
 
+    fn has_outlasted(&self, has_entry: bool) -> bool {
+        let (wait, now) = ((self.began, has_entry), self.handle.now());
+        self.handle.with(|it| it.statuses.seems_abandoned(self.id, wait, now))
+    }
+
     /// Pauses before the next look. A writer aborts the transaction once that seems abandoned.
     async fn go_on(&self, has_entry: bool) -> Result<(), Error> {
         let patience = self.id.patience();
         self.handle.pause((self.so_far() / 8).clamp(patience / 2048, patience / 8)).await?;
-        let (wait, now) = ((self.began, has_entry), self.handle.now());
-        if self.handle.may_write()
-            && self.handle.with(|it| it.statuses.seems_abandoned(self.id, wait, now))
-        {
+        if self.handle.may_write() && self.has_outlasted(has_entry) {
             let (id, record) = (self.id, status::id_of(self.handle, self.id.status));
             let abort = async move |handle: &Handle| recovery::abort(handle, id).await.map(drop);
             match share(self.handle, (|it| &mut it.aborts, id.nonce), record, abort).await {
@@ -170,7 +172,9 @@ async fn changed_keys(handle: &Handle, entry: &Entry) -> Result<Rc<[Id]>, Error>
         let now = handle.start(listed.id, Operation::Get).await?;
         let is_same = match listed.is_locked {
             true => {
-                intent_of(&now) == Some(entry.id) || put_of(now.version) == put_of(listed.version)
+                let found = now.found.as_deref();
+                (intent_of(&now) == Some(entry.id) || put_of(now.version) == put_of(listed.version))
+                    && is_alive(listed.id, found).await
             }
             false => {
                 now.version == listed.version && is_alive(listed.id, now.found.as_deref()).await
@@ -209,10 +213,14 @@ pub(super) async fn after_decision<E: From<Error>>(
         let status = status::read(handle, id.status).await?;
         let entry = status.entry(id);
         let writes = entry.and_then(|entry| entry.writes.as_ref());
-        if writes.is_some() || status.is_closed_to(id) {
+        // A commit with no writes leaves a large value for its owner's cleanup to write.
+        let is_owners_turn = writes.is_some_and(Writes::is_empty) && !wait.has_outlasted(true);
+        if !is_owners_turn && (writes.is_some() || status.is_closed_to(id)) {
             break Some(clean(handle, key, id, writes));
         }
-        if entry.is_none() && intent_of(&handle.start(key, Operation::Get).await?) != Some(id) {
+        if (entry.is_none() || is_owners_turn)
+            && intent_of(&handle.start(key, Operation::Get).await?) != Some(id)
+        {
             break None;
         }
         keep_waiting(entry, wait.so_far())?;
