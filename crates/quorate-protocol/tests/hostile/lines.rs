@@ -14,6 +14,7 @@ use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Notice, Prepare, Reply, Request, RequestId, Want};
 
 use crate::group::{self, Caller, Group, id};
+use crate::wired::{STEP, Wired};
 
 const UPDATE: u64 = 1;
 const TURN: Micros = SECOND / 10;
@@ -258,4 +259,33 @@ fn a_forged_put_stands_in_for_no_lower_one() {
 #[test]
 fn a_put_that_is_outranked_gets_its_vote_unchecked_and_is_not_stored() {
     assert_eq!(put_together([1, 3, 2], 2), ([true; 3], 3));
+}
+
+/// A rival beside the members takes a new ballot at every step, and learns leads as a client does.
+/// So each ballot that the distant client takes from its clock is old when it arrives.
+#[test]
+fn a_distant_client_gets_turns_beside_a_near_one_and_their_ballots_stay_near_the_clock() {
+    let mut wired = Wired::new_at(5 * STEP);
+    let writer = wired.group.writer(1);
+    let rival = Vec::from_iter((0..4).map(|member| writer.call(&mut wired.group, member)));
+    let mut lead = 0;
+    for _ in 0..50 {
+        wired.submit(1, Operation::Update(Box::new(|_| Some(vec![1]))));
+        while wired.ended.is_empty() {
+            let wall = wired.group.clock().wall;
+            let (ballot, want) = (Ballot { time: wall + lead, proposer: 0 }, Want::Fingerprint);
+            let prepare = Prepare { id: id(1), ballot, want, turn: 1, pursuit: None };
+            for &caller in &rival {
+                wired.group.send(caller, Request::Prepare { request: wall, prepare });
+                for reply in wired.group.replies(caller) {
+                    if let Reply::Outbid { promised, .. } = reply {
+                        lead = lead.max((promised.time + 1).saturating_sub(wall));
+                    }
+                }
+            }
+            wired.run(STEP);
+        }
+        assert_eq!(wired.finish(1).err(), None);
+    }
+    assert!(lead < SECOND / 4, "{lead}");
 }

@@ -66,6 +66,11 @@ pub struct Wired {
 
 impl Wired {
     pub fn new() -> Self {
+        Self::new_at(0)
+    }
+
+    /// One that has had this delay from the start.
+    pub fn new_at(delay: Micros) -> Self {
         let mut group = Group::new();
         let writer = group.writer(1);
         let callers = (0..4).map(|member| writer.call(&mut group, member)).collect();
@@ -75,7 +80,7 @@ impl Wired {
             group,
             client: Client::new(config, Plain),
             callers,
-            delay: 0,
+            delay,
             up: Way::new(),
             down: Way::new(),
             is_lost: |_, _| false,

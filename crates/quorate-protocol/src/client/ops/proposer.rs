@@ -48,6 +48,8 @@ pub(crate) struct Proposer {
     ballot: Option<Ballot>,
     /// Ballots in a row that failed on the word of f members or fewer.
     preemptions: u32,
+    /// Prepares in a row that f+1 members outbid.
+    late_arrivals: u32,
     /// Turns in a row that were lost while accepting.
     overruns: u32,
     /// Ballots that failed, for any reason, since the last success.
@@ -67,6 +69,7 @@ impl Proposer {
             step: None,
             ballot: None,
             preemptions: 0,
+            late_arrivals: 0,
             overruns: 0,
             losses: 0,
             doublings: 0,
@@ -127,8 +130,17 @@ impl Proposer {
     ) -> Result<Attempt, Cause> {
         self.release(cx);
         cx.check_has_key()?;
+        let above = above.saturating_add(self.head_start(cx));
         let ballot = cx.ballot(above).ok_or(Cause::VersionExhausted)?;
         Ok(self.prepare_under(cx, ballot, pursuit))
+    }
+
+    /// The promise that outbid it is a round trip old when its next ballot arrives. A nearer rival's
+    /// clock has moved on by as much, and would outbid it every time.
+    fn head_start(&self, cx: &mut Context<impl Cipher>) -> Micros {
+        let Some(doublings) = self.late_arrivals.checked_sub(2) else { return 0 };
+        let distance = cx.group(cx.group_of(&self.id)).ranking.distance;
+        distance + ((distance / 8) << doublings.min(3))
     }
 
     /// Prepares in a column, under a new ballot that other keys share.
@@ -178,7 +190,7 @@ impl Proposer {
 
     /// Notes that a quorum promised the ballot.
     pub(crate) fn promised(&mut self) {
-        self.preemptions = 0;
+        (self.preemptions, self.late_arrivals) = (0, 0);
     }
 
     /// Notes that a record was stored, which ends its proposer's turn.
@@ -203,6 +215,8 @@ impl Proposer {
         self.losses += 1;
         self.overruns += u32::from(was_accepting);
         self.preemptions = if preemption.proven == 0 { self.preemptions + 1 } else { 0 };
+        let is_late = !was_accepting && preemption.proven > 0;
+        self.late_arrivals = if is_late { self.late_arrivals + 1 } else { 0 };
         preemption.proven.max(preemption.credible)
     }
 }
