@@ -45,9 +45,8 @@ Five of those six runs passed before the last of these changes. The sixth passed
 
 ## What is left
 
-The smallest part for essential commits is 4 MiB, and a value may have 1 MiB. When that sixth run failed, one member had lost its room, and another held
-two such proposals with no room to accept either again. The namespace then took no update. That did not recur, but nothing rules out the second half.
-So with one member down and values near 1 MiB, a full group may need space from its operator.
+The smallest part for essential commits was 4 MiB, and a value may have 1 MiB. When that sixth run failed, one member had lost its room, and another held
+two such proposals with no room to accept either again. The namespace then took no update. A later tester repeated it with no member out, and [that entry](bug-open-proposals-jam-full-disks.md) has the fix.
 
 A disk that 0.1.0 filled has no reserve at all. [Its own entry](bug-full-disk-of-the-first-release.md) has that case.
 

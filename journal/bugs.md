@@ -28,25 +28,12 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | D10 | A transaction of large values can take a gateway 100 to 250 MiB, where a connection may hold 64. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
 | D5 | An update is never saved if its value takes over 10 s to reach the servers, and a listing gives up a member whose page outlasts the timeout. | [known_issue_an_update_whose_accept_outlasts_its_promise_is_never_saved](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to the last half megabyte refuse deletes until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bug-full-disk-of-the-first-release.md) |
-
-## Left by a fix, with no script
-
-| | Bug | Journal |
-|---|---|---|
-| D1 | With full disks, values near 1 MiB and one member out, two open proposals may stop a namespace's updates. It was seen once | [reserve-takes-the-whole-disk](bug-reserve-takes-the-whole-disk.md) |
-| D8 | A full namespace may refuse the delete of a 0.1.0 key with a long name and a tiny value. Accepted proposals can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md) |
+| D8 | In a full namespace, `quorate del` and the library's `delete` may be refused for a 0.1.0 key with a long name and a tiny value. An update deletes it. | [known_issue_a_put_does_not_delete_a_key_of_the_first_release_that_has_a_long_name](../crates/quorate-protocol/tests/hostile/space/shares.rs) | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md) |
+| Burst at the quota | After a burst of writes has filled a namespace, transactions on values as large as those, or of over about 100 KB, are refused until keys are deleted. | [known_issue_a_burst_leaves_no_room_for_a_status_record_as_large_as_its_writes](../crates/quorate-protocol/tests/hostile/space/shares.rs) | [burst-at-the-quota-stops-transactions](bug-burst-at-the-quota-stops-transactions.md) |
 
 ## Seen once or twice, with no script
 
 - K36: A rotation on an overloaded machine once outlasted the check's 90 s. It was [probably only slow](bug-rotation-outlasts-the-check.md).
-
-## Admitted in the journal or the manual, and not yet settled
-
-A name in brackets is a file in journal/.
-
-| | Bug |
-|---|---|
-| K34 | A hostile writer can fill the replicas that have room, and block the others' merges. A namespace past its overdraft can't read keys on which replicas disagree (quotas) |
 
 ## Limits that stay
 
@@ -89,6 +76,9 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 | K26 | A client whose rounds take over 3 s can be aborted on every try. One pipeline's transactions on one key make about 100 a second, and the excess is refused | [transactions-time-out-together](bug-transactions-time-out-together.md) |
 | K27 | Nothing mends a status record that a stolen writer has corrupted | [status-record-is-never-mended](bug-status-record-is-never-mended.md) |
 | K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks | [deleted-keys-keep-their-memory](bug-deleted-keys-keep-their-memory.md) |
+| D1 | With values near 1 MiB, full disks of under 128 MiB may lack the room to finish open updates | [open-proposals-jam-full-disks](bug-open-proposals-jam-full-disks.md) |
+| D8 | Updates that were accepted before a namespace was full can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md) |
+| K34 | A hostile writer with no quota can fill the replicas that have room, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bug-spent-overdraft-stops-reads-and-merges.md) |
 
 ## Leads that nobody has tried
 

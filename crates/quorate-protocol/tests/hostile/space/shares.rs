@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use quorate_protocol::batch::Hint;
 use quorate_protocol::client::{Operation, Output};
+use quorate_protocol::envelope::Envelope;
 use quorate_protocol::proposal::Reserve;
 
 use super::*;
@@ -76,48 +77,98 @@ fn a_burst_of_large_writes_leaves_room_for_a_status_record() {
     assert_eq!(write(&mut group, &writer, 0, item(99, 1, 168)), Ok(()));
 }
 
-#[test]
-fn a_key_that_has_no_room_fails_no_other_key_of_its_batch() {
-    let mut group = group();
-    let writer = group.writer(1);
-    store(&mut group, &writer, 0..4, 1..9);
-    let (mut client, callers) = connected_client(&mut group);
-    deliver_replies(&mut group, &mut client, &callers);
-    for key in 0..9 {
-        let put = Operation::Put(vec![1; VALUE - 100]);
-        client.submit(group.clock(), 1 + key, id(key as usize), put, group.now + 5 * SECOND);
+/// Runs each operation on the key of its number, through one client, and returns the keys whose operations
+/// succeeded. `on_send` sees each request before its member does.
+fn perform(
+    group: &mut Group,
+    operations: Vec<Operation>,
+    mut on_send: impl FnMut(&mut Group, &Request),
+) -> BTreeSet<u64> {
+    let (mut client, callers) = connected_client(group);
+    deliver_replies(group, &mut client, &callers);
+    let (mut saved, mut running) = (BTreeSet::new(), operations.len());
+    for (key, operation) in (0..).zip(operations) {
+        client.submit(group.clock(), 1 + key, id(key as usize), operation, group.now + 5 * SECOND);
     }
-    let (mut saved, mut ended, mut was_shared) = (BTreeSet::new(), 0, false);
-    while ended < 9 {
+    while running > 0 {
         let mut outputs = Vec::new();
         client.poll(group.clock(), &mut outputs);
         for output in outputs {
             match output {
                 Output::Done(token @ 1.., outcome) => {
                     saved.extend(outcome.ok().map(|_| token - 1));
-                    ended += 1;
+                    running -= 1;
                 }
                 Output::Send(_, Request::Hello { .. }) => {}
                 Output::Send(node, request) => {
-                    // The room runs out just after the puts are signed.
-                    if matches!(&request, Request::Write { batch, .. } if batch.items.len() == 9)
-                        && !std::mem::replace(&mut was_shared, true)
-                    {
-                        for member in 0..4 {
-                            order(&mut group, member, 1, Terms::Quota(0));
-                            let grow =
-                                |key| write(&mut group, &writer, member, item(key, 1, VALUE));
-                            assert!((100..120).map(grow).any(|written| written.is_err()));
-                        }
-                    }
+                    on_send(group, &request);
                     let member = (0..4).find(|&member| group.node(member) == node).unwrap();
                     group.send(callers[member], request);
                 }
                 _ => {}
             }
         }
-        deliver_replies(&mut group, &mut client, &callers);
+        deliver_replies(group, &mut client, &callers);
     }
+    saved
+}
+
+#[test]
+fn a_key_that_has_no_room_fails_no_other_key_of_its_batch() {
+    let mut group = group();
+    let (writer, mut was_shared) = (group.writer(1), false);
+    store(&mut group, &writer, 0..4, 1..9);
+    let puts = (0..9).map(|_| Operation::Put(vec![1; VALUE - 100])).collect();
+    let saved = perform(&mut group, puts, |group, request| {
+        // The room runs out just after the puts are signed.
+        if matches!(request, Request::Write { batch, .. } if batch.items.len() == 9)
+            && !std::mem::replace(&mut was_shared, true)
+        {
+            for member in 0..4 {
+                order(group, member, 1, Terms::Quota(0));
+                let grow = |key| write(group, &writer, member, item(key, 1, VALUE));
+                assert!((100..120).map(grow).any(|written| written.is_err()));
+            }
+        }
+    });
     assert!(was_shared);
     assert_eq!(saved, (1..9).collect());
+}
+
+/// A record of 0.1.0 with this name and no value is as long as a padded one, and its delete is longer.
+const NAME: [u8; 164] = [b'n'; 164];
+
+/// A full namespace that has two such records.
+fn full_of_long_names() -> Group {
+    let mut group = group();
+    let put = || Operation::Put([&NAME[..], &[164, 0, 0, 1]].concat());
+    assert_eq!(perform(&mut group, vec![put(), put()], |_, _| {}).len(), 2);
+    (0..4).for_each(|member| order(&mut group, member, 1, Terms::Quota(0)));
+    group
+}
+
+#[test]
+#[should_panic(expected = "the delete is refused")]
+fn known_issue_a_put_does_not_delete_a_key_of_the_first_release_that_has_a_long_name() {
+    let delete = Operation::Delete(Envelope::plain(&NAME, None).encode());
+    let saved = perform(&mut full_of_long_names(), vec![delete], |_, _| {});
+    assert!(saved.contains(&0), "the delete is refused");
+}
+
+#[test]
+fn an_update_deletes_a_key_of_the_first_release_that_has_a_long_name() {
+    let mut group = full_of_long_names();
+    let update = |value: Option<&'static [u8]>| {
+        Operation::Update(Box::new(move |_| Some(Envelope::plain(&NAME, value).encode())))
+    };
+    let saved = perform(&mut group, vec![update(None), update(Some(b"larger"))], |_, _| {});
+    assert_eq!(saved, BTreeSet::from([0]));
+}
+
+#[test]
+#[should_panic(expected = "the status record is refused")]
+fn known_issue_a_burst_leaves_no_room_for_a_status_record_as_large_as_its_writes() {
+    let (mut group, writer) = over_quota();
+    assert!((50..60).any(|key| write(&mut group, &writer, 0, item(key, 1, VALUE)).is_err()));
+    write(&mut group, &writer, 0, item(70, 1, VALUE)).expect("the status record is refused");
 }

@@ -2,22 +2,24 @@
 
 use std::fs::File;
 use std::io;
-use std::time::Duration;
 
 use quorate_client::{Change, Error, ErrorKind};
 
 use super::{VALUE, open, put_all, tenant, with_own_mounts, with_small_disks};
 use crate::harness::{Dev, Ran, eventually};
 
+fn fill_disk(dev: &Dev, index: usize) {
+    let node = &dev.manifest().nodes[index];
+    let mut ballast = File::create(node.data_dir.join("ballast")).unwrap();
+    // The store may give space back meanwhile.
+    eventually("it is full", || {
+        io::copy(&mut io::repeat(1), &mut ballast).unwrap_err();
+        dev.status_of(&node.name)["state"] == "disk_full"
+    });
+}
+
 fn fill_disks(dev: &Dev) {
-    for node in &dev.manifest().nodes {
-        let mut ballast = File::create(node.data_dir.join("ballast")).unwrap();
-        // The store may give space back meanwhile.
-        eventually("it is full", || {
-            io::copy(&mut io::repeat(1), &mut ballast).unwrap_err();
-            dev.status_of(&node.name)["state"] == "disk_full"
-        });
-    }
+    (0..dev.manifest().nodes.len()).for_each(|index| fill_disk(dev, index));
 }
 
 #[test]
@@ -39,20 +41,14 @@ fn updates_of_a_large_value_stop_no_other_namespace() {
 }
 
 #[test]
-fn deletes_go_on_after_a_burst_of_large_updates() {
+fn a_full_member_is_relied_on_only_in_a_full_group() {
     with_own_mounts(|| {
-        let dev = with_small_disks(4, 128);
-        let (_, client) = tenant(&dev);
-        let set = |key: u8, byte| {
-            client.update(format!("k{key}"), move |_| Change::Set(vec![byte; 1_000_000]))
-        };
-        (0..24).for_each(|key| eventually("a key is saved", || set(key, 0).wait().is_ok()));
-        fill_disks(&dev);
+        let dev = with_small_disks(4, 32);
+        dev.run("put mine v").ok();
+        fill_disk(&dev, 1);
+        assert!(dev.run("can-stop node-0").exits(1).contains("node-1 is disk_full"));
+        fill_disk(&dev, 2);
         eventually("a server can be spared", || dev.run("can-stop node-0").code == 0);
-        let hasty = client.clone().with_timeout(Duration::from_secs(2));
-        let overwrite = |key| hasty.update(format!("k{key}"), |_| Change::Set(vec![1; 1_000_000]));
-        Vec::from_iter((1..24).map(overwrite)).into_iter().for_each(|update| drop(update.wait()));
-        eventually("a delete is saved", || hasty.update("k0", |_| Change::Delete).wait().is_ok());
     });
 }
 

@@ -6,6 +6,7 @@ use super::{Function, Updates};
 use crate::client::context::Context;
 use crate::client::jobs::Completion;
 use crate::client::{Cause, Cipher, Growth};
+use crate::envelope::Envelope;
 use crate::map::GroupId;
 use crate::storage::{grows, size};
 
@@ -26,24 +27,30 @@ impl Updates {
         plaintext: &[u8],
     ) -> Option<Option<Vec<u8>>> {
         let overhead = cx.cipher.overhead();
-        let needed = |old: Option<usize>, new: usize| match old {
+        // The delete of an unpadded record can be the longer of the two, but only by a size class, and once.
+        let is_delete = |new: &[u8]| {
+            Envelope::decode(new).is_some_and(|it| it == Envelope::plain(it.name, None))
+        };
+        let needed = |old: Option<usize>, new: &[u8]| match old {
             None => Growth::Create,
-            Some(old) if grows(size(old), size(new + overhead)) => Growth::Enlarge,
+            Some(old) if grows(size(old), size(new.len() + overhead)) && !is_delete(new) => {
+                Growth::Enlarge
+            }
             Some(_) => Growth::None,
         };
-        if needed(Some(ciphertext.len()).filter(|&old| old > 0), plaintext.len()) == Growth::None {
+        if needed(Some(ciphertext.len()).filter(|&old| old > 0), plaintext) == Growth::None {
             return None;
         }
         let cause = cx.check_known_room(cx.group_of(&self.id)).err()?;
         // Each update has written what the next one found.
-        let (mut next, mut refused, mut first) = (plaintext.len(), Vec::new(), None);
+        let (mut next, mut refused, mut first) = (plaintext, Vec::new(), None);
         for update in self.batched.iter().rev().filter(|it| !matches!(it.function, Function::Read))
         {
             let found = update.found.as_ref().map(Vec::len);
             if update.wrote && needed(found.map(|it| it + overhead), next) > update.growth {
                 refused.push(update.job);
             }
-            (next, first) = (found.unwrap_or(0), Some(&update.found));
+            (next, first) = (update.found.as_deref().unwrap_or_default(), Some(&update.found));
         }
         let found = first.filter(|_| !refused.is_empty())?.clone();
         refused.into_iter().for_each(|job| cx.jobs.report(job, Completion::Failed(cause.clone())));
