@@ -15,6 +15,8 @@ Replicas checked membership only where a signature or a ballot counted. For read
 Once a decree is complete, a replica refuses every request of a credential that lacks the data key. The session stays open, so a running client works again as soon as `share` has run. A client, a listing and `status` report the refusal as
 the missing key. While a rotation is under way, such a credential can still read, as the manual says.
 
+A second tester, a model, showed that `cluster apply` with an offline key then took the refusal for a rival command's lock, and offered `--assume-newest`. It now stops, and names the credential.
+
 We rejected ending the session. A replica that has missed a `share` would turn the new member away before it could offer the decree.
 
 ## Tests

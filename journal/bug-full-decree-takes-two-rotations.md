@@ -15,11 +15,13 @@ A decree lists the members of the previous generation, so that their records ver
 A complete decree that is full takes those members off, as it already did with earlier ones. Their records are void, and a full decree admits any writer's void record, so a restore can still be repaired.
 If the first decree of a rotation has no room for the new credentials, `rotate` shares the key with them once the rotation has ended.
 
+A second tester, a model, showed that the sweep's entry could take the last place from that share. A rotation that needs every place now has no sweep, as the manual says.
+
 We rejected admitting unlisted writers in the previous generation while the rotation is under way. A thief that an earlier rotation dropped could then have its rubbish carried over saved values.
 
 ## Test
 
-`one_rotation_replaces_the_members_of_a_full_decree`, on real processes. It fails under the mutant `full-decree-keeps-the-dropped`.
+`one_rotation_replaces_the_members_of_a_full_decree`, on real processes. It fails under the mutant `full-decree-keeps-the-dropped`. `a_rotation_that_needs_every_place_admits_its_new_member` failed before the second fix.
 
 ## Cost
 

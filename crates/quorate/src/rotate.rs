@@ -95,6 +95,8 @@ struct Session {
     is_news: bool,
     /// Whether the owner has said that a restore undid the last completed rotation.
     is_restored: bool,
+    /// Whether the members to be kept need every place in the decree, so that it has none for a sweep.
+    needs_every_place: bool,
     rotator: Rotator,
     json: bool,
     _lock: lock::Lock,
@@ -121,6 +123,7 @@ impl Session {
             decree,
             is_news: false,
             is_restored: false,
+            needs_every_place: false,
             rotator,
             json: global.json,
             _lock,
@@ -178,7 +181,10 @@ impl Session {
 
     /// Completes the rotation of `last`, with a sweep where that is possible.
     fn complete(&mut self, last: &Decree) -> anyhow::Result<()> {
-        let complete = self.rotator.complete(last).context(STOPPED)?;
+        let complete = match self.needs_every_place {
+            true => self.owner.complete_rotation(last)?,
+            false => self.rotator.complete(last).context(STOPPED)?,
+        };
         self.amend(complete.clone())?;
         if is_sweeping(&complete) {
             pass("swept", |count| self.rotator.sweep(&complete, count))?;
@@ -220,7 +226,11 @@ impl Session {
             {
                 let has_key = |key: &&PublicKey| last.permits(key, last.generation);
                 let members = Vec::from_iter(keep.iter().filter(has_key).copied());
-                (self.rotator.begin(Some(last), &members)?, true)
+                self.needs_every_place = keep.len() + 1 == MAX_MEMBERS;
+                match self.needs_every_place {
+                    true => (self.owner.begin_rotation(Some(last), &members)?, true),
+                    false => (self.rotator.begin(Some(last), &members)?, true),
+                }
             }
             (next, _) => (next?, false),
         };

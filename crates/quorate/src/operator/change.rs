@@ -17,7 +17,7 @@ use quorate_protocol::wire::Refusal::Inapplicable;
 use super::reservation::{Consent, reserve};
 use super::{Ledger, PATIENCE, ServerList, ledger, overrides};
 use crate::output::note;
-use crate::status::{describe_wait, names, phase_name};
+use crate::status::{describe_wait, honest_denial, names, phase_name};
 
 /// The kind of a file that holds an unsigned map.
 pub(super) const DRAFT: &str = "map-draft";
@@ -151,8 +151,13 @@ impl Change {
     }
 
     /// The answers that are reports. Fails if a rival map has so many of a group that this one can
-    /// never have a quorum there.
+    /// never have a quorum there, or if the servers refuse the credential that stands in for the key.
     fn usable(&self, answers: Answers<Status>) -> anyhow::Result<Reports> {
+        if let (Signer::Elsewhere(_), Some(why)) =
+            (&self.signer, honest_denial(self.map(), &answers))
+        {
+            anyhow::bail!("the servers refuse the credential in --config: {why}");
+        }
         let is_forked = |id: &NodeId| answers.get(id) == Some(&Err(Problem::Forked));
         for members in self.map().layout.groups.values() {
             let forked = names(self.map(), members.iter().copied().filter(is_forked));

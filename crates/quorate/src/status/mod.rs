@@ -97,7 +97,7 @@ fn examine(admin: &mut Admin) -> anyhow::Result<Report> {
 }
 
 /// A refusal of the client that f+1 members of one group agree on, so that an honest one is among them.
-fn honest_denial(map: &Map, answers: &Answers<Status>) -> Option<String> {
+pub(crate) fn honest_denial(map: &Map, answers: &Answers<Status>) -> Option<String> {
     map.layout.groups.keys().find_map(|&group| {
         let denial = |node| match answers.get(node)? {
             Err(Problem::Denied(why)) => Some(why.to_string()),

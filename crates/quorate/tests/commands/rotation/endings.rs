@@ -86,3 +86,16 @@ fn one_rotation_replaces_the_members_of_a_full_decree() {
     }
     dev.run("--config old.toml get key").fails(2, "was not given it");
 }
+
+#[test]
+fn a_rotation_that_needs_every_place_admits_its_new_member() {
+    let dev = Dev::start("");
+    let (old, _) = issue(&dev, "old", "writer");
+    fill_the_decree(&dev, &old);
+    issue(&dev, "new", "writer");
+    let (owner, full) = (rotator(&dev).0.own_access().key.public().to_string(), latest(&dev));
+    let members = full.credentials().map(|member| member.key.to_string());
+    let kept = Vec::from_iter(members.filter(|key| ![&old, &owner].contains(&key))).join(" ");
+    dev.run(&format!("namespace rotate {OWNER} --keep new {kept}")).ok();
+    dev.run("--config new.toml put key value").ok();
+}

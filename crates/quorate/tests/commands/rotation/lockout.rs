@@ -15,6 +15,15 @@ fn every_command_of_a_dropped_credential_says_why_it_fails() {
     for command in ["status", &can_stop, "get key", "put key stolen", "list", "export all.jsonl"] {
         dev.run(&format!("--config dropped.toml {command}")).fails(2, "was not given it");
     }
+    // With the operator's key offline, the credential stands in for it.
+    let key = dev.path("cluster/operator/operator.key");
+    std::fs::rename(&key, dev.path("offline.key")).unwrap();
+    let list = dev.path("cluster/operator/servers.toml");
+    let renamed = std::fs::read_to_string(&list).unwrap().replace("node-0", "renamed");
+    std::fs::write(list, renamed).unwrap();
+    let apply = "--config dropped.toml cluster apply --timeout 1s";
+    dev.run(apply).fails(2, "was not given it");
+
     dev.run(&format!("namespace share dropped {OWNER}")).ok();
     dev.run("--config dropped.toml status").ok();
 }
