@@ -20,11 +20,14 @@ A server that has never been a member ignores a stored map of another cluster, s
 | Work out from the map whether a change ever happened | A cluster of two groups has the same ids whether it grew or was founded so |
 | A new note with the slots | Release 0.2.0 would call a newly formatted store damaged |
 
+The first form stored any map. An independent tester of this fix, a model, then formatted all four members of a group again, past epoch 3, and they voted and answered "absent". So `format` does not store a map under which
+the server may already have had keys.
+
 A store that was formatted with no map, or by an earlier release, is judged as before.
 
 ## Cost
 
-A server that is wrongly formatted after it lost its disk is `unproven` at first, as in 0.2.0, until a peer shows it an earlier incarnation. Nothing on the data path changed.
+Founding servers that are formatted only after three corrections of the map still need `salvage`, since they can't be told from that tester's. Nothing on the data path changed.
 
 ## Tests
 

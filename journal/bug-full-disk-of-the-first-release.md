@@ -21,6 +21,9 @@ While a store has segments of `log-1`, a start leaves essential commits half of 
 
 With less than an eighth of the part for essential commits free, which is 512 KiB in a small store, the replica serves reads and refuses deletes. It needs no restart once it is given space.
 
+An independent tester of this fix, a model, showed that the gap is wider. With 3.2 or 4.2 MiB free, deletes in random order stopped after 1,200 of 19,555. Compaction must move a whole old segment's live records, and scattered
+deletes had spent their room before any segment was empty enough. With 5 MiB free, or in key order, all passed. There was no time to try a fix.
+
 If no byte is free and every record is current, as in the script, there is no fix. A delete must be on the disk before its record may be destroyed, and nothing else there can be spared.
 A disk that also holds garbage could be freed in principle. These were not built:
 

@@ -29,3 +29,9 @@ Once a minute, a monitored gateway opens one more session to each replica, lists
 ## Tests
 
 `liar_metrics` in `crates/quorate-lab/tests/cluster` runs the three liars as real processes, and `deploy/alerts.test.yml` has the rule.
+
+## What a tester then found
+
+An independent tester of this fix, a model, gave a gateway a credential that had not been shared, and all four honest servers failed its checkup. Now nobody fails in a group where more than f would.
+
+One honest server also fails while a full disk, a quota or an unfinished rotation keeps it behind. That is left, since it does show old records, and a liar could claim any of those causes. The manual names them beside the alert.

@@ -41,8 +41,11 @@ impl Checkups {
         if !latest.is_running && latest.ended.is_none_or(|ended| ended.elapsed() >= REST) {
             let (map, access, shared) = (map.clone(), self.access.clone(), self.latest.clone());
             let check = move || {
-                let found = Admin::as_client(map, &access).map(|mut it| it.checkup(PATIENCE));
+                let found =
+                    Admin::as_client(map.clone(), &access).map(|mut it| it.checkup(PATIENCE));
                 let failed = found.as_ref().map(failed_in).unwrap_or_default();
+                let groups = map.layout.groups.keys().map(|&group| map.layout.members(group));
+                let failed = outvoted(&failed, groups, map.faults());
                 *shared.lock().unwrap() =
                     Latest { failed, ended: Some(Instant::now()), is_running: false };
             };
@@ -60,4 +63,29 @@ fn failed_in(checkup: &Checkup) -> BTreeSet<NodeId> {
             || matches!(checkup.statuses[node], Err(Problem::Refused(_)))
     };
     checkup.statuses.keys().filter(has_failed).copied().collect()
+}
+
+/// Those that have `failed` in groups where at most so many have. More can't all be liars, so they
+/// refuse the gateway's credential.
+fn outvoted<'a>(
+    failed: &BTreeSet<NodeId>,
+    groups: impl Iterator<Item = &'a [NodeId]>,
+    faults: usize,
+) -> BTreeSet<NodeId> {
+    let of = |members: &[NodeId]| {
+        Vec::from_iter(members.iter().copied().filter(|it| failed.contains(it)))
+    };
+    groups.map(of).filter(|failed| failed.len() <= faults).flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nobody_is_blamed_in_a_group_where_more_than_f_fail() {
+        let nodes = [0, 1, 2, 3, 4, 5, 6, 7].map(NodeId);
+        let failed = BTreeSet::from([1, 4, 5, 6, 7].map(NodeId));
+        assert_eq!(outvoted(&failed, nodes.chunks(4), 1), BTreeSet::from([NodeId(1)]));
+    }
 }

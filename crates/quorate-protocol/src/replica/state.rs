@@ -332,7 +332,13 @@ pub fn logged_proposals(storage: &impl Storage) -> Result<Vec<Proposal>, Damaged
 /// The `map` of that time shows which slots the server had from the start. Without it, a later map
 /// can't tell the server's first start from the restore of a copy.
 pub fn format(key: &PublicKey, map: Option<&Map>) -> Commit {
-    let identity = Name::Identity.set(&Identity::new(*key, Condition::Unproven));
-    let map = map.map(|map| Name::Map.set(map.signed()));
-    Commit { notes: [identity].into_iter().chain(map).collect(), ..Commit::default() }
+    let identity = || Identity::new(*key, Condition::Unproven);
+    // A member of a cluster that has changed may have had keys, which its format has destroyed.
+    let is_new =
+        |map: &&Map| State::first((*map).clone(), identity()).identity.condition != Condition::Lost;
+    let map = map.filter(is_new).map(|map| Name::Map.set(map.signed()));
+    Commit {
+        notes: [Name::Identity.set(&identity())].into_iter().chain(map).collect(),
+        ..Commit::default()
+    }
 }

@@ -37,8 +37,17 @@ fn a_cluster_whose_map_was_corrected_three_times_starts_by_itself() {
         ledger.sign(body, &key).unwrap();
     }
     starts_by_itself(&dev);
+
+    // They may have had keys by now, so their empty stores must not pass for whole ones.
     format_anew(&dev);
-    starts_by_itself(&dev);
+    let nodes = dev.manifest().nodes;
+    let _running: Vec<_> = nodes.iter().map(|node| dev.restart(node)).collect();
+    eventually("all are lost", || {
+        let states =
+            Vec::from_iter(nodes.iter().map(|it| dev.status_of(&it.name)["state"].clone()));
+        assert!(states.iter().all(|state| state != "voting"), "{states:?}");
+        states.iter().all(|state| state == "lost")
+    });
 }
 
 #[test]
