@@ -90,6 +90,8 @@ pub struct Change {
     ledger: Ledger,
     admin: Admin,
     signer: Signer,
+    /// The servers that are being dropped on the operator's word that they have never run.
+    unstarted: BTreeSet<NodeId>,
 }
 
 impl Change {
@@ -97,7 +99,8 @@ impl Change {
     pub fn connect(ledger: Ledger, signer: Signer) -> anyhow::Result<Self> {
         // Starting one map back reaches the servers that the newest drops.
         let start = ledger.previous().unwrap_or_else(|| ledger.newest().clone());
-        let mut change = Self { ledger, admin: signer.admin(start)?, signer };
+        let mut change =
+            Self { ledger, admin: signer.admin(start)?, signer, unstarted: BTreeSet::new() };
         change.offer()?;
         Ok(change)
     }
@@ -124,12 +127,20 @@ impl Change {
         let draft = placement::swap_unstarted(self.map(), &list.servers)?;
         if let Some(draft) = &draft {
             ledger::refuse_removed_keys(self.ledger.home(), self.map(), draft)?;
-            let dropped = self.reports()?.into_keys().filter(|id| !draft.nodes.contains_key(id));
-            if let Some(name) = names(self.map(), dropped).first() {
-                anyhow::bail!("{name} has started, and may hold writes; keep it in the list");
-            }
+            let dropped = self.map().nodes.keys().filter(|id| !draft.nodes.contains_key(id));
+            self.unstarted = dropped.copied().collect();
+            let answered = self.reports()?.into_keys();
+            self.expect_unstarted(answered)?;
         }
         self.drive(draft, pace)
+    }
+
+    fn expect_unstarted(&self, answered: impl Iterator<Item = NodeId>) -> anyhow::Result<()> {
+        let started = answered.filter(|id| self.unstarted.contains(id));
+        if let Some(name) = names(self.map(), started).first() {
+            anyhow::bail!("{name} has started, and may hold writes; keep it in the list");
+        }
+        Ok(())
     }
 
     fn check_swap(&mut self, draft: &MapBody) -> anyhow::Result<()> {
@@ -211,15 +222,17 @@ impl Change {
             let Some(reached) = self.confirm_newest(&body, needs_quorum, deadline)? else {
                 return Ok(Some(Outcome::TimedOut));
             };
+            self.expect_unstarted(reached.keys().copied())?;
             let Signer::Here(key) = &self.signer else {
                 let path = self.ledger.home().draft_file();
                 quorate_files::write_public(&path, DRAFT, &body)?;
                 return Ok(Some(Outcome::NeedsSignature(path)));
             };
             let epoch = body.epoch();
-            match reserve(&mut self.admin, (&self.ledger, key), &reached, &body, consent) {
+            match reserve(&mut self.admin, (&self.ledger, key), &reached, &body, consent)? {
                 Some(reserved) if reserved == body => {
                     self.ledger.sign(body, key)?;
+                    self.unstarted.clear();
                     return self.offer().map(|()| None);
                 }
                 Some(rival) => {

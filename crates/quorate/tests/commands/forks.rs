@@ -5,7 +5,16 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 
 use crate::changes::{copy_directory, edit};
-use crate::harness::{Dev, eventually, run};
+use crate::harness::{Dev, empty, eventually, kill, run};
+
+/// Runs `line` in a copy of the cluster's directory, until it has reserved and signed its first map.
+pub fn interrupt(dev: &Dev, line: &str) {
+    let dying = dev.path("dying");
+    copy_directory(&dev.path("cluster/operator"), &dying);
+    // No file that Quorate writes replaces a link, so the command fails once it has signed.
+    symlink("nowhere", dying.join(".signing")).unwrap();
+    run(&dying, line).fails(2, ".signing");
+}
 
 /// Has the cluster's directory sign a map that no server gets. Returns a copy from before that, whose list
 /// has another edit.
@@ -14,11 +23,7 @@ fn sign_and_die(dev: &Dev) -> PathBuf {
     edit(dev, |servers| servers[0].provider = "second".into());
     copy_directory(&operator, &copy);
     edit(dev, |servers| servers[0].provider = "first".into());
-    let dying = dev.path("dying");
-    copy_directory(&operator, &dying);
-    // No file that Quorate writes replaces a link, so the command fails once it has signed.
-    symlink("nowhere", dying.join(".signing")).unwrap();
-    run(&dying, "cluster apply").fails(2, ".signing");
+    interrupt(dev, "cluster apply");
     assert_eq!(dev.run("status --json").json()["epoch"], 1);
     copy
 }
@@ -57,4 +62,22 @@ fn a_command_that_died_after_its_reservation_is_resumed() {
     sign_and_die(&dev);
     dev.run("cluster apply").ok();
     assert!(dev.run("cluster show").ok().contains("first"));
+}
+
+#[test]
+#[should_panic(expected = "it signed a rival")]
+fn known_issue_rebuilt_servers_forget_a_reservation() {
+    let dev = Dev::start("--gateways 0");
+    let copy = sign_and_die(&dev);
+    let rebuild = |name| {
+        let node = dev.node(name);
+        kill(node.pid);
+        empty(&node.data_dir);
+        let process = dev.restart(&node);
+        eventually("it votes", || dev.run("cluster status --strict").code == 0);
+        process
+    };
+    let _rebuilt = ["node-0", "node-1", "node-2"].map(rebuild);
+    run(&copy, "cluster apply");
+    assert!(!run(&copy, "cluster show").ok().contains("second"), "it signed a rival");
 }

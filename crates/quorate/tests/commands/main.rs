@@ -18,6 +18,7 @@ mod operator_slips;
 mod recovery;
 mod released;
 mod reruns;
+mod reserved_drafts;
 mod restored;
 mod rotation;
 mod slips;

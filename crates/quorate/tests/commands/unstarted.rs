@@ -13,7 +13,7 @@ use crate::operator_slips::{configure, free_address, serve};
 
 const KEYS: usize = 12;
 
-fn node(dev: &Dev, name: String, address: String) -> Node {
+pub fn node(dev: &Dev, name: String, address: String) -> Node {
     let key = dev.run(&format!("keygen {name}.key")).ok().parse().unwrap();
     Node { provider: name.clone(), name, key, address }
 }
