@@ -16,7 +16,7 @@ The lock lives in a session, and the signed map outlives it. A second gap lay be
 Before it signs, a command has the servers *reserve* the epoch for its draft. A server keeps the first draft that it is given, on its disk, until it gets a newer map. The draft is signed under another domain than a map, so a
 liar can neither invent one nor pass it off as a map. A command's first map needs 2f+1 reservations in every group, and its later maps 2f+1 in one group. Any two such sets share an honest server.
 
-A command that can't reserve its own draft reserves and signs the one that it is shown. So a dead directory blocks nothing, and its map is the same whoever signs it. Each reservation is first asked for as a trial,
+A command that can't reserve its own draft reserves and signs the one that it is shown, [unless that concerns a switch](bug-stale-draft-is-signed.md). So a dead directory blocks nothing, and its map is the same whoever signs it. Each reservation is first asked for as a trial,
 since a second draft on the remaining servers could leave neither with a quorum. If that still happens, `--assume-newest` signs one of the drafts that the servers show.
 
 | Rejected | Why |
@@ -24,7 +24,7 @@ since a second draft on the remaining servers could leave neither with a quorum.
 | Have the first directory look for a rival before it hands its map out | It does nothing about a liar that got the map first |
 | Reserve only a digest | A second directory could not finish the map, so a dead laptop would need an override |
 | Paxos with ballots | The lock already keeps live commands apart, and a split needs two interrupted commands |
-| Keep the reservation as a fact, which merges carry | Peers of 0.2.0 could not be shown it. A server that loses its disk forgets its reservation, and so counts among the f for that one epoch |
+| Keep the reservation as a fact, which merges carry | Peers of 0.2.0 could not be shown it. A server that loses its disk forgets its reservation, which is [an open bug](bug-rebuilt-servers-forget-a-reservation.md) |
 
 ## What no fix can cover
 

@@ -18,6 +18,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | C2 | A running replica that is cut off from its peers during a revocation still takes the revoked writer's put, and later spreads it. | [cut_off_replica_takes_a_revoked_writers_put](../tests/known-issues/gaps/cut_off_replica_takes_a_revoked_writers_put.py) | [returning-replica-admits-a-revoked-writer](bug-returning-replica-admits-a-revoked-writer.md) |
+| Forked map | Two operator directories can fork the map if a command is killed just after signing, and servers that reserved its epoch then lose their disks. | [known_issue_rebuilt_servers_forget_a_reservation](../crates/quorate/tests/commands/forks.rs) | [rebuilt-servers-forget-a-reservation](bug-rebuilt-servers-forget-a-reservation.md) |
 
 ## Stalls and limits that don't hold
 
