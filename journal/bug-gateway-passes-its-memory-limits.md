@@ -23,8 +23,10 @@ Queueing a command now copies it once more. A crowd on a value of 1 MiB is serve
 
 An `EXISTS` that had to read its keys again, because a transaction had written one, went through `multi_get`, and held every value. A tester of the fix, a model, showed it with 150 values of 1 MB.
 
-It now keeps only whether each key is present. It reads 16 MiB at a time, judging by the largest value that its first gets found. The tester's script now grows the gateway by 28 to 31 MiB, where it took 313. It still reads the 150 MB three times, and ran out of time in one of three runs on a busy machine.
+It now keeps only whether each key is present. It reads 16 MiB at a time, judging by the value that each of its first gets found. The tester's script now grows the gateway by 28 to 31 MiB, where it took 313. It still reads the 150 MB three times, and ran out of time in one of three runs on a busy machine.
 `a_test_of_presence_reads_few_keys_at_once_and_shows_no_half_of_a_transaction` fails without that window. Such an `EXISTS` has one timeout for its second reading, where it had one for each 1,024 keys.
+
+At first it judged every key by the largest. A tester, a model, showed that one value of 1 MB among 1,500 small ones then made it time out, 10 ms from the servers. `one_large_value_does_not_slow_a_test_of_many_keys_presence` pins that.
 
 An `MGET` reads again only values whose reply has already fitted.
 

@@ -1,5 +1,6 @@
 //! Reads many keys through a sliding window, and again if they may show half of a transaction.
 
+use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
@@ -32,13 +33,17 @@ pub struct MultiGet {
 
 impl Client {
     /// Like [`multi_get`](Self::multi_get), for the gateway's `EXISTS`. It has one timeout, and
-    /// holds only the values of the keys that it reads `at_once`.
+    /// holds only 16 MiB of values, if they have these `sizes`.
     #[doc(hidden)]
-    pub fn presence(&self, names: Vec<Vec<u8>>, at_once: usize) -> Spawned<Vec<bool>> {
+    pub fn presence(
+        &self,
+        names: Vec<Vec<u8>>,
+        sizes: BTreeMap<Vec<u8>, usize>,
+    ) -> Spawned<Vec<bool>> {
         self.spawner().presence(
             Now::read().steady.saturating_add(self.timeout_micros()),
             names,
-            at_once,
+            sizes,
         )
     }
 }

@@ -143,6 +143,16 @@ impl Action {
         }
     }
 
+    /// Whether it may make a key outlive its deadline, unless it is blind. The client then runs a transaction.
+    pub(crate) fn may_renew(&self) -> bool {
+        match self {
+            Self::Write { value: Some(_), condition, expiry, .. } => {
+                *condition != Condition::Absent && *expiry != Expiry::Keep
+            }
+            _ => matches!(self, Self::Expire { .. }),
+        }
+    }
+
     /// The cheapest operation that serves it, once it has the time.
     pub(crate) fn method(&self) -> Method {
         match self {

@@ -13,7 +13,6 @@ use crate::resp::Reply;
 use crate::steps::Outcome;
 use crate::store::Failure;
 use crate::transaction::{Transaction, Watched};
-use crate::window::reads_at_once;
 
 /// How much the keys of a transaction may hold. It is more than fits in a reply.
 const MAX_HELD: usize = 32 << 20;
@@ -115,7 +114,8 @@ async fn get_all(client: Client, keys: Vec<Bytes>, mend: &Mend) -> Values {
         return values.into_iter().map(|value| Ok(value?.map(Bytes::from))).collect();
     }
     let names = keys.into_iter().map(Vec::from).collect();
-    let presence = client.presence(names, reads_at_once(mend.largest)).await?;
+    let sizes = mend.keys.iter().map(|key| key.to_vec()).zip(mend.sizes.iter().copied());
+    let presence = client.presence(names, sizes.collect()).await?;
     Ok(presence.into_iter().map(|is_present| is_present.then(Bytes::new)).collect())
 }
 

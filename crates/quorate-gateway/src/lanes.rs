@@ -33,7 +33,7 @@ const FENCED: &str = "an earlier write to this key in the pipeline may yet take 
 const EXPIRED: &str = "the timeout passed before the gateway could start the command";
 pub(crate) const OVERDUE: &str = "the timeout passed before the replicas answered";
 pub(crate) const NO_ROOM: &str = "the gateway has no memory left for the reply";
-/// An operation's tag is its first step's id times this, plus its method.
+/// An operation's tag is its first step's id times this, plus the method that the window counts it as.
 const METHODS: u64 = Method::ALL.len() as u64;
 const MAX_UNSETTLED: usize = 4096;
 
@@ -205,7 +205,9 @@ impl<S: Store> Lanes<S> {
             let step = &self.steps[id];
             let room =
                 if step.action.returns_value() && id >= oldest_end { room } else { usize::MAX };
-            let verdict = self.window.judge(step.method(), room, self.deadlines.is_long());
+            let may_renew = self.may_renew(id);
+            let verdict =
+                self.window.judge(step.method(), may_renew, room, self.deadlines.is_long());
             if verdict != Verdict::Open {
                 if verdict == Verdict::Full || self.deadlines.may_take_long() {
                     self.deadlines.hold_back(self.steps.ids().end);
@@ -285,6 +287,16 @@ impl<S: Store> Lanes<S> {
         }
     }
 
+    /// Whether the operation of a lane's first step may be a renewal, which the client runs as a transaction.
+    fn may_renew(&self, first: StepId) -> bool {
+        let mut updates = self
+            .steps
+            .lane(first)
+            .take_while(|(_, step)| step.method().can_ride_on(Method::Update));
+        self.steps[first].method() == Method::Update
+            && updates.any(|(_, step)| step.action.may_renew())
+    }
+
     /// Why a step may never start, if it may not. One whose deadline is `hurried` has too little time.
     fn obstacle(&self, id: StepId, hurried: Instant) -> Option<&'static str> {
         let step = &self.steps[id];
@@ -345,9 +357,10 @@ impl<S: Store> Lanes<S> {
             Method::Overwrite => Operation::Overwrite(make_batch()),
             Method::Update => Operation::Update(make_batch()),
         };
+        let counted = if self.may_renew(id) { Method::Call } else { method };
         let queue = self.queue.get_or_insert_with(|| self.store.queue());
-        queue.push(id * METHODS + method as u64, &first.key, operation, deadline);
-        self.window.started(method, size);
+        queue.push(id * METHODS + counted as u64, &first.key, operation, deadline);
+        self.window.started(counted, size);
         self.steps[id].state =
             State::Running(Run { last, method, oldest_end, batch, began, deadline });
         deadline
@@ -363,8 +376,8 @@ impl<S: Store> Lanes<S> {
     ) {
         let found_bytes = found.as_ref().map_or(0, |value| value.bytes.len());
         self.window.saw(provenance.map_or(found_bytes, |it| it.bytes_read().max(found_bytes)));
-        let step = &mut self.steps[first];
         let has_deadline = found.as_ref().is_some_and(|value| value.deadline.is_some());
+        let step = &mut self.steps[first];
         if has_deadline && step.action.needs_time() && step.reading.is_none() {
             // It went without the time, and needs that after all.
             step.needs_time = true;

@@ -13,8 +13,8 @@ pub(crate) struct Mend {
     pub(crate) keys: Vec<Bytes>,
     /// If not, an empty value stands for each that is present.
     pub(crate) wants_values: bool,
-    /// The longest value that its gets found. A rider has none, since its values fit in memory.
-    pub(crate) largest: usize,
+    /// The length of the value that each get found. A rider has none, since its values fit in memory.
+    pub(crate) sizes: Vec<usize>,
 }
 
 pub(crate) type Values = Result<Vec<Option<Bytes>>, Failure>;
@@ -75,8 +75,11 @@ mod tests {
 
     #[tokio::test]
     async fn a_key_that_is_named_twice_is_read_once() {
-        let mend =
-            Mend { keys: ["a", "b", "a"].map(Bytes::from).into(), wants_values: true, largest: 0 };
+        let mend = Mend {
+            keys: ["a", "b", "a"].map(Bytes::from).into(),
+            wants_values: true,
+            sizes: Vec::new(),
+        };
         let get_all = async |keys: Vec<Bytes>| {
             assert_eq!(keys, ["a", "b"]);
             Ok(vec![Some("1".into()), None])
@@ -89,7 +92,7 @@ mod tests {
         let mends = [true, false, true, true].map(|wants_values| Mend {
             keys: vec!["a".into()],
             wants_values,
-            largest: 0,
+            sizes: Vec::new(),
         });
         for (values, agreed) in [
             ([Some("new"), Some(""), Some("new"), Some("new")], 4),
@@ -106,7 +109,7 @@ mod tests {
         let mends = ["b", "c", "d", "e"].map(|own| Mend {
             keys: vec!["a".into(), own.into()],
             wants_values: true,
-            largest: 0,
+            sizes: Vec::new(),
         });
         let results = ["new", "new", "old", "new"].map(|a| Ok(vec![Some(a.into()), None]));
         let agreed = Reply::Array(vec![Reply::text("new"), Reply::Null]);

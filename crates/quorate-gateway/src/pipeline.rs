@@ -147,7 +147,7 @@ impl<S: Store> Pipeline<S> {
                     let mend = Mend {
                         keys: keys.into(),
                         wants_values: action.returns_value(),
-                        largest: 0,
+                        sizes: Vec::new(),
                     };
                     self.lanes.push_call(Call::Mend(vec![mend]), arrived)
                 });

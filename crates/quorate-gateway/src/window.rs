@@ -26,16 +26,14 @@ const SHARED_BYTES: usize = 64 << 20;
 /// What a connection may have in flight however busy the others are.
 const ASSURED_BYTES: usize = 64 << 10;
 
+/// A renewal reads its value twice, and writes it three times, once into a status record that others share.
+const RENEWAL_COPIES: usize = 16;
+
 /// How many operations a long pipeline has in flight at first, and at most.
 const WIDTHS: (usize, usize) = (16, CONNECTION_BYTES / LEAST_BYTES);
 const LEAST_LOAD: usize = 32 * load(Method::Update);
 const FIRST_LOAD: usize = 512 * load(Method::Update);
 const MOST_LOAD: usize = 8192 * load(Method::Update);
-
-/// How many values of this size one connection may read at once.
-pub(crate) fn reads_at_once(size: usize) -> usize {
-    CONNECTION_BYTES / size.max(LEAST_BYTES)
-}
 
 /// Roughly what an operation costs the cluster.
 const fn load(method: Method) -> usize {
@@ -139,13 +137,23 @@ impl Window {
 
     /// Judges one more operation, if its reply and those of the running ones have `room` bytes. A
     /// connection's first operation is never crowded out.
-    pub(crate) fn judge(&mut self, method: Method, room: usize, is_long: bool) -> Verdict {
+    pub(crate) fn judge(
+        &mut self,
+        method: Method,
+        may_renew: bool,
+        room: usize,
+        is_long: bool,
+    ) -> Verdict {
+        let copies = if may_renew { RENEWAL_COPIES } else { 1 };
         let (count, size) = (self.running + 1, self.recent.max(self.assumed));
         let overruns = |size: usize| count > 1 && count * size.max(LEAST_BYTES) > self.limits.0;
         self.wants_load = count > 1 && self.load + load(method) > self.limits.1;
         if count * size > room || (self.recent > LEAST_BYTES && overruns(self.recent)) {
             Verdict::Full
-        } else if overruns(size) || self.wants_load || (is_long && count > self.width) {
+        } else if overruns(size.max(copies * self.recent))
+            || self.wants_load
+            || (is_long && count > self.width)
+        {
             Verdict::Crowded
         } else {
             Verdict::Open

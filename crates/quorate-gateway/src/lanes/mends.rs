@@ -62,7 +62,7 @@ impl<S: Store> Lanes<S> {
             let own = Mend {
                 keys: gets.clone().map(|get| self.steps[get].key.clone()).collect(),
                 wants_values: self.steps[gets.start].action != Action::Exists,
-                largest: 0,
+                sizes: Vec::new(),
             };
             let place = *places.entry(own.clone()).or_insert(mends.len());
             if place == mends.len() {
@@ -79,7 +79,7 @@ impl<S: Store> Lanes<S> {
             riders.clear();
         }
         let gets = mend - mends[0].keys.len() as StepId..mend;
-        mends[0].largest = gets.map(|get| self.steps[get].found_bytes).max().unwrap_or(0);
+        mends[0].sizes = gets.map(|get| self.steps[get].found_bytes).collect();
         let join = self.joins.get_mut(&mend).expect("it has a call");
         (join.call, join.riders) = (Some(Call::Mend(mends)), Some(riders));
         is_needed || is_torn

@@ -1,10 +1,11 @@
 //! A pipeline is paced by the values that it reads, whatever it shows of them.
 
 use super::{Fate, Gateway, each};
+use crate::action::Value;
 
 /// The most operations that are in flight at once. A connection may have 16 values of 1 MiB.
-async fn most_in_flight(gateway: Gateway, commands: String) -> usize {
-    gateway.state().usual_fate = Some(Fate::After(10));
+async fn most_in_flight(gateway: Gateway, commands: String, round: u64) -> usize {
+    gateway.state().usual_fate = Some(Fate::After(round));
     let mut peer = gateway.connect();
     peer.send(commands).await;
     assert!(peer.first_lines(600).await.iter().all(|reply| !reply.starts_with('-')));
@@ -15,7 +16,7 @@ async fn most_in_flight(gateway: Gateway, commands: String) -> usize {
 async fn values_that_have_expired_count() {
     let gateway = Gateway::new();
     gateway.state().expired_bytes = 1 << 20;
-    let most = most_in_flight(gateway, each("GET", 600)).await;
+    let most = most_in_flight(gateway, each("GET", 600), 10).await;
     assert!(most <= 20, "{most}");
 }
 
@@ -24,7 +25,30 @@ async fn a_reading_of_the_clocks_is_no_sign_of_small_values() {
     for commands in [each("TTL", 600), each("EXPIRE", 600).replace('\n', " 100\n")] {
         let gateway = Gateway::new();
         gateway.fill(600, 1 << 20);
-        let most = most_in_flight(gateway, commands).await;
+        let most = most_in_flight(gateway, commands, 10).await;
         assert!(most <= 20, "{most}");
+    }
+}
+
+/// An `APPEND` of nothing is the same update, and renews no key.
+#[tokio::test(start_paused = true)]
+async fn an_update_that_may_renew_its_key_counts_as_the_transaction_that_it_becomes() {
+    let most = async |length, commands| {
+        let gateway = Gateway::new();
+        gateway.fill(600, length);
+        let expiring = |value: &mut Value| value.deadline = Some(2_000_000_000);
+        gateway.state().values.values_mut().flatten().for_each(expiring);
+        // Rounds of this length let the shared limit on load grow only slowly.
+        most_in_flight(gateway, commands, 500).await
+    };
+    for length in [10, 100_000] {
+        let updates = most(length, each("APPEND", 600).replace('\n', " ''\n")).await;
+        for commands in [each("PERSIST", 600), each("SET", 600).replace('\n', " v XX\n")] {
+            let renewals = most(length, commands).await;
+            assert!(
+                2 * renewals <= updates,
+                "{renewals} renewals or {updates} updates of {length} bytes"
+            );
+        }
     }
 }

@@ -1,7 +1,9 @@
 //! No read of several keys shows half of a transaction.
 
 use quorate_protocol::client::Operation;
-use quorate_protocol::composite::{Declared, PATIENCE, Provenance, Seen, Spawner, may_be_torn};
+use quorate_protocol::composite::{
+    Declared, MAX_BYTES, PATIENCE, Provenance, Seen, Spawner, may_be_torn,
+};
 use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
@@ -124,11 +126,22 @@ fn a_test_of_presence_reads_few_keys_at_once_and_shows_no_half_of_a_transaction(
     let others = Vec::from_iter((0..100).map(|key| key.to_string()));
     others.iter().for_each(|key| world.put(key, vec![1]));
     let keys = names(&format!("a {} b", others.join(" ")));
-    let presence = reader.presence(world.deadline(), keys, 2);
+    let sizes = keys.iter().map(|key| (key.clone(), MAX_BYTES / 2)).collect();
+    let presence = reader.presence(world.deadline(), keys, sizes);
     world.pass(5 * MILLISECOND);
     assert_eq!(world.peak, 2);
     world.wait(world.set(&writer, "a b", (1, None))).unwrap();
     assert_eq!(world.wait(presence).unwrap(), [true; 102]);
+}
+
+#[test]
+fn one_large_value_does_not_slow_a_test_of_many_keys_presence() {
+    let mut world = World::new();
+    let reader = world.client(false, PATIENCE);
+    let keys = Vec::from_iter((0..1500).map(|key: u32| key.to_string().into_bytes()));
+    let (sizes, began) = ([(keys[0].clone(), 1 << 20)].into(), world.time);
+    assert_eq!(world.wait(reader.presence(world.deadline(), keys, sizes)).unwrap(), [false; 1500]);
+    assert!(world.time - began < 10 * MILLISECOND, "{}", world.time - began);
 }
 
 #[test]

@@ -23,6 +23,7 @@ mod snapshot;
 mod status;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
@@ -150,16 +151,16 @@ impl Spawner {
         })
     }
 
-    /// Whether each key is present. It shows no transaction by half, and holds only the values of the
-    /// keys that it reads `at_once`.
+    /// Whether each key is present. It shows no transaction by half, and holds only 16 MiB of values,
+    /// if they have these `sizes`.
     pub fn presence(
         &self,
         deadline: Micros,
         names: Vec<Vec<u8>>,
-        at_once: usize,
+        sizes: BTreeMap<Vec<u8>, usize>,
     ) -> Spawned<Vec<bool>> {
         self.run((deadline, Error::NotApplied), move |handle| {
-            multi_get::presence(handle, names, at_once)
+            multi_get::presence(handle, names, sizes)
         })
     }
 

@@ -6,13 +6,14 @@
 //!
 //! Expiry keeps a key's mark. So a key with a deadline is also read again after another is found absent.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures_util::TryFutureExt;
 
 use super::snapshot::{OPTIMISTIC_PASSES, back_off, get_all, read_locked};
 use crate::client::Success;
-use crate::composite::executor::Handle;
+use crate::composite::MAX_BYTES;
+use crate::composite::executor::{Handle, all};
 use crate::composite::resolve::{self, Seen};
 use crate::envelope::{self, Content, Nonce};
 use crate::error::Error;
@@ -102,31 +103,41 @@ struct Key {
 
 /// What a mend keeps of each value.
 #[derive(Clone, Copy)]
-pub(super) enum Keep {
+pub(super) enum Keep<'a> {
     Value,
-    /// It reads so many keys at once, and drops each value as soon as that has come.
-    Presence {
-        at_once: usize,
-    },
+    /// It expects values of these lengths, reads [`MAX_BYTES`] of them at once, and drops each as it comes.
+    Presence(&'a BTreeMap<Vec<u8>, usize>),
 }
 
-async fn read(handle: &Handle, names: &[Vec<u8>], keep: Keep) -> Result<Vec<Seen>, Error> {
-    let Keep::Presence { at_once } = keep else { return get_all(handle, names).await };
+async fn read(handle: &Handle, mut names: &[Vec<u8>], keep: Keep<'_>) -> Result<Vec<Seen>, Error> {
+    let Keep::Presence(sizes) = keep else { return get_all(handle, names).await };
     let emptied = |mut seen: Seen| {
         seen.content.iter_mut().for_each(|content| content.bytes = Vec::new());
         seen
     };
-    let gets = names.iter().map(|name| resolve::get(handle, name).map_ok(emptied));
-    stream::iter(gets).buffered(at_once.max(1)).try_collect().await
+    let mut seen = Vec::with_capacity(names.len());
+    while !names.is_empty() {
+        let mut bytes = 0;
+        let fitting = names.iter().take_while(|name| {
+            bytes += sizes.get(*name).unwrap_or(&0);
+            bytes <= MAX_BYTES
+        });
+        let batch;
+        (batch, names) = names.split_at(fitting.count().max(1));
+        seen.extend(
+            all(batch.iter().map(|name| resolve::get(handle, name).map_ok(emptied))).await?,
+        );
+    }
+    Ok(seen)
 }
 
 /// Whether each key is present.
 pub(super) async fn presence(
     handle: Handle,
     names: Vec<Vec<u8>>,
-    at_once: usize,
+    sizes: BTreeMap<Vec<u8>, usize>,
 ) -> Result<Vec<bool>, Error> {
-    let keep = Keep::Presence { at_once };
+    let keep = Keep::Presence(&sizes);
     let first = read(&handle, &names, keep).await?;
     let reads = names.into_iter().zip(first.iter().map(Provenance::of_seen)).collect();
     let later = mend(handle, reads, keep).await?;
@@ -138,7 +149,7 @@ pub(super) async fn presence(
 pub(super) async fn mend(
     handle: Handle,
     reads: Vec<(Vec<u8>, Provenance)>,
-    keep: Keep,
+    keep: Keep<'_>,
 ) -> Result<Vec<Option<Seen>>, Error> {
     let key =
         |(name, provenance)| Key { name, provenance, seen: None, is_stale: false, is_hot: false };
