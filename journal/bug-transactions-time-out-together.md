@@ -30,3 +30,14 @@ but unrelated transactions would fail each other.
 ## Cost
 
 An attempt that finds a place pays nothing. At a distance, a burst of over 256 takes a few more attempts' time while the window grows.
+
+These are transfers a second through the library, at f = 3 with three liars on an idle machine of 32 cores, in three alternating runs of 3 s without LTO. The later build has all of that day's fixes.
+
+| Load | Before | After |
+|---|---|---|
+| transfer.toml, 1 in flight | 118, 116, 112 | 123, 114, 113 |
+| transfer.toml, 512 in flight | 3,160, 3,624, 3,446 | 3,216, 3,301, 3,434 |
+| transfer.toml, 4,096 in flight | 2,041, 2,405, 1,763, with 18, 128 and 18 errors | 3,121, 2,753, 3,277, with none |
+| merchant.toml, 512 in flight | 3,995, 3,570, 3,825 | 3,727, 3,655, 4,080 |
+
+New seeds passed after these changes to transactions: 40,000 of the model, and 2,000 of the whole cluster.

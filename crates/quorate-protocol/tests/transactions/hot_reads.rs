@@ -184,6 +184,13 @@ fn a_transaction_finds_a_key_expired_only_if_it_was_so_at_its_last_read() {
         let lease = Envelope { content, ..Envelope::plain(b"lease", None) };
         world.start(0, "lease", Operation::Put(lease.encode()));
         world.finish().unwrap();
+        // Each read of the price takes three rounds, in which the deadline can pass.
+        let mut turns = 0;
+        world.fate = Box::new(move |key, _| {
+            let is_price = key == id(Space::User, b"price");
+            turns += usize::from(is_price);
+            if is_price && turns % 3 != 0 { Fate::Waits } else { Fate::Runs }
+        });
         let mut keys = declare("lease price");
         keys[1].may_write = false;
         let call = client.transact_declared(world.deadline(), keys, |all| all.to_vec());
