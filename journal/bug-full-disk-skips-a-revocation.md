@@ -15,6 +15,9 @@ Repair skips what does not fit, and goes back for it later. That is harmless for
 A skipped revocation takes effect in memory. It is kept apart from the stored facts, so the replica gives no receipt for it, no merge counts it, and repair still goes back for it. After a restart the peers list it again before the replica takes a client's record.
 The memory for a namespace is bounded by the most revocations that an honest peer holds.
 
+The first form covered only a revocation that came from a peer. An independent tester of this fix, a model, filled every disk, and `revoke` exited with 3 while the thief went on reading. One that the owner offers now takes effect too,
+though the command still fails, since it is not stored. `a_revocation_that_is_refused_for_lack_of_room_still_shuts_its_holder_out` failed before. That tester also saw wholly full disks ignore a peer's copy for 33 s, which is not traced.
+
 | Rejected | Why |
 |---|---|
 | Always store revocations | One owner could take the whole reserve, and block its own eviction |

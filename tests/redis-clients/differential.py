@@ -92,6 +92,8 @@ class Server:
         self.socket.settimeout(30)
         self.socket.connect(path)
         self.replies: io.BufferedReader = self.socket.makefile("rb")
+        # A caller with no name that writes in lower case has one timeout for a whole pipeline.
+        self.ask([[b"CLIENT", b"SETINFO", b"LIB-NAME", b"differential"]])
 
     def ask(self, commands: list[list[bytes]]) -> list[bytes]:
         parts = []

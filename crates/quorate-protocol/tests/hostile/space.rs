@@ -341,6 +341,20 @@ fn a_revocation_that_does_not_fit_on_the_disk_still_shuts_its_holder_out() {
 }
 
 #[test]
+fn a_revocation_that_is_refused_for_lack_of_room_still_shuts_its_holder_out() {
+    let mut group = group();
+    let writer = group.writer(1);
+    store(&mut group, &writer, 0..4, 0..1);
+    group.run(2 * SECOND);
+    group.disks[0].set_space(Space { reserve_left: RESERVE / 20, ..FULL });
+    let open = writer.call(&mut group, 0);
+    let operator = group.call(0, key(OPERATOR).public(), None);
+    group.send(operator, crate::revocations::revoke(&group, &writer));
+    assert_eq!(group.replies(operator).last(), Some(&Reply::Denied(Denial::DiskFull)));
+    assert_eq!(group.replies(open).last(), Some(&Reply::Denied(Denial::Revoked)));
+}
+
+#[test]
 fn a_ceiling_that_came_while_its_writer_had_no_room_counts_later() {
     let mut group = group();
     group.run(2 * SECOND);

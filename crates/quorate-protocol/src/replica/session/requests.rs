@@ -281,7 +281,10 @@ impl<S: Storage> Replica<S> {
                 self.check_revocation_room(holder)?;
                 let valid = self.verifier.fact(&self.next.map, &fact);
                 if valid {
-                    self.has_room_for_fact(&fact).then_some(()).ok_or(Denial::DiskFull)?;
+                    if !self.has_room_for_fact(&fact) {
+                        self.revoke_in_memory(holder);
+                        return Err(Denial::DiskFull.into());
+                    }
                     self.keep(fact);
                 }
                 valid
