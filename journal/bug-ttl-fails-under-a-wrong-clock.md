@@ -8,7 +8,8 @@ If that reading fails, it now reads the key all the same. A key with no deadline
 
 Inside `MULTI`, `TTL` still needs the clocks, because a transaction reads them before it knows its keys' contents. The manual says so.
 
-`only_the_ttl_of_a_key_with_a_deadline_needs_the_clocks` fails without the fix.
+`only_the_ttl_of_a_key_with_a_deadline_needs_the_clocks` fails without the fix. A tester of it, a model, showed that pipelined `TTL`s of one key then took turns, and timed out. They now share one get, and
+`the_ttls_of_one_key_go_without_the_clocks_together` failed before that.
 
 ## Cost
 

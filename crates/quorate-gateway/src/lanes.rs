@@ -377,11 +377,12 @@ impl<S: Store> Lanes<S> {
         let found_bytes = found.as_ref().map_or(0, |value| value.bytes.len());
         self.window.saw(provenance.map_or(found_bytes, |it| it.bytes_read().max(found_bytes)));
         let has_deadline = found.as_ref().is_some_and(|value| value.deadline.is_some());
-        let step = &mut self.steps[first];
-        if has_deadline && step.action.needs_time() && step.reading.is_none() {
-            // It went without the time, and needs that after all.
-            step.needs_time = true;
-            return self.resume(Some(first));
+        let lacks_time = |(_, step): (_, &Step)| step.action.needs_time() && step.reading.is_none();
+        if has_deadline
+            && self.steps.lane(first).take_while(|(id, _)| *id <= run.last).any(lacks_time)
+        {
+            // A `TTL` went without the time, and needs that after all.
+            return self.resume_reads(first, true);
         }
         if !matches!(run.method, Method::Get) && self.unsettled.len() < MAX_UNSETTLED {
             self.unsettled.remove(&self.steps[first].lane);
@@ -426,8 +427,7 @@ impl<S: Store> Lanes<S> {
         let step = &self.steps[first];
         if run.method == Method::Clock && step.action.is_read() && !is_overdue {
             // `TTL` needs no time if the key has no deadline, and otherwise its get fails as this did.
-            self.steps[first].needs_time = false;
-            return self.resume(Some(first));
+            return self.resume_reads(first, false);
         }
         if failure.outcome_unknown {
             self.fence(first, run.last);
@@ -440,6 +440,16 @@ impl<S: Store> Lanes<S> {
             next = self.steps.end(id, Err(Failure { outcome_unknown, ..failure.clone() }));
         }
         self.resume(next);
+    }
+
+    /// Resumes a lane, and says whether the `TTL`s among the reads at its head are to read the time first.
+    fn resume_reads(&mut self, first: StepId, with_time: bool) {
+        let mut next = Some(first);
+        while let Some(id) = next.filter(|id| self.steps[*id].action.is_read()) {
+            let step = &mut self.steps[id];
+            (step.needs_time, next) = (with_time && step.action.needs_time(), step.next);
+        }
+        self.resume(Some(first));
     }
 
     /// Puts a lane that has nothing in flight back in line, if it has a step left.

@@ -76,3 +76,19 @@ async fn getex_takes_a_repeated_option() {
         "SET k v|GETEX k EX 5 ex 100|TTL k|GETEX k PERSIST PERSIST|TTL k|GETEX k EX 5 PX 5";
     assert_eq!(peer.ask(commands).await, "+OK|$1|v|:100|$1|v|:-1|-ERR syntax error|");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_ttls_of_one_key_go_without_the_clocks_together() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    peer.ask("SET lasting 1|SET brief 1 EX 100").await;
+    for (key, ttl, started) in
+        [("lasting", -1, &["clock", "get"][..]), ("brief", 100, &["clock", "get", "clock", "get"])]
+    {
+        gateway.started();
+        gateway.script([Fate::NotApplied]);
+        let replies = peer.ask(&format!("TTL {key}|GET {key}|TTL {key}")).await;
+        assert_eq!(replies, format!(":{ttl}|$1|1|:{ttl}|"));
+        assert_eq!(gateway.started(), started);
+    }
+}
