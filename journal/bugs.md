@@ -38,7 +38,8 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 ## Limits that stay
 
-No fix is possible for these, or they lie outside the threat model. The manual states each.
+The manual states each of these. For most, the journal argues that no fix is possible, or that it lies outside the threat model. For the others, such as K26, K27, K38 and D1, a fix would be a new
+mechanism or a feature, and none was built. They are open bugs all the same where they break a promise, and the README lists those.
 
 | | Limit | The argument |
 |---|---|---|
@@ -89,7 +90,8 @@ No fix is possible for these, or they lie outside the threat model. The manual s
 - A vote may name another incarnation than that of its commit.
 - An unreadable record that is overwritten between two reviews may keep a peer's merges from counting until a restart.
 - A put that erases a validated lock during a snapshot. Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
-- `SETTLE` of keys that were never written spends a full namespace's overdraft.
+- Wholly full disks once ignored a peer's copy of a revocation for 33 s.
+- A liar may be able to replay a signed trial draft of a map to a command that runs with `--assume-newest`.
 - Transactions across groups whose clocks differ.
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Six later changes, under up to 73,000 operations a second, gave no error.
