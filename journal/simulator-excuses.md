@@ -75,3 +75,16 @@ A run with deadlines also makes at most 24 calls.
 
 One of 250,000 new seeds of the model failed, with no deadline in it: the last sweep said that an entry was left. The client's own drop of that entry had begun first and landed later. A real client keeps the order of a key's
 updates, and the model does not. That gap in the model stays.
+
+## The mutants, with little time
+
+There were 338 mutants, and four busy cores to run them on. They ran on several commits of one afternoon. Each met its test, or the directed schedules and then 150 s of seeds on one core, which is under 1,000 seeds.
+The usual run allows 20,000. That caught 331.
+
+| Left | Now |
+|---|---|
+| `listing-ends-early`, `two-changes-at-once`, `update-before-unknown-put` | Tests that were already there catch them, and the catalogue names those |
+| `resolve-without-an-abort`, `stranded-always-covered` | Each has a new test, which fails under it |
+| `report-outlives-a-restore`, `vouch-without-fence` | Neither another four minutes of seeds nor the protocol's unit and hostile tests caught them. More seeds may. They still need a schedule |
+
+The run also showed that `edited_frames_are_refused_or_canonical` failed now and then with no mutant. A map's tables may come in any order, and the test knew that only of the messages named "map". A reservation's draft holds a map too.

@@ -215,3 +215,19 @@ impl<C: Cipher> Client<C> {
         }
     }
 }
+
+#[test]
+fn a_stranded_put_is_lost_if_a_lower_record_was_carried() {
+    use crate::record::Namespace;
+    use crate::rotation::Rotation;
+
+    let (namespace, members) = (Namespace([1; 8]), Vec::new());
+    let rotation = Rotation { namespace, generation: 2, complete: false, serial: 1, members };
+    let version = Version { generation: 1, counter: 50, tag: 7, step: 0 };
+    let stamp = Stamp { version, ..Stamp::ABSENT };
+    let put = Stranded { stamp, plaintext: Vec::new(), is_firm: true };
+    for (tag, fate) in [(49, Fate::Lost), (50, Fate::Unknown), (51, Fate::Covered)] {
+        let carried = Version { generation: 2, counter: 0, tag, step: 1 };
+        assert!(put.after(&carried, rotation.generations()) == fate, "counter {tag} was carried");
+    }
+}
