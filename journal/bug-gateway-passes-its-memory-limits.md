@@ -44,3 +44,6 @@ The library's own transactions have no such limit, since their callers choose th
 
 Four runs now grew the gateway by 108, 108, 108 and 235 MiB. That is bounded, but still past a connection's 64 MiB: each value is copied several times on its way to four replicas, and none of that counts against the gateway's budget.
 A wave also misjudges large values that follow small ones. Charging the budget as values arrive was not tried, for lack of time. The script now fails above 80 MiB.
+
+The limit of 32 MiB at first counted expired values too. An independent tester of that fix, a model, had an `MSET` of 400 expired keys of 100 KB refused on every try. They no longer count, so nothing but a transaction's 1,024 keys bounds them.
+`expired_values_do_not_count_against_a_transactions_limit` shows it.

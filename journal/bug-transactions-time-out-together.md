@@ -5,7 +5,9 @@
 **Cause.** Every transaction began its attempt at once. Each added an entry to one of the client's 16 status records, which are rewritten whole, so each attempt made the others dearer. The rate fell until the wait reached the timeout.
 Attempts then failed half done, many in their commits, as unknown.
 
-**Fix.** A client runs 256 attempts, and more only while that does not slow them. It uses the window that bulk jobs already had. The others wait in order, and one that has less time left than an attempt has lately taken is refused as not applied.
+It is open. A fix was built, and undone.
+
+**The fix that failed.** A client runs 256 attempts, and more only while that does not slow them. It uses the window that bulk jobs already had. The others wait in order, and one that has less time left than an attempt has lately taken is refused as not applied.
 While a group saves nothing, its attempts could have every place, so the limit is then lifted.
 
 These are single runs of 12 s, with four servers and two client processes on four cores of a busy machine. The later two had the first version of the rule for refusing.
@@ -19,7 +21,11 @@ These are single runs of 12 s, with four servers and two client processes on fou
 **Rejected.** The first version refused a waiting attempt once it had under ten rounds left. One slow read in a burst then refused all who waited, though they had time. Merging all that wait would be faster still,
 but unrelated transactions would fail each other.
 
-**Tests.** In `an_overload_of_transactions_commits_what_it_can_and_refuses_the_rest`, all 3,000 fail without the fix. `a_stalled_groups_transactions_do_not_keep_every_place` covers the lifting.
+**Why it was undone.** Those runs had no distance. An independent tester of the fix, a model, put 800 connections that looped on `MSET` 50 ms from an idle cluster. They committed 212 in 8 s, where the build before committed 7,423.
+With 1,500 at 35 ms it was 42 against 13,878. The window began far too small for that distance, and each place then went to the oldest waiter, which had barely time left and failed. Only a commit could widen the window.
+That is worse than the old bug, and needs fewer callers. Serving the newest waiter first under overload is the next thing to try.
+
+**Test.** In `known_issue_an_overload_of_transactions_times_out_together`, all 3,000 fail.
 
 ## What stays a limit
 
@@ -29,7 +35,7 @@ but unrelated transactions would fail each other.
 
 ## Cost
 
-An attempt that finds a place pays nothing. At a distance, a burst of over 256 takes a few more attempts' time while the window grows.
+None remains. The figures below are of the fix that was undone.
 
 These are transfers a second through the library, at f = 3 with three liars on an idle machine of 32 cores, in three alternating runs of 3 s without LTO. The later build has all of that day's fixes.
 

@@ -25,6 +25,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | Refused writes | A gateway can refuse writes, with no fault, if many callers of one key half-close their connections after pipelines such as `SET` and `MSET`. | [known_issue_a_crowd_that_half_closes_behind_transactions_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [overwrites-refuse-each-other](bug-overwrites-refuse-each-other.md) |
+| K26 | Thousands of transactions in flight in one client or gateway time out together, some as unknown. | [known_issue_an_overload_of_transactions_times_out_together](../crates/quorate-protocol/tests/transactions/floods.rs) | [transactions-time-out-together](bug-transactions-time-out-together.md) |
 | Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bug-burst-of-large-gets-times-out.md) |
 | D10 | A transaction of large values can take a gateway 100 to 250 MiB, where a connection may hold 64. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
 | D5 | An update is never saved if its value takes over 10 s to reach the servers, and a listing gives up a member whose page outlasts the timeout. | [known_issue_an_update_whose_accept_outlasts_its_promise_is_never_saved](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |

@@ -35,7 +35,12 @@ static COMMITS: LazyLock<Vec<Commit>> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     let dir = tempfile::tempdir().unwrap();
-    let options = Options { scrub_bytes_per_second: 0, min_segment_bytes: 2048, owner: Some(1) };
+    let options = Options {
+        scrub_bytes_per_second: 0,
+        min_segment_bytes: 2048,
+        owner: Some(1),
+        ..Options::default()
+    };
     let mut store = open(&dir, options.clone()).unwrap();
     COMMITS.iter().for_each(|commit| store.writer.commit(commit, || Ok(())).unwrap());
     drop(store);

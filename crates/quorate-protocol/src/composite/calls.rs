@@ -95,10 +95,6 @@ impl Calls {
         self.layout.as_ref().map_or(1, |layout| layout.groups.len())
     }
 
-    pub(super) fn asked_groups(&self) -> impl Iterator<Item = GroupId> {
-        self.lanes.keys().copied()
-    }
-
     pub(super) fn unanswered_since(&self, group: GroupId, need: Need) -> Option<Micros> {
         let lane = self.lanes.get(&group)?;
         let unsaved = lane.unsaved_since.filter(|_| matches!(need, Need::Writes));

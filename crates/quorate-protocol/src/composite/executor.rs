@@ -407,12 +407,6 @@ impl Handle {
         since.is_some_and(|since| self.now().steady > since + longest)
     }
 
-    /// Whether any group has saved no task's write for `longest`, although it was asked.
-    pub(super) fn has_silent_group(&self, longest: Micros) -> bool {
-        let groups = Vec::from_iter(self.shared.calls.borrow().asked_groups());
-        groups.into_iter().any(|group| self.is_silent(group, Need::Writes, longest))
-    }
-
     /// Waits until one of `groups` saves no writes, if there is more than one.
     pub(super) async fn until_silent(&self, groups: &BTreeSet<GroupId>, longest: Micros) {
         if groups.len() < 2 {

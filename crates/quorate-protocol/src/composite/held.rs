@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use super::executor::all;
 use super::resolve::Seen;
 use crate::error::{Error, Reason};
+use crate::time::Micros;
 
 /// How many keys are read before any size is known, and the bytes that each later wave aims at.
 pub(super) const FIRST_WAVE: usize = 16;
@@ -15,16 +16,25 @@ const WAVE_BYTES: usize = 8 << 20;
 #[derive(Clone)]
 pub(super) struct Held {
     bytes: Arc<AtomicUsize>,
+    /// The part of those that is of expired values.
+    expired: Arc<AtomicUsize>,
     limit: usize,
 }
 
 impl Held {
     pub(super) fn new(limit: usize) -> Self {
-        Self { bytes: Arc::default(), limit }
+        Self { bytes: Arc::default(), expired: Arc::default(), limit }
     }
 
-    pub(super) fn add(&self, seen: &Seen) -> Result<(), Error> {
-        self.bytes.fetch_add(seen.content.as_ref().map_or(0, |it| it.bytes.len()), Relaxed);
+    /// A value that has expired by `now` raises the limit by its size. Its caller sees an absent key,
+    /// and would be refused on every try.
+    pub(super) fn add(&self, seen: &Seen, now: Micros) -> Result<(), Error> {
+        if let Some(content) = &seen.content {
+            if content.deadline.is_some_and(|deadline| deadline <= now) {
+                self.expired.fetch_add(content.bytes.len(), Relaxed);
+            }
+            self.bytes.fetch_add(content.bytes.len(), Relaxed);
+        }
         self.check()
     }
 
@@ -45,7 +55,8 @@ impl Held {
     }
 
     pub(super) fn check(&self) -> Result<(), Error> {
-        let fits = self.bytes.load(Relaxed) <= self.limit;
+        let fits =
+            self.bytes.load(Relaxed) <= self.limit.saturating_add(self.expired.load(Relaxed));
         fits.then_some(()).ok_or(Error::NotApplied(Reason::KeysTooLarge(self.limit)))
     }
 }

@@ -11,11 +11,11 @@ use std::task::Poll;
 use futures_util::future::{Either, select, try_join};
 
 use super::intent::{self, intent_of, is_under_intent, put_of};
-use super::scheduler::{Claim, Cohort, Ending, Member, Retries, Running, Turn};
+use super::scheduler::{Claim, Cohort, Ending, Member, Retries, Turn};
 use super::status::{self, Entry, Listed, Place, Status, Updated, Writes};
 use super::{MAX_TRANSACTION_BYTES, recovery};
 use crate::certificate::Certificate;
-use crate::client::{Cause, Growth, Operation, Success, Times};
+use crate::client::{Growth, Operation, Success, Times};
 use crate::composite::executor::{Handle, all};
 use crate::composite::expiry;
 use crate::composite::held::{FIRST_WAVE, Held};
@@ -117,12 +117,8 @@ struct Attempt {
 
 pub(super) async fn run(handle: Handle, members: Vec<Member>) {
     let taken = Vec::from_iter(members.iter().flat_map(Member::locked));
-    let running = Running::begin(&handle).await;
     let mut attempt = Attempt::new(&handle, members);
-    let result = match running {
-        Some(_) => attempt.commit().await,
-        None => Err(Halt::Failed(Cause::Overloaded.into())),
-    };
+    let result = attempt.commit().await;
     let is_reported = attempt.report(&result);
     let (retries, groups) = (std::mem::take(&mut attempt.retries), attempt.groups.clone());
     // The client's next attempt waits for the cleanup, so that other clients get the keys in between.
@@ -133,7 +129,6 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
         Either::Left(_) => None,
         Either::Right((_, cleanup)) => Some(cleanup),
     };
-    running.into_iter().for_each(|running| running.end(result.is_ok()));
     if let Err(Halt::GaveWay(key, holder)) = result {
         // It holds nothing now, so it can wait long enough to abort a holder that has crashed.
         _ = intent::clear(&handle, key, holder).await;
@@ -324,7 +319,7 @@ impl Attempt {
         if has_changed {
             return Err(Halt::Changed);
         }
-        self.held.add(&seen).map_err(Halt::TooLarge)?;
+        self.held.add(&seen, self.handle.now().wall).map_err(Halt::TooLarge)?;
         Ok(Some(seen))
     }
 
@@ -407,7 +402,7 @@ impl Attempt {
         let seen = Seen::new(&key.claim.name, &lock)?;
         // A key that was read first is counted already.
         if key.claim.seen.is_none() {
-            self.held.add(&seen).map_err(Halt::TooLarge)?;
+            self.held.add(&seen, self.handle.now().wall).map_err(Halt::TooLarge)?;
         }
         Ok((seen, lock.certificate))
     }

@@ -4,8 +4,6 @@
 //! transaction waits for one. Those that can go on at the same time become the *members* of one
 //! attempt, so a hot key is locked once for hundreds of them.
 
-mod admission;
-
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -13,8 +11,6 @@ use std::rc::Rc;
 use futures_channel::oneshot;
 use futures_util::future::{Either, LocalBoxFuture, select};
 
-use self::admission::Admission;
-pub(super) use self::admission::Running;
 use super::{Commitment, Declared, MAX_TRANSACTION_KEYS, attempt};
 use crate::certificate::Certificate;
 use crate::client::Cause;
@@ -162,13 +158,12 @@ pub(super) struct Scheduler {
     waiting: VecDeque<Member>,
     /// The keys that are locked for those who read them, and until when.
     contended: BTreeMap<Id, Micros>,
-    admission: Admission,
 }
 
 impl Scheduler {
     pub(super) fn new(seed: u64) -> Self {
-        let (waiting, contended, admission) = Default::default();
-        Self { taken: table(seed), wanted: table(seed), waiting, contended, admission }
+        let (waiting, contended) = Default::default();
+        Self { taken: table(seed), wanted: table(seed), waiting, contended }
     }
 
     /// One stale read fails every member of an attempt, so newcomers must not bring it again.

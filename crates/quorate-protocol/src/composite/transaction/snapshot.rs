@@ -20,7 +20,7 @@ pub(super) async fn get_all(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Se
     let held = Held::new(handle.max_held);
     let get = async |name: &Vec<u8>| {
         let seen = resolve::get(handle, name).await?;
-        held.add(&seen).map(|()| seen)
+        held.add(&seen, handle.now().wall).map(|()| seen)
     };
     held.in_waves(names.iter().map(get)).await
 }
