@@ -126,8 +126,9 @@ pub enum Request {
     /// no reply.
     Waiting { id: Id, ballot: Ballot },
     /// From the operator: reserves the epoch after the replica's for this draft. Answered by
-    /// [`Reply::Done`] once that is on disk, or by [`Reply::Reserved`]. A trial only asks.
-    Reserve { request: RequestId, draft: Arc<Signed<Draft>>, is_trial: bool },
+    /// [`Reply::Done`] once that is on disk, or by [`Reply::Reserved`]. A trial only asks, and has no
+    /// signature, so that a liar can't pass its draft off as a reserved one.
+    Reserve { request: RequestId, draft: Box<Draft>, signature: Option<Signature> },
 }
 
 impl Request {
@@ -383,6 +384,8 @@ pub enum Reply {
         request: RequestId,
         rival: Arc<Signed<Draft>>,
     },
+    /// Precedes the first page of facts for a merge. It has reserved the next epoch for this draft.
+    Draft(Arc<Signed<Draft>>),
 }
 
 /// What a replica tells a proposer that waits in line.
@@ -416,6 +419,7 @@ impl Reply {
             | Self::Checkpoint { .. }
             | Self::Abandoned(_)
             | Self::Discarded(_)
+            | Self::Draft(_)
             | Self::Rotation { .. } => None,
             Self::Holds { request, .. }
             | Self::Found { request, .. }

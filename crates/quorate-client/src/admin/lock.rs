@@ -31,7 +31,8 @@ impl Admin {
         timeout: Duration,
     ) -> Answers<Option<Arc<Signed<Draft>>>> {
         let request = self.next_request();
-        let reserve = Request::Reserve { request, draft: draft.clone(), is_trial };
+        let signature = (!is_trial).then_some(draft.signature);
+        let reserve = Request::Reserve { request, draft: Box::new(draft.body.clone()), signature };
         let requests = [Request::Map(map.signed().clone()), reserve];
         self.ask(nodes.clone(), &requests, timeout, |reply| match reply {
             _ if reply.request() != Some(request) => Step::Ignore,

@@ -125,7 +125,7 @@ pub struct Replica<S> {
     mending: sync::mend::Mending,
     /// The member of the next group to which it offers its map.
     neighbour: Option<NodeId>,
-    reserved: Option<Arc<Signed<Draft>>>,
+    reserved: Vec<Arc<Signed<Draft>>>,
     fence_allowed: BTreeMap<NodeId, Micros>,
     next_sweep: Micros,
     counters: Counters,

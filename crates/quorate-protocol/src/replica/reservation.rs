@@ -1,46 +1,90 @@
 //! Reserves the next epoch for one draft of a map, so that a command which dies after it has signed that
 //! map leaves no room for a rival.
+//!
+//! A merge brings back a reservation that a lost or old disk lacks. Its peers may show several drafts, of
+//! which any may have been signed, so the replica then agrees to none.
 
 use std::sync::Arc;
 
 use super::log::staging::Waiter;
 use super::state::Name;
 use super::{Outcome, Replica, SessionId};
-use crate::crypto::Signed;
+use crate::crypto::{Signature, Signed};
 use crate::map::Draft;
 use crate::storage::Storage;
 use crate::wire::{Refusal, Reply, RequestId};
 
+/// With two drafts, a replica has a rival to show for any.
+const MAX_DRAFTS: usize = 2;
+
 impl<S: Storage> Replica<S> {
+    fn is_for_next_epoch(&self, draft: &Draft) -> bool {
+        draft.0.history.last() == Some(&self.next.map.digest())
+    }
+
+    fn holds_draft(&self, draft: &Draft) -> bool {
+        self.reserved.iter().any(|held| held.body == *draft)
+    }
+
+    fn keep_draft(&mut self, draft: Arc<Signed<Draft>>) {
+        if !self.holds_draft(&draft.body) {
+            self.reserved.push(draft);
+            self.staging.replace_note(self.now.steady, Name::Reserved.set(&self.reserved));
+        }
+    }
+
+    /// Takes up the drafts on its disk. Damage can bring back those of an earlier epoch.
+    pub(crate) fn restore_reservation(&mut self, mut drafts: Vec<Arc<Signed<Draft>>>) {
+        drafts.retain(|draft| self.is_for_next_epoch(&draft.body));
+        self.reserved = drafts;
+    }
+
     /// The first draft wins. Only the operator may ask, so its signature needs no check here.
     pub(crate) fn reserve(
         &mut self,
         (session, request): (SessionId, RequestId),
-        draft: Arc<Signed<Draft>>,
-        is_trial: bool,
+        draft: Draft,
+        signature: Option<Signature>,
     ) -> Outcome {
-        let is_next = |draft: &Draft| draft.0.history.last() == Some(&self.next.map.digest());
-        if !is_next(&draft.body) {
+        if !self.is_for_next_epoch(&draft) {
             return Err(Refusal::Inapplicable.into());
         }
-        match self.reserved.clone().filter(|held| is_next(&held.body)) {
-            Some(rival) if rival.body != draft.body => {
-                self.sessions.reply(session, Reply::Reserved { request, rival });
-            }
-            _ if is_trial => self.sessions.reply(session, Reply::Done { request }),
-            _ => {
+        match (self.reserved.iter().find(|rival| rival.body != draft).cloned(), signature) {
+            (Some(rival), _) => self.sessions.reply(session, Reply::Reserved { request, rival }),
+            (None, None) => self.sessions.reply(session, Reply::Done { request }),
+            (None, Some(signature)) => {
                 self.check_room()?;
-                self.staging.replace_note(self.now.steady, Name::Reserved.set(&draft));
+                self.keep_draft(Arc::new(Signed { body: draft, signature }));
                 self.staging.wait(Waiter::Done { session, request });
-                self.reserved = Some(draft);
             }
         }
         Ok(())
     }
 
+    /// Shows its drafts to a peer that merges.
+    pub(crate) fn tell_drafts(&mut self, session: SessionId) {
+        for draft in &self.reserved {
+            self.sessions.reply(session, Reply::Draft(draft.clone()));
+        }
+    }
+
+    /// Takes in a peer's draft, unless it votes. Returns false if that is news and forged.
+    pub(crate) fn merge_draft(&mut self, draft: Arc<Signed<Draft>>) -> bool {
+        let is_news = self.is_for_next_epoch(&draft.body) && !self.holds_draft(&draft.body);
+        if self.next.is_voting() || self.reserved.len() >= MAX_DRAFTS || !is_news {
+            return true;
+        }
+        let cluster = &self.next.map.cluster;
+        let is_genuine = draft.is_by(cluster, &cluster.operator);
+        if is_genuine {
+            self.keep_draft(draft);
+        }
+        is_genuine
+    }
+
     /// Call it when a newer map is staged.
     pub(crate) fn end_reservation(&mut self) {
-        if self.reserved.take().is_some() {
+        if !std::mem::take(&mut self.reserved).is_empty() {
             self.staging.replace_note(self.now.steady, Name::Reserved.delete());
         }
     }

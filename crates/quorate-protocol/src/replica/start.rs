@@ -129,7 +129,7 @@ impl<S: Storage> Replica<S> {
             followers: Followers::new(now.steady, notes.bookmarks, rng.next_u64(), seed),
             mending: Mending::new(notes.discarded, is_only_loss),
             neighbour: None,
-            reserved: notes.reserved,
+            reserved: Vec::new(),
             fence_allowed: BTreeMap::new(),
             next_sweep: now.steady,
             counters: Counters::default(),
@@ -140,6 +140,7 @@ impl<S: Storage> Replica<S> {
         };
         replica.restore(notes.facts, notes.accepted)?;
         replica.restore_checkpoints(notes.checkpoints, disk.damaged);
+        replica.restore_reservation(notes.reserved);
         if condition != Condition::Voting {
             replica.reincarnate(number);
         }

@@ -36,7 +36,7 @@ pub(crate) enum Name {
     Accepted(Namespace, u64),
     Discarded,
     Bookmark(NodeId),
-    /// The draft for which the next epoch is reserved.
+    /// The drafts for which the next epoch is reserved.
     Reserved,
     /// Present if the discarded records were all that made it count as lost, when it last did.
     OnlyLoss,
@@ -245,7 +245,7 @@ impl State {
 pub(crate) struct Notes {
     pub(crate) identity: Option<Identity>,
     pub(crate) map: Option<SignedMap>,
-    pub(crate) reserved: Option<Arc<Signed<Draft>>>,
+    pub(crate) reserved: Vec<Arc<Signed<Draft>>>,
     pub(crate) commits: Commits,
     pub(crate) bookmarks: BTreeMap<NodeId, Bookmark>,
     /// The notes that are of no use any more.
@@ -269,7 +269,7 @@ impl Notes {
             match decode(&name)? {
                 Name::Identity => notes.identity = Some(decode(&value)?),
                 Name::Map => notes.map = Some(decode(&value)?),
-                Name::Reserved => notes.reserved = Some(decode(&value)?),
+                Name::Reserved => notes.reserved = decode(&value)?,
                 Name::Commits => notes.commits = decode(&value)?,
                 name @ Name::Cursor(_) => notes.obsolete.push(name),
                 Name::Bookmark(peer) => drop(notes.bookmarks.insert(peer, decode(&value)?)),

@@ -56,6 +56,7 @@ impl Message for Reply {
             Self::Outdated { .. }
             | Self::Unreadable { .. }
             | Self::Reserved { .. }
+            | Self::Draft(_)
             | Self::Discarded(_) => 4,
             _ => VERSIONS.oldest,
         }

@@ -62,7 +62,7 @@ proptest! {
     fn edited_frames_are_refused_or_canonical(pick: Index, edits in vec(any::<(Index, u8)>(), 1..4)) {
         let (request, reply) = (pick.get(&REQUESTS), pick.get(&REPLIES));
         // A map's tables may come in any order. It is hashed and checked as encoded anew.
-        let has_map = |name| ["map", "reserve", "reserved"].contains(&name);
+        let has_map = |name| ["map", "reserve", "reserved", "draft"].contains(&name);
         let bytes = edited(frame(&request.1), &edits);
         prop_assert!(is_refused_or_canonical::<Request>(&bytes) || has_map(request.0));
         let bytes = edited(frame(&reply.1), &edits);

@@ -264,7 +264,14 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("status", Request::Status { request }),
         ("sync", Request::Sync),
         ("lock", Request::Lock { request }),
-        ("reserve", Request::Reserve { request, draft: draft(), is_trial: true }),
+        (
+            "reserve",
+            Request::Reserve {
+                request,
+                draft: Box::new(draft().body.clone()),
+                signature: Some(draft().signature),
+            },
+        ),
         ("hold", Request::Hold { request, is_on: true }),
         ("waiting", Request::Waiting { id: KEY.id, ballot: BALLOT }),
         ("outdated", Request::Outdated { request, keys: vec![owner().public()] }),
@@ -377,6 +384,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("outdated", Reply::Outdated { request, is_open: true, clock: 20 }),
         ("unreadable", Reply::Unreadable { request, items: vec![0, 2] }),
         ("reserved", Reply::Reserved { request, rival: draft() }),
+        ("draft", Reply::Draft(draft())),
         ("discarded", Reply::Discarded(vec![KEY])),
         ("abandoned", Reply::Abandoned(vec![proposal()])),
         (

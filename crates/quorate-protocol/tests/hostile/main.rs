@@ -32,6 +32,7 @@ mod reconnects;
 mod register;
 mod renames;
 mod repair;
+mod reservations;
 mod retention;
 mod returns;
 mod revocations;

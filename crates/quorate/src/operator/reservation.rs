@@ -9,10 +9,14 @@ use std::sync::Arc;
 
 use quorate_client::admin::{Admin, Answers, Problem};
 use quorate_protocol::crypto::{SecretKey, Signed};
+use quorate_protocol::incarnation::Incarnation;
 use quorate_protocol::map::{Draft, Map, MapBody, Node, NodeId, Phase};
+use quorate_protocol::status::Status;
 use quorate_protocol::wire::Refusal::Unsupported;
 
 use super::{Ledger, PATIENCE, ServerList, ledger};
+
+type Voters = BTreeMap<NodeId, Incarnation>;
 
 /// Who must agree before a map is signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,12 +52,9 @@ pub(super) fn reserve(
     consent: Consent,
 ) -> anyhow::Result<Option<MapBody>> {
     let map = ledger.newest();
+    let before = voters(admin, servers);
     let mut ask = |draft: &_, is_trial| admin.reserve(servers, map, draft, is_trial, PATIENCE);
-    let is_granted = |answers: &Answers<Option<_>>| {
-        // A server of release 0.2.0 has only its lock to give.
-        let agrees = |id: &_| matches!(answers[id], Ok(None) | Err(Problem::Refused(Unsupported)));
-        consent.is_given(map, &answers.keys().copied().filter(agrees).collect())
-    };
+    let is_granted = |answers: &_| consent.is_given(map, &agreeing(answers, &before, &before));
     let is_genuine = |rival: &&Arc<Signed<Draft>>| {
         rival.is_by(&map.cluster, &map.cluster.operator)
             && rival.body.0.history == own.history
@@ -82,13 +83,53 @@ pub(super) fn reserve(
             ServerList::of(&draft.body.0).to_toml(|_| String::new())?.trim_end()
         );
     }
-    let is_reserved = is_granted(&ask(&draft, false));
+    let answers = ask(&draft, false);
+    let is_reserved = consent.is_given(map, &agreeing(&answers, &before, &voters(admin, servers)));
     // A server may have shown a newer map meanwhile, which no assumption outweighs.
     Ok((is_reserved && admin.map().epoch() == map.epoch()).then(|| draft.body.0.clone()))
+}
+
+/// The servers that vote, each with its incarnation.
+fn voters(admin: &mut Admin, servers: &BTreeMap<NodeId, Node>) -> Voters {
+    let voter = |(id, answer): (NodeId, Result<Status, _>)| {
+        let standing = answer.ok().map(|status| status.standing).filter(|it| it.is_voting())?;
+        Some((id, *standing.incarnation(id)?))
+    };
+    admin.statuses_of(servers.clone(), PATIENCE).into_iter().filter_map(voter).collect()
+}
+
+/// The servers that agreed, and that voted in one incarnation both before and after. One that was merging
+/// may not have regained a rival yet. One that has lost its disk since may have merged before its peers had
+/// this draft.
+fn agreeing<T>(answers: &Answers<Option<T>>, before: &Voters, after: &Voters) -> BTreeSet<NodeId> {
+    // A server of release 0.2.0 has only its lock to give.
+    let agrees = |id: &NodeId| {
+        matches!(answers.get(id), Some(Ok(None) | Err(Problem::Refused(Unsupported))))
+    };
+    before.keys().copied().filter(|id| agrees(id) && before.get(id) == after.get(id)).collect()
 }
 
 /// Whether `draft` begins, alters or ends a switch. Such a map is safe only in the state that its command
 /// checked, so only a command that drafts it anew may sign it.
 fn may_go_stale(map: &MapBody, draft: &MapBody) -> bool {
     [map, draft].iter().any(|it| matches!(it.phase, Phase::Switching { .. }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn voting(nonces: &[(u32, u64)]) -> Voters {
+        let voter = |&(id, nonce)| (NodeId(id), Incarnation { node: NodeId(id), number: 1, nonce });
+        nonces.iter().map(voter).collect()
+    }
+
+    #[test]
+    fn a_server_that_merges_during_a_reservation_does_not_count() {
+        let answers: Answers<Option<()>> = (0..4).map(|id| (NodeId(id), Ok(None))).collect();
+        // Server 1 has just ended a merge, 2 has just begun one, and 3 has done both.
+        let (before, after) =
+            (voting(&[(0, 0), (2, 0), (3, 0)]), voting(&[(0, 0), (1, 0), (3, 2)]));
+        assert_eq!(agreeing(&answers, &before, &after), [NodeId(0)].into());
+    }
 }

@@ -65,8 +65,7 @@ fn a_command_that_died_after_its_reservation_is_resumed() {
 }
 
 #[test]
-#[should_panic(expected = "it signed a rival")]
-fn known_issue_rebuilt_servers_forget_a_reservation() {
+fn rebuilt_servers_keep_a_reservation() {
     let dev = Dev::start("--gateways 0");
     let copy = sign_and_die(&dev);
     let rebuild = |name| {
@@ -78,6 +77,7 @@ fn known_issue_rebuilt_servers_forget_a_reservation() {
         process
     };
     let _rebuilt = ["node-0", "node-1", "node-2"].map(rebuild);
-    run(&copy, "cluster apply");
-    assert!(!run(&copy, "cluster show").ok().contains("second"), "it signed a rival");
+    let ran = run(&copy, "cluster apply");
+    assert!(run(&copy, "cluster show").ok().contains("first"), "it signed a rival");
+    ran.fails(2, "a command that was interrupted");
 }

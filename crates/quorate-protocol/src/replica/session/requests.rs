@@ -246,8 +246,8 @@ impl<S: Storage> Replica<S> {
                 self.sessions.lock(session)?;
                 self.report(session, request)
             }
-            (Request::Reserve { request, draft, is_trial }, None) => {
-                self.reserve((session, request), draft, is_trial)
+            (Request::Reserve { request, draft, signature }, None) => {
+                self.reserve((session, request), *draft, signature)
             }
             (Request::Fence { request, incarnation }, Some(peer)) => {
                 self.fence(session, request, peer, incarnation)

@@ -67,6 +67,9 @@ impl<S: Storage> Replica<S> {
         self.check_incarnated()?;
         let key = self.sessions.get(session).map(|open| open.key);
         let is_peer = key.is_some_and(|key| self.state.map.node_with_key(&key).is_some());
+        if is_peer && !lasting && after.is_none() {
+            self.tell_drafts(session);
+        }
         let after_proposal = match after {
             Some(Topic::Proposal(key, base)) => Some((key, base)),
             _ => None,

@@ -103,7 +103,7 @@ impl<S: Storage> Replica<S> {
     ) -> Result<(), Damaged> {
         let now = self.now.steady;
         let forgery = match reply {
-            Reply::Map(_) => Some(Offence::ForgedMap),
+            Reply::Map(_) | Reply::Draft(_) => Some(Offence::ForgedMap),
             Reply::Writer(_) => Some(Offence::ForgedCredential),
             Reply::Rotation { .. } => Some(Offence::ForgedRotation),
             Reply::Evicted(_) => Some(Offence::ForgedEviction),
@@ -122,6 +122,7 @@ impl<S: Storage> Replica<S> {
             Reply::Standing(standing) => self.peer_standing(follower, standing)?,
             _ if forgery.is_some() && follower.allowance.is_forging(now) => true,
             Reply::Map(map) => self.offer_map(map),
+            Reply::Draft(draft) => self.merge_draft(draft),
             Reply::Writer(credential) => self.learn(Fact::Writer(credential))?,
             Reply::Checkpoint { namespace, checkpoint, .. } => {
                 self.hear_checkpoint(follower.peer, namespace, checkpoint);
