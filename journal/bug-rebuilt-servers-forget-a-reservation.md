@@ -1,6 +1,6 @@
-# Rebuilt servers forget a reservation
+# Rebuilt servers forgot a reservation
 
-**Open. Found by** an independent tester of the operator's commands, a model.
+**Found by** an independent tester of the operator's commands, a model. No release had the reservation.
 
 ## How it showed
 
@@ -8,23 +8,34 @@ While one server of four was down, `apply` was killed just after it had signed a
 
 ## Cause
 
-[The reservation](bug-killed-apply-lets-the-map-fork.md) is a local note that no merge copies. A rebuilt server votes again, but answers that the epoch is free.
+[The reservation](bug-killed-apply-lets-the-map-fork.md) was a local note that no merge copied. A rebuilt server voted again, but answered that the epoch was free.
 
-## Why it is open
+The same mistake lay in the command, which counted any server that answered. One that was still merging had no way to know of a rival. One that lost its disk just after it agreed could have merged from peers that had not yet got the draft.
 
-There was no time for a change to the merge, and none was tried. A fix would have a merge fetch its peers' drafts, in version 4 of the wire, and keep every genuine one, since a liar can show a draft that lost.
+## Fix
+
+A server shows its drafts before the first page of facts of each merge, in version 4 of the wire. A replica that does not vote keeps each one that the operator signed. A merge hears from 2f+1 voters, so from one honest holder of
+any draft that had a quorum. A liar can also show a draft that lost, and the replica can't tell which is which. So it keeps two, and then has a rival to show for any draft.
+
+A command counts only the servers that vote in one incarnation both before and after the reservation. All of those held the draft at one moment, and any later merge finds it.
+
+A trial no longer carries a signature. Otherwise a liar could spread the draft of a command that never reserved anything. That also ends its replay to a command that runs with `--assume-newest`.
 
 | Rejected | Why |
 |---|---|
 | Let one server's draft outweigh a free quorum | It does not help once every holder is rebuilt, and a liar could stop commands with a draft that never had a quorum |
 | Have a rebuilt server refuse reservations until the next map | After f+1 rebuilds, every change would need `--assume-newest` |
-
-An operator avoids the bug by signing from one directory, or by running an interrupted command again before any other directory signs.
+| Keep only the first draft that a merge shows | A liar answers first, with a draft that lost |
+| Take no draft if the disk has one | That disk may be an old one, from before the server was rebuilt and took the draft that won |
 
 ## Cost
 
-Nothing changed.
+Two more rounds of status requests for each map. Nothing on the data path changed, and a merge sends nothing more unless an epoch is reserved.
+
+If two commands were interrupted in one epoch, each after it had reserved a different draft somewhere, then servers that merge agree to neither. Once f+1 have, a third command waits. The directory that signed
+can still hand its map out, and if none did, `--assume-newest` goes on.
 
 ## Tests
 
-`known_issue_rebuilt_servers_forget_a_reservation` in [forks.rs](../crates/quorate/tests/commands/forks.rs), on real processes, is expected to fail.
+`rebuilt_servers_keep_a_reservation` in [forks.rs](../crates/quorate/tests/commands/forks.rs) runs on real processes, and failed without the fix. [reservations.rs](../crates/quorate-protocol/tests/hostile/reservations.rs) has the liars and the old disk.
+The mutants are `merge-forgets-a-reservation`, `merge-keeps-one-draft`, `merge-takes-a-forged-draft` and `merging-server-reserves`. The simulator's operator has one directory and reserves nothing, so seeds show only that merges still work.
