@@ -24,7 +24,7 @@ since a second draft on the remaining servers could leave neither with a quorum.
 | Have the first directory look for a rival before it hands its map out | It does nothing about a liar that got the map first |
 | Reserve only a digest | A second directory could not finish the map, so a dead laptop would need an override |
 | Paxos with ballots | The lock already keeps live commands apart, and a split needs two interrupted commands |
-| Keep the reservation as a fact, which merges carry | Peers of 0.2.0 could not be shown it. A server that loses its disk forgets its reservation, which is [an open bug](bug-rebuilt-servers-forget-a-reservation.md) |
+| Keep the reservation as a fact, which merges carry | Peers of 0.2.0 could not be shown it. Merges carry it [in a message of its own](bug-rebuilt-servers-forget-a-reservation.md) |
 
 ## What no fix can cover
 

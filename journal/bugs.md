@@ -18,7 +18,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | C2 | A running replica that is cut off from its peers during a revocation still takes the revoked writer's put, and later spreads it. | [cut_off_replica_takes_a_revoked_writers_put](../tests/known-issues/gaps/cut_off_replica_takes_a_revoked_writers_put.py) | [returning-replica-admits-a-revoked-writer](bug-returning-replica-admits-a-revoked-writer.md) |
-| Forked map | Two operator directories can fork the map if a command is killed just after signing, and servers that reserved its epoch then lose their disks. | [known_issue_rebuilt_servers_forget_a_reservation](../crates/quorate/tests/commands/forks.rs) | [rebuilt-servers-forget-a-reservation](bug-rebuilt-servers-forget-a-reservation.md) |
 
 ## Stalls and limits that don't hold
 
@@ -92,7 +91,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - An unreadable record that is overwritten between two reviews may keep a peer's merges from counting until a restart.
 - A put that erases a validated lock during a snapshot. Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
 - Wholly full disks once ignored a peer's copy of a revocation for 33 s.
-- A liar may be able to replay a signed trial draft of a map to a command that runs with `--assume-newest`.
 - Transactions across groups whose clocks differ.
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Six later changes, under up to 73,000 operations a second, gave no error.
