@@ -15,3 +15,11 @@ other before the move, and `apply` waits for voters, so the in-place case passes
 every sixth key reads as absent and is then found set by an update. Looking closes a proposal, so the test uses the keys in between.
 
 The stores have no sealed segment, which would take 4 MiB of ciphertext. The store's own fixture covers that.
+
+## Release 0.2.0
+
+Its two archives take 560 KB. One is the rotated group again. The other has what that release added: marks, deadlines, an expired value, a quota, a signed backup and an incremental one on top of it.
+It also has the locks and status records of a gateway that was killed among 24 transactions. No command of that release shows a lock, so the test checks that the kill left both kinds: those of a transaction
+that was answered, and those of one that never committed. If it did not, make the archive again.
+
+The script's 40 kills of a 0.2.0 gateway left no sample of increments open, in either of two runs, so that release has no archive of open proposals.

@@ -1,11 +1,15 @@
 //! Opens what a released build stored. `../fixtures/make` made the archives, with that build.
 
+mod transactions;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
+use quorate_client::Client;
 use quorate_client::rotation::Decree;
 use serde_json::Value;
 use sha2::{Digest, Sha256};
@@ -18,12 +22,14 @@ const OLD_HOST: &str = "127.20.42.1";
 const OWNER: &str = "--owner shop.owner --map operator/cluster.map";
 /// Starts the name of each key that a killed gateway was incrementing.
 const COUNTERS: &str = "counter/";
+/// Starts the name of each key that a killed gateway's transactions were writing.
+const CRASHED: &str = "crashed/";
 
 /// An unpacked archive, and its running servers.
 struct Site {
     servers: Vec<Background>,
     scratch: TempDir,
-    /// The lines that an export must have, apart from counters.
+    /// The lines that an export must have, apart from the keys of a killed gateway.
     expected: BTreeSet<String>,
 }
 
@@ -64,6 +70,10 @@ impl Site {
         finish(command.env("QUORATE_CONFIG", "writer.toml").env("QUORATE_DIR", "operator"), b"")
     }
 
+    fn client(&self, config: &str) -> Client {
+        Client::open(self.path(config)).unwrap().with_timeout(Duration::from_secs(60))
+    }
+
     /// Makes the markers those of this boot, as they are when a server is upgraded in place.
     fn keep_markers(&self) {
         let boot = Sha256::digest(fs::read("/proc/sys/kernel/random/boot_id").unwrap());
@@ -97,14 +107,13 @@ impl Site {
     }
 
     #[track_caller]
-    fn check_namespace(&self, config: &str) {
-        let export = self.run(&format!("--config {config} export -")).ok();
-        assert_eq!(entries(&export), self.expected);
+    fn export(&self, config: &str) -> BTreeSet<String> {
+        entries(&self.run(&format!("--config {config} export -")).ok())
     }
 
     #[track_caller]
     fn check_data(&self) {
-        self.check_namespace("reader.toml");
+        assert_eq!(self.export("reader.toml"), self.expected);
         assert_eq!(self.run("get first/0").ok(), "overwritten");
         for key in self.read("deleted.txt").lines() {
             self.run(&format!("get {key}")).exits(1);
@@ -148,14 +157,28 @@ impl Site {
         }
     }
 
-    /// Runs `line` in a new namespace, which must then hold what the archive's did.
-    fn check_loads(&self, name: &str, line: &str) {
+    /// Runs `line` in a new namespace, and returns that namespace's entries.
+    fn load(&self, name: &str, line: &str) -> BTreeSet<String> {
         self.run(&format!("namespace create {name}.owner")).ok();
         self.run(&format!("namespace issue {name}.key --owner {name}.owner --role writer")).ok();
         let config = format!("map_file = 'operator/cluster.map'\ncredential_file = '{name}.key'");
         fs::write(self.path(&format!("{name}.toml")), config).unwrap();
         self.run(&format!("--config {name}.toml {line}")).ok();
-        self.check_namespace(&format!("{name}.toml"));
+        self.export(&format!("{name}.toml"))
+    }
+
+    fn check_backup(&self) {
+        let trust = if self.path("backup/inventory").exists() {
+            self.run("restore backup --identity backup.key").fails(2, "--signer");
+            "--signer reader.credential"
+        } else {
+            self.run("check-backup backup --identity backup.key").fails(2, "--allow-unsigned");
+            self.run("restore backup --identity backup.key").fails(2, "is not signed");
+            "--allow-unsigned"
+        };
+        self.run(&format!("check-backup backup --identity backup.key {trust}")).ok();
+        let restore = format!("restore backup --identity backup.key {trust}");
+        assert_eq!(self.load("restored", &restore), self.expected);
     }
 
     fn put(&mut self, key: &str) {
@@ -166,15 +189,11 @@ impl Site {
     /// Everything that users do next, once the servers have their new addresses. The data is in
     /// `generation`.
     fn carry_on(&mut self, generation: u32) {
-        self.wait_until_healthy();
         self.check_data();
         self.check_certificates();
         self.update_open_proposals();
-        self.run("check-backup backup --identity backup.key").fails(2, "--allow-unsigned");
-        self.run("restore backup --identity backup.key").fails(2, "is not signed");
-        self.run("check-backup backup --identity backup.key --allow-unsigned").ok();
-        self.check_loads("restored", "restore backup --identity backup.key --allow-unsigned");
-        self.check_loads("imported", "import export.jsonl");
+        self.check_backup();
+        assert_eq!(self.load("imported", "import export.jsonl"), self.expected);
         self.put("before-restart");
 
         self.restart(false);
@@ -206,51 +225,65 @@ impl Drop for Site {
     }
 }
 
-/// The entries of an export in one spelling, without the counters.
+/// The entries of an export in one spelling, without the keys of a killed gateway.
 fn entries(export: &str) -> BTreeSet<String> {
     let lines = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
-    let is_counter = |line: &Value| line["key"].as_str().is_some_and(|k| k.starts_with(COUNTERS));
+    let is_in_doubt = |line: &Value| {
+        line["key"].as_str().is_some_and(|k| k.starts_with(COUNTERS) || k.starts_with(CRASHED))
+    };
     let unmarked = |mut line: Value| {
         line.as_object_mut().unwrap().retain(|field, _| !field.starts_with("export_"));
         line.to_string()
     };
-    lines.filter(|line| !is_counter(line)).map(unmarked).collect()
+    lines.filter(|line| !is_in_doubt(line)).map(unmarked).collect()
 }
 
 /// The servers can't reach each other until the next map, which `apply` signs only once they vote.
 /// So each must have proved its disk by its marker.
-fn upgrade_in_place(archive: &str, generation: u32) {
+fn upgrade_in_place(archive: &str) -> Site {
     let mut site = Site::unpack(archive);
     site.keep_markers();
     site.start();
     site.run("cluster apply --timeout 60s").ok();
-    site.carry_on(generation);
+    site.wait_until_healthy();
+    site
 }
 
-fn upgrade_with_a_reboot(archive: &str, generation: u32) {
+fn upgrade_with_a_reboot(archive: &str) -> Site {
     let mut site = Site::unpack(archive);
     site.server_dirs().iter().for_each(|dir| empty(&dir.join("run")));
     site.start();
     site.run("cluster apply --timeout 60s --assume-newest").ok();
-    site.carry_on(generation);
+    site.wait_until_healthy();
+    site
 }
 
 #[test]
 fn a_rotated_group_with_a_replaced_server_upgrades_in_place() {
-    upgrade_in_place("2c4042e/rotated.tar.gz", 2);
+    upgrade_in_place("2c4042e/rotated.tar.gz").carry_on(2);
 }
 
 #[test]
 fn a_rotated_group_with_a_replaced_server_upgrades_with_a_reboot() {
-    upgrade_with_a_reboot("2c4042e/rotated.tar.gz", 2);
+    upgrade_with_a_reboot("2c4042e/rotated.tar.gz").carry_on(2);
 }
 
 #[test]
 fn a_group_with_open_proposals_upgrades_in_place() {
-    upgrade_in_place("2c4042e/open-proposals.tar.gz", 1);
+    upgrade_in_place("2c4042e/open-proposals.tar.gz").carry_on(1);
 }
 
 #[test]
 fn a_group_with_open_proposals_upgrades_with_a_reboot() {
-    upgrade_with_a_reboot("2c4042e/open-proposals.tar.gz", 1);
+    upgrade_with_a_reboot("2c4042e/open-proposals.tar.gz").carry_on(1);
+}
+
+#[test]
+fn a_rotated_group_of_the_second_release_upgrades_in_place() {
+    upgrade_in_place("562c375/rotated.tar.gz").carry_on(2);
+}
+
+#[test]
+fn a_rotated_group_of_the_second_release_upgrades_with_a_reboot() {
+    upgrade_with_a_reboot("562c375/rotated.tar.gz").carry_on(2);
 }
