@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use quorate_client::cut::{Cut, Settings, Unavailable};
 use quorate_client::keys::Role;
-use quorate_client::{Client, Content, Options};
+use quorate_client::{Client, Content, Declared, Options};
 use quorate_protocol::map::Map;
 use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
@@ -217,4 +217,28 @@ fn a_copy_has_a_key_that_was_renewed_after_its_instant() {
     let copy =
         (0..5).find_map(|doublings| copy_of_a_renewed_key(Duration::from_secs(1 << doublings)));
     assert_eq!(copy, Some(Contents::from([("session".into(), "v".into())])));
+}
+
+#[test]
+fn a_copy_under_a_hold_has_no_key_whose_twin_was_seen_to_expire() {
+    let cluster = TestCluster::start(1);
+    let (client, deadline) = (cluster.client(), Now::read().wall + 2_000_000);
+    let content = Content { deadline: Some(deadline), ..Content::string(vec![1]) };
+    let keys =
+        ["a", "b"].map(|name| Declared { name: name.into(), may_write: true, required: None });
+    let write = move |contents: &mut [Option<Content>]| contents.fill(Some(content.clone()));
+    client.transact_declared(keys.into(), write).wait().unwrap();
+    let mut calls = 0;
+    let cut = Cut::take(&client, &settings(), |_, _| {
+        calls += 1;
+        if calls == 4 {
+            let wait = (deadline + 500_000).saturating_sub(Now::read().wall);
+            std::thread::sleep(Duration::from_micros(wait));
+            assert_eq!(client.get("a").wait().unwrap(), None);
+        }
+        if calls <= 4 {
+            client.put("busy", calls.to_string()).wait().unwrap();
+        }
+    });
+    assert_eq!(contents(cut.unwrap().unwrap()), Contents::from([("busy".into(), "4".into())]));
 }

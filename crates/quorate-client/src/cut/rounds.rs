@@ -11,7 +11,7 @@ use quorate_protocol::composite::{Copied, Runtime};
 use quorate_protocol::listing::{Pass, Witnesses};
 use quorate_protocol::map::{GroupId, Map, SlotSet};
 use quorate_protocol::rotation::Decree;
-use quorate_protocol::time::Now;
+use quorate_protocol::time::{Micros, Now};
 
 use super::feeds::Feeds;
 use super::gets::Gets;
@@ -69,9 +69,10 @@ pub(super) struct Rounds<'a> {
     time_per_get: Duration,
     pub(super) table: Table,
     pub(super) gets: Gets,
-    /// The clocks, as they were before the last round began. A deadline that had passed by then had
+    /// The clocks, as they were just before the last round began. A deadline that had passed by then had
     /// passed at the copy's instant.
     pub(super) times: Result<Times, Error>,
+    timed_at: Instant,
 }
 
 fn read_clocks(client: &Client) -> Result<Times, Error> {
@@ -98,7 +99,21 @@ impl<'a> Rounds<'a> {
             table: Table::new(&settings.temp_dir, settings.max_ids as u64 / 8),
             gets: Gets::new(client, Spool::new(&settings.temp_dir)?, patience),
             times: read_clocks(client),
+            timed_at: Instant::now(),
         })
+    }
+
+    /// Brings the times up to now. Reading the clocks would take a part of a hold, so under one it
+    /// counts on from the last reading.
+    fn update_times(&mut self, is_held: bool) {
+        if !is_held && let Ok(times) = read_clocks(self.client) {
+            (self.times, self.timed_at) = (Ok(times), Instant::now());
+        } else if let Ok(Times { earlier, later }) = &mut self.times {
+            let elapsed = self.timed_at.elapsed();
+            self.timed_at += elapsed;
+            *earlier += elapsed.as_micros() as Micros;
+            *later += elapsed.as_micros() as Micros;
+        }
     }
 
     /// Begins `round` with new lists from every member of every group.
@@ -170,10 +185,7 @@ impl<'a> Rounds<'a> {
                 let is_old = why == Unavailable::Busy && self.groups.values().any(is_old);
                 return Err(Stop::Unavailable(if is_old { Unavailable::OldServers } else { why }));
             }
-            // That would take a part of a hold, and an earlier reading is as sound.
-            if !is_held && let Ok(times) = read_clocks(self.client) {
-                self.times = Ok(times);
-            }
+            self.update_times(is_held);
             // Every get has ended, and one round covers all groups.
             previous = newer_map.is_none().then_some(took);
             if let Some(map) = newer_map {
@@ -194,7 +206,12 @@ impl<'a> Rounds<'a> {
         for id in decisions.open_keys() {
             let key = match lookup(id)?.copy {
                 Copy::Absent => Copied::ABSENT,
-                Copy::Record(version, place, put) => Copied::new(version, &spool.read(place)?, put),
+                Copy::Record(version, place, put) => {
+                    let plaintext = spool.read(place)?;
+                    let key = Copied::new(version, &plaintext, put);
+                    // Without times, the copy fails at its first deadline.
+                    self.times.as_ref().map_or(key, |&times| key.at(times, &plaintext))
+                }
                 Copy::Unreadable | Copy::Forgotten => continue,
             };
             keys.insert(id, key);

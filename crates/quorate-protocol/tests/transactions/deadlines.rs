@@ -1,10 +1,11 @@
 //! A key that any call has found expired stays so.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use quorate_protocol::client::Operation;
-use quorate_protocol::composite::{PATIENCE, Provenance, Spawner, may_be_torn};
+use quorate_protocol::client::{Operation, Times};
+use quorate_protocol::composite::{Copied, Decisions, PATIENCE, Provenance, Spawner, may_be_torn};
 use quorate_protocol::envelope::{self, Content, Envelope, Space};
 use quorate_protocol::record::MAX_VALUE;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
@@ -113,6 +114,68 @@ fn a_late_renewal_does_not_bring_back_what_a_reader_has_seen_expire() {
             }
         }
         assert!(outcomes.contains(&false) && outcomes.contains(&true));
+    }
+}
+
+/// Copies the world, and lets its writers go on. Says whether `name` is alive in the copy, unless the
+/// copy needs another round.
+fn is_in_copy(world: &mut World, reader: &Spawner, name: &str) -> Option<bool> {
+    let (times, key) =
+        (Times { earlier: world.time, later: world.time }, id(Space::User, name.as_bytes()));
+    let mut decisions = Decisions::default();
+    for status in (0..=u8::MAX).map(|number| id(Space::Status, &[number])) {
+        decisions.note(1, status, world.read(status).found.as_deref()).unwrap();
+    }
+    let copied = |key| {
+        let read = world.read(key);
+        let copied = |it: Vec<u8>| Copied::new(read.version.unwrap(), &it, 0).at(times, &it);
+        (key, read.found.map_or(Copied::ABSENT, copied))
+    };
+    let keys = BTreeMap::from_iter(decisions.open_keys().into_iter().map(copied));
+    let stored = world.read(key).found;
+    let followed = reader.follow(world.deadline(), decisions.overtaken(&keys));
+    world.pass(10 * MILLISECOND);
+    world.heal();
+    decisions.include(world.wait(followed).ok()?);
+    let resolved = stored.and_then(|stored| decisions.resolve(key, stored));
+    let content = envelope::into_content(name.as_bytes(), resolved).unwrap();
+    Some(content.is_some_and(|it| it.deadline.is_none_or(|it| !times.has_passed(it))))
+}
+
+#[test]
+fn a_copy_has_a_key_whose_renewal_is_open_as_its_deadline_passes() {
+    for size in [1, MAX_VALUE] {
+        let mut copies = Vec::new();
+        for writes in 0..10 {
+            let (mut world, _, reader) = leased(size);
+            pause_after(&mut world, writes);
+            world.start(WRITER, "lease", expire(None));
+            world.pass(2 * SECOND);
+            let copy = is_in_copy(&mut world, &reader, "lease");
+            let is_renewed = world.finish().unwrap().certificate.is_some();
+            assert!(copy.is_none_or(|it| it == is_renewed), "{size} bytes, after {writes} writes");
+            copies.push(copy);
+        }
+        assert!(copies.contains(&Some(false)) && copies.contains(&Some(true)));
+        assert_eq!(copies.contains(&None), size == MAX_VALUE);
+    }
+}
+
+#[test]
+fn a_copy_has_a_transaction_that_has_read_a_key_which_has_expired_since() {
+    for writes in 0..6 {
+        let (mut world, writer, reader) = leased(1);
+        pause_after(&mut world, writes);
+        let mut keys = declare("copy lease");
+        keys[1].may_write = false;
+        let copy = |all: &mut [Option<Content>]| {
+            all[0] = all[1].as_ref().map(|_| Content::string(vec![1]));
+        };
+        let call = writer.transact_declared(world.time + 30 * SECOND, keys, copy);
+        world.pass(2 * SECOND);
+        let copied = is_in_copy(&mut world, &reader, "copy");
+        world.wait(call).unwrap();
+        assert_eq!(copied, get(&mut world, &reader, "copy"), "after {writes} writes");
     }
 }
 

@@ -8,9 +8,10 @@ use futures_util::future::join_all;
 
 use self::follow::{Overtaken, Preceding};
 use super::intent;
-use super::status::{Entry, Listed, Status};
-use crate::client::{Operation, Success};
+use super::status::{Entry, Listed, Status, Writes};
+use crate::client::{Operation, Success, Times};
 use crate::composite::executor::{Spawned, Spawner};
+use crate::composite::expiry;
 use crate::envelope::{self, Envelope, Nonce, Space, TransactionId};
 use crate::error::{Error, Reason};
 use crate::record::{Id, Version};
@@ -38,15 +39,24 @@ pub struct Copied {
     version: Version,
     locker: Option<TransactionId>,
     last_put: Round,
+    has_expired: bool,
 }
 
 impl Copied {
     /// A key that was never written.
-    pub const ABSENT: Self = Self { version: Version::ABSENT, locker: None, last_put: 0 };
+    pub const ABSENT: Self =
+        Self { version: Version::ABSENT, locker: None, last_put: 0, has_expired: false };
 
     /// A get of round `last_put` found the put that `version` follows, or a later update of it.
     pub fn new(version: Version, plaintext: &[u8], last_put: Round) -> Self {
-        Self { version, locker: locker(plaintext), last_put }
+        Self { version, locker: locker(plaintext), last_put, has_expired: false }
+    }
+
+    /// Judges the deadline in its `plaintext` by the `times` of the copy's instant.
+    #[must_use]
+    pub fn at(self, times: Times, plaintext: &[u8]) -> Self {
+        let deadline = expiry::deadline_of(Some(plaintext));
+        Self { has_expired: deadline.is_some_and(|deadline| times.has_passed(deadline)), ..self }
     }
 }
 
@@ -89,7 +99,8 @@ impl Decisions {
         let entries = self.0.values().flat_map(|(status, rounds)| {
             status.entries.iter().map(|entry| (entry, rounds[&entry.id.nonce]))
         });
-        entries.filter(|(entry, _)| entry.writes.is_none())
+        // A commit with no writes leaves a large renewal for its owner's cleanup to write.
+        entries.filter(|(entry, _)| entry.writes.as_ref().is_none_or(Writes::is_empty))
     }
 
     /// The keys of the transactions that are undecided in the copy.
@@ -97,8 +108,8 @@ impl Decisions {
         self.open().flat_map(|(entry, _)| &entry.keys).map(|key| key.id).collect()
     }
 
-    /// The undecided transactions that may have to precede a write of the copy. Such a one has validated
-    /// its keys and may yet commit, so the copy can't simply lack it.
+    /// The undecided transactions that may have to precede a write of the copy, or a key's expiry. Such a
+    /// one has validated its keys and may yet commit, so the copy can't simply lack it.
     ///
     /// `keys` has each of [`Decisions::open_keys`] that is readable.
     pub fn overtaken(&self, keys: &BTreeMap<Id, Copied>) -> Vec<Overtaken> {
@@ -130,6 +141,10 @@ impl Decisions {
                     (_, false) => is_unsure = true,
                 }
             }
+            // With all of its locks, it may have found a key alive that has expired since.
+            let has_expired =
+                |listed: &Listed| keys.get(&listed.id).is_some_and(|key| key.has_expired);
+            has_changed_read |= missing.is_empty() && entry.keys.iter().any(has_expired);
             let may_be_erased = missing.iter().any(|(_, is_unlocked)| !is_unlocked);
             let overtaken = Overtaken {
                 id: entry.id,

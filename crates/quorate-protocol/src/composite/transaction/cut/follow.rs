@@ -25,7 +25,7 @@ pub struct Overtaken {
     /// The keys that it locks and that lack its intent, each with whether it is known never to have
     /// had it.
     pub(super) missing: Vec<(Id, bool)>,
-    /// Whether a key that it only reads has changed.
+    /// Whether a key that it only reads has changed, or any of its keys has expired.
     pub(super) has_changed_read: bool,
     /// A key that it reads after its entry is added, with the copy's version.
     pub(super) read_last: Option<(Id, Version)>,
@@ -68,6 +68,8 @@ impl Overtaken {
             let is_next = open_at.and_then(|it| it.successor(it.generation)) == read.version;
             match status.entry(self.id).map(|entry| (entry, &entry.writes)) {
                 _ if has_locked => return Ok(None),
+                // Only a later round can find a renewal that is too large for its entry.
+                Some((_, Some(writes))) if writes.is_empty() => return Err(Cause::Locked.into()),
                 Some((entry, Some(writes))) => return self.place(handle, entry, writes).await,
                 // A transaction that will commit cleans up only once its entry says that it has.
                 Some((_, None)) if was_cleaned => return Ok(None),
