@@ -19,6 +19,17 @@ import redis
 ROOT = Path(__file__).resolve().parents[2]
 MANIFEST = json.loads(Path(os.environ["MANIFEST"]).read_text())
 
+# Alice has just enough, and an earlier try pays after the transfer's first read.
+EARLIER_TRY = """
+store.set("alice", 25)
+send, payments = redis.client.Pipeline.immediate_execute_command, [0]
+def send_and_pay(pipe, name, *arguments, **options):
+    reply = send(pipe, name, *arguments, **options)
+    if name != "WATCH" and payments:
+        store.mset({order: "paid", "alice": payments.pop(), "bob": 25})
+    return reply
+redis.client.Pipeline.immediate_execute_command = send_and_pay
+"""
 # Each watches and reads a balance, waits for a line, and writes back 25 less.
 REDIS_PY = """
 import redis
@@ -137,6 +148,13 @@ class Restarts(unittest.TestCase):
         subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
         self.assertIsNone(self.gateway.fatal_reply)
         self.assertEqual(self.other.mget("alice", "bob"), [b"75", b"25"])
+
+    def test_the_readmes_transfer_declines_no_order_that_it_has_paid(self) -> None:
+        program = (ROOT / "README.md").read_text().split("```python\n")[1].split("```")[0]
+        program = program.replace("port=6380", f'host="127.0.0.1", port={self.gateway.port}')
+        program = program.replace("store.transaction(", EARLIER_TRY + "store.transaction(")
+        subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
+        self.assertEqual(self.other.mget("alice", "bob"), [b"0", b"25"])
 
     def test_no_library_commits_without_its_watch(self) -> None:
         recipes = [
