@@ -96,7 +96,9 @@ impl Call {
                 Some(Reply::OK)
             }
             Self::Mend(mends) => {
-                let read = |mend| Mend::read(mend, |keys| get_all(client(), keys, mend));
+                let read = async |mend| {
+                    by(latest, Mend::read(mend, |keys| get_all(client(), keys, mend))).await?
+                };
                 let results = join_all(mends.iter().map(read)).await;
                 Some(mend::reply(&mends, results)?).filter(|it| fits(it.size()))
             }
