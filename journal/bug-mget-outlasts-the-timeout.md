@@ -8,7 +8,7 @@ No answer was wrong, but the commands behind it waited too.
 **Cause.** Such an `MGET` reads its keys again through the library's `multi_get`, which gives each window of 1,024 keys a timeout of its own, and as much again for its second pass. The gateway's alarm used to end that.
 When the alarm [stopped answering for calls](../crates/quorate-gateway/src/call.rs), so that an unknown `EXEC` keeps its id, each call got a limit of its own except this one. So no release had the bug in this form.
 
-**Fix.** The second read ends with the command's timeout, like the other calls. `WATCH`, `EXEC` and `RESOLVE` already did.
+**Fix.** The second read ends with the command's timeout, like the other calls.
 
 **Cost.** One timer for each `MGET` or `EXISTS` that needs a second read. One that needs longer than its timeout now fails, where it used to answer late.
 
