@@ -265,12 +265,11 @@ impl Executor {
                     result.iter().flat_map(|success| &success.certificate).for_each(&mut saved);
                     _ = sender.send(take(result));
                 }
-                Some(Waiter::Driver(sequel)) if result.as_ref().is_ok_and(Sequel::is_needed) => {
+                Some(Waiter::Driver(sequel)) if sequel.is_needed(result) => {
                     let (token, shared) = (*token, self.handle.shared.clone());
                     let done =
                         move |result| shared.ended.borrow_mut().push(Output::Done(token, result));
-                    let success = take(result).unwrap_or_default();
-                    self.handle.spawn(sequel.run(&self.handle, success).map(done));
+                    self.handle.spawn(sequel.run(&self.handle, take(result)).map(done));
                     self.signal.is_woken.store(true, SeqCst);
                 }
                 _ => return true,

@@ -2,16 +2,18 @@
 //!
 //! A plain record stands for its content, and its operation ends at once. An operation that finds an
 //! intent or a deadline goes on here, and ends with a plaintext that has no intent and has not expired.
+//! So does a delete that a full namespace has refused, in case the record is one of release 0.1.0.
 
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Poll;
 
+use super::calls::Ended;
 use super::executor::Handle;
 use super::expiry;
 use super::transaction::intent::{self, intent_of};
 use super::transaction::renewal;
-use crate::client::{Cause, Failure, Operation, Success, Times};
+use crate::client::{Cause, Failure, Growth, Operation, Success, Times};
 use crate::envelope::{self, Content, Envelope, Nonce, Space};
 use crate::error::{Error, Reason};
 use crate::record::{Id, Version};
@@ -58,6 +60,7 @@ enum Rest {
     Settle,
     Update(Update),
     Overwrite(Update),
+    Delete(Vec<u8>),
 }
 
 impl Sequel {
@@ -73,6 +76,7 @@ impl Sequel {
             Operation::Admitted(operation) => return Self::of(now, id, operation, deadlines),
             Operation::Get => (Rest::Get, deadline),
             Operation::Settle(_) => (Rest::Settle, latest),
+            Operation::Delete(plaintext) => (Rest::Delete(plaintext.clone()), deadline),
             Operation::Update(_)
             | Operation::Overwrite(..)
             | Operation::Swap(_)
@@ -91,20 +95,25 @@ impl Sequel {
         Some(Self { id, began: now, timeout: deadline.saturating_sub(now.steady), latest, rest })
     }
 
-    pub(super) fn is_needed(success: &Success) -> bool {
-        intent_of(success).is_some() || expiry::deadline_of(success.found.as_deref()).is_some()
+    pub(super) fn is_needed(&self, ended: &Ended) -> bool {
+        match ended {
+            Ok(success) => {
+                intent_of(success).is_some()
+                    || expiry::deadline_of(success.found.as_deref()).is_some()
+            }
+            Err(Failure { outcome_unknown: false, cause: Cause::NoRoom { .. } }) => {
+                matches!(self.rest, Rest::Delete(_))
+            }
+            Err(_) => false,
+        }
     }
 
-    pub(super) fn run(
-        self,
-        handle: &Handle,
-        found: Success,
-    ) -> impl Future<Output = Result<Success, Failure>> + use<> {
+    pub(super) fn run(self, handle: &Handle, ended: Ended) -> impl Future<Output = Ended> + use<> {
         let handle = handle.until(self.latest.min(handle.now().steady + self.timeout));
         let handle = handle.patient_until(self.latest);
         async move {
-            let replaced_bytes = found.bytes_read() as u32;
-            let finished = self.finish(&handle, found).await;
+            let replaced_bytes = ended.as_ref().map_or(0, Success::bytes_read) as u32;
+            let finished = self.finish(&handle, ended.map_err(Error::from)).await;
             finished.map(|last| Success { replaced_bytes, ..last }).map_err(|error| Failure {
                 outcome_unknown: error.is_outcome_unknown(),
                 cause: cause_of(error.reason()),
@@ -112,25 +121,30 @@ impl Sequel {
         }
     }
 
-    async fn finish(self, handle: &Handle, found: Success) -> Result<Success, Error> {
+    async fn finish(
+        self,
+        handle: &Handle,
+        found: Result<Success, Error>,
+    ) -> Result<Success, Error> {
         let call = (self.id, self.began);
         match self.rest {
             Rest::Get => {
-                let read = intent::read_through(handle, self.id, found).await?;
+                let read = intent::read_through(handle, self.id, found?).await?;
                 expiry::read_through(handle, call, read).await
             }
             // The transaction that holds the key is among the writes that a settle decides.
             Rest::Settle => {
+                let found = found?;
                 let success =
                     intent::write_through(handle, self.id, found.clone(), || Operation::Carry);
                 let read = expiry::read_through(handle, call, success.await?).await?;
                 Ok(Success { certificate: found.certificate, ..read })
             }
             Rest::Overwrite(update) => {
-                intent::write_through(handle, self.id, found, || update.guarded(None)).await
+                intent::write_through(handle, self.id, found?, || update.guarded(None)).await
             }
             Rest::Update(update) => {
-                let found = intent::write_through(handle, self.id, found, || update.guarded(None));
+                let found = intent::write_through(handle, self.id, found?, || update.guarded(None));
                 let guarded = |times| update.guarded(Some(times));
                 let found = expiry::write_through(handle, call, found.await?, guarded).await?;
                 if !update.lock().is_renewal {
@@ -138,8 +152,28 @@ impl Sequel {
                 }
                 renewal::renew(handle, found, move |found| at_once(update.lock().call(found))).await
             }
+            // It stays a put, since an update would not outrank another process's unknown put.
+            Rest::Delete(plaintext) => match pad(handle, self.id).await {
+                Ok(true) => handle.start(self.id, Operation::Delete(plaintext)).await,
+                Ok(false) | Err(_) => found,
+            },
         }
     }
+}
+
+/// Gives a record of release 0.1.0 its padding, without which its delete may count as growth. That changes
+/// no value, and a record grows so only once. Returns whether the key has a record.
+async fn pad(handle: &Handle, id: Id) -> Result<bool, Error> {
+    let padded = |found: Option<&[u8]>| {
+        let old = found?;
+        Some(Envelope::decode(old)?.encode()).filter(|new| new.len() > old.len())
+    };
+    let found = handle.start(id, Operation::Get).await?.found;
+    if padded(found.as_deref()).is_some() {
+        let update = Box::new(Operation::Update(Box::new(padded)));
+        handle.start(id, Operation::Overdraw(Growth::Enlarge, update)).await?;
+    }
+    Ok(found.is_some())
 }
 
 fn cause_of(reason: &Reason) -> Cause {

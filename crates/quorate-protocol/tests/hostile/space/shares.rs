@@ -1,10 +1,11 @@
 //! What a full namespace may still write once other writes of its own have used their share up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quorate_protocol::batch::Hint;
 use quorate_protocol::client::{Operation, Output};
+use quorate_protocol::composite::{Executor, PATIENCE, Setup, Spawner};
 use quorate_protocol::envelope::Envelope;
 use quorate_protocol::proposal::Reserve;
 
@@ -87,12 +88,23 @@ fn perform(
     let (mut client, callers) = connected_client(group);
     deliver_replies(group, &mut client, &callers);
     let (mut saved, mut running) = (BTreeSet::new(), operations.len());
-    for (key, operation) in (0..).zip(operations) {
-        client.submit(group.clock(), 1 + key, id(key as usize), operation, group.now + 5 * SECOND);
+    let (namer, notify) =
+        (Arc::new(|_, _: &[u8]| unreachable!("no key is named")), Box::new(|| {}));
+    let (_spawner, jobs) = Spawner::new();
+    let setup = Setup { namer, may_write: true, seed: [0; 32], patience: PATIENCE, notify, jobs };
+    let mut executor = Executor::new(setup);
+    for (key, mut operation) in (0..).zip(operations) {
+        let (now, id, deadline) = (group.clock(), id(key as usize), group.now + 5 * SECOND);
+        executor.follow(now, 1 + key, (id, &mut operation), &(deadline..=deadline));
+        client.submit(now, 1 + key, id, operation, deadline);
     }
     while running > 0 {
-        let mut outputs = Vec::new();
-        client.poll(group.clock(), &mut outputs);
+        let (now, mut outputs) = (group.clock(), Vec::new());
+        executor.run(now, |token, id, operation, deadlines| {
+            client.submit_patiently(now, token, id, operation, deadlines)
+        });
+        client.poll(now, &mut outputs);
+        executor.sift(&mut outputs, |_| {});
         for output in outputs {
             match output {
                 Output::Done(token @ 1.., outcome) => {
@@ -147,12 +159,18 @@ fn full_of_long_names() -> Group {
     group
 }
 
+/// The third key has no record, so its delete would be a new one.
 #[test]
-#[should_panic(expected = "the delete is refused")]
-fn known_issue_a_put_does_not_delete_a_key_of_the_first_release_that_has_a_long_name() {
-    let delete = Operation::Delete(Envelope::plain(&NAME, None).encode());
-    let saved = perform(&mut full_of_long_names(), vec![delete], |_, _| {});
-    assert!(saved.contains(&0), "the delete is refused");
+fn a_put_deletes_a_key_of_the_first_release_that_has_a_long_name() {
+    let (mut group, mut last) = (full_of_long_names(), BTreeMap::new());
+    let deletes = (0..3).map(|_| Operation::Delete(Envelope::plain(&NAME, None).encode()));
+    let saved = perform(&mut group, deletes.collect(), |_, request| {
+        if let Request::Write { batch, .. } = request {
+            last.extend(batch.items.iter().map(|item| (item.id, item.version.step)));
+        }
+    });
+    assert_eq!(saved, BTreeSet::from([0, 1]));
+    assert_eq!(last, BTreeMap::from([(id(0), 0), (id(1), 0)]), "only a put outranks unknown puts");
 }
 
 #[test]
