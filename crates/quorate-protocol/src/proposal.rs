@@ -9,6 +9,9 @@ use crate::map::NodeId;
 use crate::record::{Key, Namespace, Proof, Stamp, Version};
 use crate::time::Micros;
 
+/// The time that each byte of a proposal is allowed on a slow link, while a promise waits for it.
+pub(crate) const SLOWEST_BYTE: Micros = 64;
+
 /// A Paxos ballot. Older ones are lower, and are served first.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,

@@ -239,8 +239,7 @@ fn an_overload_of_two_sizes_shares_one_limit() {
 
 /// The accept takes 16 s to reach the members, which forget a promise after 10 s.
 #[test]
-#[should_panic(expected = "the update had time for all of its rounds")]
-fn known_issue_an_update_whose_accept_outlasts_its_promise_is_never_saved() {
+fn an_update_whose_accept_outlasts_its_promise_is_saved_on_its_next_try() {
     let mut wired = Wired::new();
     wired.up.speeds = [speed(16_000); 4];
     let (now, update) = (wired.group.clock(), Box::new(|_: Option<&[u8]>| Some(vec![7; LARGE])));

@@ -8,7 +8,7 @@ use crate::client::context::Context;
 use crate::client::jobs::{Job, JobId};
 use crate::client::{Cause, Cipher};
 use crate::map::GroupId;
-use crate::proposal::{Ballot, Reserve};
+use crate::proposal::{Ballot, Reserve, SLOWEST_BYTE};
 use crate::record::Id;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::wire::{self, Pursuit, Want};
@@ -59,6 +59,8 @@ pub(crate) struct Proposer {
     doublings: u32,
     /// Whether the last accept failed with no higher ballot in its way.
     lacked_room: bool,
+    /// The size of the last value that it sent.
+    pub(crate) sent_bytes: usize,
 }
 
 impl Proposer {
@@ -74,6 +76,7 @@ impl Proposer {
             losses: 0,
             doublings: 0,
             lacked_room: false,
+            sent_bytes: 0,
         }
     }
 
@@ -162,7 +165,9 @@ impl Proposer {
     ) -> Attempt {
         self.ballot = Some(ballot);
         cx.counters.prepares += 1;
-        let turn = turn(cx, cx.group_of(&self.id), self.overruns);
+        // The members may have forgotten their promises before the last accept had arrived.
+        let transfer = if self.overruns > 0 { self.sent_bytes as Micros * SLOWEST_BYTE } else { 0 };
+        let turn = turn(cx, cx.group_of(&self.id), self.overruns).max(transfer as u32);
         let want = if pursuit.is_some() { Want::Record } else { Want::Fingerprint };
         let request = wire::Prepare { id: self.id, ballot, want, turn, pursuit };
         let (pause, not_before) = (self.draw_pause(cx), cx.now.steady + self.wait_for_room(cx));

@@ -340,7 +340,7 @@ impl Updates {
     ) -> Next {
         let bid = base.zip(self.proposer.ballot()).map(|(base, ballot)| Bid { base, ballot });
         let (version, ciphertext): (Version, Bytes) = successor.clone();
-        self.carried = Some(successor);
+        (self.carried, self.proposer.sent_bytes) = (Some(successor), ciphertext.len());
         if let Some(own) = &mut self.own {
             own.is_chosen = bid.is_none();
         }

@@ -15,15 +15,15 @@ use super::open_proposals::OpenProposals;
 use super::recall::Recalled;
 use super::superseded::{Kept, Superseded};
 use crate::limits::Limits;
-use crate::proposal::{Ballot, Bid, Instance, Proposal};
-use crate::record::{Key, Namespace, Stamp};
+use crate::proposal::{Ballot, Bid, Instance, Proposal, SLOWEST_BYTE};
+use crate::record::{Key, MAX_CIPHERTEXT, Namespace, Stamp};
 use crate::table::hasher;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::wire::{Prepares, Pursuit};
 
-/// How much longer a promise is kept for each byte of the proposals that it shows. Its proposer must
-/// fetch them from every member and send one back, which takes long on a slow link.
-const MEMORY_PER_BYTE: Micros = 64;
+/// How many promises are kept past their time for an accept that is slow to come, and for how long.
+const SLOW_ACCEPTS: usize = 1024;
+const SLOWEST_ACCEPT: Micros = MAX_CIPHERTEXT as Micros * SLOWEST_BYTE;
 
 /// For a proposer whose accept overtook its prepare.
 const DEFAULT_TURN: u32 = 100 * MILLISECOND as u32;
@@ -403,11 +403,15 @@ impl Acceptor {
         self.open.sweep(now);
         self.queued.retain(|_, count| *count > 0);
         let is_crowded = self.lines.len() > self.limits.idle_promises;
+        let mut slow_accepts = 0..SLOW_ACCEPTS;
         self.lines.retain(|key, line| {
+            // Its proposer must fetch these from every member and send one back.
             let shown = || self.open.of_key(key).map(HeldProposal::weight).sum::<usize>() as Micros;
             let memory =
-                if is_crowded { memory.min(SECOND) } else { memory + shown() * MEMORY_PER_BYTE };
-            let idle = line.len() == 0 && line.turn_ends.max(line.used + memory) <= now;
+                if is_crowded { memory.min(SECOND) } else { memory + shown() * SLOWEST_BYTE };
+            let idle = line.len() == 0
+                && line.turn_ends.max(line.used + memory) <= now
+                && !(line.awaits_accept(now, SLOWEST_ACCEPT) && slow_accepts.next().is_some());
             if idle {
                 let bounds = self.bounds.entry(key.namespace).or_default();
                 bounds.floor = bounds.floor.max(line.promised.time);

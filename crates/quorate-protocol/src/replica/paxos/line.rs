@@ -49,6 +49,8 @@ pub(crate) struct Line {
     pub(crate) horizon: Micros,
     /// Until then the promised ballot has its turn. Turns serve speed only.
     pub(crate) turn_ends: Micros,
+    /// How long a turn that ballot asked for, which may be more than it was given.
+    asked_turn: u32,
     pub(crate) used: Micros,
     /// The time of the last ballot that was served out of order, and when it came.
     fast_clock: Option<(Micros, Micros)>,
@@ -114,10 +116,16 @@ impl Line {
         self.turn_ends <= now && self.len() == 0
     }
 
+    /// Whether the promised ballot's accept has not come, and the time that its proposer asked for, up to
+    /// `longest`, has not passed.
+    pub(crate) fn awaits_accept(&self, now: Micros, longest: Micros) -> bool {
+        self.turn_ends > 0 && now < self.used + longest.min(self.asked_turn.into())
+    }
+
     /// Promises `ballot`, which is higher than any before it, and gives it a turn of this length.
     pub(crate) fn promise(&mut self, now: Micros, ballot: Ballot, turn: u32) {
         assert!(ballot > self.promised, "a promise only rises");
-        (self.promised, self.used) = (ballot, now);
+        (self.promised, self.used, self.asked_turn) = (ballot, now, turn);
         self.turn_ends = now + Micros::from(turn).min(LONGEST_TURN);
     }
 
