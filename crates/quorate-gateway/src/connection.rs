@@ -68,12 +68,12 @@ pub(crate) struct Accepted {
 pub(crate) async fn serve<S: Store>(
     mut socket: impl AsyncRead + AsyncWrite + Unpin,
     accepted: Accepted,
+    sender: Sender,
     shared: &Shared<S>,
 ) -> io::Result<()> {
     let Accepted { id, source, heartbeat, delay } = accepted;
     let deadlines = Deadlines::new(shared.timeout, Instant::now() - delay);
     let window = Window::new(shared.in_flight.clone(), shared.timeout);
-    let sender = Sender::new(shared.unanswered.clone());
     let lanes = Lanes::new(shared.store.clone(), deadlines, window, sender);
     let mut connection = Connection {
         socket: &mut socket,

@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -101,6 +101,13 @@ pub(crate) fn source(stream: &Stream) -> io::Result<Source> {
     }
 }
 
+pub(crate) fn descriptor(stream: &Stream) -> BorrowedFd<'_> {
+    match stream {
+        Either::Left(tcp) => tcp.as_fd(),
+        Either::Right(unix) => unix.as_fd(),
+    }
+}
+
 /// Whether bytes wait in the socket. It asks the kernel, since the runtime may not know yet.
 pub(crate) fn has_input(stream: &Stream) -> bool {
     let waiting = match stream {
@@ -123,10 +130,7 @@ pub(crate) async fn await_delivery(stream: &mut Stream) -> io::Result<()> {
 
 #[expect(unsafe_code, reason = "no library wraps SIOCOUTQ")]
 fn has_undelivered_output(stream: &Stream) -> io::Result<bool> {
-    let socket = match stream {
-        Either::Left(tcp) => tcp.as_fd(),
-        Either::Right(unix) => unix.as_fd(),
-    };
+    let socket = descriptor(stream);
     // SAFETY: on a socket this request is SIOCOUTQ, which only writes one int.
     let bytes = unsafe { ioctl(socket, Getter::<{ TIOCOUTQ as Opcode }, c_int>::new()) }?;
     Ok(bytes > 0)

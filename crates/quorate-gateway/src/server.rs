@@ -27,11 +27,12 @@ use crate::clients::{Clients, Current};
 use crate::connection::{self, Accepted, Shared};
 use crate::forward::{Agent, Origin};
 use crate::limits::{DEFAULT_TIMEOUT, PATIENCE, SHARED_BYTES, STOCK_TIMEOUT};
-use crate::listener::{Listener, Stream, await_delivery, detach, has_input, source};
+use crate::listener::{Listener, Stream, await_delivery, descriptor, detach, has_input, source};
 use crate::metrics::Metrics;
 use crate::probe::{Probe, Readings};
 use crate::security::{Security, Tls};
 use crate::threads::Threads;
+use crate::unanswered::Sender;
 use crate::{Args, Listen, reload};
 
 const TLS_HANDSHAKE: Duration = Duration::from_secs(10);
@@ -213,14 +214,16 @@ async fn converse(
     accepted: Accepted,
     shared: &Shared<Origin>,
 ) -> io::Result<()> {
+    let sender = Sender::new(shared.unanswered.clone());
+    sender.watch(descriptor(&stream))?;
     if let Some(tls) = tls {
         let handshake = Box::pin(timeout(TLS_HANDSHAKE, tls.accept(&mut stream)));
         let Some(secured) = shared.stopping.run_until_cancelled(handshake).await else {
             return Ok(());
         };
-        connection::serve(Box::new(secured??), accepted, shared).await?;
+        connection::serve(Box::new(secured??), accepted, sender, shared).await?;
     } else {
-        connection::serve(&mut stream, accepted, shared).await?;
+        connection::serve(&mut stream, accepted, sender, shared).await?;
     }
     timeout(PATIENCE, await_delivery(&mut stream)).await?
 }

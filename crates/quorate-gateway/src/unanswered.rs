@@ -5,12 +5,15 @@
 //! it, or *supersedes* it, which has it refused. A command waits only for those that were received
 //! before it, so no two wait for each other.
 
+mod closes;
 mod marks;
 mod way;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
+use std::io;
+use std::os::fd::BorrowedFd;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -19,6 +22,7 @@ use std::time::Duration;
 use foldhash::fast::RandomState;
 use tokio::time::Instant;
 
+use self::closes::Closes;
 use self::marks::Marks;
 use self::way::Offer;
 pub(crate) use self::way::Way;
@@ -59,6 +63,8 @@ struct State {
     marks: Marks,
     /// The latest remedies, for the writes that lay in the sockets of a paused thread.
     recent: Marks,
+    /// The writes of these connections count as abandoned, although they are not yet listed so.
+    closes: Closes,
 }
 
 /// Times count from the table's origin.
@@ -124,6 +130,16 @@ impl Sender {
         }
     }
 
+    /// Lets other connections learn from the kernel that the peer of `socket` has closed.
+    pub(crate) fn watch(&self, socket: BorrowedFd) -> io::Result<()> {
+        self.all.state().closes.watch(self.id, socket)
+    }
+
+    /// Call it once all of its writes are listed as abandoned.
+    pub(crate) fn stop_watching(&self) {
+        self.all.state().closes.forget(self.id);
+    }
+
     /// Notes when the next command was read, and how long a `pause` it may have waited through.
     pub(crate) fn receive(&mut self, read: Instant, pause: Duration) {
         let read = read - self.all.origin;
@@ -147,7 +163,8 @@ impl Sender {
             // Under the lock, so that a remedy on another thread either finds this write or has left its mark.
             self.received = self.all.origin.elapsed();
         }
-        let Self { id: sender, is_abandoned, received, .. } = *self;
+        let Self { id: sender, received, .. } = *self;
+        let is_abandoned = self.is_abandoned || state.closes.contains(sender);
         let place = Place { key, is_abandoned, received, sender, step };
         // In the first case any remedy ends it, and in the second a `SET` does.
         let [is_overtaken, is_overtaken_if_abandoned] = [false, true].map(|is_abandoned| {
@@ -204,6 +221,7 @@ impl Sender {
 impl Drop for Sender {
     fn drop(&mut self) {
         self.set_backlog(None);
+        self.stop_watching();
     }
 }
 

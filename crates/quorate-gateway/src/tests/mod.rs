@@ -1,5 +1,6 @@
 //! Whole connections, over an in-memory pipe and a scripted store, in virtual time.
 
+mod closes;
 mod commands;
 mod crowds;
 mod deadlines;
@@ -46,6 +47,7 @@ use crate::metrics::Metrics;
 use crate::reading::Reading;
 use crate::resp::{Protocol, Reply};
 use crate::store::{Done, Failure, Found, Operation, Queue, Store};
+use crate::unanswered::Sender;
 
 pub(crate) fn request(words: &[impl AsRef<[u8]>]) -> Vec<u8> {
     let words = words.iter().map(|word| Reply::Bulk(Bytes::copy_from_slice(word.as_ref())));
@@ -264,6 +266,10 @@ impl Gateway {
     }
 
     fn connect(&self) -> Peer {
+        self.connect_as(Sender::new(self.0.unanswered.clone()))
+    }
+
+    fn connect_as(&self, sender: Sender) -> Peer {
         let (stream, theirs) = tokio::io::duplex(1 << 16);
         let shared = self.0.clone();
         let accepted = Accepted {
@@ -272,7 +278,8 @@ impl Gateway {
             delay: Duration::ZERO,
             source: Source::LOCAL,
         };
-        let task = tokio::spawn(async move { connection::serve(theirs, accepted, &shared).await });
+        let task =
+            tokio::spawn(async move { connection::serve(theirs, accepted, sender, &shared).await });
         Peer { stream, task }
     }
 }

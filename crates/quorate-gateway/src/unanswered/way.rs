@@ -56,13 +56,17 @@ fn offers_of(key: u64) -> RangeInclusive<(u64, u64)> {
 
 impl State {
     fn earlier(&self, own: Place, remedy: Remedy, now: Duration, timeout: Duration) -> Earlier {
+        let has_ended = |place: &Place| place.is_abandoned || self.closes.contains(place.sender);
         let writes = [false, true].into_iter().flat_map(|is_abandoned| {
             let first = Place { key: own.key, is_abandoned, ..Place::default() };
-            let received = until(own, remedy, is_abandoned, timeout);
+            let received = until(own, remedy, is_abandoned || !self.closes.is_empty(), timeout);
             self.writes.range(first..Place { received, ..first })
         });
         let mut earlier = Earlier::default();
-        let mut others = writes.filter(|(place, _)| place.sender != own.sender);
+        let mut others = writes.filter(|(place, _)| {
+            place.sender != own.sender
+                && place.received < until(own, remedy, has_ended(place), timeout)
+        });
         earlier.is_clear = others.all(|(place, write)| {
             let offer = self.offers.get(&(place.key, place.sender));
             if let Some(offer) = offer.filter(|offer| place.step <= offer.last.step) {
@@ -80,7 +84,7 @@ impl State {
             }
             // Pipelines that wait go together, or a crowd of them would take a round each.
             let ahead = (place.key, place.sender, 0)..(place.key, place.sender, place.step);
-            is_young && !place.is_abandoned && self.waiters.range(ahead).next().is_some()
+            is_young && !has_ended(place) && self.waiters.range(ahead).next().is_some()
         });
         earlier
     }
@@ -122,6 +126,7 @@ impl Ticket {
             _ if remedy != Remedy::Settle && !state.writes.contains_key(&own) => return Way::Clear,
             _ => {}
         }
+        state.closes.learn_up_to(own.received, now);
         let earlier = state.earlier(own, remedy, now, timeout);
         earlier.stuck.iter().for_each(|place| _ = state.writes.remove(place));
         if !earlier.is_clear || state.has_taker(own, now, timeout) {
@@ -139,7 +144,9 @@ impl Ticket {
         }
         for is_abandoned in [false, true] {
             let until = until(own, remedy, is_abandoned, timeout);
-            if remedy != Remedy::BulkSet && state.oldest_backlog(is_abandoned) < until {
+            let has_backlog = state.oldest_backlog(is_abandoned) < until
+                || !state.closes.is_empty() && state.oldest_backlog(false) < until;
+            if remedy != Remedy::BulkSet && has_backlog {
                 state.marks.add(
                     (own.key, is_abandoned),
                     (until, own.sender),

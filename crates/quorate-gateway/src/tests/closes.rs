@@ -1,0 +1,56 @@
+//! A `SET` that is read before the close of another connection, although it was sent afterwards.
+
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::{Fate, Gateway, Peer, each};
+use crate::unanswered::Sender;
+
+const MOMENT: Duration = Duration::from_millis(5);
+
+impl Gateway {
+    /// A connection, and both ends of a socket that stands for it in the kernel. Its task never reads their close.
+    fn connect_watched(&self) -> (Peer, UnixStream, UnixStream) {
+        let ((own, peers), sender) =
+            (UnixStream::pair().unwrap(), Sender::new(self.0.unanswered.clone()));
+        sender.watch(own.as_fd()).unwrap();
+        (self.connect_as(sender), own, peers)
+    }
+}
+
+/// The write runs, waits behind a transaction, and is not yet parsed.
+#[tokio::test(start_paused = true)]
+async fn a_set_ends_the_writes_of_a_connection_whose_close_is_still_unread() {
+    let behind_reads = each("GET", 5000) + "SET k old\n";
+    for commands in ["SET k old EX 100\n", "MSET j 1 i 1\nMSET k old j 2\n", &behind_reads] {
+        let gateway = Gateway::new();
+        gateway.script([Fate::After(100)]);
+        let ((mut closed, _own, peers), mut other) = (gateway.connect_watched(), gateway.connect());
+        closed.send(commands).await;
+        sleep(MOMENT).await;
+        drop(peers);
+        assert_eq!(other.ask("SET k new").await, "+OK|");
+        closed.replies().await;
+        assert_eq!(other.ask("GET k").await, "$3|new|", "{:.20}", commands);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_set_finds_one_close_among_many_and_waits_for_no_open_connection() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::After(100), Fate::After(1000)]);
+    let mut all = Vec::from_iter((0..130).map(|_| gateway.connect_watched()));
+    let (mut open, _own, _peers) = gateway.connect_watched();
+    all[129].0.send("SET k old\n").await;
+    sleep(MOMENT).await;
+    open.send("SET k open\n").await;
+    sleep(MOMENT).await;
+    let _unread = Vec::from_iter(all.into_iter().map(|(peer, own, _)| (peer, own)));
+    let mut other = gateway.connect();
+    other.send("SET k new\n").await;
+    assert_eq!(other.first_lines(1).await, ["+OK"]);
+    assert_eq!(gateway.state().in_flight, 1);
+}
