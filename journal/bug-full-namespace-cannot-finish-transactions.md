@@ -44,7 +44,11 @@ A replica knows a record's size only to 16 bytes. So the delete of a 0.1.0 recor
 The client of an update has the plaintext, so it now lets every delete of an existing record through, and replicas store that from the overdraft.
 `an_update_deletes_a_key_of_the_first_release_that_has_a_long_name` in crates/quorate-protocol/tests/hostile/space/shares.rs failed before that, and the check runs only for a record that grows.
 
-A delete by a put is still refused at its probe, which a `known_issue` test in that file shows. Probing with a false length would tell servers that it is a delete. Falling back to an update would work, and was not tried for lack of time.
+A delete by a put, as from `quorate del`, is refused at its probe. Its client now reads the record, rewrites it with its padding from the overdraft, and repeats the put. That changes no value, and a record can grow so only once.
+Deleting by the update itself was rejected, since only a put outranks another process's unknown put. Probing with a false length would tell servers that it is a delete.
+
+`a_put_deletes_a_key_of_the_first_release_that_has_a_long_name` in that file failed before. On real processes, with 184 keys that 0.1.0 had written with names of 110 to 1,000 bytes, `quorate del` was refused for 75 before and for none afterwards.
+Each delete now keeps a copy of its plaintext until it ends. One that is refused takes a get more, and one that needs the padding also an update and a second put.
 
 The 64 MiB by which accepted proposals can pass a quota stay as a limit. An accepted proposal may have been chosen, so its record must be stored, or its key is blocked. And the operator can set or lower a quota while any number are open.
 

@@ -43,7 +43,10 @@ The library's own transactions have no such limit, since their callers choose th
 ## What is left
 
 Four runs now grew the gateway by 108, 108, 108 and 235 MiB. That is bounded, but still past a connection's 64 MiB: each value is copied several times on its way to four replicas, and none of that counts against the gateway's budget.
-A wave also misjudges large values that follow small ones. Charging the budget as values arrive was not tried, for lack of time. The script now fails above 80 MiB.
+A wave also misjudges large values that follow small ones. The script now fails above 80 MiB.
+
+No smaller wave or earlier count can keep the limit, which was seen by reading and not measured. A lock's first round fetches the value, and nothing gives its size before that. A lock then holds up to ten copies or so, from the members' replies to the four accepts.
+So 64 MiB allows about three locks of unknown size at once, and an `MSET` of 1,024 small keys would take hundreds of rounds. A fix needs replicas that give sizes before values, which is a change to the wire.
 
 The limit of 32 MiB at first counted expired values too. An independent tester of that fix, a model, had an `MSET` of 400 expired keys of 100 KB refused on every try. They no longer count, so nothing but a transaction's 1,024 keys bounds them.
 `expired_values_do_not_count_against_a_transactions_limit` shows it.

@@ -34,8 +34,16 @@ One slow or dripping member can add 100 ms to a call that asked it for a value, 
 ## What stays
 
 A put that outlasts its timeout is still sent once more, so the link is busy for twice its time. A get still fetches at least two copies, because it leaves its lookup before the first has come.
-An accept of a new proposal that takes over 10 s to arrive is still outbid, whatever the update's timeout. A listing still gives up a member whose page takes longer than the timeout.
 Replicas of 0.2.0 still repeat their offers every 2 s, which no client can stop.
 
-`known_issue_an_update_whose_accept_outlasts_its_promise_is_never_saved` shows the accept. It takes a value of 1 MiB, under 100 kB/s to each member, and a timeout that was raised to match. A replica could keep a promise for minutes
-while its turn has not ended. But every crashed proposer leaves such a promise, and a prepare does not say how large its value will be. That was weighed on paper, and not built.
+A listing still gives up a member whose page, of up to 512 KiB, takes longer than the timeout. A longer timeout cures that. The listing would have to be told of partial replies, and a liar could then hold
+a rotation's sweep by sending its bytes slowly, so that needs a bound of its own. It was not built. `known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout` shows it.
+
+## An accept that outlasted its promise
+
+An accept of a new proposal that took over 10 s to arrive was outbid on every try, whatever the update's timeout. The replicas had dropped the promise, which raises their floor over it. It took a value of 1 MiB, and under 100 kB/s to each member.
+
+A prepare already says how long a turn it needs. After a lost accept, the client now asks for 64 microseconds for each byte of its value. A replica still gives a turn of at most 2 s, but remembers the promise for the time that was asked, or until the accept comes.
+It does so for up to 67 s and 1,024 keys, also when it is crowded with other promises. Keeping every unused promise that long was rejected, since each crashed proposer leaves one. The wire is unchanged, and replicas of 0.2.0 forget as before.
+
+`an_update_whose_accept_outlasts_its_promise_is_saved_on_its_next_try` failed before, and 1,500 new seeds of the simulator passed. The first try is still lost. If a client crashes after losing an accept of over 30 KB, it holds the key's line for 2 s, where it held it for a few hundred milliseconds.

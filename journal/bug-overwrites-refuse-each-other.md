@@ -41,4 +41,14 @@ they take 0.8 s in both. These are single runs on four cores.
 A write that can't ride on the waiting command before it still takes a turn, as in `SET k; MSET k j` or `SETTLE k; SET k`. With the replicas 15 ms away, nearly half of such commands were refused when 48 callers half-closed after each pipeline.
 On open connections, 2 of 298 commands of `ERASE k; MSET k j` were. Each refusal is true, and safe to repeat.
 
-To keep that order without turns, one transaction would have to take several connections' single commands too. That was not tried. `known_issue_a_crowd_that_half_closes_behind_transactions_takes_turns` shows it.
+The order itself forces the turns. Each caller's `SET` must follow the last caller's `MSET`, which follows that caller's `SET`, so only merging them into one operation can save rounds. These ways were weighed on paper, and none was built:
+
+| Way | Why not |
+|---|---|
+| One transaction takes several connections' commands | It is the only general way, and a new mechanism. It must share out replies, unknown outcomes, fences, deadlines and a transaction's limits, and a `SETTLE` can't be part of it |
+| An `MSET` takes the offers of earlier ones whose keys it covers | It would pass the test below and little else. It fails as soon as each caller has a key of its own, or any other write follows |
+| Pass over the writes behind a closed connection's waiting remedy, as for open connections | A caller that gave up such a pipeline could have its next `SET` replaced. That trades a true refusal for a loss |
+| Let them all run together, and the last one again afterwards | A write could be seen twice, and replies such as `INCR`'s would not follow the order of arrival |
+| Undo the fix that caused it | That brings back the lost writes, which are worse |
+
+`known_issue_a_crowd_that_half_closes_behind_transactions_takes_turns` shows it.

@@ -25,6 +25,9 @@ but unrelated transactions would fail each other.
 With 1,500 at 35 ms it was 42 against 13,878. The window began far too small for that distance, and each place then went to the oldest waiter, which had barely time left and failed. Only a commit could widen the window.
 That is worse than the old bug, and needs fewer callers. Serving the newest waiter first under overload is the next thing to try.
 
+**Why no smaller fix was built.** A fixed bound was weighed on paper. At a round trip of 150 ms, an attempt takes most of a gateway's timeout, so one that waits for a place, or to be merged, fails. The bound must then be above any number that a distant
+cluster can serve, which was 1,500 in the run above and grows with distance. A near cluster already slows down at a few thousand. So the bound must follow the load, which is the mechanism that was undone.
+
 **Test.** In `known_issue_an_overload_of_transactions_times_out_together`, all 3,000 fail.
 
 ## What stays a limit

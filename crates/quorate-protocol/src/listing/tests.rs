@@ -301,3 +301,13 @@ fn a_member_that_restarts_in_a_later_round_may_list_everything_again() {
     stage.page(0, all(), true);
     assert!(stage.is_asked(0));
 }
+
+/// The pages come over a slow link, and a listing is told of none until it is whole.
+#[test]
+#[should_panic(expected = "the pass ended too soon")]
+fn known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout() {
+    let mut stage = Stage::new();
+    stage.wait(2 * SECOND);
+    (0..4).for_each(|member| stage.page(member, [id(1, 0)], false));
+    assert_eq!(stage.listed(), [id(1, 0)]);
+}

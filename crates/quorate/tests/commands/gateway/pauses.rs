@@ -1,5 +1,6 @@
 //! A write and its remedy that both wait in the sockets of a stopped gateway.
 
+use std::net::Shutdown;
 use std::thread;
 use std::time::Duration;
 
@@ -32,5 +33,24 @@ fn a_set_that_waited_through_a_short_pause_does_not_take_effect_after_a_later_er
             assert!(written == "+OK" || written.starts_with("-NOTAPPLIED "), "{written}");
             assert_eq!([erased, eraser.ask(&format!("GET {turn}.{key}"))], ["+OK", "$-1"]);
         }
+    }
+}
+
+/// The gateway is stopped for far less than a pause, so that it finds the close and the `SET` together.
+#[test]
+fn a_set_that_is_sent_just_after_a_close_ends_that_connections_write() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = super::patient_gateway(&dev, "gateway", "");
+    let mut other = Peer::connect(gateway.address);
+    for key in 0..20 {
+        let mut closed = Peer::connect(gateway.address);
+        assert_eq!(closed.ask(&format!("PING\r\nMSET j 1 i 1\r\nMSET j 2 {key} old")), "+PONG");
+        gateway.freeze();
+        closed.0.get_ref().shutdown(Shutdown::Write).unwrap();
+        other.send(&format!("SET {key} new"));
+        signal(gateway.process.0.id(), Signal::CONT);
+        assert_eq!(other.reply(), "+OK");
+        while !closed.reply().is_empty() {}
+        assert_eq!(other.ask(&format!("GET {key}")), "new");
     }
 }
