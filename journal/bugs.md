@@ -27,9 +27,8 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | K26 | Thousands of transactions in flight in one client or gateway time out together, some as unknown. | [known_issue_an_overload_of_transactions_times_out_together](../crates/quorate-protocol/tests/transactions/floods.rs) | [transactions-time-out-together](bug-transactions-time-out-together.md) |
 | Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bug-burst-of-large-gets-times-out.md) |
 | D10 | A transaction of large values can take a gateway 100 to 250 MiB, where a connection may hold 64. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
-| D5 | An update is never saved if its value takes over 10 s to reach the servers, and a listing gives up a member whose page outlasts the timeout. | [known_issue_an_update_whose_accept_outlasts_its_promise_is_never_saved](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
+| D5 | A listing gives up a member whose page outlasts the timeout, although the page is arriving. | [known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout](../crates/quorate-protocol/src/listing/tests.rs) | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last few megabytes can refuse deletes until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bug-full-disk-of-the-first-release.md) |
-| D8 | In a full namespace, `quorate del` and the library's `delete` may be refused for a 0.1.0 key with a long name and a tiny value. An update deletes it. | [known_issue_a_put_does_not_delete_a_key_of_the_first_release_that_has_a_long_name](../crates/quorate-protocol/tests/hostile/space/shares.rs) | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md) |
 | Burst at the quota | After a burst of writes has filled a namespace, transactions on values as large as those, or of over about 100 KB, are refused until keys are deleted. | [known_issue_a_burst_leaves_no_room_for_a_status_record_as_large_as_its_writes](../crates/quorate-protocol/tests/hostile/space/shares.rs) | [burst-at-the-quota-stops-transactions](bug-burst-at-the-quota-stops-transactions.md) |
 
 ## Seen once or twice, with no script
