@@ -1,6 +1,10 @@
-//! A stolen writer must not be able to stop the rotation that locks it out.
+//! Neither a stolen writer nor a full disk may stop the rotation that locks that writer out.
 
 mod support;
+
+use std::collections::BTreeSet;
+use std::sync::mpsc::channel;
+use std::time::Instant;
 
 use quorate_client::Options;
 use quorate_client::cut::{Cut, Settings};
@@ -8,8 +12,14 @@ use quorate_client::keys::{Access, Role};
 use quorate_client::rotation::{Decree, Rotator};
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::record::Id;
+use quorate_protocol::replica::{Event, Machine, Output};
+use quorate_protocol::time::Now;
+use quorate_protocol::wire::{Refusal, Reply, Request};
+use quorate_replica::Replica;
 use support::rubbish::plant_rubbish;
-use support::{PATIENCE, TestCluster};
+use support::{Meddled, Meddler, PATIENCE, TestCluster};
+
+const LARGE: usize = 100_000;
 
 /// Takes the steps of `quorate namespace rotate`.
 struct Rotation<'a> {
@@ -100,4 +110,72 @@ fn sharing_the_data_key_does_not_restart_a_snapshot() {
         client.get("k").wait().unwrap();
     });
     assert_eq!(cut.unwrap().unwrap().count(), 1);
+}
+
+/// Refuses each write of [`LARGE`] values as a full disk does, if a test says so of their keys.
+struct FullDisk<F> {
+    lacks_room: F,
+    refusals: Vec<Output>,
+}
+
+impl<F: FnMut(Vec<Id>) -> bool> Meddler for FullDisk<F> {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        match event {
+            Event::Request(session, Request::Write { request, batch })
+                if batch.items.iter().any(|item| item.ciphertext.len() >= LARGE)
+                    && (self.lacks_room)(batch.items.iter().map(|item| item.id).collect()) =>
+            {
+                let refusal = Reply::Refused { request, why: Refusal::DiskFull };
+                self.refusals.push(Output::Reply(session, refusal));
+            }
+            event => replica.handle(now, event),
+        }
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+        outputs.append(&mut self.refusals);
+    }
+}
+
+/// A cluster that has saved this many large values, and then has a [`FullDisk`] on every server.
+fn full(keys: u8, lacks_room: impl FnMut(Vec<Id>) -> bool + Clone + Send + 'static) -> TestCluster {
+    let mut cluster = TestCluster::start(1);
+    let client = cluster.client();
+    (0..keys).for_each(|key| drop(client.put([key], [key; LARGE]).wait().unwrap()));
+    drop(client);
+    for server in &mut cluster.servers {
+        let lacks_room = lacks_room.clone();
+        server.start(move |replica| {
+            Meddled(replica, FullDisk { lacks_room: lacks_room.clone(), refusals: Vec::new() })
+        });
+    }
+    cluster.wait_until_voting();
+    cluster
+}
+
+/// Each refusal takes a second or more, so eight seconds are more than other errors are borne for.
+#[test]
+fn a_rotation_waits_while_full_disks_make_room() {
+    let mut first = None;
+    let cluster = full(1, move |_| first.get_or_insert_with(Instant::now).elapsed().as_secs() < 8);
+    let (kept, mut rotation) = (cluster.owner.issue(Role::Writer, None), Rotation::open(&cluster));
+    rotation.begin(&[kept.key.public()]);
+    rotation.finish();
+    assert_eq!(cluster.client_with(&kept).get([0]).wait().unwrap().unwrap(), [0; LARGE]);
+}
+
+#[test]
+fn a_rotation_carries_one_large_value_at_a_time_once_full_disks_have_refused_some() {
+    let (sender, refused) = channel();
+    let cluster = full(8, move |ids| sender.send(ids).is_ok());
+    let mut rotation = Rotation::open(&cluster);
+    rotation.begin(&[]);
+    let mut carry = rotation.rotator.carry(Default::default());
+    // The carries of one try may reach into the next.
+    let mut tries = (0..8).map(|_| {
+        carry.wait_next().unwrap().unwrap_err();
+        BTreeSet::from_iter(refused.try_iter().flatten()).len()
+    });
+    assert!(tries.any(|keys| keys == 1));
 }

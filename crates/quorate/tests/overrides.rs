@@ -1,4 +1,4 @@
-//! An override for a replica whose disk is slow to take its new incarnation.
+//! The operator's overrides, beside replicas whose timing a test directs.
 
 #[allow(dead_code)]
 #[path = "../../quorate-client/tests/support/cluster.rs"]
@@ -7,7 +7,9 @@ mod cluster;
 use std::process::Command;
 use std::sync::mpsc::{Sender, channel};
 
-use cluster::{Meddled, Meddler, TestCluster};
+use cluster::{Meddled, Meddler, PATIENCE, TestCluster};
+use quorate_protocol::map::Map;
+use quorate_protocol::placement;
 use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::Request;
@@ -37,11 +39,22 @@ impl Meddler for SlowDisk {
     }
 }
 
-#[test]
-fn an_override_waits_for_the_ticket_of_a_replica_that_has_just_started() {
-    let mut cluster = TestCluster::start(1);
+/// A cluster whose directory is also its operator's.
+fn with_operators_key() -> TestCluster {
+    let cluster = TestCluster::start(1);
     let key_file = cluster.dir.path().join("operator.key");
     quorate_files::write_key(&key_file, quorate_files::OPERATOR_KEY, &cluster.operator).unwrap();
+    cluster
+}
+
+fn run(cluster: &TestCluster, line: &str) -> std::process::Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_quorate"));
+    command.args(line.split(' ')).arg("--dir").arg(cluster.dir.path()).output().unwrap()
+}
+
+#[test]
+fn an_override_waits_for_the_ticket_of_a_replica_that_has_just_started() {
+    let mut cluster = with_operators_key();
     cluster.servers[0].stop();
     for order in ["vouch server-1 --only-copy", "declare server-1 --faulty server-0"] {
         let (rebooted, (running, started)) = (&mut cluster.servers[1], channel());
@@ -53,9 +66,48 @@ fn an_override_waits_for_the_ticket_of_a_replica_that_has_just_started() {
         });
         started.recv().unwrap();
 
-        let mut command = Command::new(env!("CARGO_BIN_EXE_quorate"));
-        let ran = command.args(order.split(' ')).arg("--dir").arg(cluster.dir.path()).output();
-        let ran = ran.unwrap();
+        let ran = run(&cluster, order);
         assert!(ran.status.success(), "{order}: {}", String::from_utf8_lossy(&ran.stderr));
+    }
+}
+
+/// Gets a newer map, as from a peer, just before it is asked for a reservation.
+struct Overtaken(Map);
+
+impl Meddler for Overtaken {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        if let Event::Request(session, Request::Reserve { .. }) = event {
+            replica.handle(now, Event::Request(session, Request::Map(self.0.signed().clone())));
+        }
+        replica.handle(now, event);
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+    }
+}
+
+#[test]
+fn assuming_the_newest_map_signs_no_rival_of_one_that_turns_up_during_the_reservation() {
+    let mut cluster = with_operators_key();
+    let mut servers = placement::servers(&cluster.map);
+    servers[0].provider = "theirs".into();
+    let draft = placement::revise(&cluster.map, &servers).unwrap().unwrap();
+    let theirs = Map::sign(draft, &cluster.operator).unwrap();
+    for server in &mut cluster.servers {
+        let theirs = theirs.clone();
+        server.start(move |replica| Meddled(replica, Overtaken(theirs.clone())));
+    }
+    cluster.wait_until_voting();
+
+    let (dir, list) = (cluster.dir.path(), run(&cluster, "cluster show").stdout);
+    let list = String::from_utf8(list).unwrap().replace("provider-0", "ours");
+    std::fs::write(dir.join("servers.toml"), list).unwrap();
+    let ran = run(&cluster, "cluster apply --assume-newest --timeout 30s");
+    let said = String::from_utf8_lossy(&ran.stderr);
+    let reports = cluster.admin().statuses(PATIENCE);
+    assert!(reports.values().flatten().any(|it| it.standing.epoch > 1), "nobody was asked: {said}");
+    if let Ok(second) = quorate_files::read_map(&dir.join("maps/000002.map")) {
+        assert!(second.nodes == theirs.nodes, "it signed a rival: {said}");
     }
 }

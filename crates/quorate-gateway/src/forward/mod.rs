@@ -13,6 +13,8 @@ mod agent;
 mod link;
 mod origin;
 mod pipe;
+#[cfg(test)]
+mod tests;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;

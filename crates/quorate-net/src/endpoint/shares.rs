@@ -190,4 +190,13 @@ mod tests {
         let held = ["fd00:0:1::1", "fd00:0:0:2::1", "fd00::1", "fd00::2"].map(from);
         assert_eq!(victims(Tie::Oldest, &held), [2, 1, 0, 3]);
     }
+
+    /// Each caller of the flood has a network to itself, as the honest one does.
+    #[test]
+    #[should_panic(expected = "the honest caller gives way")]
+    fn known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake() {
+        let from = |[high, low]: [u8; 2]| (Account::stranger([127, high, low, 1].into()), 1);
+        let held = Vec::from_iter((0..=4096).map(u16::to_be_bytes).map(from));
+        assert_ne!(victims(Tie::Oldest, &held)[0], 0, "the honest caller gives way");
+    }
 }

@@ -607,7 +607,7 @@ pub fn connected_client(group: &mut Group) -> (Client<Plain>, Vec<Caller>) {
 }
 
 /// Gives `client` the replies that its sessions have got.
-pub fn deliver_replies(group: &mut Group, client: &mut Client<Plain>, callers: &[Caller]) {
+pub fn deliver_replies(group: &mut Group, client: &mut Client<impl Cipher>, callers: &[Caller]) {
     for &caller in callers {
         for reply in group.replies(caller) {
             client.handle(group.clock(), client::Event::Reply(group.node(caller.0), reply));

@@ -489,3 +489,30 @@ fn a_merge_that_an_eviction_overtakes_never_finds_the_keys_absent() {
         assert_eq!(lies(&group), 0, "after {delay} ms");
     }
 }
+
+/// A get must write a record back to 2f+1 members before it may return it.
+#[test]
+#[should_panic(expected = "a read can't be finished")]
+fn known_issue_a_spent_overdraft_refuses_the_write_back_of_a_read() {
+    let (mut group, writer) = over_quota();
+    group.script = Box::new(|_, _, _| 1000 * SECOND);
+    let operator = group.call(3, key(OPERATOR).public(), None);
+    group.send(operator, Request::Learn(signed(&group, OPERATOR, 2, Terms::Unlimited)));
+    group.run(5 * MILLISECOND);
+    store(&mut group, &writer, 3..4, 20..40);
+    for key in 20..40 {
+        assert_eq!(write_back(&mut group, &writer, key), Ok(()), "a read can't be finished");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the merge waits")]
+fn known_issue_a_writer_with_no_quota_blocks_the_merge_of_a_smaller_disk() {
+    let mut group = group();
+    group.disks[0].set_space(FULL);
+    let hostile = group.writer(1);
+    store(&mut group, &hostile, 1..3, 0..200);
+    group.reboot(0);
+    group.run(10 * SECOND);
+    assert!(group.is_voting(0), "the merge waits");
+}

@@ -7,6 +7,7 @@ mod full;
 mod giving_up;
 mod groups;
 mod hot_reads;
+mod limits;
 mod locks;
 mod merging;
 mod reads;

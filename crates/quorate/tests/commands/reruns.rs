@@ -184,3 +184,17 @@ fn an_overwriting_restore_puts_a_key_that_already_has_its_value() {
     let after = client.get_versioned("session").wait().unwrap();
     assert!(after.value == before.value && after.version != before.version);
 }
+
+/// Nothing tells the undoing from an application that has written the same value since.
+#[test]
+#[should_panic(expected = "the import succeeded without its line")]
+fn known_issue_a_resumed_import_leaves_a_key_whose_old_value_was_put_back() {
+    let dev = Dev::start("--gateways 0");
+    dev.run("put k old").ok();
+    write_lines(&dev, &[("k", "new")], "oops");
+    dev.run("import in").fails(2, "in:2");
+    dev.run("put k old").ok();
+    write_lines(&dev, &[("k", "new"), ("last", "7")], "");
+    let has_stopped = dev.run("import in").code != 0;
+    assert!(has_stopped || values(&dev, ["k"]) == ["new"], "the import succeeded without its line");
+}

@@ -3,10 +3,10 @@
 use std::fs;
 
 use quorate::operator::{Home, Ledger, ServerList};
-use quorate_protocol::map::Node;
+use quorate_protocol::map::{Node, Phase};
 use quorate_protocol::placement;
 
-use crate::changes::edit;
+use crate::changes::{copy_directory, edit};
 use crate::forks::interrupt;
 use crate::harness::{Background, Dev, eventually, run};
 use crate::operator_slips::{configure, free_address, serve};
@@ -106,4 +106,36 @@ fn abandoning_does_not_sign_a_reserved_switch() {
     ran.fails(2, "--assume-newest");
     dev.run("cluster abandon --assume-newest --timeout 60s").ok();
     get_all(&dev);
+}
+
+/// The operator's word is true, since the first command died before it could keep its map.
+#[test]
+#[should_panic(expected = "it signed a rival")]
+fn known_issue_a_map_that_is_signed_past_a_reserved_switch_has_no_reservation() {
+    let dev = Dev::start("--gateways 0");
+    let new = list_group(&dev, "new");
+    begin_change(&dev, false);
+    let _running = start(&dev, &new);
+    interrupt(&dev, "cluster apply");
+    fs::remove_dir_all(dev.path("dying")).unwrap();
+    interrupt(&dev, "cluster abandon --assume-newest");
+
+    dev.run("cluster apply --timeout 20s");
+    let third = quorate_files::read_map(&dev.path("cluster/operator/maps/000003.map"));
+    let is_switch = third.is_ok_and(|map| matches!(map.phase, Phase::Switching { .. }));
+    assert!(!is_switch, "it signed a rival of the map that abandons the change");
+}
+
+#[test]
+#[should_panic(expected = "the map has forked")]
+fn known_issue_two_directories_that_reach_no_server_both_assume_the_newest_map() {
+    let mut dev = Dev::start("--gateways 0");
+    dev.stop();
+    let signed = ["first", "second"].map(|name| {
+        edit(&dev, |servers| servers[0].provider = name.into());
+        copy_directory(&dev.path("cluster/operator"), &dev.path(name));
+        run(&dev.path(name), "cluster apply --assume-newest --timeout 1ms");
+        fs::read(dev.path(name).join("maps/000002.map")).ok()
+    });
+    assert!(signed.contains(&None) || signed[0] == signed[1], "the map has forked");
 }

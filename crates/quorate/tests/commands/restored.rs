@@ -204,8 +204,7 @@ fn update_all(dev: &Dev, value: &'static str) {
 }
 
 /// One server comes back with the disk that it had before the restore, as a liar could at any time.
-#[test]
-fn after_the_manuals_procedure_no_record_that_the_restore_erased_outranks_an_update() {
+fn update_after_a_restore(is_rotated: bool) {
     let mut dev = Dev::start("--gateways 0");
     put_all(&dev, "copied");
     copy_disks(&mut dev);
@@ -218,7 +217,9 @@ fn after_the_manuals_procedure_no_record_that_the_restore_erased_outranks_an_upd
 
     dev.resume("");
     let files = "--owner cluster/client/dev.owner --keep cluster/client/dev.credential";
-    dev.run(&format!("namespace rotate {files} --disks-restored")).ok();
+    if is_rotated {
+        dev.run(&format!("namespace rotate {files} --disks-restored")).ok();
+    }
     assert_eq!(count(&dev, "copied"), KEYS);
     update_all(&dev, "saved");
     dev.stop();
@@ -229,5 +230,38 @@ fn after_the_manuals_procedure_no_record_that_the_restore_erased_outranks_an_upd
     dev.resume("");
     eventually("all vote", || dev.run("cluster status --strict").code == 0);
     kill(dev.manifest().nodes[1].pid);
-    assert_eq!(count(&dev, "saved"), KEYS);
+    assert_eq!(count(&dev, "saved"), KEYS, "erased records have outranked updates");
+}
+
+#[test]
+fn after_the_manuals_procedure_no_record_that_the_restore_erased_outranks_an_update() {
+    update_after_a_restore(true);
+}
+
+#[test]
+#[should_panic(expected = "erased records have outranked updates")]
+fn known_issue_an_erased_record_outranks_an_update_that_precedes_the_restores_rotation() {
+    update_after_a_restore(false);
+}
+
+/// The put is on three servers. One of them is silent, and the other two come back with older disks.
+#[test]
+#[should_panic(expected = "a saved put is lost")]
+fn known_issue_vouching_for_old_disks_loses_a_write() {
+    let mut dev = Dev::start("--gateways 0");
+    dev.run("put k old").ok();
+    copy_disks(&mut dev);
+    let nodes = dev.manifest().nodes;
+    eventually("all vote", || dev.run("cluster status --strict").code == 0);
+    kill(nodes[3].pid);
+    dev.run("put k saved").ok();
+    nodes[..3].iter().for_each(|node| kill(node.pid));
+    nodes[1..3].iter().for_each(restore_disk);
+    let _running: Vec<_> = nodes[1..].iter().map(|node| dev.restart(node)).collect();
+    for NodeEntry { name, .. } in &nodes[1..3] {
+        let vouch = format!("vouch {name} --only-copy");
+        eventually("it takes the operator's word", || dev.run(&vouch).code == 0);
+    }
+    let value = client(&dev).get("k").wait().unwrap();
+    assert_eq!(value.as_deref(), Some(&b"saved"[..]), "a saved put is lost");
 }

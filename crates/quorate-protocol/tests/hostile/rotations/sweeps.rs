@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_protocol::batch::Item;
-use quorate_protocol::client::{Cipher, Client, Config, Event, Operation, Output, Tuning};
+use quorate_protocol::client::{
+    Cipher, Client, Config, Event, Failure, Operation, Output, Success, Tuning,
+};
 use quorate_protocol::crypto::Signed;
+use quorate_protocol::envelope::Envelope;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::limits::Limits;
 use quorate_protocol::listing::{Ending, Listing, Pass};
@@ -15,10 +18,10 @@ use quorate_protocol::record::{Key, Version};
 use quorate_protocol::replica;
 use quorate_protocol::rotation::{Decree, Extension, Member, Rotation, Sweep};
 use quorate_protocol::storage::Storage;
-use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Message, Refusal, Reply, Request};
 
-use crate::group::{Caller, Group, Writer, id, key};
+use crate::group::{Caller, Group, Writer, deliver_replies, id, key};
 
 const SWEEP: u32 = 7;
 const RUBBISH: &str = "rubbish";
@@ -113,11 +116,16 @@ fn a_sweep_lists_an_open_carry() {
     assert!(matches!(&listed, Some(Reply::Listed { ids, .. }) if ids[..] == [id(1)]), "{listed:?}");
 }
 
-struct SecondKey;
+/// The data key of a generation, which any decree replaces.
+struct DataKey(u32);
 
-impl Cipher for SecondKey {
+impl Cipher for DataKey {
     fn generation(&self) -> u32 {
-        2
+        self.0
+    }
+
+    fn rekey(&mut self, [_, current]: [u32; 2], _: &[u8]) {
+        self.0 = current;
     }
 
     fn seal(&mut self, _: &Key, _: &Version, plaintext: &[u8]) -> Bytes {
@@ -139,7 +147,8 @@ fn sessions(group: &mut Group) -> [Caller; 4] {
 fn carry(group: &mut Group, decree: &Decree) -> usize {
     let (Writer { key, credential, namespace, .. }, callers) = (owner(group), sessions(group));
     let (map, tuning) = (group.map.clone(), Tuning::default());
-    let mut client = Client::new(Config { map, credential, key, seed: [0; 32], tuning }, SecondKey);
+    let mut client =
+        Client::new(Config { map, credential, key, seed: [0; 32], tuning }, DataKey(2));
     client.learn_rotation(decree);
     client.join_sweep(SWEEP);
     client.submit(group.clock(), 0, id(1), Operation::Carry, group.now + 5 * SECOND);
@@ -265,4 +274,90 @@ fn known_issue_a_rotation_without_a_sweep_lets_a_key_appear() {
     assert!([0, 1].into_iter().all(|member| send(&mut group, member, Some(0), "stolen")));
     let complete = second_generation(&group, true, Extension::implied(2));
     assert_eq!(carry(&mut group, &complete), 0, "a key appeared after its rotation");
+}
+
+/// A client of the namespace's writer, which runs only while a test waits for it.
+struct Stepped {
+    client: Client<DataKey>,
+    callers: [Caller; 4],
+}
+
+impl Stepped {
+    fn new(group: &mut Group, seed: u8) -> Self {
+        let Writer { key, credential, .. } = group.writer(1);
+        let callers = [0, 1, 2, 3].map(|at| group.call(at, key.public(), Some(credential.clone())));
+        let (map, seed, tuning) = (group.map.clone(), [seed; 32], Tuning::default());
+        let client = Client::new(Config { map, credential, key, seed, tuning }, DataKey(1));
+        Self { client, callers }
+    }
+
+    /// Begins a put of the first key, and stops once it is signed. No member gets it.
+    fn strand_put(&mut self, group: &mut Group, value: &str, timeout: Micros) {
+        let put = Operation::Put(Envelope::plain(b"key", Some(value.as_bytes())).encode());
+        self.client.submit(group.clock(), 0, id(1), put, group.now + timeout);
+        (0..4).for_each(|at| self.client.handle(group.clock(), Event::Connected(group.node(at))));
+        let mut is_signed = false;
+        while !is_signed {
+            self.step(group, |request| {
+                is_signed |= matches!(request, Request::Write { .. });
+                is_signed
+            });
+        }
+    }
+
+    fn step(
+        &mut self,
+        group: &mut Group,
+        mut is_lost: impl FnMut(&Request) -> bool,
+    ) -> Option<Result<Success, Failure>> {
+        let (mut outputs, mut ended) = (Vec::new(), None);
+        self.client.poll(group.clock(), &mut outputs);
+        for output in outputs {
+            match output {
+                Output::Send(_, Request::Hello { .. }) => {}
+                Output::Send(node, request) if !is_lost(&request) => {
+                    let member = (0..4).position(|at| group.node(at) == node).unwrap();
+                    group.send(self.callers[member], request);
+                }
+                Output::Done(_, result) => ended = Some(result),
+                _ => {}
+            }
+        }
+        deliver_replies(group, &mut self.client, &self.callers);
+        ended
+    }
+
+    fn finish(&mut self, group: &mut Group, is_cut_off: bool) -> Result<Success, Failure> {
+        std::iter::repeat_with(|| self.step(group, |_| is_cut_off)).flatten().next().unwrap()
+    }
+
+    fn run(&mut self, group: &mut Group, operation: Operation) -> Success {
+        self.client.submit(group.clock(), 1, id(1), operation, group.now + 5 * SECOND);
+        self.finish(group, false).unwrap()
+    }
+}
+
+/// A rotation with no sweep passes two puts. The client of the higher has given up, and its next update
+/// ends that put with a delete.
+#[test]
+fn the_delete_of_a_void_put_does_not_stand_in_for_another_clients_put() {
+    let mut group = Group::new();
+    let [mut lower, mut higher] = [1, 2].map(|seed| Stepped::new(&mut group, seed));
+    lower.strand_put(&mut group, "lower", 100 * SECOND);
+    higher.strand_put(&mut group, "higher", SECOND);
+    assert!(higher.finish(&mut group, true).unwrap_err().outcome_unknown);
+
+    let complete = second_generation(&group, true, Extension::implied(2));
+    for caller in sessions(&mut group) {
+        group.send(caller, Request::Learn(Fact::Rotation(complete.clone())));
+    }
+    group.run(10 * MILLISECOND);
+    assert!(higher.client.learn_rotation(&complete));
+    higher.run(&mut group, Operation::Update(Box::new(|_| None)));
+    let deleted = higher.run(&mut group, Operation::Get).found.expect("it has written a delete");
+    assert_eq!(Envelope::decode(&deleted).unwrap().value(), None);
+
+    lower.finish(&mut group, false).unwrap();
+    let found = higher.run(&mut group, Operation::Get).found.unwrap();
+    assert_eq!(Envelope::decode(&found).unwrap().value(), Some(&b"lower"[..]));
 }
