@@ -30,7 +30,7 @@ Naming the present time only to those that the ballot passed still left 129 time
 
 ## Tests
 
-`a_ballot_from_a_fast_clock_is_not_overtaken_for_ever` fails without the fix. `waiters_that_a_fast_clock_passes_learn_all_of_its_lead` checks the time that is named. `a_burst_of_ballots_is_served_in_their_order` guards against the second row above.
+`a_ballot_from_a_fast_clock_is_not_overtaken_for_ever` fails without the fix. So does `waiters_that_a_fast_clock_passes_learn_all_of_its_lead`, which also fails if only the promised ballot is named. `a_burst_of_ballots_is_served_in_their_order` guards against the second row above.
 
 ## Cost
 

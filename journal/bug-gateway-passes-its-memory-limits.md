@@ -26,7 +26,7 @@ An `EXISTS` that had to read its keys again, because a transaction had written o
 It now keeps only whether each key is present. It reads 16 MiB at a time, judging by the value that each of its first gets found. The tester's script now grows the gateway by 28 to 31 MiB, where it took 313. It still reads the 150 MB three times, and ran out of time in one of three runs on a busy machine.
 `a_test_of_presence_reads_few_keys_at_once_and_shows_no_half_of_a_transaction` fails without that window. Such an `EXISTS` has one timeout for its second reading, where it had one for each 1,024 keys.
 
-At first it judged every key by the largest. A tester, a model, showed that one value of 1 MB among 1,500 small ones then made it time out, 10 ms from the servers. `one_large_value_does_not_slow_a_test_of_many_keys_presence` pins that.
+At first it judged every key by the largest. A tester, a model, showed that one value of 1 MB among 1,500 small ones then made it time out, 10 ms from the servers. `one_large_value_does_not_slow_a_test_of_many_keys_presence` fails with that rule.
 
 An `MGET` reads again only values whose reply has already fitted.
 
@@ -38,7 +38,7 @@ A gateway's transaction is now refused once its keys hold 32 MiB, which is more 
 16 keys, and then 8 MiB at a time by the sizes so far. Merged transactions that pass the limit together are tried again one by one. The window for all such work fell from 64 to 16 MiB, which paces the cleanup.
 The library's own transactions have no such limit, since their callers choose the keys.
 
-`a_transaction_whose_keys_hold_too_much_fails_alone_and_leaves_no_lock` and `a_transaction_with_a_limit_learns_its_values_sizes_from_a_few` test it. An `MSET` or `EXEC` of over 16 keys takes three more rounds.
+`a_transaction_whose_keys_hold_too_much_fails_alone_and_leaves_no_lock` and `a_transaction_with_a_limit_learns_its_values_sizes_from_a_few` test it. Both fail without the limit, and the second without the waves. An `MSET` or `EXEC` of over 16 keys takes three more rounds.
 
 ## What is left
 
@@ -49,4 +49,4 @@ No smaller wave or earlier count can keep the limit, which was seen by reading a
 So 64 MiB allows about three locks of unknown size at once, and an `MSET` of 1,024 small keys would take hundreds of rounds. A fix needs replicas that give sizes before values, which is a change to the wire.
 
 The limit of 32 MiB at first counted expired values too. An independent tester of that fix, a model, had an `MSET` of 400 expired keys of 100 KB refused on every try. They no longer count, so nothing but a transaction's 1,024 keys bounds them.
-`expired_values_do_not_count_against_a_transactions_limit` shows it.
+`expired_values_do_not_count_against_a_transactions_limit` fails if they do.

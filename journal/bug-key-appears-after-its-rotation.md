@@ -57,7 +57,7 @@ The first form of the sweep could wait for ever, which two of 7,000 new rotating
 the sweep's prepares of other keys. A sweep now has room of its own. `a_sweep_finishes_a_carry_while_others_fill_the_room` failed before that.
 
 Working this through showed one more fault. The delete with which a client ends its void put had that put's counter as its tag, so another client's lower put took itself for covered, and reported success on an absent key.
-The delete now has the tag 0. No test shows that one.
+The delete now has the tag 0. `the_delete_of_a_void_put_does_not_stand_in_for_another_clients_put` fails with the old tag.
 
 ## What is left
 

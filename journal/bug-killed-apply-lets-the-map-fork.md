@@ -41,3 +41,5 @@ Two more rounds and one more commit for each map. Nothing on the data path chang
 ## Tests
 
 `forks` in `crates/quorate/tests/commands`, on real processes. The mutant is `epoch-reserved-twice`.
+
+A command with `--assume-newest` at first signed even if a server showed it a newer map during the reservation. `assuming_the_newest_map_signs_no_rival_of_one_that_turns_up_during_the_reservation` fails without that check.

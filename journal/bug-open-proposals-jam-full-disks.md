@@ -45,6 +45,7 @@ The first three rules ended the jam for 10 KB and 100 KB. With 1 MB both trigger
 ## What is left
 
 On a disk of under 128 MiB the part is smaller, and values near 1 MiB can still need more room than it has. The manual says so.
+The script `large_updates_jam_small_full_disks` showed that in one of two runs on disks of 32 MiB, and not in its one run on 48 MiB.
 
 ## Cost
 
@@ -58,4 +59,5 @@ and 3,563 keys of 10 KB on disks of 48 MiB.
 
 The first three in [shares.rs](../crates/quorate-protocol/tests/hostile/space/shares.rs), both in [essentials.rs](../crates/quorate-store/tests/conformance/space/essentials.rs), and
 `a_full_member_is_relied_on_only_in_a_full_group` in [full_disks.rs](../crates/quorate/tests/commands/space/full_disks.rs). Each failed without its rule.
-A burst of large updates on real processes was tried as a test, and passed without the fix too. So only the tester's script showed the whole jam, and the rotation's two rules have no test of their own.
+A burst of large updates on real processes was tried as a test, and passed without the fix too. So only the tester's script showed the whole jam.
+The rotation's two rules have the last two tests in [rotation.rs](../crates/quorate-client/tests/rotation.rs), each of which fails without its rule. A first test of the 128 KiB refused only large batches, and passed without it.

@@ -61,6 +61,6 @@ An import now also waits for a key that a transaction has locked.
 
 ## What is left
 
-Two rotations between two runs hide the import's put of a key that had had no put in its generation. If an application also deleted that key or wrote its old value back, the line is put again.
+Two rotations between two runs hide the import's put of a key that had had no put in its generation. If an application also deleted that key or wrote its old value back, the import can't tell whether it has put the line, so it stops and asks.
 
 A killed run's own puts have an unknown outcome, like any client's. One that lands late can replace an update that was built on the older value.

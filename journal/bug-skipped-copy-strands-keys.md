@@ -30,4 +30,4 @@ when it serves a merge. So their disks are the same whether the group never exis
 So it takes the operator's word, as the other overrides do. `apply --never-started` swaps any number of the change's newcomers for new servers, in the same groups and with the same slots. It refuses if one that it would drop
 answers, or held keys before the change. Going back to the old layout was rejected, since another new group of the same change may be real and hold writes.
 
-`unstarted` in `crates/quorate/tests/commands` signs the maps that 0.2.0 did, sees the plain swap refused, and gets every key back. Nothing on the data path changed.
+`unstarted` in `crates/quorate/tests/commands` signs the maps that 0.2.0 did, sees the plain swap refused, and gets every key back. Its tests fail if the flag is ignored, and if either refusal is taken out. Nothing on the data path changed.

@@ -6,6 +6,6 @@ healthy one.
 A client shared its limit on operations among the groups, but kept one count of bytes. It now counts bytes for each group too, and refuses a group that holds over eight times what is free. Each operation
 remembers which group it was charged to, so a new map can't unbalance the counts.
 
-`a_stalled_group_leaves_bytes_for_the_others` shows it on real replicas. With several groups, one of them can now use only about nine tenths of `max_bytes_in_flight`.
+`a_stalled_group_leaves_bytes_for_the_others` shows it on real replicas, and fails as overloaded without the share. With several groups, one of them can now use only about nine tenths of `max_bytes_in_flight`.
 
 Its other cost is a count for each group. It was timed only in [the sum of these fixes](cost-of-the-stall-fixes.md).

@@ -14,4 +14,4 @@ user: go on, or delete the checkpoint. The manual had said that it stops for any
 
 ## Test and cost
 
-`an_import_that_succeeds_has_every_key_though_its_earlier_run_was_undone` checks that a later write is kept and counted. No code changed.
+`an_import_never_succeeds_on_the_strength_of_an_earlier_run_that_was_undone` checks that a later write is kept and counted. No code changed.

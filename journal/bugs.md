@@ -18,6 +18,9 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | C2 | A running replica that is cut off from its peers during a revocation still takes the revoked writer's put, and later spreads it. | [cut_off_replica_takes_a_revoked_writers_put](../tests/known-issues/gaps/cut_off_replica_takes_a_revoked_writers_put.py) | [returning-replica-admits-a-revoked-writer](bug-returning-replica-admits-a-revoked-writer.md) |
+| K16 | A client or gateway of 0.2.0 can bring back a key that a reader saw expire. | [old_client_renews_a_key_that_a_reader_saw_expire](../tests/known-issues/upgrade/old_client_renews_a_key_that_a_reader_saw_expire.py) | [expired-key-comes-back](bug-expired-key-comes-back.md) |
+| K13 | If a command is killed after it has reserved a step of a switch, and so is the one that signs past it with `--assume-newest`, another directory can fork the map. | [known_issue_a_map_that_is_signed_past_a_reserved_switch_has_no_reservation](../crates/quorate/tests/commands/reserved_drafts.rs) | [stale-draft-is-signed](bug-stale-draft-is-signed.md) |
+| Checkups | `status` and a gateway's checkup call an honest server stale while a full disk, a quota or a rotation keeps it behind. They pass a liar that answers them honestly. | [The three tests of checkups](../crates/quorate-client/tests/checkups.rs). The quota's case has none | [no-alert-for-quiet-liars](bug-no-alert-for-quiet-liars.md), [status-misses-unsound-replicas](bug-status-misses-unsound-replicas.md) |
 
 ## Stalls and limits that don't hold
 
@@ -28,7 +31,8 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bug-burst-of-large-gets-times-out.md) |
 | D10 | A transaction of large values can take a gateway 100 to 250 MiB, where a connection may hold 64. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/gateway/transaction_on_large_values_passes_the_memory_limit.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
 | D5 | A listing gives up a member whose page outlasts the timeout, although the page is arriving. | [known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout](../crates/quorate-protocol/src/listing/tests.rs) | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
-| Full 0.1.0 disks | Disks that 0.1.0 filled to their last few megabytes can refuse deletes until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bug-full-disk-of-the-first-release.md) |
+| Half-locked keys | A reader's get waits for a writer or a sweep if a transaction crashed while it had locked only some of its keys. | [known_issue_a_reader_waits_for_a_crashed_transaction_that_has_locked_only_some_keys](../crates/quorate-protocol/tests/transactions/limits.rs) | [reader-waits-for-a-half-locked-transaction](bug-reader-waits-for-a-half-locked-transaction.md) |
+| Full 0.1.0 disks | Disks that 0.1.0 filled to their last few megabytes can refuse deletes, at once or after some thousands, until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py), [scattered_deletes_stop_on_nearly_full_disks_of_0_1_0](../tests/known-issues/store/scattered_deletes_stop_on_nearly_full_disks_of_0_1_0.py) | [full-disk-of-the-first-release](bug-full-disk-of-the-first-release.md) |
 | Burst at the quota | After a burst of writes has filled a namespace, transactions on values as large as those, or of over about 100 KB, are refused until keys are deleted. | [known_issue_a_burst_leaves_no_room_for_a_status_record_as_large_as_its_writes](../crates/quorate-protocol/tests/hostile/space/shares.rs) | [burst-at-the-quota-stops-transactions](bug-burst-at-the-quota-stops-transactions.md) |
 
 ## Seen once or twice, with no script
@@ -45,13 +49,13 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | A15, B7, K7 | A write whose caller gave up before its reply can land after `SETTLE`, `ERASE` or `SET`, if it reaches the gateway after them or [they can't see it](../docs/gateway.md#after-an-unknown-outcome), as through another gateway | [write-of-a-closed-connection-lands-late](bug-write-of-a-closed-connection-lands-late.md), [known_issue_a_write_that_a_proxy_holds_takes_effect_after_its_remedy](../crates/quorate-gateway/src/tests/given_up.rs) |
 | A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. On more than f members, that needs `salvage` | [read-errors-destroy-intact-data](bug-read-errors-destroy-intact-data.md), and [its test](../crates/quorate-store/tests/conformance/faults/read_errors.rs) |
 | D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks or 0.2.0's servers | [two-bad-sectors-stop-a-group](bug-two-bad-sectors-stop-a-group.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
-| K14 | A wrong override, or a server restored with its memory, can lose writes. So can liars, lost disks and old disks that together pass 2f | [false-override-loses-writes](bug-false-override-loses-writes.md) |
-| K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bug-handshake-flood-displaces-callers.md) |
+| K14 | A wrong override, or a server restored with its memory, can lose writes. So can liars, lost disks and old disks that together pass 2f | [false-override-loses-writes](bug-false-override-loses-writes.md). The test is [known_issue_vouching_for_old_disks_loses_a_write](../crates/quorate/tests/commands/restored.rs) |
+| K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bug-handshake-flood-displaces-callers.md). The test is [known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake](../crates/quorate-net/src/endpoint/shares.rs) |
 | K30 | A liar can force one more merge on a replica that lost its disk during a merge. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bug-forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
-| K13 | Two operator directories can fork the map if the operator wrongly gives `--only-signer` or `--assume-newest`, or beside release 0.2.0 | [killed-apply-lets-the-map-fork](bug-killed-apply-lets-the-map-fork.md) |
+| K13 | Two operator directories can fork the map if the operator wrongly gives `--only-signer` or `--assume-newest`, or beside release 0.2.0 | [killed-apply-lets-the-map-fork](bug-killed-apply-lets-the-map-fork.md). The test is [known_issue_two_directories_that_reach_no_server_both_assume_the_newest_map](../crates/quorate/tests/commands/reserved_drafts.rs) |
 | C4 | A rotation that is made beside release 0.2.0 has no sweep. Until the next one, a key that a dropped writer planted can appear, or its updates can wait for a silent server | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md). The test is [known_issue_a_rotation_without_a_sweep_lets_a_key_appear](../crates/quorate-protocol/tests/hostile/rotations/sweeps.rs) |
 | K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls fail on a key whose old record was never saved, until the owner says whether disks were restored | [lost-checkpoint-fails-a-key](bug-lost-checkpoint-fails-a-key.md). The schedule [thief-reaches-a-laggard](../crates/quorate-lab/src/sim/rotation/restores.rs) expects that failure |
-| K11 | If clients start before the rotation that ends a restore, their transactions and updates can fail, and a record that a liar kept can outrank their writes | [calls-fail-before-a-restore-is-repaired](bug-calls-fail-before-a-restore-is-repaired.md) |
+| K11 | If clients start before the rotation that ends a restore, their transactions and updates can fail, and a record that a liar kept can outrank their writes | [calls-fail-before-a-restore-is-repaired](bug-calls-fail-before-a-restore-is-repaired.md). The test is [known_issue_an_erased_record_outranks_an_update_that_precedes_the_restores_rotation](../crates/quorate/tests/commands/restored.rs) |
 | A16 | A liar can void intact keys if a whole group is restored one server after another | [restore-voids-intact-keys](bug-restore-voids-intact-keys.md). The test is [known_issue_a_liar_voids_a_key_while_its_group_is_restored_in_turn](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
 | A4 | An owner that signs rival decrees can make merges pass over its own namespace's records, proposals and ceilings | [merge-passes-over-a-record](bug-merge-passes-over-a-record.md). The test is [known_issue_a_rival_decree_makes_a_merge_pass_over_a_proposal](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
 | K19 | A revoked or expired writer can plant values through one liar until a rotation | [revoked-writer-plants-through-a-liar](bug-revoked-writer-plants-through-a-liar.md). The test is [known_issue_a_liar_plants_a_revoked_writers_record](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
@@ -59,27 +63,28 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | K20 | Until a rotation has heard from every server, a liar can replay a ballot ceiling from 0.1.0 whose signer is kept | [old-ceiling-blocks-updates-again](bug-old-ceiling-blocks-updates-again.md). [a_replayed_ceiling_is_a_floor_while_a_server_may_run_an_older_release](../crates/quorate-protocol/tests/hostile/rotations/old_ceilings.rs) shows it |
 | B14 | django-redis's `incr` and Laravel's rate limiter need scripts, and raise an error | [frameworks-hide-a-refusal](bug-frameworks-hide-a-refusal.md), [the cases of `Scripts`](../tests/redis-clients/frameworks.py) |
 | E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bug-set-many-passes-a-transactions-limits.md), [test_set_many_past_a_transactions_limits_raises_and_stores_nothing](../tests/redis-clients/frameworks.py) |
-| K5 | A Redis library whose retries are on can apply a write twice. Jedis, Lettuce and go-redis 9 were never run | [client-retries-apply-twice](bug-client-retries-apply-twice.md) |
-|  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bug-long-error-shifts-phpredis-replies.md) |
+| K5 | A Redis library whose retries are on can apply a write twice. Jedis, Lettuce and go-redis 9 were never run | [client-retries-apply-twice](bug-client-retries-apply-twice.md). The test is [redis_library_retries_an_increment](../tests/known-issues/upgrade/redis_library_retries_an_increment.py) |
+|  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bug-long-error-shifts-phpredis-replies.md). The test is [phpredis_waits_after_an_exec_that_was_not_applied](../tests/known-issues/upgrade/phpredis_waits_after_an_exec_that_was_not_applied.py) |
 |  | phpredis returns `false` for a failed `mget`. A failed `WATCH` aborts the next transaction of a pooled connection | [small-differences-from-redis](bug-small-differences-from-redis.md) |
-| K17 | Forwarding gateways trust each other's answers | [forwarding-gateways-trust-each-other](bug-forwarding-gateways-trust-each-other.md) |
+| K17 | Forwarding gateways trust each other's answers | [forwarding-gateways-trust-each-other](bug-forwarding-gateways-trust-each-other.md). The test is [known_issue_an_origin_believes_an_agent_that_has_only_a_readers_credential](../crates/quorate-gateway/src/forward/tests.rs) |
 | D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bug-overload-leaves-small-writes-unknown.md), and its [test](../crates/quorate-protocol/tests/hostile/slow_clients.rs) |
 | D13 | A paused crowd of 0.2.0's clients still takes a turn each | [paused-crowd-blocks-a-key](bug-paused-crowd-blocks-a-key.md), and its [test](../crates/quorate-protocol/tests/hostile/lines.rs) |
-|  | `import` refuses 0.1.0's export of an empty namespace | [empty-export-of-the-first-release](bug-empty-export-of-the-first-release.md) |
-| K9 | A resumed import leaves a key alone if someone has put its old value back | [undone-import-counts-as-later-writes](bug-undone-import-counts-as-later-writes.md) |
+|  | `import` refuses 0.1.0's export of an empty namespace | [empty-export-of-the-first-release](bug-empty-export-of-the-first-release.md). The test is [known_issue_the_first_releases_export_of_an_empty_namespace_is_refused](../crates/quorate/tests/commands/data.rs) |
+| K9 | A resumed import leaves a key alone if someone has put its old value back | [undone-import-counts-as-later-writes](bug-undone-import-counts-as-later-writes.md). The test is [known_issue_a_resumed_import_leaves_a_key_whose_old_value_was_put_back](../crates/quorate/tests/commands/reruns.rs) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
-|  | Restoring a group's disks can leave a transaction that spans groups in halves | [restored-disks-split-a-transaction](bug-restored-disks-split-a-transaction.md) |
+|  | If disks of a generation that a rotation skipped are restored while that rotation is unfinished, merges pass over their records until it is complete | [second-restore-loses-a-skipped-generation](bug-second-restore-loses-a-skipped-generation.md). It has no test |
+|  | Restoring a group's disks can leave a transaction that spans groups in halves | [restored-disks-split-a-transaction](bug-restored-disks-split-a-transaction.md). The test is [known_issue_restoring_one_groups_disks_splits_a_transaction](../crates/quorate-protocol/tests/transactions/limits.rs) |
 | K29 | A liar with a writer's key can leave so many proposals on an honest replica that a later merge waits for a restart, an eviction or an honest writer. [A test](../crates/quorate-protocol/tests/hostile/proposals.rs) shows it | [outdated-offers-jam-a-namespace](bug-outdated-offers-jam-a-namespace.md#a-merge-that-waits-on-an-overfilled-peer) |
 | K31 | If a put overtakes an update, one honest "forgotten" and f silent members hold that update until its deadline, and that client's other updates of the key behind it. [A test](../crates/quorate-lab/src/sim/directed/turns.rs) shows it | [forgotten-instance-holds-an-update](bug-forgotten-instance-holds-an-update.md) |
 | Hot puts | A transaction times out if it writes a key that is put all the time, or reads two such keys | [hot-key-starves-its-readers](bug-hot-key-starves-its-readers.md), [test](../crates/quorate-protocol/tests/transactions/hot_reads.rs) |
 | A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bug-lifetime-counts-from-an-old-reading.md), [test](../crates/quorate-protocol/src/rules/clock.rs) |
 | B5 | A backup fails if writes outrun its reads, beside 0.2.0's servers unless the writers pause, and for a reader while a crashed transaction is undecided. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bug-backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/snapshots.rs) |
 | K26 | A client whose rounds take over 3 s can be aborted on every try. One pipeline's transactions on one key make about 100 a second, and the excess is refused | [transactions-time-out-together](bug-transactions-time-out-together.md) |
-| K27 | Nothing mends a status record that a stolen writer has corrupted | [status-record-is-never-mended](bug-status-record-is-never-mended.md) |
-| K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks | [deleted-keys-keep-their-memory](bug-deleted-keys-keep-their-memory.md) |
-| D1 | With values near 1 MiB, full disks of under 128 MiB may lack the room to finish open updates | [open-proposals-jam-full-disks](bug-open-proposals-jam-full-disks.md) |
-| D8 | Updates that were accepted before a namespace was full can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md) |
-| K34 | A hostile writer with no quota can fill the replicas that have room, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bug-spent-overdraft-stops-reads-and-merges.md) |
+| K27 | Nothing mends a status record that a stolen writer has corrupted | [status-record-is-never-mended](bug-status-record-is-never-mended.md). The test is [known_issue_nothing_mends_the_status_record_of_a_lock](../crates/quorate-protocol/tests/transactions/limits.rs) |
+| K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks | [deleted-keys-keep-their-memory](bug-deleted-keys-keep-their-memory.md). The test is [known_issue_a_deleted_key_keeps_its_record_through_a_rotation](../crates/quorate/tests/commands/data.rs) |
+| D1 | With values near 1 MiB, full disks of under 128 MiB may lack the room to finish open updates | [open-proposals-jam-full-disks](bug-open-proposals-jam-full-disks.md). The test is [large_updates_jam_small_full_disks](../tests/known-issues/store/large_updates_jam_small_full_disks.py), which depends on timing |
+| D8 | Updates that were accepted before a namespace was full can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md). [a_quota_takes_the_records_of_the_proposals_that_were_accepted_before_it](../crates/quorate-protocol/tests/hostile/space.rs) shows it |
+| K34 | A hostile writer with no quota can fill the replicas that have room, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bug-spent-overdraft-stops-reads-and-merges.md). The tests are [known_issue_a_writer_with_no_quota_blocks_the_merge_of_a_smaller_disk](../crates/quorate-protocol/tests/hostile/space.rs) and [known_issue_a_spent_overdraft_refuses_the_write_back_of_a_read](../crates/quorate-protocol/tests/hostile/space.rs) |
 
 ## Leads that nobody has tried
 
