@@ -11,6 +11,7 @@ use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Cell, Lookup, Probe, Reply, Request};
 
 use crate::group::{Group, id};
+use crate::passes::{NEVER, held, put, write};
 
 /// Every member has keys 0 and 1 of two namespaces. Returns key 0 of the first.
 pub fn stocked() -> (Group, Key) {
@@ -116,4 +117,41 @@ fn a_fetch_is_never_told_that_an_unreadable_key_is_absent() {
     };
     assert!(matches!(fetch([1, 0]), Some(Reply::Fetched { covered: 1, .. })));
     assert!(matches!(fetch([0, 1]), Some(Reply::Refused { .. })));
+}
+
+/// Member 3 is down, so too few answer for the record to be given up, and the key needs member 0.
+#[test]
+fn peers_that_lacked_an_unreadable_record_are_asked_again() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    group.script = Box::new(|from, _, _| if from == 0 || from == 3 { NEVER } else { MILLISECOND });
+    assert!(write(&mut group, &writer, 0, put(0, 1)));
+    group.disks[0].damage(Key { namespace: writer.namespace, id: id(0) });
+    group.run(10 * SECOND);
+    assert_eq!(group.replicas[0].status().unreadable, 1);
+
+    (1..3).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+    group.run(3 * SECOND);
+    assert_eq!(group.replicas[0].status().unreadable, 0);
+    assert!(group.is_voting(0) && held(&group, 0, 0) == Some(1));
+}
+
+/// Member 3 is down. Member 0 has lost its record's version, so it can't tell that its peers' is higher.
+#[test]
+#[should_panic(expected = "the key waits for the member that is down")]
+fn known_issue_a_replaced_record_stays_unreadable_while_a_member_is_down() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+    group.script = Box::new(|_, _, _| NEVER);
+    group.disks[0].damage(Key { namespace: writer.namespace, id: id(0) });
+    (1..3).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 2))));
+    group.script = Box::new(|from, _, _| if from == 3 { NEVER } else { MILLISECOND });
+    group.run(60 * SECOND);
+    assert!(group.is_voting(0));
+    assert_eq!(
+        group.replicas[0].status().unreadable,
+        0,
+        "the key waits for the member that is down"
+    );
 }

@@ -31,6 +31,8 @@ use crate::wire::Request;
 const FETCH_KEYS: usize = 64;
 /// How long a follower has for other work, after a fetch that failed.
 const RETRY: Micros = 200 * MILLISECOND;
+/// How long after its last answer a peer is asked again. The record may have been on its way there.
+const ASK_AGAIN_AFTER: Micros = SECOND;
 /// How long slow peers have to bring a record, or repair a higher one, before it is given up.
 const GIVE_UP_AFTER: Micros = 2 * SECOND;
 /// The same for a record that may be intact.
@@ -43,8 +45,9 @@ struct Wanted {
     fingerprint: Fingerprint,
     /// When it may be given up. That happens only once.
     deadline: Option<Micros>,
-    /// The peers that could not give it, each with its incarnation number then.
-    lacking: BTreeMap<NodeId, u32>,
+    /// The peers that could not give it, each with its incarnation number then, or with none if it is
+    /// to be asked again.
+    lacking: BTreeMap<NodeId, Option<u32>>,
     /// Those of them that refused, as a peer does whose own record is unreadable.
     refusing: BTreeSet<NodeId>,
 }
@@ -81,14 +84,22 @@ impl Mending {
 
     /// The unreadable keys that the follower's peer has yet to answer for.
     fn keys_for(&self, follower: &Follower) -> impl Iterator<Item = &Key> {
-        let is_unasked =
-            |wanted: &Wanted| wanted.lacking.get(&follower.peer) != Some(&follower.incarnation);
+        let is_unasked = |wanted: &Wanted| {
+            wanted.lacking.get(&follower.peer) != Some(&Some(follower.incarnation))
+        };
         self.wanted.iter().filter(move |(_, wanted)| is_unasked(wanted)).map(|(key, _)| key)
+    }
+
+    /// Has `peer` asked for every key again. Its earlier answers count until then.
+    fn ask_again(&mut self, peer: NodeId) {
+        for wanted in self.wanted.values_mut() {
+            wanted.lacking.entry(peer).and_modify(|incarnation| *incarnation = None);
+        }
     }
 
     fn note_lacking(&mut self, follower: &Follower, key: &Key) {
         if let Some(wanted) = self.wanted.get_mut(key) {
-            wanted.lacking.insert(follower.peer, follower.incarnation);
+            wanted.lacking.insert(follower.peer, Some(follower.incarnation));
             wanted.refusing.remove(&follower.peer);
         }
     }
@@ -122,6 +133,9 @@ impl<S: Storage> Replica<S> {
     pub(super) fn ask_for_unreadable(&mut self, follower: &mut Follower) -> bool {
         if follower.standing.is_none() || self.now.steady < follower.pace.mend_after {
             return false;
+        }
+        if self.now.steady - follower.pace.mend_after >= ASK_AGAIN_AFTER {
+            self.mending.ask_again(follower.peer);
         }
         let unstaged = self.mending.keys_for(follower).filter(|k| self.staging.stamp(k).is_none());
         let asked: Vec<Key> = unstaged.take(FETCH_KEYS).copied().collect();
