@@ -1,10 +1,11 @@
-//! Fences from the liars of other groups.
+//! Fences, by which a replica has its peers record its new incarnation.
 
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
-use quorate_protocol::incarnation::Incarnation;
+use quorate_protocol::incarnation::{Incarnation, Override, Remedy};
 use quorate_protocol::map::Map;
 use quorate_protocol::placement::{revise, servers};
+use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -37,4 +38,24 @@ fn a_fence_from_another_group_costs_clients_no_standing() {
     }
     let replies = group.replies(reader);
     assert_eq!(replies.iter().filter(|reply| matches!(reply, Reply::Standing(_))).count(), 0);
+}
+
+/// Its next merge must hear of this incarnation, or it would take the same number and void no vote.
+#[test]
+fn a_replica_that_is_vouched_for_votes_only_once_two_peers_have_its_incarnation() {
+    for peers in 0..=2 {
+        let mut group = Group::new();
+        group.script =
+            Box::new(move |from, to, _| if to == 0 && from > peers { NEVER } else { MILLISECOND });
+        group.reboot(0);
+        group.run(SECOND);
+        let ticket = group.replicas[0].status().wait.expect("a merge needs three peers").ticket;
+        let body = Override { node: group.node(0), ticket, remedy: Remedy::Vouch };
+        let order = Signed::new(&group.map.cluster, &key(OPERATOR), body);
+        let operator = group.call(0, key(OPERATOR).public(), None);
+        group.send(operator, Request::Override { request: 1, order });
+        assert!(group.replies(operator).contains(&Reply::Done { request: 1 }));
+        group.run(SECOND);
+        assert_eq!(group.is_voting(0), peers == 2, "with {peers} peers");
+    }
 }

@@ -253,3 +253,34 @@ fn a_report_of_a_skipped_generation_voids_nothing() {
         assert_eq!(!heard.is_empty(), is_taken, "{generation}");
     }
 }
+
+/// The records that the owner carried are not on the restored disks, so the old ones must not be void.
+#[test]
+fn a_report_from_before_a_restore_voids_nothing() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let copies = Vec::from_iter(group.disks.iter().map(|disk| disk.copy()));
+    let begin = |group: &mut Group| {
+        let begin = vec![decree(group, &writer, 0, &[])];
+        let Some(Reply::Checkpoint { ticket, .. }) = overheard(group, begin).pop() else {
+            panic!("it was told no checkpoint");
+        };
+        ticket
+    };
+    let before = begin(&mut group);
+    group.disks = copies;
+    for member in 0..4 {
+        group.reboot(member);
+        group.run(5 * MILLISECOND);
+    }
+    group.run(SECOND);
+    assert!(group.is_voting(0));
+    let after = begin(&mut group);
+
+    for (ticket, is_taken) in [(before, false), (after, true)] {
+        let slots = SlotSet::from_fn(|_| true);
+        let carried = Some(Carried { generation: 2, slots, tickets: vec![ticket] });
+        let report = Request::Checkpoint { namespace: writer.namespace, carried };
+        assert_eq!(!overheard(&mut group, vec![report]).is_empty(), is_taken);
+    }
+}
