@@ -85,6 +85,9 @@ struct Model {
     step: Micros,
     /// How far each client's earlier time is behind its later one, and how far that is ahead.
     clocks: [(Micros, Micros); 4],
+    /// Whether a client's updates of one key run in the order of their calls, as a real client's do.
+    /// A sweep needs that to succeed, but no answer may rest on it.
+    keeps_order: bool,
 }
 
 /// Runs one seed.
@@ -129,6 +132,7 @@ impl Model {
             distance: 0,
             step: STEP,
             clocks: Default::default(),
+            keeps_order: false,
         }
     }
 
@@ -166,7 +170,7 @@ impl Model {
 
     /// With no faults, sweeps must empty the status records, and what was unknown must be resolved.
     fn calm(&mut self) -> Result<(), (Check, String)> {
-        (self.stragglers, self.unknowns) = (0.0, 0.0);
+        (self.stragglers, self.unknowns, self.keeps_order) = (0.0, 0.0, true);
         let sweeps = if self.env.chance(0.03) { 2 } else { 0 };
         for kind in vec![Kind::Sweep; sweeps].into_iter().chain([Kind::Resolve, Kind::Audit]) {
             let failures = self.bank.failures.len();
@@ -284,6 +288,17 @@ impl Model {
         running.waiter.is_some_and(|(user, life, _)| life == self.clients[user].1)
     }
 
+    /// Whether the operation's client has an earlier update of its key under way.
+    fn is_behind_an_update(&self, running: &Running) -> bool {
+        let Some((user, life, token)) = running.waiter else { return false };
+        self.agenda.values().any(|event| {
+            matches!(event, Event::Read(it) | Event::Evaluate(it, _) | Event::Write(it, ..)
+                if it.id == running.id
+                    && matches!(it.operation, Operation::Update(_) | Operation::Poll(_))
+                    && it.waiter.is_some_and(|it| (it.0, it.1) == (user, life) && it.2 < token))
+        })
+    }
+
     fn read(&mut self, mut running: Running) {
         if !self.may_go_on(&mut running) {
             return;
@@ -309,6 +324,9 @@ impl Model {
                 };
                 let put = (version, Some(plaintext.clone()));
                 self.next(Event::Write(running, Record::default(), put));
+            }
+            _ if self.keeps_order && self.is_behind_an_update(&running) => {
+                self.next(Event::Read(running));
             }
             _ => self.next(Event::Evaluate(running, record)),
         }
