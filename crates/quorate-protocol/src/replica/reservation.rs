@@ -1,8 +1,8 @@
 //! Reserves the next epoch for one draft of a map, so that a command which dies after it has signed that
 //! map leaves no room for a rival.
 //!
-//! A merge brings back a reservation that a lost or old disk lacks. Its peers may show several drafts, of
-//! which any may have been signed, so the replica then agrees to none.
+//! A merge brings back a reservation that a lost or old disk lacks. A replica that knows of several
+//! drafts agrees to none, since any of them may have been signed.
 
 use std::sync::Arc;
 
@@ -22,14 +22,15 @@ impl<S: Storage> Replica<S> {
         draft.0.history.last() == Some(&self.next.map.digest())
     }
 
-    fn holds_draft(&self, draft: &Draft) -> bool {
-        self.reserved.iter().any(|held| held.body == *draft)
+    fn has_room_for_draft(&self, draft: &Draft) -> bool {
+        self.reserved.len() < MAX_DRAFTS && self.reserved.iter().all(|held| held.body != *draft)
     }
 
     fn keep_draft(&mut self, draft: Arc<Signed<Draft>>) {
-        if !self.holds_draft(&draft.body) {
+        if self.has_room_for_draft(&draft.body) {
             self.reserved.push(draft);
             self.staging.replace_note(self.now.steady, Name::Reserved.set(&self.reserved));
+            self.staging.hurry();
         }
     }
 
@@ -39,7 +40,8 @@ impl<S: Storage> Replica<S> {
         self.reserved = drafts;
     }
 
-    /// The first draft wins. Only the operator may ask, so its signature needs no check here.
+    /// Agrees only to the first draft. It keeps a second too, which the operator may sign without a quorum.
+    /// Only the operator may ask, so the signature needs no check here.
     pub(crate) fn reserve(
         &mut self,
         (session, request): (SessionId, RequestId),
@@ -49,13 +51,17 @@ impl<S: Storage> Replica<S> {
         if !self.is_for_next_epoch(&draft) {
             return Err(Refusal::Inapplicable.into());
         }
-        match (self.reserved.iter().find(|rival| rival.body != draft).cloned(), signature) {
-            (Some(rival), _) => self.sessions.reply(session, Reply::Reserved { request, rival }),
+        let rival = self.reserved.iter().find(|rival| rival.body != draft).cloned();
+        if let Some(signature) = signature {
+            self.check_room()?;
+            self.keep_draft(Arc::new(Signed { body: draft, signature }));
+        }
+        match (rival, signature) {
             (None, None) => self.sessions.reply(session, Reply::Done { request }),
-            (None, Some(signature)) => {
-                self.check_room()?;
-                self.keep_draft(Arc::new(Signed { body: draft, signature }));
-                self.staging.wait(Waiter::Done { session, request });
+            (None, Some(_)) => self.staging.wait(Waiter::Done { session, request }),
+            (Some(rival), _) => {
+                self.owe_receipt(session);
+                self.sessions.reply(session, Reply::Reserved { request, rival });
             }
         }
         Ok(())
@@ -70,8 +76,8 @@ impl<S: Storage> Replica<S> {
 
     /// Takes in a peer's draft, unless it votes. Returns false if that is news and forged.
     pub(crate) fn merge_draft(&mut self, draft: Arc<Signed<Draft>>) -> bool {
-        let is_news = self.is_for_next_epoch(&draft.body) && !self.holds_draft(&draft.body);
-        if self.next.is_voting() || self.reserved.len() >= MAX_DRAFTS || !is_news {
+        let is_news = self.is_for_next_epoch(&draft.body) && self.has_room_for_draft(&draft.body);
+        if self.next.is_voting() || !is_news {
             return true;
         }
         let cluster = &self.next.map.cluster;

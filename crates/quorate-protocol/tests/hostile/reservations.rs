@@ -87,3 +87,12 @@ fn a_liar_plants_no_forged_draft_and_none_on_a_voter() {
     assert_eq!(group.lies(), 1);
     assert_eq!(choices(&mut group, 0, &drafts), [true, false]);
 }
+
+#[test]
+fn a_draft_that_is_signed_past_a_reservation_is_kept_beside_it() {
+    let (mut group, drafts) = reserved();
+    assert!(!agrees(&mut group, 0, &drafts[1], true));
+    assert_eq!(choices(&mut group, 0, &drafts), [true, false]);
+    assert!(!agrees(&mut group, 0, &drafts[1], false));
+    assert_eq!(choices(&mut group, 0, &drafts), [false, false]);
+}

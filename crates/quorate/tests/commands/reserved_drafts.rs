@@ -110,8 +110,7 @@ fn abandoning_does_not_sign_a_reserved_switch() {
 
 /// The operator's word is true, since the first command died before it could keep its map.
 #[test]
-#[should_panic(expected = "it signed a rival")]
-fn known_issue_a_map_that_is_signed_past_a_reserved_switch_has_no_reservation() {
+fn a_map_that_is_signed_past_a_reserved_switch_is_reserved_too() {
     let dev = Dev::start("--gateways 0");
     let new = list_group(&dev, "new");
     begin_change(&dev, false);
@@ -124,6 +123,7 @@ fn known_issue_a_map_that_is_signed_past_a_reserved_switch_has_no_reservation() 
     let third = quorate_files::read_map(&dev.path("cluster/operator/maps/000003.map"));
     let is_switch = third.is_ok_and(|map| matches!(map.phase, Phase::Switching { .. }));
     assert!(!is_switch, "it signed a rival of the map that abandons the change");
+    dev.run("cluster abandon --assume-newest --timeout 60s").ok();
 }
 
 #[test]

@@ -68,7 +68,7 @@ impl<S: Storage> Replica<S> {
             {
                 Ok(())
             }
-            // Whoever revokes, or gives an order, takes the next answer for a receipt.
+            // Whoever revokes, reserves or gives an order takes the next answer for a receipt.
             (_, Request::Status { .. } | Request::Facts { .. } | Request::Usage { .. }, _)
                 if self.counters.commits < open.saved_at =>
             {
@@ -295,10 +295,17 @@ impl<S: Storage> Replica<S> {
         if std::mem::take(&mut self.followers.skipped.has_just_skipped_fact) {
             return Err(Denial::DiskFull.into());
         }
-        if let Some(open) = self.sessions.get(session).filter(|_| needs_receipt) {
-            open.saved_at = self.counters.commits + self.staging.commits_owed();
+        if needs_receipt {
+            self.owe_receipt(session);
         }
         if valid { Ok(()) } else { Err(Denial::Violation.into()) }
+    }
+
+    /// Gives the session no report until what is staged is on disk.
+    pub(crate) fn owe_receipt(&mut self, session: SessionId) {
+        if let Some(open) = self.sessions.get(session) {
+            open.saved_at = self.counters.commits + self.staging.commits_owed();
+        }
     }
 
     fn report(&mut self, session: SessionId, request: u64) -> Outcome {

@@ -50,7 +50,7 @@ pub(crate) struct Session {
     pub(crate) epoch: Option<Epoch>,
     /// How many of its prepares wait in line.
     pub(crate) in_line: usize,
-    /// The count of commits at which the revocations and orders that it has offered are on disk.
+    /// The count of commits at which the revocations, orders and drafts that it has offered are on disk.
     pub(crate) saved_at: u64,
     /// The namespaces that the pages of its recall leave out, and that the last names as gaps.
     pub(crate) unrecalled: BTreeSet<Namespace>,
