@@ -26,7 +26,9 @@ Or `--assume-newest` affirms that no directory signed it, and the command signs 
 | Check the other draft again, and sign it if it passes | `abandon` would still switch whenever the new servers answered, and no check replaces the operator's word that a silent server never ran |
 | Ignore a draft that is unsafe | Another directory may have signed it, so this forks the map |
 
-A map that `--assume-newest` signs past such a draft has no reservation where that draft is held. If its command dies too before it hands the map out, another directory that repeats the first command can fork the map.
+At first, a map that `--assume-newest` signed past such a draft had no reservation where that draft was held. If its command died too, another directory that repeated the first command forked the map.
+Now a server keeps the second draft beside the first, [as in a merge](bug-rebuilt-servers-forget-a-reservation.md), and agrees to neither. The command's status request afterwards is answered only once that is on disk.
+`a_map_that_is_signed_past_a_reserved_switch_is_reserved_too` failed before that, and the mutant is `assumed-draft-is-not-kept`. The cost is that a third command needs `--assume-newest` too.
 
 ## Cost
 

@@ -19,7 +19,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | C2 | A running replica that is cut off from its peers during a revocation still takes the revoked writer's put, and later spreads it. | [cut_off_replica_takes_a_revoked_writers_put](../tests/known-issues/gaps/cut_off_replica_takes_a_revoked_writers_put.py) | [returning-replica-admits-a-revoked-writer](bug-returning-replica-admits-a-revoked-writer.md) |
 | K16 | A client or gateway of 0.2.0 can bring back a key that a reader saw expire. | [old_client_renews_a_key_that_a_reader_saw_expire](../tests/known-issues/upgrade/old_client_renews_a_key_that_a_reader_saw_expire.py) | [expired-key-comes-back](bug-expired-key-comes-back.md) |
-| K13 | If a command is killed after it has reserved a step of a switch, and so is the one that signs past it with `--assume-newest`, another directory can fork the map. | [known_issue_a_map_that_is_signed_past_a_reserved_switch_has_no_reservation](../crates/quorate/tests/commands/reserved_drafts.rs) | [stale-draft-is-signed](bug-stale-draft-is-signed.md) |
 | Checkups | `status` and a gateway's checkup call an honest server stale while a full disk, a quota or a rotation keeps it behind. They pass a liar that answers them honestly. | [The three tests of checkups](../crates/quorate-client/tests/checkups.rs). The quota's case has none | [no-alert-for-quiet-liars](bug-no-alert-for-quiet-liars.md), [status-misses-unsound-replicas](bug-status-misses-unsound-replicas.md) |
 
 ## Stalls and limits that don't hold
