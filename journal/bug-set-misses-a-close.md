@@ -14,28 +14,38 @@ The runtime serves the socket that became ready last first, so it often read the
 
 ## The fix
 
-The gateway registers each socket with an epoll instance of its own, for closes and resets alone. Before a remedy starts, it asks that instance, and the writes of the connections that it names count as abandoned. The commands of one burst share that system call.
+The gateway registers each socket with an epoll instance of its own, for closes and resets alone. As it parses a remedy, it asks that instance, and the writes of the connections that it names count as abandoned. The commands of one read share that system call.
+
+That alone left the writes that were still unread. A caller that closed directly after its write still lost 403 of 1,791 `SET`s, and redis.asyncio lost 3 of 5,188. `ERASE` had the same gap.
+
+All of a closed connection's input has arrived by the time that the kernel tells of the close, so it now counts as received then. A later remedy of any key waits until that connection has been read to its end.
+If the connection's pipeline is full, or a quarter of a timeout passes, the remedy goes on and leaves a mark, which refuses that connection's writes of the key.
 
 | Rejected | Why |
 |---|---|
 | Let the `SET` yield for a turn of its thread | The other connection may be on another thread |
 | Ask the kernel about the socket of each earlier write | A key with a thousand writers would take a thousand system calls for each `SET` |
 | Refuse the write once its close is read | It may be running by then |
+| Refuse the unread writes, and never wait | Callers that half-close would refuse each other |
 | Repeat the `SET` if a close shows up before its reply | It could take effect twice, around a third caller's write |
 
 ## Tests
 
-The gateway's tests `closes` failed without the call to the kernel. `a_set_that_is_sent_just_after_a_close_ends_that_connections_write` in crates/quorate/tests/commands/gateway/pauses.rs has it on real processes.
-The tester's script lost 1,024 of 3,609 `SET`s before, and none of 4,485 in two runs afterwards.
+See the gateway's tests `closes`, and the two tests of closes in crates/quorate/tests/commands/gateway/pauses.rs. Each of those two failed on the build before its half of the fix.
+
+| Load | Lost before | Lost afterwards |
+|---|---|---|
+| The tester's script, whose first write has been read | 1,024 of 3,609 | 0 of 6,203 |
+| The same with the write unread, where "before" has the first half of the fix | 403 of 1,791 | 0 of 2,049 |
+| redis.asyncio, which cancels a `SET` after a millisecond | 8 of 3,151 | 0 of 16,342 |
 
 ## Cost
 
-Each burst of `SET`s, `ERASE`s or `SETTLE`s on a connection makes one more system call, under the lock of the unanswered writes. So does each new connection. The gateway has one more descriptor.
+Each read that holds a `SET`, `ERASE` or `SETTLE` makes one more system call, under the lock of the unanswered writes. So does each new connection. The gateway has one more descriptor.
+
+A remedy that finds an unread close waits about 2 ms. That did not show in single runs of 4 s on four cores. 16 callers that connect for each `SET` made 4,084 with the wait and 3,573 without. 48 that half-close on one key made 4,486 and 4,474, and none was refused.
 
 ## What is left
 
-A write that the gateway has not read when it reads the `SET` still counts as the later one, which is [a stated limit](bug-write-of-a-closed-connection-lands-late.md#the-limits-that-stay). The tester's second script cancels a `SET` of redis.asyncio after a millisecond.
-It lost 8 of 3,151 before, and 3 of 5,188 afterwards. That script can't tell whether the gateway had read the first write, so those three are only presumed to be of this kind.
-
-A remedy could wait until every closed connection has been read to its end, and take its place in the order only then. That needs a check between reading and parsing on every connection, and was not built. Refusing the unread writes
-in place of waiting would fail callers that half-close. Neither covers a connection that has yet to be accepted.
+An unread write still counts as later than its remedy if its connection is open, or has yet to be accepted. That is [a stated limit](bug-write-of-a-closed-connection-lands-late.md#the-limits-that-stay).
+Under TLS, the kernel knows of a close only once the caller has closed its socket, and not from its closing alert.

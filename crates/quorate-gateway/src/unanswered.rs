@@ -100,7 +100,12 @@ impl State {
     /// When the oldest unparsed input of the abandoned connections, or of the others, was received.
     fn oldest_backlog(&self, is_abandoned: bool) -> Duration {
         let oldest = self.backlogs.range((is_abandoned, Duration::ZERO, 0)..).next();
-        oldest.filter(|oldest| oldest.0 == is_abandoned).map_or(Duration::MAX, |oldest| oldest.1)
+        let oldest = oldest.filter(|it| it.0 == is_abandoned).map_or(Duration::MAX, |it| it.1);
+        if is_abandoned { oldest.min(self.closes.oldest()) } else { oldest }
+    }
+
+    fn forget_marks(&mut self) {
+        self.marks.forget_up_to(self.oldest_backlog(false).min(self.oldest_backlog(true)));
     }
 }
 
@@ -111,7 +116,9 @@ pub(crate) struct Sender {
     is_abandoned: bool,
     /// When its oldest unparsed input was received, if it has any.
     backlog: Option<Duration>,
-    /// When the input that is being parsed was received, or the last write if that is later.
+    /// When the input that is being parsed was read.
+    read: Duration,
+    /// The same, or when the last write was received if that is later.
     received: Duration,
     /// When that input may have come, if it waited through a pause of the thread.
     earliest: Option<Duration>,
@@ -119,12 +126,13 @@ pub(crate) struct Sender {
 
 impl Sender {
     pub(crate) fn new(all: Arc<UnansweredWrites>) -> Self {
-        let (is_abandoned, backlog, received, earliest) = Default::default();
+        let (is_abandoned, backlog, read, received, earliest) = Default::default();
         Self {
             id: all.senders.fetch_add(1, Relaxed),
             all,
             is_abandoned,
             backlog,
+            read,
             received,
             earliest,
         }
@@ -135,15 +143,16 @@ impl Sender {
         self.all.state().closes.watch(self.id, socket)
     }
 
-    /// Call it once all of its writes are listed as abandoned.
-    pub(crate) fn stop_watching(&self) {
-        self.all.state().closes.forget(self.id);
+    fn stop_watching(&self) {
+        let mut state = self.all.state();
+        state.closes.forget(self.id);
+        state.forget_marks();
     }
 
     /// Notes when the next command was read, and how long a `pause` it may have waited through.
     pub(crate) fn receive(&mut self, read: Instant, pause: Duration) {
         let read = read - self.all.origin;
-        self.received = self.received.max(read);
+        (self.read, self.received) = (read, self.received.max(read));
         self.earliest = (!pause.is_zero()).then(|| read.saturating_sub(pause));
     }
 
@@ -159,12 +168,16 @@ impl Sender {
         timeout: Duration,
     ) -> Ticket {
         let (key, mut state) = (self.all.hasher.hash_one(key), self.all.state());
+        if remedy.is_some() {
+            state.closes.learn_up_to(self.read, self.all.origin);
+        }
         if self.backlog.is_none() {
             // Under the lock, so that a remedy on another thread either finds this write or has left its mark.
             self.received = self.all.origin.elapsed();
         }
-        let Self { id: sender, received, .. } = *self;
-        let is_abandoned = self.is_abandoned || state.closes.contains(sender);
+        let (sender, closed) = (self.id, state.closes.time_of(self.id));
+        let received = closed.map_or(self.received, |closed| closed.min(self.received));
+        let is_abandoned = self.is_abandoned || closed.is_some();
         let place = Place { key, is_abandoned, received, sender, step };
         // In the first case any remedy ends it, and in the second a `SET` does.
         let [is_overtaken, is_overtaken_if_abandoned] = [false, true].map(|is_abandoned| {
@@ -173,7 +186,7 @@ impl Sender {
         });
         let is_superseded = is_overtaken
             || is_abandoned && is_overtaken_if_abandoned
-            || self.backlog.is_some() && state.marks.supersede(place);
+            || (self.backlog.is_some() || closed.is_some()) && state.marks.supersede(place);
         if remedy != Some(Remedy::Settle) && !is_superseded {
             state.writes.insert(place, Write::default());
         }
@@ -195,8 +208,12 @@ impl Sender {
         }
     }
 
+    /// Call it after each turn of the connection.
     pub(crate) fn set_backlog(&mut self, received: Option<Instant>) {
         self.change(self.is_abandoned, received.map(|received| received - self.all.origin));
+        if self.is_abandoned && received.is_none() {
+            self.stop_watching();
+        }
     }
 
     /// Notes that the connection has ended. Returns whether that is news.
@@ -211,8 +228,8 @@ impl Sender {
         let mut state = self.all.state();
         self.backlog.map(|since| state.backlogs.remove(&(self.is_abandoned, since, self.id)));
         state.backlogs.extend(backlog.map(|since| (is_abandoned, since, self.id)));
-        let oldest = state.oldest_backlog(false).min(state.oldest_backlog(true));
-        state.marks.forget_up_to(oldest);
+        state.closes.set_busy(self.id, backlog.is_some());
+        state.forget_marks();
         (self.is_abandoned, self.backlog) = (is_abandoned, backlog);
         true
     }

@@ -23,7 +23,6 @@ impl<S: Store> Lanes<S> {
             for id in self.steps.ids() {
                 self.steps[id].ticket.iter_mut().for_each(|ticket| ticket.abandon());
             }
-            self.sender.stop_watching();
         }
     }
 

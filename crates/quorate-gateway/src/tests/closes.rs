@@ -4,6 +4,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
+use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
 use super::{Fate, Gateway, Peer, each};
@@ -53,4 +54,25 @@ async fn a_set_finds_one_close_among_many_and_waits_for_no_open_connection() {
     other.send("SET k new\n").await;
     assert_eq!(other.first_lines(1).await, ["+OK"]);
     assert_eq!(gateway.state().in_flight, 1);
+}
+
+/// Another key's `SET` learns of the close. The write is read only afterwards, soon or too late.
+#[tokio::test(start_paused = true)]
+async fn a_remedy_ends_a_write_that_a_closed_connection_has_yet_to_read() {
+    for (remedy, value) in [("SET k new", "$3|new|"), ("ERASE k", "$-1|")] {
+        for (delay, reply) in [(MOMENT, "+OK"), (200 * MOMENT, "-NOTAPPLIED")] {
+            let gateway = Gateway::new();
+            let ((mut closed, _own, peers), mut other) =
+                (gateway.connect_watched(), gateway.connect());
+            drop(peers);
+            other.send("SET j 1\n").await;
+            sleep(MOMENT).await;
+            other.send(format!("{remedy}\n")).await;
+            sleep(delay).await;
+            closed.send("SET k old EX 100\n").await;
+            closed.stream.shutdown().await.unwrap();
+            assert!(closed.replies().await.starts_with(reply), "{remedy} after {delay:?}");
+            assert_eq!(other.ask("GET k").await, format!("+OK|+OK|{value}"));
+        }
+    }
 }

@@ -56,7 +56,8 @@ fn offers_of(key: u64) -> RangeInclusive<(u64, u64)> {
 
 impl State {
     fn earlier(&self, own: Place, remedy: Remedy, now: Duration, timeout: Duration) -> Earlier {
-        let has_ended = |place: &Place| place.is_abandoned || self.closes.contains(place.sender);
+        let has_ended =
+            |place: &Place| place.is_abandoned || self.closes.time_of(place.sender).is_some();
         let writes = [false, true].into_iter().flat_map(|is_abandoned| {
             let first = Place { key: own.key, is_abandoned, ..Place::default() };
             let received = until(own, remedy, is_abandoned || !self.closes.is_empty(), timeout);
@@ -126,7 +127,10 @@ impl Ticket {
             _ if remedy != Remedy::Settle && !state.writes.contains_key(&own) => return Way::Clear,
             _ => {}
         }
-        state.closes.learn_up_to(own.received, now);
+        // If that takes long, the remedy's mark refuses those writes instead.
+        if state.closes.is_reading(own.sender, now.saturating_sub(timeout / 4)..own.received) {
+            return Way::Blocked;
+        }
         let earlier = state.earlier(own, remedy, now, timeout);
         earlier.stuck.iter().for_each(|place| _ = state.writes.remove(place));
         if !earlier.is_clear || state.has_taker(own, now, timeout) {

@@ -54,3 +54,25 @@ fn a_set_that_is_sent_just_after_a_close_ends_that_connections_write() {
         assert_eq!(other.ask(&format!("GET {key}")), "new");
     }
 }
+
+/// The gateway finds a write, its connection's close and the remedy together, in either order.
+#[test]
+fn a_remedy_ends_the_write_of_a_closed_connection_that_is_still_unread() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = super::patient_gateway(&dev, "gateway", "");
+    let mut other = Peer::connect(gateway.address);
+    for key in 0..20 {
+        let remedies = [(format!("SET {key} new"), "new"), (format!("ERASE {key}"), "$-1")];
+        let (remedy, value) = &remedies[key % 2];
+        let mut closed = Peer::connect(gateway.address);
+        assert_eq!(closed.ask("PING"), "+PONG");
+        gateway.freeze();
+        closed.send(&format!("SET {key} old EX 100"));
+        closed.0.get_ref().shutdown(Shutdown::Write).unwrap();
+        other.send(remedy);
+        signal(gateway.process.0.id(), Signal::CONT);
+        assert_eq!(other.reply(), "+OK");
+        closed.reply();
+        assert_eq!(other.ask(&format!("GET {key}")), *value);
+    }
+}
