@@ -38,6 +38,11 @@ impl Image {
         self.records.get(key).map_or(Stamp::ABSENT, |(_, record)| *record.stamp())
     }
 
+    /// The record as it was written, whatever damage it has suffered since.
+    pub fn record(&self, key: &Key) -> Option<Record> {
+        self.records.get(key).map(|(_, held)| held.record())
+    }
+
     /// Damages the block that holds `key`, and up to `more` records after it.
     pub fn damage_block(&mut self, key: Key, more: usize) {
         let after = self.feed.range(self.records[&key].0..);

@@ -16,7 +16,7 @@ use quorate_protocol::fact::{Fact, Topic};
 use quorate_protocol::incarnation::Incarnation;
 use quorate_protocol::map::{Epoch, NodeId};
 use quorate_protocol::record::{Key, Stamp, Version};
-use quorate_protocol::storage::{Commit, Storage};
+use quorate_protocol::storage::Commit;
 use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 
 use super::env::Host;
@@ -189,7 +189,7 @@ impl Oracle {
 
 /// Whether the server's disk lacks the credential of the writer of `key`, or `commit` drops it.
 fn is_orphan(server: &Server, key: &Key, commit: &Commit) -> bool {
-    let Ok(Some(record)) = server.store.record(key) else { return false };
+    let Some(record) = server.store.image.borrow().record(key) else { return false };
     let topic = encode(&Topic::Writer(record.writer()));
     server.store.image.borrow().notes_naming(&topic) == 0
         || commit.notes.iter().any(|(name, value)| name.ends_with(&topic) && value.is_none())

@@ -387,6 +387,7 @@ impl World {
             Output::Connect(node, _) => self.network.connect(&mut self.env, host, node),
             Output::Disconnect(node) => self.network.disconnect(&mut self.env, host, node),
             Output::Send(node, request) => {
+                self.observe_peer_request(index, &request);
                 self.maybe_set_trap(host, &request);
                 self.maybe_trap_follower(host, node, &request);
                 self.network.send(&mut self.env, host, node, request);

@@ -9,7 +9,7 @@ use quorate_protocol::map::{Epoch, NodeId, Phase, SLOTS, slot};
 use quorate_protocol::record::{Key, Version};
 use quorate_protocol::replica::Event;
 use quorate_protocol::storage::Storage;
-use quorate_protocol::wire::{Cursor, Reply, Request};
+use quorate_protocol::wire::{Cursor, Reply, Request, RequestId};
 
 use super::Check;
 use crate::sim::env::Host;
@@ -22,6 +22,8 @@ pub struct Passes {
     given: BTreeMap<(usize, Key), Version>,
     /// The last cursor that was sent in each session.
     cursors: BTreeMap<Wire, Cursor>,
+    /// The epoch in which each server sent each of its pulls. One may arrive several maps later.
+    pulled_in: BTreeMap<(usize, RequestId), Epoch>,
     /// The ends of the pages that each server was given while it recovered in a copy, by issuer and
     /// position. Before those it may leave out the slots that it is gaining.
     put_off: BTreeSet<(usize, u64, u64)>,
@@ -44,6 +46,14 @@ impl World {
                 matches!(map.phase, Phase::Copying { .. })
                     && map.layout.group_with(server.node).is_some()
             })
+    }
+
+    /// Sees what a server asks of a peer.
+    pub fn observe_peer_request(&mut self, index: usize, request: &Request) {
+        if let Request::Pull { request, .. } = request {
+            let epoch = self.epoch_of(index);
+            self.oracle.passes.pulled_in.insert((index, *request), epoch);
+        }
     }
 
     /// Sees what reaches a server.
@@ -72,8 +82,8 @@ impl World {
             Event::PeerReply(peer, Reply::Page { page, .. }) if page.remaining == 0 => {
                 ended.entry((index, epoch)).or_default().insert(*peer);
             }
-            Event::Request(wire, Request::Pull { cursor, .. }) => {
-                self.check_cursor(index, *wire, *cursor);
+            Event::Request(wire, Request::Pull { request, cursor, .. }) => {
+                self.check_cursor(index, (*wire, *request), *cursor);
             }
             _ => {}
         }
@@ -113,25 +123,26 @@ impl World {
 
     /// A follower that moves its cursor has been given each saved record before it, or a higher one. A
     /// rotation lets a store drop records that a rollback brings back, so it is left out.
-    fn check_cursor(&mut self, index: usize, wire: Wire, cursor: Cursor) {
+    fn check_cursor(&mut self, index: usize, (wire, request): (Wire, RequestId), cursor: Cursor) {
         let has_moved =
             self.oracle.passes.cursors.insert(wire, cursor).is_some_and(|c| c != cursor);
         let Some(Host::Server(follower)) = self.network.dialer(wire) else { return };
         let (server, Some(other)) = (&self.servers[&index], self.servers.get(&follower)) else {
             return;
         };
+        let pulled_in = self.oracle.passes.pulled_in.remove(&(follower, request));
         let is_own = server.marker.is_some_and(|marker| marker.incarnation == cursor.issuer);
         if !has_moved || !is_own || server.liar || other.liar || self.rotator.is_some() {
             return;
         }
         let Ok(rest) = server.store.feed(cursor.position, usize::MAX) else { return };
-        let epoch = self.epoch_of(follower);
+        let epoch = pulled_in.unwrap_or_else(|| self.epoch_of(follower));
         let Some(map) = self.operator.maps.iter().find(|map| map.epoch() == epoch) else { return };
         let is_put_off =
             self.oracle.passes.put_off.contains(&(follower, cursor.issuer, cursor.position));
         let owed = match &map.phase {
             Phase::Copying { .. } if is_put_off => map.layout.slots_of(other.node),
-            // The request may have left before the switch.
+            // The page may have come before the switch.
             Phase::Switching { previous, .. } if is_put_off => previous.slots_of(other.node),
             _ => map.slots_kept_by(other.node),
         };
