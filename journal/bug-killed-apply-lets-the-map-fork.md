@@ -43,3 +43,4 @@ Two more rounds and one more commit for each map. Nothing on the data path chang
 `forks` in `crates/quorate/tests/commands`, on real processes. The mutant is `epoch-reserved-twice`.
 
 A command with `--assume-newest` at first signed even if a server showed it a newer map during the reservation. `assuming_the_newest_map_signs_no_rival_of_one_that_turns_up_during_the_reservation` fails without that check.
+A server shows a map only once it has saved it, so one that is still being saved does not stop that command. The test's first form raced the disks in this way, and failed in one of nine runs. Heeding a bare refusal would let one liar block the override.

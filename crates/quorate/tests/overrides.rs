@@ -71,18 +71,27 @@ fn an_override_waits_for_the_ticket_of_a_replica_that_has_just_started() {
     }
 }
 
-/// Gets a newer map, as from a peer, just before it is asked for a reservation.
-struct Overtaken(Map);
+/// Gets a newer map, as from a peer, when it is asked for a reservation. It answers once it has saved
+/// that map, since it shows none before then.
+struct Overtaken {
+    newer: Map,
+    held: Vec<Event>,
+}
 
 impl Meddler for Overtaken {
     fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
         if let Event::Request(session, Request::Reserve { .. }) = event {
-            replica.handle(now, Event::Request(session, Request::Map(self.0.signed().clone())));
+            replica.handle(now, Event::Request(session, Request::Map(self.newer.signed().clone())));
+            self.held.push(event);
+        } else {
+            replica.handle(now, event);
         }
-        replica.handle(now, event);
     }
 
     fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        if replica.status().standing.epoch >= self.newer.epoch() {
+            self.held.drain(..).for_each(|event| replica.handle(now, event));
+        }
         replica.poll(now, outputs);
     }
 }
@@ -96,7 +105,9 @@ fn assuming_the_newest_map_signs_no_rival_of_one_that_turns_up_during_the_reserv
     let theirs = Map::sign(draft, &cluster.operator).unwrap();
     for server in &mut cluster.servers {
         let theirs = theirs.clone();
-        server.start(move |replica| Meddled(replica, Overtaken(theirs.clone())));
+        server.start(move |replica| {
+            Meddled(replica, Overtaken { newer: theirs.clone(), held: Vec::new() })
+        });
     }
     cluster.wait_until_voting();
 
