@@ -32,6 +32,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | D5 | A listing gives up a member whose page outlasts the timeout, although the page is arriving. | [known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout](../crates/quorate-protocol/src/listing/tests.rs) | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
 | Half-locked keys | A reader's get waits for a writer or a sweep if a transaction crashed while it had locked only some of its keys. | [known_issue_a_reader_waits_for_a_crashed_transaction_that_has_locked_only_some_keys](../crates/quorate-protocol/tests/transactions/limits.rs) | [reader-waits-for-a-half-locked-transaction](bug-reader-waits-for-a-half-locked-transaction.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last few megabytes can refuse deletes, at once or after some thousands, until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py), [scattered_deletes_stop_on_nearly_full_disks_of_0_1_0](../tests/known-issues/store/scattered_deletes_stop_on_nearly_full_disks_of_0_1_0.py) | [full-disk-of-the-first-release](bug-full-disk-of-the-first-release.md) |
+| Replaced record | While f members are down, a key with a bad sector on another member waits for them, if the others hold a different record of it. | [known_issue_a_replaced_record_stays_unreadable_while_a_member_is_down](../crates/quorate-protocol/tests/hostile/damage.rs) | [replaced-record-stays-unreadable](bug-replaced-record-stays-unreadable.md) |
 | Burst at the quota | After a burst of writes has filled a namespace, transactions on values as large as those, or of over about 100 KB, are refused until keys are deleted. | [known_issue_a_burst_leaves_no_room_for_a_status_record_as_large_as_its_writes](../crates/quorate-protocol/tests/hostile/space/shares.rs) | [burst-at-the-quota-stops-transactions](bug-burst-at-the-quota-stops-transactions.md) |
 
 ## Seen once or twice, with no script
