@@ -216,6 +216,22 @@ impl Workshop {
         complaint(&command.output()?, &["seed ", "schedule "])
     }
 
+    /// The first of so many seeds that fails with mutant `name` and passes without it.
+    fn try_seeds(&self, name: &str, seeds: u64, mode: Option<&str>) -> Catch {
+        let mut first = 0;
+        while first < seeds
+            && let Some(catch) = self.simulate(name, &format!("--seeds={first}..{seeds}"), mode)?
+        {
+            let seed: u64 = catch.split([' ', ':']).nth(1).context("no seed is named")?.parse()?;
+            if self.simulate("", &format!("--seeds={seed}"), mode)?.is_none() {
+                return Ok(Some(catch));
+            }
+            eprintln!("seed {seed} fails with no mutant too");
+            first = seed + 1;
+        }
+        Ok(None)
+    }
+
     /// The schedules take one thread, so several mutants meet them at once.
     fn run_schedules<'a>(&self, names: Vec<&'a str>) -> BTreeMap<&'a str, Catch> {
         let (queue, catches) = (Mutex::new(names), Mutex::new(BTreeMap::new()));
@@ -257,12 +273,14 @@ impl Args {
         let simulated = mutants.iter().filter(|(_, mutant)| mutant.test.is_none() && !mutant.model);
         let names = simulated.map(|(name, _)| name.as_str()).chain([""]);
         let mut directed = copy.run_schedules(names.collect());
+        let seeds = format!("--seeds=0..{}", self.seeds.min(500));
+        let control =
+            directed.remove("").transpose()?.flatten().or(copy.simulate("", &seeds, None)?);
+        ensure!(control.is_none(), "the unbroken protocol fails: {control:?}");
         let mut hunt = |name: &str, seeds: u64, mode| match directed.remove(name) {
-            Some(Ok(None)) | None => copy.simulate(name, &format!("--seeds=0..{seeds}"), mode),
+            Some(Ok(None)) | None => copy.try_seeds(name, seeds, mode),
             Some(caught) => caught,
         };
-        let control = hunt("", self.seeds.min(500), None)?;
-        ensure!(control.is_none(), "the unbroken protocol fails: {control:?}");
         let mut escaped = Vec::new();
         for (name, Mutant { rule, rotate, model, test, .. }) in &mutants {
             let catch = match test {
