@@ -4,6 +4,8 @@ Every key must still read right, and each replica must get the records back with
 """
 
 import argparse
+import base64
+import json
 import random
 from pathlib import Path
 
@@ -49,8 +51,13 @@ def main() -> None:
         running(binaries, root, *options.split()) as cluster,
     ):
         values = {f"key/{n}": draw.randbytes(VALUE_BYTES) for n in range(KEYS)}
-        writer, reader = map(Link, cluster.gateways)
-        writer.insist([("SET", key, value) for key, value in values.items()])
+        # A gateway's SET would also leave proposals in the files, and nothing mends a closed one.
+        lines = (
+            json.dumps({"key": key, "value_base64": base64.b64encode(value).decode()})
+            for key, value in values.items()
+        )
+        cluster.run("import", "-", given="\n".join(lines))
+        reader = Link(cluster.gateways[1])
         honest = [replica for replica in cluster.replicas if not replica.is_liar]
         victims, others = honest[:3], honest[3:]
         gets: list[Command] = [("GET", key) for key in values]
