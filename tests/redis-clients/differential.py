@@ -9,6 +9,7 @@ import socket
 import sys
 
 PIPELINES = 1000
+UNNAMED_PIPELINES = 250
 KEYS = [b"differential:a", b"differential:b", b"\x00\r\n\xff", b""]
 NUMBERS = [0, 1, -1, 2, 2**63 - 1, 2**63 - 2, 2**63, -(2**63), 1 - 2**63, -1 - 2**63]
 VALUES = [b"%d" % number for number in NUMBERS] + b"|-0|+1|01| 1|1.0|x|NX|\r\n".split(b"|")
@@ -92,8 +93,6 @@ class Server:
         self.socket.settimeout(30)
         self.socket.connect(path)
         self.replies: io.BufferedReader = self.socket.makefile("rb")
-        # A caller with no name that writes in lower case has one timeout for a whole pipeline.
-        self.ask([[b"CLIENT", b"SETINFO", b"LIB-NAME", b"differential"]])
 
     def ask(self, commands: list[list[bytes]]) -> list[bytes]:
         parts = []
@@ -112,19 +111,33 @@ class Server:
         return line + b"".join(self.reply() for _ in range(nested))
 
 
-def main(gateway_path: str, valkey_path: str, seed: str = "0") -> None:
-    chance = random.Random(seed)
-    servers = [Server(gateway_path), Server(valkey_path)]
+def compare(chance: random.Random, paths: list[str], is_named: bool) -> int:
+    """Compares the replies on a new connection to each server, and returns their number."""
+    servers = [Server(path) for path in paths]
+    if is_named:
+        for server in servers:
+            assert server.ask([[b"CLIENT", b"SETINFO", b"LIB-NAME", b"differential"]]) == [
+                b"+OK\r\n"
+            ]
     compared = 0
-    for _ in range(PIPELINES):
+    for _ in range(PIPELINES if is_named else UNNAMED_PIPELINES):
         # HELLO's own reply names the server, so it is left out of the comparison.
         hello = [b"HELLO", chance.choice([b"2", b"3"])]
         pipeline = commands(chance, chance.choice([1, 3, 10, 100]))
+        if not is_named:
+            # A caller with no name that writes in lower case has one timeout for a whole pipeline.
+            pipeline = [[name.upper(), *arguments] for name, *arguments in pipeline]
         ours, theirs = (server.ask([hello, *pipeline])[1:] for server in servers)
         for words, our, their in zip(pipeline, ours, theirs, strict=True):
             if our != their:
                 sys.exit(f"{words}: the gateway said {our!r}, and Valkey {their!r}")
         compared += len(pipeline)
+    return compared
+
+
+def main(gateway_path: str, valkey_path: str, seed: str = "0") -> None:
+    chance, paths = random.Random(seed), [gateway_path, valkey_path]
+    compared = compare(chance, paths, is_named=True) + compare(chance, paths, is_named=False)
     print(f"{compared} replies matched")
 
 

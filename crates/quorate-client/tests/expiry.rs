@@ -172,8 +172,8 @@ fn a_fast_clock_delays_no_read_of_a_live_key_beside_a_deleted_one() -> Result<()
     let client = cluster.client();
     // One member is a liar that backs the client.
     set_leads([-1900, -1900, -1900, 0]);
+    let key = |name: &str| Declared { name: name.into(), may_write: true, required: None };
     let write = |lease: Option<Content>, gone: Option<Content>| {
-        let key = |name: &str| Declared { name: name.into(), may_write: true, required: None };
         let set = move |all: &mut [_]| all.clone_from_slice(&[lease.clone(), gone.clone()]);
         futures_executor::block_on(client.transact_declared(vec![key("lease"), key("gone")], set))
     };
@@ -182,9 +182,14 @@ fn a_fast_clock_delays_no_read_of_a_live_key_beside_a_deleted_one() -> Result<()
         write(None, Some(Content::string(Vec::new())))?;
         let deadline = Some(Now::read().wall - SECOND / 100);
         write(Some(Content { deadline, ..Content::string(Vec::new()) }), None)?;
-        if futures_executor::block_on(client.snapshot(["lease", "gone"]))?[0].is_some() {
+        let keys = vec![key("lease"), key("gone"), key("n")];
+        let (snapshot, transaction) = futures_executor::block_on(futures_util::future::try_join(
+            client.snapshot(["lease", "gone"]),
+            client.transact_declared(keys, |all| all[0].is_some()),
+        ))?;
+        if snapshot[0].is_some() && transaction.is_some_and(|it| it.value) {
             return Ok(());
         }
     }
-    panic!("every snapshot waited until the key had expired");
+    panic!("the snapshot or the transaction always waited until the key had expired");
 }

@@ -121,6 +121,9 @@ impl Position {
 mod tests {
     use std::ops::RangeInclusive;
 
+    use rand::rngs::ChaCha8Rng;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
     const X: u64 = 0;
@@ -188,5 +191,41 @@ mod tests {
         }
         assert!(!passes(&[&with(Outcome::NotApplied), &read(5, 1, 2)]));
         assert!(!passes(&[&with(Outcome::Done), &read(5, 0, 0)]));
+    }
+
+    /// Tries every order, and shares no shortcut with the search.
+    fn has_an_order(rest: &[&Transaction], state: [Option<Value>; 2]) -> bool {
+        let required = || rest.iter().filter(|it| it.outcome == Outcome::Done);
+        required().next().is_none()
+            || rest.iter().enumerate().any(|(index, next)| {
+                let (mut others, mut after) = (rest.to_vec(), state);
+                others.remove(index);
+                next.writes.iter().for_each(|&(key, value)| after[key as usize] = value);
+                required().all(|it| next.start <= it.end)
+                    && next.reads.iter().all(|&(key, value)| state[key as usize] == value)
+                    && has_an_order(&others, after)
+            })
+    }
+
+    #[test]
+    fn the_search_agrees_with_trying_every_order() {
+        let (mut rng, mut serializable) = (ChaCha8Rng::seed_from_u64(0), 0);
+        for _ in 0..50_000 {
+            let operation = |_| {
+                let [reads, writes] = [(); 2].map(|()| {
+                    let cells = [X, Y].map(|key| (key, rng.random_range(0..7)));
+                    Vec::from_iter(cells.into_iter().filter(|&(_, value)| value < 3))
+                });
+                let (start, length) = (rng.random_range(0..6), rng.random_range(0..4));
+                let outcome = if rng.random() { Outcome::Done } else { Outcome::Unknown };
+                Transaction { outcome, ..done(start..=start + length, &reads, &writes) }
+            };
+            let history = Vec::from_iter((0..6).map(operation));
+            let history = Vec::from_iter(&history);
+            let expected = has_an_order(&history, [None; 2]);
+            assert_eq!(passes(&history), expected, "{history:?}");
+            serializable += usize::from(expected);
+        }
+        assert!((5_000..45_000).contains(&serializable), "{serializable}");
     }
 }

@@ -93,7 +93,8 @@ impl World {
         }
     }
 
-    /// Ends the faults. Clocks stay wrong, the dead stay dead, and liars still lie.
+    /// Ends the faults. The dead stay dead, and liars still lie. Clocks stay wrong, unless calls that
+    /// meet a deadline would be refused for that.
     pub fn calm(&mut self) {
         self.env.trace(Host::Operator, format_args!("the calm begins"));
         self.nemesis.storming = false;

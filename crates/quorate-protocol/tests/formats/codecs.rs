@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
+use quorate_protocol::map::MapBody;
 use quorate_protocol::wire::{FrameError, MAX_FRAME, Reply, Request, read_frame, write_frame};
 
 use crate::samples;
@@ -12,9 +13,29 @@ use crate::samples;
 static REQUESTS: LazyLock<Vec<(&str, Request)>> = LazyLock::new(samples::requests);
 static REPLIES: LazyLock<Vec<(&str, Reply)>> = LazyLock::new(samples::replies);
 
-trait Message: BorshSerialize + BorshDeserialize + PartialEq + Debug {}
-impl Message for Request {}
-impl Message for Reply {}
+trait Message: BorshSerialize + BorshDeserialize + PartialEq + Debug {
+    fn map(&self) -> Option<&MapBody>;
+}
+
+impl Message for Request {
+    fn map(&self) -> Option<&MapBody> {
+        match self {
+            Self::Map(map) => Some(&map.body),
+            Self::Reserve { draft, .. } => Some(&draft.0),
+            _ => None,
+        }
+    }
+}
+
+impl Message for Reply {
+    fn map(&self) -> Option<&MapBody> {
+        match self {
+            Self::Map(map) => Some(&map.body),
+            Self::Reserved { rival: draft, .. } | Self::Draft(draft) => Some(&draft.body.0),
+            _ => None,
+        }
+    }
+}
 
 fn frame(message: &impl Message) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -22,12 +43,15 @@ fn frame(message: &impl Message) -> Vec<u8> {
     bytes
 }
 
-/// Whatever decodes must encode to the same bytes, or one message would have two hashes.
+/// Whatever decodes must encode to the same bytes, or one message would have two hashes. Only a map may
+/// differ, since its tables may come in any order. It is hashed and checked as encoded anew.
 fn is_refused_or_canonical<T: Message>(bytes: &[u8]) -> bool {
-    match read_frame::<T>(bytes, MAX_FRAME) {
-        Ok(Some((message, used))) => frame(&message) == bytes[..used],
-        Ok(None) | Err(_) => true,
-    }
+    let Ok(Some((message, used))) = read_frame::<T>(bytes, MAX_FRAME) else { return true };
+    let (given, anew) = (&bytes[4..used], frame(&message).split_off(4));
+    let Some(map) = message.map() else { return given == anew };
+    let map = borsh::to_vec(map).unwrap();
+    let start = anew.windows(map.len()).position(|window| window == map).unwrap();
+    given.starts_with(&anew[..start]) && given.ends_with(&anew[start + map.len()..])
 }
 
 fn survives_any_chunking<T: Message>(messages: Vec<&T>, chunk: usize) {
@@ -61,12 +85,10 @@ proptest! {
     #[test]
     fn edited_frames_are_refused_or_canonical(pick: Index, edits in vec(any::<(Index, u8)>(), 1..4)) {
         let (request, reply) = (pick.get(&REQUESTS), pick.get(&REPLIES));
-        // A map's tables may come in any order. It is hashed and checked as encoded anew.
-        let has_map = |name| ["map", "reserve", "reserved", "draft"].contains(&name);
         let bytes = edited(frame(&request.1), &edits);
-        prop_assert!(is_refused_or_canonical::<Request>(&bytes) || has_map(request.0));
+        prop_assert!(is_refused_or_canonical::<Request>(&bytes));
         let bytes = edited(frame(&reply.1), &edits);
-        prop_assert!(is_refused_or_canonical::<Reply>(&bytes) || has_map(reply.0));
+        prop_assert!(is_refused_or_canonical::<Reply>(&bytes));
     }
 
     #[test]

@@ -68,19 +68,28 @@ impl World {
         drifts
     }
 
-    /// Whether two honest clocks have been too far apart for a call that meets a deadline.
+    /// Whether two honest clocks have been too far apart for a call that meets a deadline. The servers'
+    /// clocks count only if more than f of them lie or have been wrong.
     pub fn may_refuse_deadlines(&self) -> bool {
-        let [users, servers] = self.drifts();
+        let [users, mut servers] = self.drifts();
+        let misleads = |&(&host, process): &(&Host, &Process)| {
+            let was_wrong = process.most_ahead + process.most_behind > 0;
+            matches!(host, Host::Server(_)) && (was_wrong || self.is_liar(host))
+        };
+        if self.processes.iter().filter(misleads).count() <= usize::from(self.plan.faults) {
+            (servers.ahead, servers.behind) = (0, self.plan.clock_grain - 1);
+        }
         let gap = (users.ahead + servers.behind).max(servers.ahead + users.behind);
         self.bank.lifetimes.is_some() && gap > CLOCK_TOLERANCE
     }
 
-    /// Sets the clocks right if they are too far apart for the calm's calls to succeed.
+    /// Sets the honest clocks right if they are too far apart for the calm's calls to succeed.
     pub fn mend_clocks(&mut self) {
         let hosts = Vec::from_iter(self.processes.keys().copied());
-        hosts.into_iter().for_each(|host| _ = self.clock(host));
+        hosts.iter().for_each(|&host| _ = self.clock(host));
         if self.may_refuse_deadlines() {
-            self.processes.values_mut().for_each(|process| process.skew = 0);
+            let honest = Vec::from_iter(hosts.into_iter().filter(|&host| !self.is_liar(host)));
+            honest.into_iter().for_each(|host| self.process(host).skew = 0);
         }
     }
 
