@@ -1,6 +1,6 @@
 # A rotation once outlasted the check's 90 s
 
-[An independent check](independent-check.md#a-rotation-that-ran-out-of-time), by a model, saw it once. We could not make it happen again, and found no sign that it was stuck.
+[An independent check](independent-check.md#a-rotation-that-ran-out-of-time), by a model, saw it once. We could not make it happen at will, and found no sign that it was stuck.
 
 ## What is known
 
@@ -17,6 +17,11 @@ We ran `quorate-lab chaos --faults 1 --groups 2 --gateways 2 --surge 1 --gap 200
 The first two runs showed that [the sweep](bug-key-appears-after-its-rotation.md#the-sweep) had made a loaded rotation much longer. It only reads, so it now keeps as many keys in flight as a scan does, and `chaos` reports its progress too.
 
 No test shows the original failure, since nobody knows a way to cause it.
+
+## A second case
+
+It happened again in [the final check](final-check-scripts.md#the-promises), in the stage `power-cuts`, on six overloaded cores. That run recorded its progress. The last twelve reports came at most 1.6 s apart,
+and the rotation had reached 99% when the time ran out. So it was slow, and not stuck. Alone on those cores, the same stage recovered in 47 s.
 
 ## Cost
 
