@@ -7,6 +7,9 @@
 A rotation ends while one member is out of reach. Before that member has copied the checkpoint, another loses its disk, or the map changes. If f liars then deny the checkpoint, too few members affirm it. Calls on a key fail if f+1 members show a
 record of it that was never saved. Other keys work, and no answer is wrong.
 
+It needs no liar if a member is down instead. One member then affirms the checkpoint and two deny it, which decides nothing. Calls on the key wait for the fourth, and so does a rotation that has to carry the key.
+[The last sweep](final-check-simulator.md) met that, and `known_issue_a_lost_checkpoint_makes_a_get_wait_for_a_member_that_is_down` shows it. Whether `--disks-not-restored` ends that wait was not tried.
+
 ## Why it stays
 
 The same answers come from a group whose disks were all restored, where that record was saved and f liars hide it. Calling the key absent is right in the first case, and loses data in silence in the second. Carrying the record is right in the

@@ -6,6 +6,7 @@ The simulator found it, in [the last sweep](final-check-simulator.md). [The desi
 
 A bad sector hits a record on one member while f others are down, and the remaining members hold a different record of that key, such as the next update. The key has no quorum until a member comes back or is replaced. Other keys work, and no answer is wrong.
 A later record ends the wait only if the store's bounds prove it higher, as they can for a put and can't for an update.
+In a namespace whose owner has signed rival decrees, the replica may also refuse the peers' record for its signer.
 
 ## Why it stays
 

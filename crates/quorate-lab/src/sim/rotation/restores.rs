@@ -302,3 +302,42 @@ pub fn answered_before_the_repair(world: &mut World, kind: Kind) {
     }
     world.rotator().is_undone = false;
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sim::plan::Plan;
+    use crate::sim::simulate;
+
+    /// A put reaches only the member that misses a rotation. Another member goes back to an earlier
+    /// disk and merges that put, and the fourth stops. One checkpoint is left, against two denials.
+    #[test]
+    #[should_panic(expected = "the deadline passed")]
+    fn known_issue_a_lost_checkpoint_makes_a_get_wait_for_a_member_that_is_down() {
+        let [a, b, c] = [0, 1, 2];
+        let play = |world: &mut World| {
+            world.set_stage();
+            world.stage_rotation(Claim::Denied);
+            let snapshot = world.snapshot(b);
+            world.part(c, &[a, b, LIAR]);
+            world.sign_put(1, 0);
+            world.exchange(1, &[c]);
+            world.stop_user(1);
+            world.start_user(1);
+            (world.rotator().left, world.rotator().unreachable) = (1, vec![c]);
+            world.talk(OWNER, &[a, b, LIAR]);
+            world.rotate_until(Rotator::is_done);
+
+            world.replace_disk(b, Some(snapshot));
+            world.join(c, &[a, b, LIAR]);
+            world.run_for(SECOND);
+            world.stop_server(LIAR);
+            world.pause();
+            world.submit(2, 0, Kind::Get, PATIENCE);
+            world.demand("the get ends", |world| world.users[2].is_idle());
+        };
+        if let Some(finding) = simulate(0, false, |env| Plan::quiet(env, 1), play).finding {
+            panic!("{finding}");
+        }
+    }
+}
