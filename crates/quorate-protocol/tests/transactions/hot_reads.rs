@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures_util::FutureExt;
-use quorate_protocol::client::Operation;
+use quorate_protocol::client::{Operation, Times};
 use quorate_protocol::composite::{Committed, Copied, Decisions, PATIENCE, Spawned, Spawner};
 use quorate_protocol::envelope::{Content, Envelope, Space};
 use quorate_protocol::error::Error;
+use quorate_protocol::record::Id;
 use quorate_protocol::time::{MILLISECOND, Micros};
 
 use crate::world::{Fate, World, declare, id, is_status, names};
@@ -114,19 +115,51 @@ fn a_get_waits_for_a_transaction_that_has_read_a_key_last() {
     assert!(world.wait(get).unwrap()[0].content.is_some());
 }
 
+fn open_transactions(world: &World) -> (Decisions, BTreeMap<Id, Copied>) {
+    let mut decisions = Decisions::default();
+    for status in (0..=u8::MAX).map(|number| id(Space::Status, &[number])) {
+        decisions.note(1, status, world.read(status).found.as_deref()).unwrap();
+    }
+    let copied = |key| {
+        let read = world.read(key);
+        (key, Copied::new(read.version.unwrap(), &read.found.unwrap(), 0))
+    };
+    let keys = BTreeMap::from_iter(decisions.open_keys().into_iter().map(copied));
+    (decisions, keys)
+}
+
+/// The price is read under another's lock, so the commit does not say at which version.
+#[test]
+fn an_expired_key_does_not_bring_a_later_read_into_a_copy() {
+    let (mut world, _copy) = paused_copy(false);
+    let (decisions, mut keys) = open_transactions(&world);
+    let total = id(Space::User, b"total");
+    let locked = world.read(total).found.unwrap();
+    let content = Some(Content { deadline: Some(0), ..Content::string(&[][..]) });
+    let expired = Envelope { content, ..Envelope::decode(&locked).unwrap() };
+    keys.entry(total)
+        .and_modify(|key| *key = key.at(Times { earlier: 1, later: 1 }, &expired.encode()));
+    let followed =
+        world.client(false, PATIENCE).follow(world.deadline(), decisions.overtaken(&keys));
+
+    let own = borsh::to_vec(&expired.intent.unwrap()).unwrap();
+    let intent = Some(borsh::from_slice(&Vec::from_iter(own.iter().map(|byte| !byte))).unwrap());
+    let price = Envelope { intent, ..Envelope::plain(b"price", Some(b"later")) };
+    world.fate = Box::new(|key, operation| {
+        let waits = key == id(Space::User, b"price") && !matches!(operation, Operation::Put(_));
+        if waits { Fate::Waits } else { Fate::Runs }
+    });
+    world.start(0, "price", Operation::Put(price.encode()));
+    world.finish().unwrap();
+    world.heal();
+    assert!(world.wait(followed).is_err(), "the copy has placed it");
+}
+
 #[test]
 fn a_copy_has_a_transaction_only_if_that_read_its_last_key_before_the_instant() {
     for (has_read, is_put_again) in [(true, false), (false, false), (false, true)] {
         let (mut world, _copy) = paused_copy(has_read);
-        let mut decisions = Decisions::default();
-        for status in (0..=u8::MAX).map(|number| id(Space::Status, &[number])) {
-            decisions.note(1, status, world.read(status).found.as_deref()).unwrap();
-        }
-        let copied = |key| {
-            let read = world.read(key);
-            (key, Copied::new(read.version.unwrap(), &read.found.unwrap(), 0))
-        };
-        let keys = BTreeMap::from_iter(decisions.open_keys().into_iter().map(copied));
+        let (mut decisions, keys) = open_transactions(&world);
         let total = id(Space::User, b"total");
         let locked = world.read(total).found.unwrap();
         let followed =

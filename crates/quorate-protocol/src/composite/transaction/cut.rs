@@ -142,19 +142,20 @@ impl Decisions {
                 }
             }
             // With all of its locks, it may have found a key alive that has expired since.
-            let has_expired =
+            let is_expired =
                 |listed: &Listed| keys.get(&listed.id).is_some_and(|key| key.has_expired);
-            has_changed_read |= missing.is_empty() && entry.keys.iter().any(has_expired);
+            let has_expired = missing.is_empty() && entry.keys.iter().any(is_expired);
             let may_be_erased = missing.iter().any(|(_, is_unlocked)| !is_unlocked);
             let overtaken = Overtaken {
                 id: entry.id,
                 held: held?,
                 missing,
                 has_changed_read,
+                has_expired,
                 read_last,
                 is_unsure,
             };
-            (has_changed_read || is_unsure || read_last.is_some() || may_be_erased)
+            (has_changed_read || has_expired || is_unsure || read_last.is_some() || may_be_erased)
                 .then_some(overtaken)
         };
         self.open().filter_map(examine).collect()

@@ -25,8 +25,10 @@ pub struct Overtaken {
     /// The keys that it locks and that lack its intent, each with whether it is known never to have
     /// had it.
     pub(super) missing: Vec<(Id, bool)>,
-    /// Whether a key that it only reads has changed, or any of its keys has expired.
+    /// Whether a key that it only reads has changed.
     pub(super) has_changed_read: bool,
+    /// Whether it has all of its locks, and one of its keys has expired.
+    pub(super) has_expired: bool,
     /// A key that it reads after its entry is added, with the copy's version.
     pub(super) read_last: Option<(Id, Version)>,
     /// Whether the copy can't tell that of some other key.
@@ -97,7 +99,10 @@ impl Overtaken {
             let read = entry.keys.iter().find(|listed| listed.id == key)?.version?;
             Some(plain_if_absent(read).cmp(&copied))
         });
-        let has_changed_read = self.has_changed_read || order == Some(Ordering::Less);
+        // An expiry counts as a change, but does not show that the reads came before the instant.
+        let has_read = !self.is_unsure && (self.read_last.is_none() || order.is_some());
+        let has_changed_read =
+            self.has_changed_read || order == Some(Ordering::Less) || self.has_expired && has_read;
         let is_unchanged = self.missing.is_empty() && !has_changed_read && !self.is_unsure;
         if order == Some(Ordering::Greater) || order == Some(Ordering::Equal) && is_unchanged {
             return Ok(None);
