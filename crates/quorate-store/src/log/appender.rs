@@ -198,15 +198,17 @@ impl Appender {
     }
 
     /// Whether the next frame should go in a new segment. That can wait while the disk has no room
-    /// for a long checkpoint, since the frame may be what shortens it.
+    /// for a long checkpoint, since the frame may be what shortens it. Any checkpoint waits if compaction
+    /// would then lack the room to end.
     fn should_roll(&self, claim: Claim) -> bool {
         let length = self.active.length();
         let is_due = length >= self.limit()
             || self.active.live_bytes() >= self.records_limit()
             || self.active.count() >= MAX_SEGMENT_RECORDS;
         let is_long = 8 * self.checkpoint_bytes > self.segment_bytes;
-        length >= LONGEST_SEGMENT
-            || (is_due && (!is_long || self.room.can_spare(claim, self.checkpoint_bytes)))
+        let has_room = self.room.can_spare(claim, self.checkpoint_bytes)
+            || !is_long && self.room.keeps_pledge(self.checkpoint_bytes);
+        length >= LONGEST_SEGMENT || (is_due && has_room)
     }
 
     /// Tells readers how much room there is. A disk does not begin to count as full while
@@ -254,7 +256,7 @@ impl Appender {
         })?;
         self.active = draft.install(&self.state, file)?;
         if claim == Claim::Compaction {
-            self.room.moved += length;
+            self.room.add_checkpoint(length);
         }
         self.active.reuse(std::mem::take(&mut self.spare_entries));
         (self.room.has_spare, self.rolled, self.obstacle) = (false, true, None);

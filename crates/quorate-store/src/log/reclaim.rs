@@ -219,7 +219,7 @@ impl Reclaimer<'_> {
             let victim = victim(self.state, appender);
             let newest = self.state.segments.read().order.last().map(|newest| newest.name);
             let is_newest = |victim: &Segment| Some(victim.name) == newest;
-            let room = victim.as_ref().map_or(0, |v| room_to_move(v, is_newest(v), appender));
+            let room = victim.as_ref().map_or(0, |victim| room_to_move(victim, false, appender));
             appender.room.pledge(room);
             match &victim {
                 Some(victim) if is_newest(victim) => appender.seal(Claim::Compaction)?,

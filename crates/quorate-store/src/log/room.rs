@@ -148,6 +148,17 @@ impl Room {
         self.pledged = self.moved + bytes;
     }
 
+    /// Notes that compaction has written a checkpoint. That moved no record, so the pledge stays whole.
+    pub fn add_checkpoint(&mut self, bytes: u64) {
+        self.pledged += if self.pledged > 0 { bytes } else { 0 };
+        self.moved += bytes;
+    }
+
+    /// Whether `bytes` can be written, and leave what is pledged.
+    pub fn keeps_pledge(&self, bytes: u64) -> bool {
+        bytes + self.pledged.saturating_sub(self.moved) <= self.held
+    }
+
     /// Whether compaction has room to write `bytes`. Other programs may take the free space meanwhile.
     pub fn can_move(&self, bytes: u64) -> bool {
         bytes <= self.held
@@ -306,5 +317,40 @@ impl Room {
             self.shrink_to(self.held.saturating_sub(step).max(floor))?;
             step *= 2;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KIB: u64 = 1 << 10;
+
+    /// Its reserve has 80 KiB for compaction and 64 for essential commits, and 76 are pledged.
+    fn compacting(dir: &tempfile::TempDir) -> Room {
+        let mut room = Room::new(Arc::new(Directory::open(dir.path(), None, false).unwrap()));
+        room.resize(64 * KIB, 64 * KIB, 64 * KIB);
+        room.provide_for(64 * KIB, 0);
+        room.pledge(76 * KIB);
+        room
+    }
+
+    #[test]
+    fn essential_commits_leave_a_pledge_whole_after_a_checkpoint() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut room = compacting(&dir);
+        room.shrink_to(room.held - 20 * KIB).unwrap();
+        room.add_checkpoint(20 * KIB);
+        let no_space = |_| Err::<(), _>(Errno::NOSPC.into());
+        room.spend(Claim::Essential, PAGE, no_space).unwrap_err();
+        assert_eq!(room.held, 76 * KIB);
+    }
+
+    #[test]
+    fn no_checkpoint_is_taken_out_of_a_pledge() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut room = compacting(&dir);
+        room.shrink_to(80 * KIB).unwrap();
+        assert!(room.keeps_pledge(4 * KIB) && !room.keeps_pledge(5 * KIB));
     }
 }
