@@ -206,8 +206,8 @@ impl Appender {
             || self.active.live_bytes() >= self.records_limit()
             || self.active.count() >= MAX_SEGMENT_RECORDS;
         let is_long = 8 * self.checkpoint_bytes > self.segment_bytes;
-        let has_room = self.room.can_spare(claim, self.checkpoint_bytes)
-            || !is_long && self.room.keeps_pledge(self.checkpoint_bytes);
+        let has_room = self.room.keeps_pledge(self.checkpoint_bytes)
+            && (!is_long || self.room.can_spare(claim, self.checkpoint_bytes));
         length >= LONGEST_SEGMENT || (is_due && has_room)
     }
 

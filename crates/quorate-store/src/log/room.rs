@@ -154,7 +154,8 @@ impl Room {
         self.moved += bytes;
     }
 
-    /// Whether `bytes` can be written, and leave what is pledged.
+    /// Whether the reserve alone has `bytes` besides what is pledged. The last reading of the free space may
+    /// count what the reserve has taken since.
     pub fn keeps_pledge(&self, bytes: u64) -> bool {
         bytes + self.pledged.saturating_sub(self.moved) <= self.held
     }
