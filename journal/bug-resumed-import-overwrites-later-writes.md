@@ -56,7 +56,7 @@ An import of a file reads each key before it puts it. For a million values of 30
 | 562c375 | 6.98, 5.90, 5.77 | 124 to 134 |
 | With the fix | 10.03, 10.51, 11.44 | 153 to 164 |
 
-That is 0.56 of the rate. Reads and puts do not overlap, and at most 2,048 reads are in flight, so a distant cluster pays more. An import from a pipe can't resume, and is unchanged.
+That is 0.56 of the rate. Reads and puts do not overlap, and at most 2,048 reads are in flight, so a distant cluster pays more. At a round trip of 65 ms, a million keys of 30 B took 87 s against 10 s on 0.2.0, in one run each on six busy cores. An import from a pipe can't resume, and is unchanged.
 An import now also waits for a key that a transaction has locked.
 
 ## What is left

@@ -22,6 +22,9 @@ That reading would also have hidden an open renewal from the new rule.
 An open transaction that has all of its locks is followed if any of its keys has expired by the snapshot's instant. If it commits, the copy has it. A large renewal is written by its cleanup, so it needs another round.
 Under a hold, the last reading of the clocks is advanced by the steady clock.
 
+The first form of this fix took an expiry for a changed read. A changed version also proves that the transaction did its reads before the instant, and an expiry does not. An independent tester of the fix, a model, got 11 of 40 exports
+with an order whose last read came later, and without the writes that it had read. So an expiry now places a transaction only if it reads no key last, or its commit says at which version it did. Otherwise the rounds go on.
+
 | Rejected | Why |
 |---|---|
 | Keep the key while a transaction lists it | It would have its old deadline, and be expired wherever it is restored |
@@ -30,10 +33,10 @@ Under a hold, the last reading of the clocks is advanced by the steady clock.
 
 ## Cost
 
-Nothing on the data path changed. A backup with a reader's credential now fails while a crashed transaction holds an expired key, until a writer sweeps, as a reader's get of that key does.
+Nothing on the data path changed. A backup with a reader's credential now fails while a crashed transaction holds an expired key, until a writer sweeps, as a reader's get of that key does. It waits for a paused one.
 
 ## Tests
 
 `a_copy_has_a_key_whose_renewal_is_open_as_its_deadline_passes` and `a_copy_has_a_transaction_that_has_read_a_key_which_has_expired_since` pause the writer at each of its writes in turn.
-`a_copy_under_a_hold_has_no_key_whose_twin_was_seen_to_expire` runs on real servers. All three failed without the fix.
-The mutants are `snapshot-past-an-expiry`, `snapshot-past-a-large-renewal` and `snapshot-by-stale-clocks`.
+`a_copy_under_a_hold_has_no_key_whose_twin_was_seen_to_expire` runs on real servers. All three failed without the fix, and `an_expired_key_does_not_bring_a_later_read_into_a_copy` with its first form.
+The mutants are `snapshot-past-an-expiry`, `snapshot-takes-expiry-for-a-read`, `snapshot-past-a-large-renewal` and `snapshot-by-stale-clocks`.

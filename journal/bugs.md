@@ -95,6 +95,9 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - An unreadable record that is overwritten between two reviews may keep a peer's merges from counting until a restart.
 - A put that erases a validated lock during a snapshot. Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
 - Wholly full disks once ignored a peer's copy of a revocation for 33 s.
-- Transactions across groups whose clocks differ.
+- A slow reader checks a locked key's current deadline, so a renewal that commits meanwhile may let it return another key's old value. That is from reading only.
+- `quorate expire` may exit before its cleanup, so heavy use with no gateway may pile up status entries.
+- One read-only `EXEC` took 3 s on a gateway whose clock was 1.5 s slow.
+- Imports and backups that 0.2.0 began and this release resumes, on real processes.
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Six later changes, under up to 73,000 operations a second, gave no error.
