@@ -33,7 +33,7 @@ with an order whose last read came later, and without the writes that it had rea
 
 ## Cost
 
-Nothing on the data path changed. A backup with a reader's credential now fails while a crashed transaction holds an expired key, until a writer sweeps, as a reader's get of that key does. It waits for a paused one.
+Nothing on the data path changed. A backup with a reader's credential now fails while a crashed transaction holds an expired key, until a writer sweeps, as a reader's get of that key does. It waits for a paused one. Under a load of `INCR` with `PEXPIRE`, an export took about 1.0 s against 0.8 s.
 
 ## Tests
 

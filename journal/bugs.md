@@ -98,6 +98,7 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - A slow reader checks a locked key's current deadline, so a renewal that commits meanwhile may let it return another key's old value. That is from reading only.
 - `quorate expire` may exit before its cleanup, so heavy use with no gateway may pile up status entries.
 - One read-only `EXEC` took 3 s on a gateway whose clock was 1.5 s slow.
+- When the delay to the servers jumps from 0 to 70 ms, a running gateway fails most pipelines of `MGET`s with over 2,000 keys for tens of seconds.
 - Imports and backups that 0.2.0 began and this release resumes, on real processes.
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Six later changes, under up to 73,000 operations a second, gave no error.
