@@ -54,7 +54,7 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | K30 | A liar can force one more merge on a replica that lost its disk during a merge. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bug-forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
 | K13 | Two operator directories can fork the map if the operator wrongly gives `--only-signer` or `--assume-newest`, or beside release 0.2.0 | [killed-apply-lets-the-map-fork](bug-killed-apply-lets-the-map-fork.md). The test is [known_issue_two_directories_that_reach_no_server_both_assume_the_newest_map](../crates/quorate/tests/commands/reserved_drafts.rs) |
 | C4 | A rotation that is made beside release 0.2.0 has no sweep. Until the next one, a key that a dropped writer planted can appear, or its updates can wait for a silent server | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md). The test is [known_issue_a_rotation_without_a_sweep_lets_a_key_appear](../crates/quorate-protocol/tests/hostile/rotations/sweeps.rs) |
-| K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls fail on a key whose old record was never saved, until the owner says whether disks were restored | [lost-checkpoint-fails-a-key](bug-lost-checkpoint-fails-a-key.md). The schedule [thief-reaches-a-laggard](../crates/quorate-lab/src/sim/rotation/restores.rs) expects that failure |
+| K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls fail on a key whose old record was never saved, until the owner says whether disks were restored. With members down in place of the liars, those calls and the next rotation wait for them | [lost-checkpoint-fails-a-key](bug-lost-checkpoint-fails-a-key.md). The schedule [thief-reaches-a-laggard](../crates/quorate-lab/src/sim/rotation/restores.rs) expects that failure, and a `known_issue` test beside it the wait |
 | K11 | If clients start before the rotation that ends a restore, their transactions and updates can fail, and a record that a liar kept can outrank their writes | [calls-fail-before-a-restore-is-repaired](bug-calls-fail-before-a-restore-is-repaired.md). The test is [known_issue_an_erased_record_outranks_an_update_that_precedes_the_restores_rotation](../crates/quorate/tests/commands/restored.rs) |
 | A16 | A liar can void intact keys if a whole group is restored one server after another | [restore-voids-intact-keys](bug-restore-voids-intact-keys.md). The test is [known_issue_a_liar_voids_a_key_while_its_group_is_restored_in_turn](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
 | A4 | An owner that signs rival decrees can make merges pass over its own namespace's records, proposals and ceilings | [merge-passes-over-a-record](bug-merge-passes-over-a-record.md). The test is [known_issue_a_rival_decree_makes_a_merge_pass_over_a_proposal](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
