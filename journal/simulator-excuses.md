@@ -74,7 +74,7 @@ With 42 calls that overlap, the search ran out of steps in 2 of about 1,300 runs
 A run with deadlines also makes at most 24 calls.
 
 One of 250,000 new seeds of the model failed, with no deadline in it: the last sweep said that an entry was left. The client's own drop of that entry had begun first and landed later. A real client keeps the order of a key's
-updates, and the model does not. That gap in the model stays.
+updates, and the model does not. [The final check](final-check-simulator.md#changes-to-the-simulator) closed that gap.
 
 ## The mutants, with little time
 
@@ -85,6 +85,6 @@ The usual run allows 20,000. That caught 331.
 |---|---|
 | `listing-ends-early`, `two-changes-at-once`, `update-before-unknown-put` | Tests that were already there catch them, and the catalogue names those |
 | `resolve-without-an-abort`, `stranded-always-covered` | Each has a new test, which fails under it |
-| `report-outlives-a-restore`, `vouch-without-fence` | Neither another four minutes of seeds nor the protocol's unit and hostile tests caught them. More seeds may. They still need a schedule |
+| `report-outlives-a-restore`, `vouch-without-fence` | Neither another four minutes of seeds nor the protocol's unit and hostile tests caught them. Each [now has a test](final-check-simulator.md#mutants) |
 
 The run also showed that `edited_frames_are_refused_or_canonical` failed now and then with no mutant. A map's tables may come in any order, and the test knew that only of the messages named "map". A reservation's draft holds a map too.
