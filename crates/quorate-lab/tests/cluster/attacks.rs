@@ -127,7 +127,7 @@ fn a_hiccup_does_not_leave_a_client_with_a_slow_liar() {
 fn lying_feeds_keep_no_replica_from_catching_up() {
     for attack in ON_REPAIR {
         eprintln!("attack {attack}");
-        let mut cluster = Fixture::with_liars(3, 3, attack);
+        let mut cluster = Fixture::with_liars(3, 3, attack).once_liars_vote();
         let (away, mut round) = (cluster.honest_nodes().remove(0).name, 0);
         cluster.eventually("the liars lie", |cluster| {
             cluster.kill(&[&away]).unwrap();
@@ -150,7 +150,7 @@ fn a_rebooted_replica_rejoins_past_three_lying_feeds() {
         ["false-feed", "omitting-feed", "slow-feed", "stonewall-fetches", "forged-fetches"]
     {
         eprintln!("attack {attack}");
-        let mut cluster = Fixture::with_liars(3, 3, attack);
+        let mut cluster = Fixture::with_liars(3, 3, attack).once_liars_vote();
         let (node, mut round) = (cluster.honest_nodes().remove(0), 0);
         cluster.eventually("the liars lie", |cluster| {
             cluster.kill(&[&node.name]).unwrap();

@@ -43,15 +43,19 @@ impl Fixture {
         Self::start(faults, |args| (args.liars, args.attack) = (liars, Some(attack.into())))
     }
 
-    /// Four replicas, of which one serves old records. The liar votes before this returns, since its
-    /// first merge needs every peer, and a test that kills one needs its votes.
+    /// Four replicas, of which one serves old records, and all vote.
     pub fn with_stale_liar() -> Self {
-        let mut cluster = Self::with_liars(1, 1, "stale");
-        let liar = cluster.nodes().into_iter().find(|node| node.liar).unwrap();
-        cluster.eventually("the liar votes", |cluster| {
-            cluster.status(&liar.name).is_some_and(|status| status.standing.is_voting())
-        });
-        cluster
+        Self::with_liars(1, 1, "stale").once_liars_vote()
+    }
+
+    /// A liar's first merge needs every honest peer, so a test that kills one must wait for it.
+    pub fn once_liars_vote(mut self) -> Self {
+        for liar in self.nodes().into_iter().filter(|node| node.liar) {
+            self.eventually("the liar votes", |cluster| {
+                cluster.status(&liar.name).is_some_and(|status| status.standing.is_voting())
+            });
+        }
+        self
     }
 
     pub fn start(faults: u8, adjust: impl FnOnce(&mut Args)) -> Self {

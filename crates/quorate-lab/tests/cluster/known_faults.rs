@@ -84,7 +84,8 @@ fn a_rotation_from_a_partial_view_loses_no_key() {
     let mut cluster = Fixture::start(1, |args| {
         (args.liars, args.attack) = (1, Some("amnesiac".into()));
         args.dev.replica_tuning = vec!["pull_interval_us=3600000000".into()];
-    });
+    })
+    .once_liars_vote();
     let [ignorant, down, _] = cluster.honest_nodes().try_into().unwrap();
     cluster.kill(&[&ignorant.name]).unwrap();
     put_all(&cluster.client(), 0..500, 0);

@@ -14,7 +14,7 @@ use crate::fixture::{Fixture, PATIENCE, expect_all, name, names, put_all, value}
 
 /// Kills every replica in the midst of writes, and finds each saved one afterwards.
 fn survive_killing_everything(reboot: bool) {
-    let mut cluster = Fixture::with_liars(3, 3, "stale");
+    let mut cluster = Fixture::with_liars(3, 3, "stale").once_liars_vote();
     put_all(&cluster.client(), 0..100, 0);
     let (client, nodes) = (cluster.client().with_timeout(Duration::from_secs(3)), cluster.nodes());
     let saved = AtomicU32::new(0);

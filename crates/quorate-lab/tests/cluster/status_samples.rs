@@ -4,20 +4,17 @@ use quorate_client::Options;
 use quorate_client::keys::Owner;
 use quorate_client::rotation::Rotator;
 
-use crate::fixture::{Fixture, PATIENCE, put_all};
+use crate::fixture::{Fixture, PATIENCE, expect_all, put_all};
 use crate::status::run;
 
 fn start(attack: &str) -> (Fixture, String) {
-    let mut cluster = Fixture::start(1, |args| {
+    let cluster = Fixture::start(1, |args| {
         (args.liars, args.attack) = (1, Some(attack.into()));
         // One reply to a listing then has 16 keys.
         args.dev.replica_tuning.push("page_records=4".into());
     });
     let liar = cluster.nodes().into_iter().find(|node| node.liar).unwrap().name;
-    cluster.eventually("the liar votes", |cluster| {
-        cluster.status(&liar).is_some_and(|status| status.standing.is_voting())
-    });
-    (cluster, liar)
+    (cluster.once_liars_vote(), liar)
 }
 
 fn is_found(cluster: &mut Fixture, liar: &str) {
@@ -33,7 +30,14 @@ fn a_stale_liar_is_found_behind_many_keys_that_were_written_once() {
     let (mut cluster, liar) = start("stale");
     let client = cluster.client();
     put_all(&client, 0..200, 0);
-    (0..3).for_each(|round| drop(put_all(&client, 200..240, round)));
+    // A liar that is slow can miss a round, and so hold no old record to serve.
+    let mut round = 0;
+    cluster.eventually("the liar has an old record", |cluster| {
+        put_all(&client, 200..240, round);
+        expect_all(&client, 200..240, Some(round));
+        round += 1;
+        round >= 3 && cluster.lies().contains_key("stale")
+    });
     is_found(&mut cluster, &liar);
 }
 
