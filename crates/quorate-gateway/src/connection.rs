@@ -286,7 +286,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
                 return Ok(Intake::TurnOver);
             }
             reads += 1;
-            match self.input.poll_fill(cx, &mut self.socket, &self.parser)? {
+            let stamp = || self.pipeline.lanes.sender.stamp(false);
+            match self.input.poll_fill(cx, &mut self.socket, &self.parser, stamp)? {
                 Poll::Ready(0) => self.session.ended = true,
                 Poll::Ready(bytes) => self.peer_moved(bytes),
                 Poll::Pending => return Ok(Intake::Drained),
@@ -349,7 +350,9 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             } else if !is_needed && !self.account.may_look_out() {
                 return Ok(Intake::Full);
             }
-            let Poll::Ready(bytes) = self.input.poll_read_ahead(cx, &mut self.socket)? else {
+            let stamp = || self.pipeline.lanes.sender.stamp(true);
+            let Poll::Ready(bytes) = self.input.poll_read_ahead(cx, &mut self.socket, stamp)?
+            else {
                 if self.input.has_ended {
                     self.pipeline.lanes.abandon();
                 }

@@ -61,12 +61,14 @@ impl Input {
         self.backlog_bytes
     }
 
-    /// Adds to the buffer, and returns how much: 0 at the end of the input.
+    /// Adds to the buffer, and returns how much: 0 at the end of the input. `stamp` gives the time at which
+    /// bytes from the socket count as received.
     pub(crate) fn poll_fill(
         &mut self,
         cx: &mut Context,
         socket: impl AsyncRead + Unpin,
         parser: &Parser,
+        stamp: impl FnOnce() -> Instant,
     ) -> Poll<io::Result<usize>> {
         if self.has_grown && parser.is_between_requests() {
             (self.buffer, self.has_grown) = (BytesMut::new(), false);
@@ -87,7 +89,7 @@ impl Input {
         let least = if missing > 0 { missing.min(READ_BYTES / 8) } else { READ_BYTES / 8 };
         self.make_room(least, parser.wanted());
         let read = ready!(poll_read_buf(std::pin::pin!(socket), cx, &mut self.buffer));
-        (self.received, self.waited) = (Instant::now(), self.pause);
+        (self.received, self.waited) = (stamp(), self.pause);
         Poll::Ready(read)
     }
 
@@ -96,6 +98,7 @@ impl Input {
         &mut self,
         cx: &mut Context,
         mut socket: impl AsyncRead + Unpin,
+        stamp: impl FnOnce() -> Instant,
     ) -> Poll<io::Result<usize>> {
         if self.has_ended {
             return Poll::Pending;
@@ -108,7 +111,7 @@ impl Input {
         if self.has_ended {
             return Poll::Pending;
         }
-        self.backlog.push_back((self.spare.split(), Instant::now(), self.pause));
+        self.backlog.push_back((self.spare.split(), stamp(), self.pause));
         self.backlog_bytes += length + PART_OVERHEAD;
         Poll::Ready(Ok(length))
     }

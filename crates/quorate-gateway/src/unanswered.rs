@@ -149,6 +149,18 @@ impl Sender {
         state.forget_marks();
     }
 
+    /// The time for input that has just been read. A remedy in a backlog keeps that time, so there it must
+    /// follow every close so far.
+    pub(crate) fn stamp(&self, is_ahead: bool) -> Instant {
+        if !is_ahead && self.backlog.is_none() {
+            return Instant::now();
+        }
+        let closes = &mut self.all.state().closes;
+        closes.learn_up_to(self.all.origin.elapsed(), self.all.origin);
+        // The clock may not have moved since the last close.
+        Instant::now() + Duration::from_nanos((!closes.is_empty()).into())
+    }
+
     /// Notes when the next command was read, and how long a `pause` it may have waited through.
     pub(crate) fn receive(&mut self, read: Instant, pause: Duration) {
         let read = read - self.all.origin;
