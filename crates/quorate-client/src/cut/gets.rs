@@ -46,7 +46,7 @@ pub(super) struct Gets {
     /// Why the last unreadable record was so.
     pub(super) unreadable: Reason,
     /// How many rounds have made their gets. One that a new map cuts short does not count.
-    round: Round,
+    pub(super) round: Round,
     lanes: Lanes,
     room: usize,
     patience: Patience,

@@ -152,6 +152,8 @@ impl<'a> Rounds<'a> {
         for round in 0.. {
             let began = Instant::now();
             let mut newer_map = None;
+            // Without times, the copy fails at its first deadline.
+            self.times.iter().for_each(|&times| self.gets.decisions.begin(self.gets.round, times));
             match self.run_round(round, &mut progress) {
                 Ok(false) => {
                     self.groups.values().for_each(Feeds::release);
@@ -206,12 +208,7 @@ impl<'a> Rounds<'a> {
         for id in decisions.open_keys() {
             let key = match lookup(id)?.copy {
                 Copy::Absent => Copied::ABSENT,
-                Copy::Record(version, place, put) => {
-                    let plaintext = spool.read(place)?;
-                    let key = Copied::new(version, &plaintext, put);
-                    // Without times, the copy fails at its first deadline.
-                    self.times.as_ref().map_or(key, |&times| key.at(times, &plaintext))
-                }
+                Copy::Record(version, place, put) => Copied::new(version, &spool.read(place)?, put),
                 Copy::Unreadable | Copy::Forgotten => continue,
             };
             keys.insert(id, key);

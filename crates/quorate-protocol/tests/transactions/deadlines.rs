@@ -123,12 +123,14 @@ fn is_in_copy(world: &mut World, reader: &Spawner, name: &str) -> Option<bool> {
     let (times, key) =
         (Times { earlier: world.time, later: world.time }, id(Space::User, name.as_bytes()));
     let mut decisions = Decisions::default();
+    decisions.begin(0, Times { earlier: 0, later: 0 });
+    decisions.begin(1, times);
     for status in (0..=u8::MAX).map(|number| id(Space::Status, &[number])) {
         decisions.note(1, status, world.read(status).found.as_deref()).unwrap();
     }
     let copied = |key| {
         let read = world.read(key);
-        let copied = |it: Vec<u8>| Copied::new(read.version.unwrap(), &it, 0).at(times, &it);
+        let copied = |it: Vec<u8>| Copied::new(read.version.unwrap(), &it, 0);
         (key, read.found.map_or(Copied::ABSENT, copied))
     };
     let keys = BTreeMap::from_iter(decisions.open_keys().into_iter().map(copied));
@@ -158,6 +160,31 @@ fn a_copy_has_a_key_whose_renewal_is_open_as_its_deadline_passes() {
         }
         assert!(copies.contains(&Some(false)) && copies.contains(&Some(true)));
         assert_eq!(copies.contains(&None), size == MAX_VALUE);
+    }
+}
+
+/// A rate limiter has many such transactions, and a distant copy would miss their decisions.
+#[test]
+fn a_copy_follows_no_transaction_whose_key_had_expired_before_its_entry() {
+    let (mut world, writer, _) = leased(1);
+    world.pass(2 * SECOND);
+    let (expired, key) = (world.time, id(Space::User, b"lease"));
+    pause_after(&mut world, 2);
+    let renew = |all: &mut [Option<Content>]| all[0] = Some(Content::string(vec![2]));
+    let _call = writer.transact_declared(world.time + 30 * SECOND, declare("lease"), renew);
+    world.pass(50 * MILLISECOND);
+    assert!(world.is_locked("lease"));
+    let read = world.read(key);
+    let keys = BTreeMap::from([(key, Copied::new(read.version.unwrap(), &read.found.unwrap(), 0))]);
+    for (found_in, followed) in [(1, 1), (2, 0)] {
+        let mut decisions = Decisions::default();
+        for (round, time) in [(0, 0), (1, expired), (2, world.time)] {
+            decisions.begin(round, Times { earlier: time, later: time });
+        }
+        for status in (0..=u8::MAX).map(|number| id(Space::Status, &[number])) {
+            decisions.note(found_in, status, world.read(status).found.as_deref()).unwrap();
+        }
+        assert_eq!(decisions.overtaken(&keys).len(), followed, "found in round {found_in}");
     }
 }
 

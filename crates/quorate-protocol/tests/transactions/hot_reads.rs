@@ -132,13 +132,13 @@ fn open_transactions(world: &World) -> (Decisions, BTreeMap<Id, Copied>) {
 #[test]
 fn an_expired_key_does_not_bring_a_later_read_into_a_copy() {
     let (mut world, _copy) = paused_copy(false);
-    let (decisions, mut keys) = open_transactions(&world);
+    let (mut decisions, mut keys) = open_transactions(&world);
+    decisions.begin(1, Times { earlier: 1, later: 1 });
     let total = id(Space::User, b"total");
     let locked = world.read(total).found.unwrap();
     let content = Some(Content { deadline: Some(0), ..Content::string(&[][..]) });
     let expired = Envelope { content, ..Envelope::decode(&locked).unwrap() };
-    keys.entry(total)
-        .and_modify(|key| *key = key.at(Times { earlier: 1, later: 1 }, &expired.encode()));
+    keys.insert(total, Copied::new(world.read(total).version.unwrap(), &expired.encode(), 0));
     let followed =
         world.client(false, PATIENCE).follow(world.deadline(), decisions.overtaken(&keys));
 

@@ -39,24 +39,18 @@ pub struct Copied {
     version: Version,
     locker: Option<TransactionId>,
     last_put: Round,
-    has_expired: bool,
+    deadline: Option<Micros>,
 }
 
 impl Copied {
     /// A key that was never written.
     pub const ABSENT: Self =
-        Self { version: Version::ABSENT, locker: None, last_put: 0, has_expired: false };
+        Self { version: Version::ABSENT, locker: None, last_put: 0, deadline: None };
 
     /// A get of round `last_put` found the put that `version` follows, or a later update of it.
     pub fn new(version: Version, plaintext: &[u8], last_put: Round) -> Self {
-        Self { version, locker: locker(plaintext), last_put, has_expired: false }
-    }
-
-    /// Judges the deadline in its `plaintext` by the `times` of the copy's instant.
-    #[must_use]
-    pub fn at(self, times: Times, plaintext: &[u8]) -> Self {
         let deadline = expiry::deadline_of(Some(plaintext));
-        Self { has_expired: deadline.is_some_and(|deadline| times.has_passed(deadline)), ..self }
+        Self { version, locker: locker(plaintext), last_put, deadline }
     }
 }
 
@@ -77,12 +71,29 @@ pub fn has_same_put(one: Version, other: Version) -> bool {
 
 /// The status records of a copy of a namespace, each with the round that first found each entry.
 #[derive(Default)]
-pub struct Decisions(BTreeMap<Id, (Status, BTreeMap<Nonce, Round>)>);
+pub struct Decisions {
+    records: BTreeMap<Id, (Status, BTreeMap<Nonce, Round>)>,
+    /// The times just before each round began. The last are those of the copy's instant.
+    times: BTreeMap<Round, Times>,
+}
 
 impl Decisions {
+    /// Notes the times just before `round` begins.
+    pub fn begin(&mut self, round: Round, times: Times) {
+        self.times.insert(round, times);
+    }
+
+    /// Whether a transaction whose entry was `found_in` that round may have found a key alive that had
+    /// expired by the copy's instant. It reads the clocks after that entry is saved.
+    fn has_expired_under(&self, found_in: Round, deadline: Micros) -> bool {
+        let before = found_in.checked_sub(1).and_then(|round| self.times.get(&round));
+        self.times.values().next_back().is_some_and(|last| last.has_passed(deadline))
+            && !before.is_some_and(|before| before.has_passed_for_all(deadline))
+    }
+
     /// Takes in the copy's newest record of `id`, of whatever kind.
     pub fn note(&mut self, round: Round, id: Id, found: Option<&[u8]>) -> Result<(), Reason> {
-        let (_, known) = self.0.remove(&id).unwrap_or_default();
+        let (_, known) = self.records.remove(&id).unwrap_or_default();
         if let Some(Envelope { space: Space::Status, name, .. }) = found.and_then(Envelope::decode)
         {
             let &[number] = name else { return Err(Reason::Malformed) };
@@ -90,13 +101,13 @@ impl Decisions {
             let nonces = status.entries.iter().map(|entry| entry.id.nonce);
             let rounds =
                 nonces.map(|nonce| (nonce, *known.get(&nonce).unwrap_or(&round))).collect();
-            self.0.insert(id, (status, rounds));
+            self.records.insert(id, (status, rounds));
         }
         Ok(())
     }
 
     fn open(&self) -> impl Iterator<Item = (&Entry, Round)> {
-        let entries = self.0.values().flat_map(|(status, rounds)| {
+        let entries = self.records.values().flat_map(|(status, rounds)| {
             status.entries.iter().map(|entry| (entry, rounds[&entry.id.nonce]))
         });
         // A commit with no writes leaves a large renewal for its owner's cleanup to write.
@@ -142,8 +153,10 @@ impl Decisions {
                 }
             }
             // With all of its locks, it may have found a key alive that has expired since.
-            let is_expired =
-                |listed: &Listed| keys.get(&listed.id).is_some_and(|key| key.has_expired);
+            let is_expired = |listed: &Listed| {
+                let deadline = keys.get(&listed.id).and_then(|key| key.deadline);
+                deadline.is_some_and(|deadline| self.has_expired_under(found_in, deadline))
+            };
             let has_expired = missing.is_empty() && entry.keys.iter().any(is_expired);
             let may_be_erased = missing.iter().any(|(_, is_unlocked)| !is_unlocked);
             let overtaken = Overtaken {
@@ -163,7 +176,7 @@ impl Decisions {
 
     /// Makes the copy have the transactions that [`Spawner::follow`] has found to precede it.
     pub fn include(&mut self, Preceding(mut committed): Preceding) {
-        for entry in self.0.values_mut().flat_map(|(status, _)| &mut status.entries) {
+        for entry in self.records.values_mut().flat_map(|(status, _)| &mut status.entries) {
             if let Some(writes) = committed.remove(&entry.id.nonce) {
                 entry.writes = Some(writes);
             }
@@ -174,7 +187,7 @@ impl Decisions {
     /// otherwise by the old content. A live status record could show a later commit.
     pub fn resolve(&self, id: Id, plaintext: Vec<u8>) -> Option<Vec<u8>> {
         let entry =
-            locker(&plaintext).and_then(|it| self.0.values().find_map(|(s, _)| s.entry(it)));
+            locker(&plaintext).and_then(|it| self.records.values().find_map(|(s, _)| s.entry(it)));
         let read = Success { found: Some(plaintext), ..Success::default() };
         intent::unlocked(id, read, entry.and_then(|entry| entry.writes.as_ref())).found
     }
