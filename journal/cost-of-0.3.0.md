@@ -1,6 +1,6 @@
 # What release 0.3.0 costs beside 0.2.0
 
-Release builds ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores. 0.2.0 is 562c375. Every run had f = 3, three `mixed` liars, TLS and fsync, and none had an error or a wrong answer.
+Release builds ran alternately, three times each unless a section says otherwise, on an otherwise idle virtual machine with 32 AMD EPYC cores. 0.2.0 is 562c375. Every run had f = 3, three `mixed` liars, TLS and fsync, and none had an error or a wrong answer.
 A cell has every run in order, with the median in bold. The ratio is the later build's median over the earlier one's.
 
 ## Summary
@@ -14,7 +14,7 @@ A cell has every run in order, with the median in bold. The ratio is the later b
 | `import` | 1.7 times as long | [It reads each key first](bug-resumed-import-overwrites-later-writes.md) |
 | `export` and `backup` | 1.4 and 1.6 times as long. One run of each took about four times as long, which is not traced | [They are snapshots](bug-backup-holds-half-of-a-transaction.md) |
 | `rotate` | 1.2 times as long, within 0.2.0's range | [Its sweep](bug-key-appears-after-its-rotation.md) |
-| One process's small puts through the library, and small gets through one gateway | 0.76 and 0.80 of the rate in runs of one second, with ranges that just overlap. Two processes at saturation show no cost | Not traced |
+| One process's small puts through the library, and small gets through one gateway | 0.76 and 0.80 of the rate in runs of one second, and a lone put takes 1.2 times as long. The ranges just overlap. Two processes at saturation show no cost | Not traced |
 | The library at saturation, gets through two gateways, transfers, a hot key and `restore` | None beyond the runs' spread | |
 
 ## Saturation, at d227d39
@@ -140,6 +140,25 @@ Each size of large puts had a new cluster with one gateway. They ran `quorate-la
 | `backup` | **0.98**; 0.88; 1.02 | **1.56**; 1.32; 3.68 | 1.59 |
 | `rotate` | **10.35**; 8.00; 15.16 | 13.49; **12.07**; 11.81 | 1.17 |
 | `restore` | **1.75**; 1.63; 2.20 | 2.01; 1.60; **1.67** | 0.95 |
+
+## The last fixes, from d227d39 to 471d55e
+
+Six fixes after the first runs touch the data path, and were timed together and not one by one. They are the timeout of an `MGET`'s second read (feb5d78), the padding of a refused delete (2ff1fa1), the promise that is kept for a slow accept (9e2b93a),
+the gateway's two checks for closed connections (69275af and d706c1b), and compaction's pledge (b06570b and 6c5e46b).
+
+These are five alternating runs of `quorate-lab bench --keys 100000 --warmup 1 --duration 3` from one process, with one gateway and the workloads `get-uniform`, `multi-get` and `put-uniform`. 2,048 operations were in flight unless a row says otherwise.
+
+| Operations a second | d227d39 | 471d55e | Ratio |
+|---|---|---|---|
+| Gets, library | 260,929; 284,115; 224,020; **245,956**; 224,466 | **260,728**; 254,338; 268,816; 239,483; 264,180 | 1.06 |
+| Gets, gateway | 219,150; 210,411; 181,449; **202,729**; 186,997 | 206,578; **197,025**; 200,411; 172,049; 185,350 | 0.97 |
+| `MGET`s, 200 in flight | 1,653; 1,461; 1,305; **1,446**; 1,409 | 1,607; 1,494; **1,476**; 1,305; 1,458 | 1.02 |
+| Puts, library | 86,618; 82,566; **75,887**; 75,438; 70,953 | 80,397; 78,241; **80,064**; 74,203; 81,002 | 1.06 |
+| `SET`s | **33,468**; 35,222; 34,182; 32,480; 33,081 | 37,965; 32,058; 35,481; 32,891; **35,099** | 1.05 |
+| `SET`s on 500 connections, `--unpipelined` | 29,704; 25,545; **25,393**; 24,567; 25,068 | 27,793; 25,284; 23,664; **25,301**; 26,959 | 1.00 |
+| One `SET` at a time | 331; **317**; 317; 316; 295 | 316; 284; 312; 294; **303** | 0.96 |
+
+Every later median lies within the earlier build's range. Deletes, and callers that connect for each `SET`, were not timed.
 
 ## Not measured
 
