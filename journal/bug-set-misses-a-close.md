@@ -42,6 +42,7 @@ See the gateway's tests `closes`, and the two tests of closes in crates/quorate/
 ## Cost
 
 Each read that holds a `SET`, `ERASE` or `SETTLE` makes one more system call, under the lock of the unanswered writes. So does each new connection. The gateway has one more descriptor.
+[Timed together with the other last fixes](cost-of-0.3.0.md#the-last-fixes-from-d227d39-to-471d55e), it cost nothing that five runs could show.
 
 A remedy that finds an unread close waits about 2 ms. That did not show in single runs of 4 s on four cores. 16 callers that connect for each `SET` made 4,084 with the wait and 3,573 without. 48 that half-close on one key made 4,486 and 4,474, and none was refused.
 
