@@ -1,7 +1,7 @@
 # The final check: mutants and seeds
 
 A model that had written none of the product ran every mutant, and traced every failing seed of the last sweep. [The manual](../docs/simulator.md#figures) has the counts.
-No seed showed a lost write or a wrong answer. One stall of the product was fixed, and three faults of the simulator and one of the mutants' runner.
+No seed showed a lost write or a wrong answer. One stall of the product was fixed, and four faults of the simulator and one of the mutants' runner.
 
 ## Mutants
 
@@ -25,15 +25,15 @@ Seeds from 200000000 ran on `d227d39`, those from 300000000 on `d706c1b`, and th
 | Seeds | Check | Cause | Now |
 |---|---|---|---|
 | 200043112, 200063132 | `Liveness` | [A peer was asked only once for an unreadable record](bug-unreadable-record-is-asked-for-once.md) | Fixed |
-| 4821, 200081317, 200094988, 200096021, 200098897, 200130976, 200151543, 200175372, 210007053, 210007931, 300029163, 300036669, 300121994, 300133917, 310005452, 400040768 | `Liveness` | [A replaced record stays unreadable while f members are down](bug-replaced-record-stays-unreadable.md) | Open |
+| 4821, 200081317, 200094988, 200096021, 200098897, 200130976, 200151543, 200175372, 210007053, 210007931, 300029163, 300036669, 300121994, 300133917, 310005452, 400040768, 400117522, 400148865, 400196255, 410014534 | `Liveness` | [A replaced record stays unreadable while f members are down](bug-replaced-record-stays-unreadable.md) | Open |
 | 200149377, 210003056, 300048114, 400002072 | `Liveness` | The same wait, for a record of the hostile namespace. The replica does not take its peers' record, probably because of that owner's rival decrees | Open |
 | 210000401 | `Liveness` | [A lost checkpoint](bug-lost-checkpoint-fails-a-key.md), with a liar, a laggard and a damaged disk | A known limit |
-| 210008613, 310001967 | `Liveness` | The same, with a dead member for the liar, so that calls wait | Open, and now listed |
-| 210009803, 310011751, 210010165 | `Liveness`, and `Drained` for the last | [A late carry after a rotation with no sweep](bug-key-appears-after-its-rotation.md#what-is-left), beside a dead member | A known limit |
+| 210008613, 310001967, 410014386 | `Liveness` | The same, with a dead member for the liar, so that calls wait | Open, and now listed |
+| 210009803, 310011751, 410009336, 210010165 | `Liveness`, and `Drained` for the last | [A late carry after a rotation with no sweep](bug-key-appears-after-its-rotation.md#what-is-left), beside a dead member | A known limit |
 | 200021559, 400047687 | `Liveness` | A put was refused as overloaded for a second, and ended as not applied. Its session had room for one or two [requests that wait for a record](../docs/limits.md), where the default is 4,096, and its client's adoptions seem to have taken that room | The bound works as documented |
-| 200138731, 200154779, 300107561 | `Serializable` | The search ran out of steps, in histories of 34 to 39 operations with deadlines | Each has a serial order |
+| 200138731, 200154779, 300107561, 400096365, 400151826 | `Serializable` | The search ran out of steps, in histories of 34 to 48 operations | Each has a serial order |
 | 200137870 | `Contract` | The check's fault | Fixed |
-| 200167463 | `Repaired` | The check's fault | Fixed |
+| 200167463, 400183604 | `Repaired` | The check's fault | Fixed |
 | 95112445, on the model | `Liveness` | The model's fault | Fixed |
 
 **The replaced records** were told apart with a build that is not in the repository. Its operator also reboots a replica whose peers hold only a record that the store can't prove higher. The seeds of the second row pass on it, with all
@@ -50,6 +50,7 @@ A seed that fails stops there, so the seeds of the known limits and of the overl
 |---|---|---|
 | `Contract` | A merge rightly replaced an orphan with a lower record. The orphan was damaged between staging and commit, so the check could not read it, and took it for an ordinary record | It reads the record from the disk's image, whatever the damage. It still demands an orphan |
 | `Repaired` | A pull was held up for 0.7 s and two maps. The check judged it by the slots that the follower kept at its arrival. The follower had begun its feeds anew for those | It judges a pull by the map under which it was sent |
+| `Repaired` | A server was listed again with its old disk, rightly passed a record that it held, and was wiped while its pull was on its way. The check knew of the record only under the server's old id | A server that starts on another's disk counts as given what that one was |
 | The model | A sweep's update overtook its own client's earlier update of the same status record, and so still saw an entry. A real client runs one key's updates in order | The calm keeps that order. The storm still reorders them, and the model's 20 mutants are still caught |
 
 ## The figures of release 0.2.0

@@ -108,6 +108,7 @@ impl World {
         (newcomer.marker, newcomer.liar) = (old.marker, false);
         (newcomer.amnesia, newcomer.ever_harmed) = (Amnesia::Evident, true);
         newcomer.is_relisted = true;
+        self.oracle.passes.hand_over(index, newcomer.node.0 as usize);
     }
 
     /// Switches off some of the honest servers that the newest map drops, so that they keep their keys.

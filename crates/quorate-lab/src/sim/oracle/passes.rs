@@ -33,6 +33,15 @@ pub struct Passes {
     declared: BTreeMap<(usize, Epoch), BTreeSet<NodeId>>,
 }
 
+impl Passes {
+    /// A server that starts on another's disk has been given whatever that one was.
+    pub fn hand_over(&mut self, from: usize, to: usize) {
+        let given = self.given.iter().filter(|((server, _), _)| *server == from);
+        let given = Vec::from_iter(given.map(|(&(_, key), &version)| ((to, key), version)));
+        self.given.extend(given);
+    }
+}
+
 impl World {
     fn epoch_of(&self, index: usize) -> Epoch {
         self.servers[&index].standing.as_ref().map_or(0, |standing| standing.epoch)
