@@ -5,8 +5,8 @@ No seed showed a lost write or a wrong answer. One stall of the product was fixe
 
 ## Mutants
 
-All 341 of `d227d39` ran with `--seeds 8000`, on five busy cores, and 339 were caught. The 11 that were added later ran on `4bf4097` or `94984ec`, and were caught. Those that had changed ran again there, as did
-those of the model, of the mending of records, of the transactions' tests, and those that `Repaired` or `Contract` had caught. The others were not run again on the last commit.
+All 341 of `d227d39` ran with `--seeds 8000`, on five busy cores, and 339 were caught. The 11 that were added later ran on `4bf4097` or `94984ec`, and were caught. So did those that had changed, all that schedules or seeds catch, and those of the transactions' tests.
+Most of the other mutants that tests catch ran only on `d227d39`, and none ran on a later commit than `94984ec`.
 
 The run reported the other two as caught too, both by seed 4821. That seed fails on the unbroken source as well. [It had happened before](sweep-failures.md#a-failing-seed-hid-an-escaped-mutant), so the runner now replays each catching seed
 without the mutant, and goes on if it still fails. The other 45 catching seeds pass without their mutants.
