@@ -11,6 +11,6 @@ When the alarm [stopped answering for calls](../crates/quorate-gateway/src/call.
 **Fix.** The second read ends with the command's timeout, like the other calls.
 
 **Cost.** One timer for each `MGET` or `EXISTS` that needs a second read. One that needs longer than its timeout now fails, where it used to answer late.
-[Timed together with the other last fixes](cost-of-0.3.0.md#the-last-fixes-from-d227d39-to-471d55e), it cost nothing that five runs could show.
+[Timed together with the other last fixes](cost-of-0.3.0.md#the-last-fixes-from-d227d39-to-471d55e), plain `MGET`s were no slower. That load has no transactions, and was not made to need a second read.
 
 **Test.** `a_mend_ends_with_its_commands_timeout` runs the call on a real client whose servers are silent, in virtual time. It failed without the fix.
