@@ -120,6 +120,10 @@ fn a_late_renewal_does_not_bring_back_what_a_reader_has_seen_expire() {
 /// Copies the world, and lets its writers go on. Says whether `name` is alive in the copy, unless the
 /// copy needs another round.
 fn is_in_copy(world: &mut World, reader: &Spawner, name: &str) -> Option<bool> {
+    is_in_copy_from(world, reader, name, false)
+}
+
+fn is_in_copy_from(world: &mut World, reader: &Spawner, name: &str, is_far: bool) -> Option<bool> {
     let (times, key) =
         (Times { earlier: world.time, later: world.time }, id(Space::User, name.as_bytes()));
     let mut decisions = Decisions::default();
@@ -135,6 +139,10 @@ fn is_in_copy(world: &mut World, reader: &Spawner, name: &str) -> Option<bool> {
     };
     let keys = BTreeMap::from_iter(decisions.open_keys().into_iter().map(copied));
     let stored = world.read(key).found;
+    if is_far {
+        world.heal();
+        world.pass(500 * MILLISECOND);
+    }
     let followed = reader.follow(world.deadline(), decisions.overtaken(&keys));
     world.pass(10 * MILLISECOND);
     world.heal();
@@ -161,6 +169,42 @@ fn a_copy_has_a_key_whose_renewal_is_open_as_its_deadline_passes() {
         assert!(copies.contains(&Some(false)) && copies.contains(&Some(true)));
         assert_eq!(copies.contains(&None), size == MAX_VALUE);
     }
+}
+
+/// Takes a copy while a transaction has locked the expired `lease` and a key with this much time `left`, and
+/// has yet to read the clocks. With `is_far`, the copy's reads come too late for its decision.
+fn copy_before_the_clocks(left: Micros, is_far: bool) -> Option<bool> {
+    let (mut world, writer, reader) = leased(1);
+    world.pass(2 * SECOND);
+    let instant = world.time + 50 * MILLISECOND;
+    let content = Some(Content { deadline: Some(instant + left), ..Content::string(&[1][..]) });
+    let count = Envelope { content, ..Envelope::plain(b"count", None) };
+    world.start(WRITER, "count", Operation::Put(count.encode()));
+    world.finish().unwrap();
+    world.fate = Box::new(|_, operation| match operation {
+        Operation::Admitted(it) if matches!(**it, Operation::Clock(_)) => Fate::Waits,
+        Operation::Clock(_) => Fate::Waits,
+        _ => Fate::Runs,
+    });
+    let renew = |all: &mut [Option<Content>]| all[1] = Some(Content::string(vec![2]));
+    let call = writer.transact_declared(world.time + 30 * SECOND, declare("count lease"), renew);
+    world.pass(instant - world.time);
+    assert!(world.is_locked("count") && world.is_locked("lease"));
+    let copy = is_in_copy_from(&mut world, &reader, "lease", is_far);
+    world.wait(call).unwrap();
+    copy
+}
+
+#[test]
+fn a_copy_has_no_transaction_that_may_have_seen_a_later_expiry() {
+    assert_eq!(copy_before_the_clocks(SECOND, false), Some(true));
+    assert_eq!(copy_before_the_clocks(2 * MILLISECOND, false), None);
+}
+
+#[test]
+#[should_panic(expected = "the copy needs another round")]
+fn known_issue_a_distant_copy_misses_the_decision_on_a_key_that_has_just_expired() {
+    assert!(copy_before_the_clocks(SECOND, true).is_some(), "the copy needs another round");
 }
 
 /// A rate limiter has many such transactions, and a distant copy would miss their decisions.

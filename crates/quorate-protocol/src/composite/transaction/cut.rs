@@ -83,11 +83,16 @@ impl Decisions {
         self.times.insert(round, times);
     }
 
+    /// Whether `deadline` had passed at the copy's instant.
+    fn has_passed(&self, deadline: Micros) -> bool {
+        self.times.values().next_back().is_some_and(|last| last.has_passed(deadline))
+    }
+
     /// Whether a transaction whose entry was `found_in` that round may have found a key alive that had
     /// expired by the copy's instant. It reads the clocks after that entry is saved.
     fn has_expired_under(&self, found_in: Round, deadline: Micros) -> bool {
         let before = found_in.checked_sub(1).and_then(|round| self.times.get(&round));
-        self.times.values().next_back().is_some_and(|last| last.has_passed(deadline))
+        self.has_passed(deadline)
             && !before.is_some_and(|before| before.has_passed_for_all(deadline))
     }
 
@@ -158,6 +163,8 @@ impl Decisions {
                 deadline.is_some_and(|deadline| self.has_expired_under(found_in, deadline))
             };
             let has_expired = missing.is_empty() && entry.keys.iter().any(is_expired);
+            let deadlines = entry.keys.iter().filter_map(|listed| keys.get(&listed.id)?.deadline);
+            let next_deadline = deadlines.filter(|&deadline| !self.has_passed(deadline)).min();
             let may_be_erased = missing.iter().any(|(_, is_unlocked)| !is_unlocked);
             let overtaken = Overtaken {
                 id: entry.id,
@@ -165,6 +172,7 @@ impl Decisions {
                 missing,
                 has_changed_read,
                 has_expired,
+                next_deadline,
                 read_last,
                 is_unsure,
             };

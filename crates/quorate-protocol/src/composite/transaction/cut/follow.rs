@@ -10,6 +10,7 @@ use futures_util::future::{OptionFuture, try_join3};
 use super::{has_same_put, plain_if_absent};
 use crate::client::{Cause, Operation};
 use crate::composite::executor::{Handle, Spawned, Spawner, all};
+use crate::composite::expiry;
 use crate::composite::transaction::intent::intent_of;
 use crate::composite::transaction::status::{self, Entry, Status, Writes};
 use crate::envelope::{self, Nonce, TransactionId};
@@ -29,6 +30,8 @@ pub struct Overtaken {
     pub(super) has_changed_read: bool,
     /// Whether it has all of its locks, and one of its keys has expired.
     pub(super) has_expired: bool,
+    /// The earliest deadline of its keys that had not passed at the instant.
+    pub(super) next_deadline: Option<Micros>,
     /// A key that it reads after its entry is added, with the copy's version.
     pub(super) read_last: Option<(Id, Version)>,
     /// Whether the copy can't tell that of some other key.
@@ -88,7 +91,13 @@ impl Overtaken {
         }
     }
 
-    /// The same, once it has committed.
+    /// Whether the keys that were alive at the instant still are, so that it has found them so too.
+    async fn has_kept_keys(&self, handle: &Handle) -> Result<bool, Error> {
+        let Some(deadline) = self.next_deadline else { return Ok(true) };
+        Ok(expiry::times(handle, self.held.0, handle.now()).await?.is_before(deadline))
+    }
+
+    /// Gives what [`Overtaken::follow`] does, once it has committed.
     async fn place(
         &self,
         handle: &Handle,
@@ -99,17 +108,20 @@ impl Overtaken {
             let read = entry.keys.iter().find(|listed| listed.id == key)?.version?;
             Some(plain_if_absent(read).cmp(&copied))
         });
-        // An expiry counts as a change, but does not show that the reads came before the instant.
-        let has_read = !self.is_unsure && (self.read_last.is_none() || order.is_some());
-        let has_changed_read =
-            self.has_changed_read || order == Some(Ordering::Less) || self.has_expired && has_read;
-        let is_unchanged = self.missing.is_empty() && !has_changed_read && !self.is_unsure;
+        let has_changed_read = self.has_changed_read || order == Some(Ordering::Less);
+        let is_unchanged =
+            self.missing.is_empty() && !has_changed_read && !self.has_expired && !self.is_unsure;
         if order == Some(Ordering::Greater) || order == Some(Ordering::Equal) && is_unchanged {
             return Ok(None);
         }
         // Since that key changed, every read of its own keys has waited for this decision. So it can
         // take its place at the instant, if it did not take it before.
         if self.missing.is_empty() && has_changed_read {
+            return Ok(Some(writes.clone()));
+        }
+        // So it is with an expiry. But that does not show that its reads came before the instant.
+        let has_read = !self.is_unsure && (self.read_last.is_none() || order.is_some());
+        if self.has_expired && has_read && self.has_kept_keys(handle).await? {
             return Ok(Some(writes.clone()));
         }
         let written = || self.missing.iter().filter(|(key, _)| writes.contains_key(key));
