@@ -222,6 +222,10 @@ impl Sender {
 
     /// Call it after each turn of the connection.
     pub(crate) fn set_backlog(&mut self, received: Option<Instant>) {
+        if self.backlog.is_none() && received.is_some() {
+            // The rest of this turn's last read has become a backlog.
+            self.received = self.stamp(true) - self.all.origin;
+        }
         self.change(self.is_abandoned, received.map(|received| received - self.all.origin));
         if self.is_abandoned && received.is_none() {
             self.stop_watching();

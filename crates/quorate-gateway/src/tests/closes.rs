@@ -77,23 +77,26 @@ async fn a_remedy_ends_a_write_that_a_closed_connection_has_yet_to_read() {
     }
 }
 
-/// The remedy is read ahead, long before it is parsed.
+/// The remedy is read long before it is parsed: with the commands that fill the pipeline, or after them.
 #[tokio::test(start_paused = true)]
 async fn a_remedy_behind_a_full_pipeline_ends_a_closed_connections_unread_write() {
-    for (remedy, value) in [("SET k new", "$3|new|"), ("ERASE k", "$-1|")] {
+    let remedies = [("SET k new", "$3|new|"), ("ERASE k", "$-1|")];
+    for ((remedy, value), is_later) in remedies.into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
         let gateway = Gateway::new();
         gateway.script([Fate::After(100)]);
         let ((mut closed, _own, peers), mut other) = (gateway.connect_watched(), gateway.connect());
-        other.send(each("GET", 5000)).await;
+        let (before, with) = if is_later { (5000, 0) } else { (4000, 200) };
+        other.send(each("GET", before)).await;
         sleep(MOMENT).await;
         drop(peers);
-        other.send(format!("{remedy}\n")).await;
+        other.send(format!("{}{remedy}\n", each("GET", with))).await;
         sleep(MOMENT).await;
         closed.send("MSET j 1 i 1\nMSET k old j 2\n").await;
         gateway.script([Fate::After(300)]);
         closed.stream.shutdown().await.unwrap();
         closed.replies().await;
         assert!(other.replies().await.ends_with("+OK|"));
-        assert_eq!(other.ask("GET k").await, value, "{remedy}");
+        assert_eq!(other.ask("GET k").await, value, "{remedy}, later: {is_later}");
     }
 }
