@@ -27,7 +27,7 @@ A stress test of the store alone was dropped. It used up the part for essential 
 One comparison for each commit. A segment can grow past its usual length while a compaction is short of room.
 [Timed together with the other last fixes](cost-of-0.3.0.md#the-last-fixes-from-d227d39-to-471d55e), it cost nothing that five runs could show.
 
-A store that is already stuck stays so until its disk is given space, or it is rebuilt from its peers. Nothing in it can be freed without room to move what is beside it.
+A store that is already stuck stays so until its disk is given space. An independent tester of the fix, a model, cured one with 2 MiB, and found that a rebuild on a disk of the same size fills up in mid-merge. Nothing in it can be freed without room to move what is beside it.
 
 ## Tests
 

@@ -21,6 +21,10 @@ That alone left the writes that were still unread. A caller that closed directly
 All of a closed connection's input has arrived by the time that the kernel tells of the close, so it now counts as received then. A later remedy of any key waits until that connection has been read to its end.
 If the connection's pipeline is full, or a quarter of a timeout passes, the remedy goes on and leaves a mark, which refuses that connection's writes of the key.
 
+An independent tester of the fix, a model, found that a remedy behind a full pipeline still missed a close, in 33 of 47 tries. Input that waits in a backlog kept the time of its read, and the kernel was asked only as it was parsed.
+The kernel is now asked before such input gets its time. A first form covered only later reads, and still lost 10 of 376. With the rest of the read that fills the pipeline too, none of 915 was lost.
+`a_remedy_behind_a_full_pipeline_ends_a_closed_connections_unread_write` failed without each part. Each read of a full pipeline costs one more system call.
+
 | Rejected | Why |
 |---|---|
 | Let the `SET` yield for a turn of its thread | The other connection may be on another thread |

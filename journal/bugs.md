@@ -19,6 +19,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | C2 | A running replica that is cut off from its peers during a revocation still takes the revoked writer's put, and later spreads it. | [cut_off_replica_takes_a_revoked_writers_put](../tests/known-issues/gaps/cut_off_replica_takes_a_revoked_writers_put.py) | [returning-replica-admits-a-revoked-writer](bug-returning-replica-admits-a-revoked-writer.md) |
 | K16 | A client or gateway of 0.2.0 can bring back a key that a reader saw expire. | [old_client_renews_a_key_that_a_reader_saw_expire](../tests/known-issues/upgrade/old_client_renews_a_key_that_a_reader_saw_expire.py) | [expired-key-comes-back](bug-expired-key-comes-back.md) |
+| Snapshots | If clocks differ, a backup can lack a key that is renewed within 100 ms of its deadline, or hold one of two keys that have just expired together. | [export_drops_a_key_by_right_clocks](../tests/known-issues/snapshots/export_drops_a_key_by_right_clocks.py), [export_with_a_slow_clock_holds_half_of_twins](../tests/known-issues/snapshots/export_with_a_slow_clock_holds_half_of_twins.py) | [snapshot-misjudges-a-near-deadline](bug-snapshot-misjudges-a-near-deadline.md) |
 | Checkups | `status` and a gateway's checkup call an honest server stale while a full disk, a quota or a rotation keeps it behind. They pass a liar that answers them honestly. | [The three tests of checkups](../crates/quorate-client/tests/checkups.rs). The quota's case has none | [no-alert-for-quiet-liars](bug-no-alert-for-quiet-liars.md), [status-misses-unsound-replicas](bug-status-misses-unsound-replicas.md) |
 
 ## Stalls and limits that don't hold
@@ -33,11 +34,13 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Half-locked keys | A reader's get waits for a writer or a sweep if a transaction crashed while it had locked only some of its keys. | [known_issue_a_reader_waits_for_a_crashed_transaction_that_has_locked_only_some_keys](../crates/quorate-protocol/tests/transactions/limits.rs) | [reader-waits-for-a-half-locked-transaction](bug-reader-waits-for-a-half-locked-transaction.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last few megabytes can refuse deletes, at once or after some thousands, until they are given space. | [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/store/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py), [scattered_deletes_stop_on_nearly_full_disks_of_0_1_0](../tests/known-issues/store/scattered_deletes_stop_on_nearly_full_disks_of_0_1_0.py) | [full-disk-of-the-first-release](bug-full-disk-of-the-first-release.md) |
 | Replaced record | While f members are down, a key with a bad sector on another member waits for them, if the others hold a different record of it. | [known_issue_a_replaced_record_stays_unreadable_while_a_member_is_down](../crates/quorate-protocol/tests/hostile/damage.rs) | [replaced-record-stays-unreadable](bug-replaced-record-stays-unreadable.md) |
+| Full 0.2.0 disks | A rotation on disks that 0.2.0 filled can stop gets and deletes until they are given space. | [rotation_and_kills_jam_upgraded_full_disks](../tests/known-issues/store/rotation_and_kills_jam_upgraded_full_disks.py) | [rotation-jams-upgraded-full-disks](bug-rotation-jams-upgraded-full-disks.md) |
+| Distant backups | A distant backup can fail if transactions keep locking keys just as those expire. | [known_issue_a_distant_copy_misses_the_decision_on_a_key_that_has_just_expired](../crates/quorate-protocol/tests/transactions/deadlines.rs) | [snapshot-drops-a-key-that-is-being-renewed](bug-snapshot-drops-a-key-that-is-being-renewed.md#cost) |
 | Burst at the quota | After a burst of writes has filled a namespace, transactions on values as large as those, or of over about 100 KB, are refused until keys are deleted. | [known_issue_a_burst_leaves_no_room_for_a_status_record_as_large_as_its_writes](../crates/quorate-protocol/tests/hostile/space/shares.rs) | [burst-at-the-quota-stops-transactions](bug-burst-at-the-quota-stops-transactions.md) |
 
 ## Seen once or twice, with no script
 
-- K36: A rotation on an overloaded machine once outlasted the check's 90 s. It was [probably only slow](bug-rotation-outlasts-the-check.md).
+- K36: A rotation on an overloaded machine twice outlasted the check's 90 s. It was [slow, and probably not stuck](bug-rotation-outlasts-the-check.md).
 
 ## Limits that stay
 
@@ -99,6 +102,7 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - `quorate expire` may exit before its cleanup, so heavy use with no gateway may pile up status entries.
 - One read-only `EXEC` took 3 s on a gateway whose clock was 1.5 s slow.
 - When the delay to the servers jumps from 0 to 70 ms, a running gateway fails most pipelines of `MGET`s with over 2,000 keys for tens of seconds.
+- A compare-and-swap of 250 KB on a link of 560 kbit/s with a deep queue ended as unknown after 130 s, with and without the fix of D5.
 - Imports and backups that 0.2.0 began and this release resumes, on real processes.
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Six later changes, under up to 73,000 operations a second, gave no error.

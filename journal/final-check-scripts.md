@@ -31,6 +31,8 @@ Twelve were outdated by a fix. Each adapted copy passes. The first ten still fai
 | `changes_and_old_disks_under_heavy_load` | An unnamed caller gets a malformed reply to an unknown `EXEC` | Takes that for a lost connection |
 | `upgrade_in_the_middle_of_a_change` | Disks from before a change that gave them keys count as lost | Runs `salvage` when `status` advises it. No key or count was lost |
 
+A second reader, also a model, judged two copies weaker than their originals. `retries_keep` now fails before any part is written, and `upgrade_in_the_middle` may use `salvage`.
+
 Only the fix of the manual stands behind the four rows on advice: the old settings and steps still fail.
 
 Two rows show a cost. That import, of a million small keys at a round trip of 65 ms, took 87 s, and 10 s on 0.2.0, in one timed run of each. And two such old disks in a group of four
@@ -64,3 +66,8 @@ The check now fills the cluster with `import`, whose writes are puts, as its `SE
 | `a_short_lifetime_starves_no_call_that_also_reads_a_deleted_key` | Weaker. Its deadline no longer lies between the two times, which is right, since calls now wait there. But the test that took over the fast clock made only a snapshot | That test also runs a transaction |
 
 None of the tightened checks found a fault, and none was run against a mutant.
+
+## Two tests that failed on a busy machine
+
+Both relied on a liar that had not got ready. One killed a server before the liar's first merge, which needs every peer. The other overwrote keys before the liar had stored their first values, so it had no old record to serve.
+Their set-ups now wait for that, and their verdicts are the same.
