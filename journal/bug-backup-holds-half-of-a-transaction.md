@@ -48,7 +48,7 @@ The same tester found [a renewed key left out](bug-snapshot-omits-a-renewed-key.
 On real processes, with two groups and a liar, exports added up under transfers and puts, also during a rotation and while a group was added. A tester's checker passed 89 exports under transfers and chains of writes, with kills, pauses, reboots, wiped disks, changes of servers, rotations, a liar and a rolling upgrade.
 
 `crates/quorate/tests/bulk/snapshots.rs` takes copies under transfers and ordered puts, with two groups and a liar in each. It also writes while an export waits on a full pipe, with and without old servers.
-`quorate-client/tests/snapshots.rs` copies with room for 200 ids in memory, and injects writes, restarts, a new map and lost gets between rounds. `cut/table/tests.rs` compares the table with a model of the lists.
+`quorate-client/tests/library/snapshots.rs` copies with room for 200 ids in memory, and injects writes, restarts, a new map and lost gets between rounds. `cut/table/tests.rs` compares the table with a model of the lists.
 `hostile/holds.rs` has the hold's limits. The mutants named `snapshot-*` and `hold-*` cover the safety rules. The tests of resumed exports and backups became tests that a second run keeps nothing of the first.
 
 An independent tester of the fix, a model, found that every snapshot needed the clocks to agree, though no key had a deadline. The reading's error now counts only at the first deadline.

@@ -8,6 +8,6 @@
 
 **The fix.** They use `pollster`, which has no such state. The operations run on the client's own thread, so to block inside an executor can't deadlock them.
 
-**Test.** `quorate-client/tests/executors.rs`.
+**Test.** `quorate-client/tests/library/executors.rs`.
 
 **Cost.** One small dependency. The calls wait as they did, and were not timed.

@@ -35,4 +35,4 @@ Once a minute, a monitored gateway opens one more session to each replica, lists
 An independent tester of this fix, a model, gave a gateway a credential that had not been shared, and all four honest servers failed its checkup. Now nobody fails in a group where more than f would. `nobody_is_blamed_in_a_group_where_more_than_f_fail` fails without that rule.
 
 One honest server also fails while a full disk, a quota or an unfinished rotation keeps it behind. That is left, since it does show old records, and a liar could claim any of those causes. The manual names them beside the alert.
-crates/quorate-client/tests/checkups.rs shows the full disk, the rotation and the liar that passes.
+crates/quorate-client/tests/library/checkups.rs shows the full disk, the rotation and the liar that passes.

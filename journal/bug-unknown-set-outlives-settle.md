@@ -33,7 +33,7 @@ queued ahead of the first store. Now no put or overwrite begins while 16 MiB are
 ## Tests
 
 `an_unknown_set_does_not_replace_what_another_gateway_saved_after_a_settle` runs on real processes, behind relays that hold the large value back.
-crates/quorate-client/tests/overwrite.rs has the unreadable record, the deadline and the mark.
+crates/quorate-client/tests/library/overwrite.rs has the unreadable record, the deadline and the mark.
 
 ## What it cost
 

@@ -111,5 +111,5 @@ would take about twelve hours.
 | An unsaved old record that resurfaces | The directed schedules `old-record-repaired` and `old-record-merged` |
 | Restored disks, with a liar that affirms or denies the carry | The directed schedules `restored-*` and `old-record-left-over` |
 | A thief's record beside a lost checkpoint | The directed schedules `forged-*` and `thief-reaches-a-laggard` |
-| That the simulator notices when a rule is broken | The rotation mutants in `mutants.toml` |
+| That the simulator notices when a rule is broken | The rotation mutants in `mutants/rotation.toml` |
 | Real processes: writes throughout, a killed command, restored disks, and two copies of the owner's file | `crates/quorate/tests/commands/rotation.rs` and `rotation/` |

@@ -1,7 +1,7 @@
 //! `quorate-lab mutants`: breaks each of the protocol's rules in turn, to show that it is checked.
 //!
-//! `mutants.toml` names expressions, most in quorate-protocol, each with a broken form. A copy of the
-//! source gets all of them at once, behind an environment variable, so one build serves every
+//! The files in `mutants/`, one for each area, name expressions, each with a broken form. A copy of
+//! the source gets all of them at once, behind an environment variable, so one build serves every
 //! mutant and the real source holds none.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use std::{fs, thread};
 use anyhow::{Context, ensure};
 use serde::Deserialize;
 
-const CATALOG: &str = include_str!("../mutants.toml");
+const CATALOG: &str = "crates/quorate-lab/mutants";
 const PROTOCOL: &str = "quorate-protocol";
 const SKIPPED: [&str; 5] = [".git", "corpus", "node_modules", "scratch", "target"];
 const VARIABLE: &str = "QUORATE_MUTANT";
@@ -65,8 +65,18 @@ pub struct Args {
     threads: Option<NonZeroUsize>,
 }
 
-fn catalog() -> anyhow::Result<BTreeMap<String, Mutant>> {
-    Ok(toml::from_str(CATALOG)?)
+/// The mutants of every area in the source at `root`, by name.
+fn catalog(root: &Path) -> anyhow::Result<BTreeMap<String, Mutant>> {
+    let mut all = BTreeMap::new();
+    for Source { file, text, .. } in sources(&root.join(CATALOG))? {
+        let area: BTreeMap<String, Mutant> =
+            toml::from_str(&text).context(file.display().to_string())?;
+        for (name, mutant) in area {
+            ensure!(!all.contains_key(&name), "two mutants are called {name:?}");
+            all.insert(name, mutant);
+        }
+    }
+    Ok(all)
 }
 
 /// A crate's source file, and its text without whitespace.
@@ -124,7 +134,7 @@ fn mutated(root: &Path) -> anyhow::Result<BTreeMap<PathBuf, String>> {
     // For each file, what to insert where. Of those at one place, the widest opens first.
     let mut insertions: BTreeMap<PathBuf, BTreeSet<(usize, usize, String)>> = BTreeMap::new();
     let mut crates = BTreeMap::new();
-    for (name, mutant) in catalog()? {
+    for (name, mutant) in catalog(root)? {
         for edit in mutant.edits {
             let package = edit.package.as_deref().unwrap_or(PROTOCOL);
             let source = root.join("crates").join(package).join("src");
@@ -262,9 +272,9 @@ impl Workshop {
 impl Args {
     /// Runs the mutants. Fails if any escapes.
     pub fn run(self) -> anyhow::Result<()> {
-        let mut mutants = catalog()?;
+        let mut mutants = catalog(&self.source)?;
         for name in &self.names {
-            ensure!(mutants.contains_key(name), "mutants.toml has no mutant called {name:?}");
+            ensure!(mutants.contains_key(name), "no mutant is called {name:?}");
         }
         mutants.retain(|name, _| self.names.is_empty() || self.names.contains(name));
         let threads = self.threads.map_or_else(thread::available_parallelism, Ok)?;
@@ -309,7 +319,7 @@ mod tests {
     fn every_mutant_still_applies() {
         let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
         let all: String = mutated(&root).unwrap().into_values().collect();
-        for name in catalog().unwrap().keys() {
+        for name in catalog(&root).unwrap().keys() {
             assert!(all.contains(&format!("MUTANT == {name:?}")), "{name} changes nothing");
         }
     }

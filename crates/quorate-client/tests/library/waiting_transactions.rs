@@ -1,14 +1,13 @@
 //! Transactions count against the client's byte limit, and can be given up while its thread is late.
 
-mod support;
-
 use std::num::NonZeroUsize;
 use std::sync::mpsc;
 
 use futures_util::FutureExt;
 use quorate_client::protocol::credential::Role;
 use quorate_client::{Change, Client, Content, Declared, Error, ErrorKind, Options, Transaction};
-use support::{PATIENCE, TestCluster};
+
+use crate::support::{PATIENCE, TestCluster};
 
 /// Holds the client's thread until the result is dropped.
 fn hold(client: &Client) -> mpsc::Sender<()> {

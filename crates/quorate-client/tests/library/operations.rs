@@ -1,7 +1,5 @@
 //! Each call of the library, against a running cluster.
 
-mod support;
-
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::mpsc;
@@ -16,7 +14,8 @@ use quorate_client::{
     Queue, Reason, Tuning,
 };
 use quorate_protocol::certificate::CertificateError;
-use support::{PATIENCE, TestCluster};
+
+use crate::support::{PATIENCE, TestCluster};
 
 fn some(text: &str) -> Option<Vec<u8>> {
     Some(text.into())

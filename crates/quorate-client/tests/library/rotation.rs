@@ -1,7 +1,5 @@
 //! Neither a stolen writer nor a full disk may stop the rotation that locks that writer out.
 
-mod support;
-
 use std::collections::BTreeSet;
 use std::sync::mpsc::channel;
 use std::time::Instant;
@@ -16,8 +14,9 @@ use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Refusal, Reply, Request};
 use quorate_replica::Replica;
-use support::rubbish::plant_rubbish;
-use support::{Meddled, Meddler, PATIENCE, TestCluster};
+
+use crate::support::rubbish::plant_rubbish;
+use crate::support::{Meddled, Meddler, PATIENCE, TestCluster};
 
 const LARGE: usize = 100_000;
 

@@ -1,7 +1,5 @@
 //! Credentials, namespaces and configuration files.
 
-mod support;
-
 use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -14,7 +12,8 @@ use quorate_protocol::crypto::{Cluster, SecretKey, Signed};
 use quorate_protocol::incarnation::{Override, Remedy};
 use quorate_protocol::map::Map;
 use quorate_protocol::status::Status;
-use support::{PATIENCE, TestCluster};
+
+use crate::support::{PATIENCE, TestCluster};
 
 fn refusal(cause: Cause) -> Option<Error> {
     Some(Error::NotApplied(Reason::Protocol(cause)))

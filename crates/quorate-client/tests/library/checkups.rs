@@ -1,7 +1,5 @@
 //! Where the checkup of `status` and of a gateway misjudges a server.
 
-mod support;
-
 use std::time::Duration;
 
 use quorate_client::Options;
@@ -13,7 +11,8 @@ use quorate_protocol::storage::DiskFull;
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::Request;
 use quorate_replica::Replica;
-use support::{Meddled, Meddler, PATIENCE, TestCluster};
+
+use crate::support::{Meddled, Meddler, PATIENCE, TestCluster};
 
 /// A cluster whose first server is down, and has missed a put.
 fn with_a_laggard() -> (TestCluster, Access) {

@@ -1,9 +1,8 @@
 //! The blocking calls work inside any executor.
 
-mod support;
-
 use quorate_client::{Entry, Loader};
-use support::TestCluster;
+
+use crate::support::TestCluster;
 
 #[test]
 fn blocking_calls_work_inside_the_executor_of_the_futures_crate() {

@@ -1,7 +1,5 @@
 //! Transactions and snapshots on a real cluster.
 
-mod support;
-
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -10,7 +8,8 @@ use quorate_client::protocol::credential::Role;
 use quorate_client::{
     Change, Client, Content, Declared, Error, ErrorKind, MAX_TRANSACTION_BYTES, Reason, Transaction,
 };
-use support::TestCluster;
+
+use crate::support::TestCluster;
 
 fn number(value: &Option<Vec<u8>>) -> i64 {
     value.as_ref().map_or(0, |bytes| str::from_utf8(bytes).unwrap().parse().unwrap())

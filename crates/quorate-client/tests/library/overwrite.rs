@@ -1,15 +1,14 @@
 //! The update that stores a value whatever the key holds, as the gateway's `SET` does.
 
-mod support;
-
 use std::future::poll_fn;
 use std::task::Poll;
 use std::time::Instant;
 
 use quorate_client::keys::Role;
 use quorate_client::{Client, Content, Error, ErrorKind, Provenance, Queue};
-use support::rubbish::plant_rubbish;
-use support::{PATIENCE, TestCluster};
+
+use crate::support::rubbish::plant_rubbish;
+use crate::support::{PATIENCE, TestCluster};
 
 /// The provenance of what each operation found, in the order of their tags.
 async fn results(mut queue: Queue) -> Vec<Result<Provenance, Error>> {

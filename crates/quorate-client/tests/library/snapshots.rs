@@ -1,7 +1,5 @@
 //! Copies of a namespace, with faults and writes at chosen moments of their rounds.
 
-mod support;
-
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
@@ -15,7 +13,8 @@ use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Cursor, Reply, Request};
 use quorate_replica::Replica;
-use support::{Meddled, Meddler, PATIENCE, TestCluster};
+
+use crate::support::{Meddled, Meddler, PATIENCE, TestCluster};
 
 type Contents = BTreeMap<Vec<u8>, Vec<u8>>;
 

@@ -1,7 +1,5 @@
 //! What becomes of writes whose outcome is unknown.
 
-mod support;
-
 use std::time::{Duration, Instant};
 
 use quorate_client::{Cause, Change, Client, Error, MAX_VALUE, Pending, Reason};
@@ -9,7 +7,8 @@ use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::Request;
 use quorate_replica::Replica;
-use support::{Meddled, Meddler, PATIENCE, TestCluster};
+
+use crate::support::{Meddled, Meddler, PATIENCE, TestCluster};
 
 /// Loses the requests that it picks.
 struct Loses(fn(&Request) -> bool);

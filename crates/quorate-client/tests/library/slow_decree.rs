@@ -1,14 +1,13 @@
 //! A replica refuses a namespace's requests for the moment in which it saves a decree.
 
-mod support;
-
 use quorate_client::Options;
 use quorate_client::rotation::Rotator;
 use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Refusal, Reply, Request};
 use quorate_replica::Replica;
-use support::{Meddled, Meddler, PATIENCE, TestCluster};
+
+use crate::support::{Meddled, Meddler, PATIENCE, TestCluster};
 
 /// Refuses the first question about revocations.
 #[derive(Default)]

@@ -1,7 +1,5 @@
 //! Scans, with servers that are down, behind, or lying about what they hold.
 
-mod support;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -18,7 +16,8 @@ use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Reply, Request, RequestId};
 use quorate_replica::Replica;
-use support::{Meddled, Meddler, PATIENCE, Server, TestCluster};
+
+use crate::support::{Meddled, Meddler, PATIENCE, Server, TestCluster};
 
 type Contents = BTreeMap<Vec<u8>, Vec<u8>>;
 type Lie = fn(&mut Vec<Id>, &mut bool);

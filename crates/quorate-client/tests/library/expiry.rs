@@ -1,7 +1,5 @@
 //! Keys with deadlines, on replicas whose clocks the test sets.
 
-mod support;
-
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 use std::time::Duration;
@@ -12,7 +10,8 @@ use quorate_protocol::replica::{Machine, Output};
 use quorate_protocol::time::{Micros, Now, SECOND};
 use quorate_protocol::wire::Reply;
 use quorate_replica::Replica;
-use support::{Meddled, Meddler, TestCluster};
+
+use crate::support::{Meddled, Meddler, TestCluster};
 
 const HOUR: Micros = 3600 * SECOND;
 

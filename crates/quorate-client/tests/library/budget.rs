@@ -1,7 +1,5 @@
 //! What happens once a client's bytes in flight reach their limit.
 
-mod support;
-
 use std::num::NonZeroUsize;
 use std::sync::mpsc::{Sender, channel};
 use std::task::Waker;
@@ -13,7 +11,8 @@ use quorate_client::{Cause, Change, Client, Error, Options, Reason};
 use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_replica::Replica;
-use support::{Meddled, Meddler, PATIENCE, TestCluster};
+
+use crate::support::{Meddled, Meddler, PATIENCE, TestCluster};
 
 const BUDGET: usize = 1 << 20;
 const VALUE: [u8; 16 << 10] = [7; 16 << 10];

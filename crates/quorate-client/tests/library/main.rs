@@ -1,0 +1,19 @@
+//! The library, against clusters that run in this process.
+
+#[path = "../support/mod.rs"]
+mod support;
+
+mod access;
+mod budget;
+mod checkups;
+mod executors;
+mod expiry;
+mod operations;
+mod overwrite;
+mod rotation;
+mod scan;
+mod slow_decree;
+mod snapshots;
+mod transactions;
+mod unknown;
+mod waiting_transactions;
