@@ -11,7 +11,8 @@ use quorate_net::listen_address;
 /// Serve the Redis protocol, using the keys in the client configuration.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
-    /// Where to listen: IP:PORT or unix:PATH. Anything but loopback needs a password and TLS
+    /// Where to listen: IP:PORT or unix:PATH. Anything but loopback needs a password and TLS.
+    /// Without a password, only the gateway's own user is served
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:6380")]
     pub listen: Listen,
     /// Let this group's members use the Unix socket. The gateway's user must be one of them

@@ -9,8 +9,6 @@ use std::sync::Arc;
 
 use quorate_client::keys::Access;
 use quorate_client::{Client, Health, OpenError, Options, Reputation};
-use quorate_protocol::credential::Credential;
-use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::Map;
 use tokio::sync::watch;
 
@@ -19,8 +17,7 @@ use crate::probe::checkups::Checkups;
 /// The clients of one credential.
 pub(crate) struct Clients {
     pub(crate) all: Vec<Client>,
-    pub(crate) credential: Credential,
-    pub(crate) key: SecretKey,
+    pub(crate) access: Access,
     pub(crate) checkups: Checkups,
 }
 
@@ -32,11 +29,9 @@ impl Clients {
         count: usize,
     ) -> Result<Self, OpenError> {
         let all = (0..count).map(|_| Client::new(map.clone(), access, options.clone()));
-        let (credential, key) = (access.credential.clone(), access.key.clone());
         Ok(Self {
             all: all.collect::<Result<_, _>>()?,
-            credential,
-            key,
+            access: access.clone(),
             checkups: Checkups::new(access),
         })
     }

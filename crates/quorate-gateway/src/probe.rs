@@ -15,10 +15,12 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use quorate_client::{Client, Counters, Health, Reason, Reputation};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::budget::Budget;
 use crate::clients::Current;
+use crate::forward::Lease;
 
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -60,11 +62,13 @@ impl Probe {
     }
 
     /// Keeps probing, and logs each change in its readiness and in the replicas' health.
-    pub(crate) async fn watch(self: Arc<Self>, current: Current) {
+    pub(crate) async fn watch(self: Arc<Self>, current: Current, lease: Lease) {
         let mut health = BTreeMap::new();
         loop {
             let clients = current.borrow().clone();
+            let began = Instant::now();
             let now = probe(&clients.all[0]).await;
+            lease.renew(&clients.access, now.is_ok().then_some(began));
             health = log_changes(&health, clients.health());
             let before = self.reachable.lock().unwrap().replace(now.clone());
             match now {
@@ -124,7 +128,7 @@ impl Collector for Readings {
         let help = "Bytes of requests and replies charged to the shared budget";
         single(&mut out, "buffered_bytes", help, gauge(self.budget.used() as u64))?;
         single(&mut out, "map_epoch", "The newest map known", gauge(map.epoch()))?;
-        if let Some(expires) = clients.credential.grant.body.expires {
+        if let Some(expires) = clients.access.credential.grant.body.expires {
             let (name, help) =
                 ("credential_expiry_timestamp_seconds", "When the credential expires");
             single(&mut out, name, help, gauge(expires / 1_000_000))?;

@@ -1,54 +1,99 @@
-//! Takes a renewed credential and TLS certificate on SIGHUP. No connection is closed for it.
+//! Reads the gateway's files again on SIGHUP. No connection is closed for it.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
 use quorate_client::ClientConfig;
 use quorate_client::keys::Access;
+use quorate_protocol::map::MapError;
 use tokio::signal::unix::Signal;
 use tokio::sync::watch;
 
 use crate::clients::Clients;
+use crate::limits::DEFAULT_TIMEOUT;
 use crate::probe::probe;
-use crate::security::Tls;
+use crate::security::{Password, Tls};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
-/// Reads the files again at each signal. One that can't be used is logged, and changes nothing.
-pub(crate) async fn on_each(
-    mut hangups: Signal,
-    config: &ClientConfig,
-    tls: Option<&Tls>,
-    current: &watch::Sender<Arc<Clients>>,
-) {
-    let mut is_signalled = false;
-    while std::mem::take(&mut is_signalled) || hangups.recv().await.is_some() {
-        match tls.map(Tls::reload) {
-            Some(Ok(())) => tracing::info!("read the TLS certificate again"),
-            Some(Err(error)) => {
-                tracing::error!(cause = format!("{error:#}"), "keeping the old TLS certificate");
+/// Reads a client's configuration, with the gateway's default timeout.
+pub(crate) fn load_config(path: &Path) -> anyhow::Result<ClientConfig> {
+    let config = ClientConfig::load(path)?;
+    let default = (DEFAULT_TIMEOUT.as_millis() as u64).try_into().ok();
+    Ok(ClientConfig { timeout_ms: config.timeout_ms.or(default), ..config })
+}
+
+/// The files that a gateway reads, each with what it has in use.
+pub(crate) struct Files<'a> {
+    pub(crate) config: (&'a Path, ClientConfig),
+    pub(crate) password: Option<(&'a Path, &'a Password)>,
+    pub(crate) tls: Option<&'a Tls>,
+    /// Made from the map and the credential.
+    pub(crate) clients: &'a watch::Sender<Arc<Clients>>,
+}
+
+impl Files<'_> {
+    /// Takes every file that can be used. Any other is logged, and its old contents stay.
+    pub(crate) async fn reload_on_each(&mut self, mut hangups: Signal) {
+        let mut is_signalled = false;
+        while std::mem::take(&mut is_signalled) || hangups.recv().await.is_some() {
+            if let Some((path, password)) = self.password {
+                logged("password", password.reload(path));
             }
-            None => {}
+            if let Some(tls) = self.tls {
+                logged("TLS certificate", tls.reload());
+            }
+            logged("configuration", self.reload_config());
+            logged("map", self.reload_map());
+            let old = self.clients.borrow().clone();
+            let renewal = tokio::select! {
+                renewal = renewed(&self.config.1, &old) => renewal,
+                Some(()) = hangups.recv() => {
+                    is_signalled = true;
+                    continue;
+                }
+            };
+            match renewal {
+                Ok(Some(new)) => {
+                    self.clients.send_replace(Arc::new(new));
+                    tracing::info!("using the new credential");
+                }
+                Ok(None) => tracing::info!("the credential has not changed"),
+                Err(error) => logged("credential", Err(error)),
+            }
         }
-        let old = current.borrow().clone();
-        let renewal = tokio::select! {
-            renewal = renewed(config, &old) => renewal,
-            Some(()) = hangups.recv() => {
-                is_signalled = true;
-                continue;
-            }
+    }
+
+    fn reload_config(&mut self) -> anyhow::Result<()> {
+        let (path, config) = &mut self.config;
+        let new = load_config(path)?;
+        ensure!(
+            new.options() == config.options(),
+            "a setting other than map_file and credential_file has changed, which needs a restart"
+        );
+        *config = new;
+        Ok(())
+    }
+
+    /// Clients learn new maps from the servers, but not once all that they know have been replaced.
+    fn reload_map(&self) -> anyhow::Result<()> {
+        let (config, old) = (&self.config.1, self.clients.borrow().clone());
+        let map = match old.newest_map().advance(config.newest_map()?.signed().clone()) {
+            Err(MapError::Old(_)) => return Ok(()),
+            newer => newer?,
         };
-        match renewal {
-            Ok(Some(new)) => {
-                current.send_replace(Arc::new(new));
-                tracing::info!("using the new credential");
-            }
-            Ok(None) => tracing::info!("the credential has not changed"),
-            Err(error) => {
-                tracing::error!(cause = format!("{error:#}"), "keeping the old credential");
-            }
-        }
+        let new = Clients::open(&map, &old.access, &config.options(), old.all.len())?;
+        self.clients.send_replace(Arc::new(new));
+        Ok(())
+    }
+}
+
+fn logged(what: &str, reload: anyhow::Result<()>) {
+    match reload {
+        Ok(()) => tracing::info!("read the {what} again"),
+        Err(error) => tracing::error!(cause = format!("{error:#}"), "keeping the old {what}"),
     }
 }
 
@@ -56,10 +101,10 @@ pub(crate) async fn on_each(
 /// credential can read, as in an outage, it keeps trying both.
 async fn renewed(config: &ClientConfig, old: &Clients) -> anyhow::Result<Option<Clients>> {
     let access = Access::load(&config.credential_file)?;
-    if access.credential == old.credential {
+    if access.credential == old.access.credential {
         return Ok(None);
     }
-    let [was, is] = [&old.credential, &access.credential];
+    let [was, is] = [&old.access.credential, &access.credential];
     ensure!(is.admission.body == was.admission.body, "the new one is for another namespace");
     ensure!(
         is.grant.body.role == was.grant.body.role,

@@ -1,5 +1,7 @@
 //! Who may reach the gateway, which holds the keys to a whole namespace.
 
+mod own_user;
+
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -11,6 +13,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
 
+pub(crate) use self::own_user::OwnUser;
 use crate::guesses::{Guess, Guesses, Source};
 use crate::{Args, Listen};
 
@@ -22,11 +25,14 @@ const LONG_PASSWORD: usize = 32;
 pub(crate) struct Security {
     pub(crate) password: Option<Password>,
     pub(crate) tls: Option<Tls>,
+    /// Guards a TCP port that has no password. A Unix socket is guarded by its file's mode.
+    pub(crate) own_user: Option<OwnUser>,
 }
 
 impl Security {
     pub(crate) fn load(args: &Args) -> anyhow::Result<Self> {
         let tls_files = args.tls_cert.as_deref().zip(args.tls_key.as_deref());
+        let mut own_user = None;
         if let Listen::Tcp(address) = args.listen {
             ensure!(args.socket_group.is_none(), "--socket-group needs --listen unix:PATH");
             let protected = args.password_file.is_some() && tls_files.is_some();
@@ -35,23 +41,36 @@ impl Security {
                 "{address} is not a loopback address, and the gateway holds the keys: \
                  give --password-file, --tls-cert and --tls-key, or listen on 127.0.0.1"
             );
+            if args.password_file.is_none() {
+                own_user = Some(OwnUser::new(address).with_context(|| {
+                    format!(
+                        "can't tell which user connects to {address}: give --password-file, or \
+                         --listen unix:PATH"
+                    )
+                })?);
+            }
         }
         Ok(Self {
             password: args.password_file.as_deref().map(Password::load).transpose()?,
             tls: tls_files.map(|(chain, key)| Tls::load(chain, key)).transpose()?,
+            own_user,
         })
     }
 }
 
+/// Its clones share one secret, so a reload reaches the connections that have yet to log in.
 #[derive(Clone)]
-pub(crate) struct Password {
+pub(crate) struct Password(Arc<Mutex<Secret>>);
+
+#[derive(Clone)]
+struct Secret {
     /// Comparing digests takes the same time whatever the lengths.
     digest: Digest,
     guesses: Option<Arc<Guesses>>,
 }
 
-impl Password {
-    pub(crate) fn new(password: &str) -> Self {
+impl Secret {
+    fn new(password: &str) -> Self {
         let guesses = (password.len() < LONG_PASSWORD).then(Arc::default);
         Self { digest: digest(&SHA256, password.as_bytes()), guesses }
     }
@@ -68,11 +87,29 @@ impl Password {
         );
         Ok(Self::new(password))
     }
+}
+
+impl Password {
+    #[cfg(test)]
+    pub(crate) fn new(password: &str) -> Self {
+        Self(Arc::new(Secret::new(password).into()))
+    }
+
+    fn load(path: &Path) -> anyhow::Result<Self> {
+        Ok(Self(Arc::new(Secret::load(path)?.into())))
+    }
+
+    /// Reads the file again. After an error, the old password stays.
+    pub(crate) fn reload(&self, path: &Path) -> anyhow::Result<()> {
+        *self.0.lock().expect("never poisoned") = Secret::load(path)?;
+        Ok(())
+    }
 
     pub(crate) fn check(&self, given: &[u8], source: Source) -> Guess {
+        let secret = self.0.lock().expect("never poisoned").clone();
         let given: [u8; 32] = digest(&SHA256, given).as_ref().try_into().expect("it has 32 bytes");
-        let is_right = verify_slices_are_equal(self.digest.as_ref(), &given).is_ok();
-        match &self.guesses {
+        let is_right = verify_slices_are_equal(secret.digest.as_ref(), &given).is_ok();
+        match &secret.guesses {
             Some(guesses) => guesses.count(source, given, is_right),
             None if is_right => Guess::Right,
             None => Guess::Wrong,

@@ -2,7 +2,6 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +17,7 @@ use tokio::sync::watch;
 use tokio::task::coop::{consume_budget, unconstrained};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -25,29 +25,32 @@ use crate::admission::{Strangers, max_connections};
 use crate::budget::Budget;
 use crate::clients::{Clients, Current};
 use crate::connection::{self, Accepted, Shared};
-use crate::forward::{Agent, Origin};
-use crate::limits::{DEFAULT_TIMEOUT, PATIENCE, SHARED_BYTES, STOCK_TIMEOUT};
+use crate::forward::{Agent, Lease, Origin, Settings};
+use crate::limits::{PATIENCE, SHARED_BYTES, STOCK_TIMEOUT};
 use crate::listener::{Listener, Stream, await_delivery, descriptor, detach, has_input, source};
 use crate::metrics::Metrics;
 use crate::probe::{Probe, Readings};
-use crate::security::{Security, Tls};
+use crate::reload::{Files, load_config};
+use crate::security::{OwnUser, Security, Tls};
 use crate::threads::Threads;
 use crate::unanswered::Sender;
-use crate::{Args, Listen, reload};
+use crate::{Args, Listen};
 
 const TLS_HANDSHAKE: Duration = Duration::from_secs(10);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 const REFUSAL_TIME: Duration = Duration::from_millis(100);
+const TOO_MANY: &str = "-ERR max number of clients reached\r\n";
+const OTHER_USER: &str = "-DENIED this gateway has no password, so it serves only its own user: \
+    start it with --password-file, or with --listen unix:PATH and --socket-group\r\n";
 
 /// Serves until SIGINT or SIGTERM, then finishes the commands in flight and returns. On SIGHUP it
-/// reads its credential and TLS certificate again.
+/// reads its files again.
 ///
 /// It starts its own runtime, so call it from outside one. It logs through `tracing`, and leaves
 /// the choice of a subscriber to the caller.
 pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
     let security = Security::load(&args)?;
-    let mut config = ClientConfig::load(client_config)?;
-    config.timeout_ms = config.timeout_ms.or(NonZeroU64::new(DEFAULT_TIMEOUT.as_millis() as u64));
+    let config = load_config(client_config)?;
     let descriptors =
         quorate_net::raise_file_limit().context("can't raise the limit on open files")?;
     if config.options().timeout >= STOCK_TIMEOUT {
@@ -57,11 +60,17 @@ pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
     }
     let mut threads = Threads::new(args.threads)?;
     let descriptors = descriptors.try_into().unwrap_or(usize::MAX).saturating_sub(args.peers.len());
-    threads.first().0.block_on(serve(&config, &args, security, descriptors, &mut threads))
+    threads.first().0.block_on(serve(
+        (client_config, &config),
+        &args,
+        security,
+        descriptors,
+        &mut threads,
+    ))
 }
 
 async fn serve(
-    config: &ClientConfig,
+    (config_file, config): (&Path, &ClientConfig),
     args: &Args,
     security: Security,
     descriptors: usize,
@@ -82,8 +91,11 @@ async fn serve(
     let mut registry = Registry::with_prefix("quorate_gateway");
     let (limit, nonce) =
         (config.options().timeout, RandomState::new().hash_one(std::process::id()));
+    let lease = Lease::default();
+    let forwarding =
+        Settings { clients: clients.clone(), lease: lease.clone(), timeout: limit, nonce };
     let shared = Arc::new(Shared {
-        store: Origin::start(clients.clone(), &args.peers, limit, nonce, &mut registry),
+        store: Origin::start(forwarding.clone(), &args.peers, &mut registry),
         timeout: limit,
         password: security.password,
         in_flight: Arc::default(),
@@ -106,7 +118,7 @@ async fn serve(
         tracing::info!(address = %server.address(), "serving metrics");
         http = Some(server);
     }
-    tokio::spawn(probe.clone().watch(clients.clone()));
+    tokio::spawn(probe.clone().watch(clients.clone(), lease));
     tokio::spawn(sweep(clients.clone()));
     let connections = TaskTracker::new();
     if let Some(address) = args.peer_listen {
@@ -114,16 +126,23 @@ async fn serve(
             .await
             .with_context(|| format!("can't listen for peers on {address}"))?;
         tracing::info!(address = %listener.address()?, "serving peers");
-        let agent = Arc::new(Agent { clients, probe, timeout: limit, nonce });
+        let agent = Arc::new(Agent { settings: forwarding, probe });
         tokio::spawn(agent.accept(listener));
     }
     let (tls, password) = (security.tls.is_some(), shared.password.is_some());
     let max_connections = max_connections(descriptors, shared.store.clients.borrow().links());
     tracing::info!(address = %listener.address()?, tls, password, max_connections, "gateway listening");
 
+    let (tls, own_user) = (security.tls.as_ref(), security.own_user);
+    let mut files = Files {
+        config: (config_file, config.clone()),
+        password: args.password_file.as_deref().zip(shared.password.as_ref()),
+        tls,
+        clients: &renewals,
+    };
     tokio::select! {
-        () = accept(listener, threads, security.tls.as_ref(), descriptors, &shared, &connections) => {}
-        () = reload::on_each(hangups, config, security.tls.as_ref(), &renewals) => {}
+        () = accept(listener, threads, tls, own_user, descriptors, &shared, &connections) => {}
+        () = files.reload_on_each(hangups) => {}
         () = signalled() => {}
     }
 
@@ -156,6 +175,7 @@ async fn accept(
     listener: Listener,
     threads: &mut Threads,
     tls: Option<&Tls>,
+    mut own_user: Option<OwnUser>,
     descriptors: usize,
     shared: &Arc<Shared<Origin>>,
     connections: &TaskTracker,
@@ -174,11 +194,16 @@ async fn accept(
         pause = pause.max(heartbeat.delay(Instant::now()));
         let is_full = connections.len()
             >= max_connections(descriptors, shared.store.clients.borrow().links());
-        if is_full && !shared.strangers.evict().await {
+        let refusal = if own_user.as_mut().is_some_and(|own| !is_from(own, &stream)) {
+            Some(OTHER_USER)
+        } else {
+            (is_full && !shared.strangers.evict().await).then_some(TOO_MANY)
+        };
+        if let Some(refusal) = refusal {
             shared.metrics.refused_connections.inc();
+            tracing::debug!(connection = id, refusal, "refused a connection");
             if tls.is_none() {
-                let refusal = stream.write_all(b"-ERR max number of clients reached\r\n");
-                let _ = timeout(REFUSAL_TIME, refusal).await;
+                let _ = timeout(REFUSAL_TIME, stream.write_all(refusal.as_bytes())).await;
             }
             continue;
         }
@@ -206,6 +231,11 @@ async fn accept(
             }
         });
     }
+}
+
+fn is_from(own: &mut OwnUser, stream: &Stream) -> bool {
+    let Either::Left(tcp) = stream else { return false };
+    tcp.peer_addr().and_then(|from| own.owns(from, tcp.local_addr()?)).unwrap_or(false)
 }
 
 async fn converse(

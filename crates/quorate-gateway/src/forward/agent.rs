@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 use quorate_net::http::Probe as _;
 use quorate_protocol::wire::write_frame;
@@ -13,8 +12,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
 use super::pipe::Pipe;
-use super::{Ending, PROTOCOL, RENEWED, Request, Response};
-use crate::clients::Current;
+use super::{Ending, PROTOCOL, Request, Response, Settings};
 use crate::listener::Listener;
 use crate::probe::Probe;
 use crate::store::{Done, Operation, Queue, Store};
@@ -23,10 +21,8 @@ use crate::store::{Done, Operation, Queue, Store};
 const HANDSHAKES: usize = 32;
 
 pub(crate) struct Agent {
-    pub(crate) clients: Current,
+    pub(crate) settings: Settings,
     pub(crate) probe: Arc<Probe>,
-    pub(crate) timeout: Duration,
-    pub(crate) nonce: u64,
 }
 
 impl Agent {
@@ -39,32 +35,30 @@ impl Agent {
             };
             let agent = self.clone();
             tokio::spawn(async move {
-                let mut clients = agent.clients.clone();
-                let tls = quorate_net::twin_tls(&clients.borrow_and_update().key, PROTOCOL);
+                let mut settings = agent.settings.clone();
+                let key = settings.clients.borrow_and_update().access.key.clone();
+                let tls = quorate_net::twin_tls(&key, PROTOCOL);
                 let handshake = TlsAcceptor::from(tls.map_err(io::Error::other)?.1).accept(socket);
-                let pipe = Pipe::new(timeout(agent.timeout, handshake).await??);
+                let pipe = Pipe::new(timeout(settings.timeout, handshake).await??);
                 drop(permit);
-                agent.serve(pipe, clients).await
+                agent.serve(pipe, settings).await
             });
         }
     }
 
-    /// The link ends as soon as `clients` change, since the peer has proved only the old credential.
-    async fn serve(&self, mut pipe: Pipe, clients: Current) -> io::Result<()> {
-        let (mut queue, mut ended) = (clients.queue(), Vec::new());
-        let mut ticks = interval(self.timeout / 8);
+    async fn serve(&self, mut pipe: Pipe, settings: Settings) -> io::Result<()> {
+        let (mut queue, mut ended) = (settings.clients.queue(), Vec::new());
+        let mut ticks = interval(settings.timeout / 8);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        write_frame(&mut pipe.output, &Response::Hello(self.nonce));
+        write_frame(&mut pipe.output, &Response::Hello(settings.nonce));
         std::future::poll_fn(|cx| {
             // The queue takes up new clients only when it is polled, so no get of this turn runs on them.
-            if clients.has_changed().unwrap_or(true) {
-                return Poll::Ready(Err(io::Error::other(RENEWED)));
-            }
+            settings.check_link()?;
             while ticks.poll_tick(cx).is_ready() {
                 self.probe.ready().map_err(io::Error::other)?;
             }
             // The origin needs the rest of the timeout if the get fails here.
-            let deadline = Instant::now() + self.timeout / 3;
+            let deadline = Instant::now() + settings.timeout / 3;
             pipe.receive(cx, |Request { id, key }| {
                 queue.push(id.into(), &key, Operation::Get, deadline);
             })?;

@@ -15,11 +15,11 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::pipe::Pipe;
-use super::{Ending, PROTOCOL, RENEWED, Request, Response};
-use crate::clients::Current;
+use super::{Ending, PROTOCOL, Request, Response, Settings};
 
 /// An agent is given up once it has owed answers in silence for this many eighths of a timeout.
 const SILENT_TICKS: u32 = 4;
+const REDIAL_AFTER: Duration = Duration::from_secs(1);
 
 /// Where one connection's forwarded gets end, each under its slot.
 #[derive(Default)]
@@ -69,15 +69,6 @@ impl State {
     }
 }
 
-/// What all of an origin's links share.
-#[derive(Clone)]
-pub(super) struct Settings {
-    pub(super) clients: Current,
-    pub(super) timeout: Duration,
-    pub(super) nonce: u64,
-    pub(super) links_up: Gauge,
-}
-
 impl Link {
     /// Returns false if the agent takes no requests now.
     pub(super) fn send(&self, key: Bytes, mailbox: Arc<Mailbox>, slot: usize) -> bool {
@@ -91,31 +82,39 @@ impl Link {
     }
 
     /// Keeps dialling `peer`, unless that turns out to be this gateway.
-    pub(super) async fn keep_up(self: Arc<Self>, peer: String, settings: Settings) {
+    pub(super) async fn keep_up(
+        self: Arc<Self>,
+        peer: String,
+        settings: Settings,
+        links_up: Gauge,
+    ) {
         let mut is_logged = false;
-        while let Err(error) = self.run(&peer, &settings, &mut is_logged).await {
+        while let Err(error) = self.run(&peer, settings.clone(), &links_up, &mut is_logged).await {
             if !std::mem::replace(&mut is_logged, true) {
                 tracing::warn!(peer, %error, "not forwarding to a peer");
             }
-            self.state().set_up(false, &settings.links_up);
+            self.state().set_up(false, &links_up);
             let lost = std::mem::take(&mut *self.state()).waiting;
             lost.into_iter().for_each(|(_, waiter)| waiter.end(Ending::Declined));
-            sleep(settings.timeout).await;
+            sleep(settings.timeout.min(REDIAL_AFTER)).await;
         }
     }
 
-    async fn run(&self, peer: &str, settings: &Settings, is_logged: &mut bool) -> io::Result<()> {
-        let mut clients = settings.clients.clone();
-        let key = clients.borrow_and_update().key.clone();
+    async fn run(
+        &self,
+        peer: &str,
+        mut settings: Settings,
+        links_up: &Gauge,
+        is_logged: &mut bool,
+    ) -> io::Result<()> {
+        let key = settings.clients.borrow_and_update().access.key.clone();
+        settings.check_link()?;
         let mut pipe = timeout(settings.timeout, dial(peer, &key)).await??;
         let (mut ticks, mut silence, mut is_greeted) = (interval(settings.timeout / 8), 0, false);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut responses = Vec::new();
         let turn = |cx: &mut Context| {
-            // The peer has proved only the old credential, which may be revoked next.
-            if clients.has_changed().unwrap_or(true) {
-                return Poll::Ready(Err(io::Error::other(RENEWED)));
-            }
+            settings.check_link()?;
             let received = pipe.receive(cx, |response| responses.push(response));
             let mut state = self.state();
             for response in responses.drain(..) {
@@ -127,7 +126,7 @@ impl Link {
                     Response::Hello(_) => {
                         tracing::info!(peer, "forwarding to a peer");
                         (is_greeted, *is_logged) = (true, false);
-                        state.set_up(true, &settings.links_up);
+                        state.set_up(true, links_up);
                     }
                     Response::Ended(id, ending) => {
                         let waiter = state.waiting.try_remove(id as usize);

@@ -15,8 +15,8 @@ use slab::Slab;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::Ending;
-use super::link::{Link, Mailbox, Settings};
+use super::link::{Link, Mailbox};
+use super::{Ending, Settings};
 use crate::clients::Current;
 use crate::store::{ClientQueues, Done, Found, Operation, Queue, Store};
 
@@ -44,23 +44,17 @@ struct Routes {
 
 impl Origin {
     /// Starts dialling the `peers`, and following the map.
-    pub(crate) fn start(
-        clients: Current,
-        peers: &[String],
-        timeout: Duration,
-        nonce: u64,
-        registry: &mut Registry,
-    ) -> Self {
+    pub(crate) fn start(settings: Settings, peers: &[String], registry: &mut Registry) -> Self {
+        let clients = settings.clients.clone();
         if peers.is_empty() {
             return Self { clients, routes: None };
         }
         let (links_up, forwarded) = (Gauge::default(), Counter::default());
         registry.register("peers", "Other gateways that take this one's reads", links_up.clone());
         registry.register("forwarded", "Reads sent to other gateways", forwarded.clone());
-        let settings = Settings { clients: clients.clone(), timeout, nonce, links_up };
         let links: Vec<Arc<Link>> = peers.iter().map(|_| Arc::default()).collect();
         for (link, peer) in links.iter().zip(peers) {
-            tokio::spawn(link.clone().keep_up(peer.clone(), settings.clone()));
+            tokio::spawn(link.clone().keep_up(peer.clone(), settings.clone(), links_up.clone()));
         }
         let declined = Arc::<Mutex<BTreeMap<GroupId, Instant>>>::default();
         let draw = move || {

@@ -16,8 +16,9 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
+use super::lease::TERM;
 use super::pipe::Pipe;
-use super::{Ending, Origin, PROTOCOL, Request, Response};
+use super::{Ending, Lease, Origin, PROTOCOL, Request, Response, Settings};
 use crate::action::Value;
 use crate::clients::Clients;
 use crate::store::{Done, Operation, Queue, Store};
@@ -42,9 +43,8 @@ async fn invent_values(listener: TcpListener, key: SecretKey) -> std::io::Result
     .await
 }
 
-#[tokio::test]
-#[should_panic(expected = "it believed its agent")]
-async fn known_issue_an_origin_believes_an_agent_that_has_only_a_readers_credential() {
+/// An origin with a credential of `role`, whose agent has the same one. Its lease is new.
+async fn origin(role: Role) -> (Origin, Lease, impl Sized) {
     let silent = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     let node = |at: u8| Node {
         name: format!("s{at}"),
@@ -55,22 +55,46 @@ async fn known_issue_an_origin_believes_an_agent_that_has_only_a_readers_credent
     let operator = SecretKey::from_seed([9; 32]);
     let cluster = Cluster { operator: operator.public(), nonce: 0 };
     let map = Map::sign(first_map(cluster, 1, &[0, 1, 2, 3].map(node)).unwrap(), &operator);
-    let reader = Owner::create(&cluster, &operator).unwrap().issue(Role::Reader, None);
-    let clients = Clients::open(&map.unwrap(), &reader, &Options::default(), 1).unwrap();
-    let (_renewals, clients) = watch::channel(Arc::new(clients));
+    let access = Owner::create(&cluster, &operator).unwrap().issue(role, None);
+    let clients = Clients::open(&map.unwrap(), &access, &Options::default(), 1).unwrap();
+    let (renewals, clients) = watch::channel(Arc::new(clients));
 
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let peers = [listener.local_addr().unwrap().to_string()];
-    tokio::spawn(invent_values(listener, reader.key.clone()));
-    let origin = Origin::start(clients, &peers, PATIENCE, 0, &mut Registry::default());
+    tokio::spawn(invent_values(listener, access.key.clone()));
+    let lease = Lease::default();
+    // It is dated ahead, so that it lasts however busy the machine is.
+    lease.renew(&access, Some(Instant::now() + PATIENCE));
+    let settings = Settings { clients, lease: lease.clone(), timeout: PATIENCE, nonce: 0 };
+    (Origin::start(settings, &peers, &mut Registry::default()), lease, renewals)
+}
 
-    // A get that begins before the link is up goes to the servers, and fails.
-    let (mut queue, mut ended, began) = (origin.queue(), Vec::new(), Instant::now());
-    while began.elapsed() < PATIENCE {
+/// Whether one of so many gets is answered. One that goes to the servers fails.
+async fn believes(origin: &Origin, gets: u32) -> bool {
+    let (mut queue, mut ended) = (origin.queue(), Vec::new());
+    for _ in 0..gets {
         queue.push(0, &"key".into(), Operation::Get, Instant::now() + Duration::from_secs(1));
         tokio::time::sleep(Duration::from_millis(20)).await;
         queue.poll(std::task::Waker::noop(), &mut ended);
-        let is_answered = ended.drain(..).any(|(_, found)| matches!(found, Ok(Done::Value(..))));
-        assert!(!is_answered, "it believed its agent");
+        if ended.drain(..).any(|(_, found)| matches!(found, Ok(Done::Value(..)))) {
+            return true;
+        }
+    }
+    false
+}
+
+#[tokio::test]
+async fn an_origin_believes_no_agent_that_has_only_a_readers_credential() {
+    let (origin, _, _renewals) = origin(Role::Reader).await;
+    assert!(!believes(&origin, 50).await);
+}
+
+#[tokio::test]
+async fn an_origin_believes_no_agent_once_its_probe_fails_or_is_overdue() {
+    for last_probe in [None, Some(Instant::now() - TERM)] {
+        let (origin, lease, _renewals) = origin(Role::Writer).await;
+        assert!(believes(&origin, 3000).await);
+        lease.renew(&origin.clients.borrow().access, last_probe);
+        assert!(!believes(&origin, 10).await);
     }
 }

@@ -100,3 +100,16 @@ fn a_link_carries_nothing_once_either_end_has_a_new_credential() {
         assert_eq!(origin.metric("peers"), 0, "the {renewed} kept the link");
     }
 }
+
+#[test]
+fn a_link_ends_when_its_credential_is_revoked() {
+    let dev = Dev::start("--gateways 0");
+    let (_agent, origin) = patient_agent_and_origin(&dev);
+    dev.run("namespace revoke origin.credential --owner cluster/client/dev.owner").ok();
+    let mut peer = Peer::connect(origin.address);
+    eventually("the link ends", || {
+        peer.ask("GET k").starts_with('-') && origin.metric("peers") == 0
+    });
+    let log = || fs::read_to_string(dev.path("origin.log")).unwrap();
+    eventually("the origin is refused", || log().contains("not ready"));
+}

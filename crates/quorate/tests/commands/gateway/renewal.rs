@@ -1,10 +1,10 @@
-//! A SIGHUP during an outage, when neither credential can be tried.
+//! What SIGHUP takes from the gateway's files.
 
 use std::fs;
 
 use rustix::process::Signal;
 
-use super::Peer;
+use super::{Gateway, Peer};
 use crate::harness::{Dev, eventually, signal};
 
 #[test]
@@ -32,4 +32,66 @@ fn a_credential_is_taken_only_once_it_has_read() {
         eventually(verdict, || logged(verdict) == 1);
         assert_eq!(peer.ask("INCR n"), format!(":{}", turn + 1));
     }
+}
+
+#[test]
+fn a_reload_takes_each_file_that_it_can_use_and_keeps_the_rest() {
+    let dev = Dev::start("--gateways 0");
+    let write = |name: &str, text: &str| fs::write(dev.path(name), text).unwrap();
+    write("password", "old");
+    let gateway = super::patient_gateway(&dev, "gateway", "--password-file password");
+    let [mut logged_in, mut waiting] = [(); 2].map(|()| Peer::connect(gateway.address));
+    assert_eq!(logged_in.ask("AUTH old"), "+OK");
+    assert!(waiting.ask("PING").starts_with("-NOAUTH"));
+
+    let config = fs::read_to_string(dev.path("gateway.toml")).unwrap();
+    write("password", "new");
+    write("gateway.credential", "cut short");
+    write("gateway.toml", &config.replace("3000000", "4000000"));
+    gateway.reload(&dev, "keeping the old credential");
+    assert!(fs::read_to_string(dev.path("gateway.log")).unwrap().contains("needs a restart"));
+    assert!(waiting.ask("AUTH old").starts_with("-WRONGPASS"));
+    assert_eq!([waiting.ask("AUTH new"), logged_in.ask("SET k v")], ["+OK"; 2]);
+
+    dev.run("namespace issue moved --owner cluster/client/dev.owner --role writer").ok();
+    write("password", "");
+    write("gateway.toml", &config.replace("gateway.credential", "moved"));
+    gateway.reload(&dev, "using the new credential");
+    let mut peer = Peer::connect(gateway.address);
+    assert_eq!([peer.ask("AUTH new"), peer.ask("GET k")], ["+OK", "v"]);
+}
+
+#[test]
+fn a_reload_takes_a_map_that_no_server_can_hand_over() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = Gateway::start(&dev);
+    dev.manifest().nodes.iter().for_each(|node| crate::harness::kill(node.pid));
+    let home = quorate::dev::operator_home(&dev.path("cluster"));
+    let next = home.newest_map().unwrap().draft_next();
+    let next = quorate_protocol::map::Map::sign(next, &home.read_key().unwrap()).unwrap();
+    let config = quorate_client::ClientConfig::load(&dev.path("cluster/client/client.toml"));
+    quorate_files::write_map(&config.unwrap().map_file, &next).unwrap();
+    gateway.reload(&dev, "the credential has not changed");
+    assert_eq!(gateway.metric("map_epoch"), 2);
+}
+
+#[test]
+fn another_user_is_served_only_with_a_password() {
+    use rustix::process::{Uid, geteuid};
+    if !geteuid().is_root() {
+        return eprintln!("skipped: only root can connect as another user");
+    }
+    let dev = Dev::start("--gateways 0");
+    fs::write(dev.path("password"), "secret").unwrap();
+    let open = Gateway::start(&dev);
+    let guarded = Gateway::with(&dev, "guarded.log", "--password-file password");
+    let addresses = [open.address, guarded.address];
+    let connect = move || {
+        rustix::thread::set_thread_uid(Uid::from_raw(65534)).unwrap();
+        addresses.map(Peer::connect)
+    };
+    let [mut refused, mut served] = std::thread::spawn(connect).join().unwrap();
+    assert_eq!([served.ask("AUTH secret"), served.ask("SET k v")], ["+OK"; 2]);
+    assert!(refused.ask("GET k").starts_with("-DENIED"));
+    assert_eq!(Peer::connect(open.address).ask("GET k"), "v");
 }
