@@ -1,13 +1,15 @@
 //! Writes many entries, with a bounded number in flight.
 
 use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::composite::Window;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
 use crate::lanes::Lanes;
-use crate::{Client, Content, Entry, Error, Pending};
+use crate::{Client, Content, Entry, Error, Pending, Updated};
 
 /// Longer than a scan's, since puts must queue in order to share fsyncs.
 const DELAY: Micros = 10 * MILLISECOND;
@@ -29,21 +31,28 @@ const DELAY: Micros = 10 * MILLISECOND;
 /// assert_eq!(client.get("a").wait()?, Some("last".into()));
 /// # anyhow::Ok(())
 /// ```
-#[must_use = "only `drain` says whether the last puts were saved"]
+#[must_use = "only `drain` says whether the last writes were saved"]
 pub struct Loader {
     client: Client,
     lanes: Lanes,
     window: Window,
-    running: VecDeque<Put>,
+    running: VecDeque<Write>,
     names: HashSet<Vec<u8>>,
     bytes: usize,
+    refused: Vec<Vec<u8>>,
 }
 
-struct Put {
+struct Write {
     name: Vec<u8>,
     bytes: usize,
     began: Micros,
-    pending: Pending<Certificate>,
+    call: Call,
+}
+
+enum Call {
+    Plain(Pending<Certificate>),
+    /// The flag says whether the latest test of the condition refused the write.
+    Conditional(Pending<Updated>, Arc<AtomicBool>),
 }
 
 impl Loader {
@@ -56,13 +65,65 @@ impl Loader {
             running: VecDeque::new(),
             names: HashSet::new(),
             bytes: 0,
+            refused: Vec::new(),
         }
     }
 
-    /// Starts a put, once there is room. Puts of one key take effect in order.
+    /// Starts a put, once there is room. Writes of one key take effect in order.
     ///
-    /// An error is that of an earlier put, and this one has then not been started.
-    pub fn put(&mut self, Entry { name, value, deadline }: Entry) -> Result<(), Error> {
+    /// An error is that of an earlier write, and this one has then not been started.
+    pub fn put(&mut self, entry: Entry) -> Result<(), Error> {
+        let (name, content) = split(entry);
+        self.start(name, content.bytes.len(), |client, name| {
+            Call::Plain(client.put_content(name, content))
+        })
+    }
+
+    /// Like [`put`](Self::put), but it writes only if `may_replace` accepts what the key holds at
+    /// that moment. That function runs as [an update's](Client::update) does.
+    /// [`take_refused`](Self::take_refused) names the keys that kept something other than `entry`.
+    pub fn put_if(
+        &mut self,
+        entry: Entry,
+        may_replace: impl Fn(Option<&Content>) -> bool + Send + 'static,
+    ) -> Result<(), Error> {
+        let (name, content) = split(entry);
+        let (bytes, is_refused) = (content.bytes.len(), Arc::new(AtomicBool::new(false)));
+        let verdict = is_refused.clone();
+        let replace = move |held: &mut Option<Content>| {
+            let is_allowed = held.as_ref() == Some(&content) || may_replace(held.as_ref());
+            verdict.store(!is_allowed, Ordering::Release);
+            if is_allowed {
+                *held = Some(content.clone());
+            }
+        };
+        self.start(name, bytes, |client, name| {
+            Call::Conditional(client.update_content(name, replace), is_refused)
+        })
+    }
+
+    /// Like [`put`](Self::put), for a delete.
+    pub fn delete(&mut self, name: Vec<u8>) -> Result<(), Error> {
+        self.start(name, 0, |client, name| Call::Plain(client.delete(name)))
+    }
+
+    /// Returns once every write has ended, or one has failed.
+    pub fn drain(&mut self) -> Result<(), Error> {
+        (0..self.running.len()).try_for_each(|_| self.finish_oldest())
+    }
+
+    /// The keys that [`put_if`](Self::put_if) is known to have left alone since the last call.
+    /// After [`drain`](Self::drain) that is all of them.
+    pub fn take_refused(&mut self) -> Vec<Vec<u8>> {
+        std::mem::take(&mut self.refused)
+    }
+
+    fn start(
+        &mut self,
+        name: Vec<u8>,
+        value_bytes: usize,
+        call: impl FnOnce(&Client, &[u8]) -> Call,
+    ) -> Result<(), Error> {
         while self.running.len() >= self.window.size()
             || self.bytes >= self.window.bytes()
             || self.client.room().is_full(self.running.len(), self.bytes)
@@ -70,27 +131,31 @@ impl Loader {
         {
             self.finish_oldest()?;
         }
-        let (bytes, began) = (name.len() + value.len(), Now::read().steady);
-        let content = Content { deadline, ..Content::string(value) };
-        let pending = self.lanes.next(|| self.client.id(&name)).put_content(&name, content);
+        let (bytes, began) = (name.len() + value_bytes, Now::read().steady);
+        let call = call(self.lanes.next(|| self.client.id(&name)), &name);
         self.bytes += bytes;
         self.names.insert(name.clone());
-        self.running.push_back(Put { name, bytes, began, pending });
+        self.running.push_back(Write { name, bytes, began, call });
         Ok(())
     }
 
-    /// Returns once every put is saved, or one has failed.
-    pub fn drain(&mut self) -> Result<(), Error> {
-        (0..self.running.len()).try_for_each(|_| self.finish_oldest())
-    }
-
     fn finish_oldest(&mut self) -> Result<(), Error> {
-        if let Some(Put { name, bytes, began, pending }) = self.running.pop_front() {
+        if let Some(Write { name, bytes, began, call }) = self.running.pop_front() {
             self.bytes -= bytes;
             self.names.remove(&name);
-            pending.wait()?;
+            match call {
+                Call::Plain(pending) => _ = pending.wait()?,
+                Call::Conditional(pending, is_refused) => {
+                    pending.wait()?;
+                    self.refused.extend(is_refused.load(Ordering::Acquire).then_some(name));
+                }
+            }
             self.window.ended(began, Now::read().steady, bytes);
         }
         Ok(())
     }
+}
+
+fn split(Entry { name, value, deadline }: Entry) -> (Vec<u8>, Content) {
+    (name, Content { deadline, ..Content::string(value) })
 }

@@ -96,7 +96,9 @@ impl Finish<Versioned> {
     pub(crate) fn versioned(name: &[u8]) -> Self {
         let convert = |name: &[u8], Success { found, version, .. }| {
             let version = Version(version.expect("a get succeeds only with a version"));
-            Ok(Versioned { value: envelope::into_value(name, found)?, version })
+            let content = envelope::into_content(name, found)?;
+            let deadline = content.as_ref().and_then(|content| content.deadline);
+            Ok(Versioned { value: content.map(|content| content.bytes), deadline, version })
         };
         Self::read(name, convert)
     }

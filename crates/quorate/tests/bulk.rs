@@ -5,6 +5,8 @@
 mod cluster;
 #[path = "bulk/incremental.rs"]
 mod incremental;
+#[path = "bulk/live_keys.rs"]
+mod live_keys;
 #[path = "bulk/pipes.rs"]
 mod pipes;
 #[path = "bulk/resuming.rs"]
@@ -240,15 +242,18 @@ fn import_takes_files_as_people_save_them_and_resumes_after_a_mistake() {
     assert_eq!(client.get("n").wait().unwrap(), Some("49".into()), "the last line wins");
 
     client.put("n", "changed since").wait().unwrap();
-    assert!(succeeds(import(r#"{"key":"k","value":"v"}"#)).contains("Resuming after line 52"));
+    fails(import(r#"{"key":"k","value":"v"}"#), "(line 50) that an earlier run came to");
+    let resumed = succeeds(quorate(&cluster, here, "import in.jsonl --keep-changes"));
+    assert!(resumed.contains("Resuming after line 52"));
     let expected = [("k".into(), "v".into()), ("n".into(), "changed since".into())];
     assert_eq!(contents(&cluster), Contents::from(expected));
 
+    client.delete("n").wait().unwrap();
     fails(import("oops"), "in.jsonl:53");
     fs::write(here.join("in.jsonl"), r#"{"key":"n","value":"anew"}"#).unwrap();
     fails(quorate(&cluster, here, "import in.jsonl"), "changed at or before line 52");
     fs::remove_file(here.join("in.jsonl.checkpoint")).unwrap();
-    succeeds(quorate(&cluster, here, "import in.jsonl"));
+    succeeds(quorate(&cluster, here, "import in.jsonl --overwrite"));
     assert_eq!(client.get("n").wait().unwrap(), Some("anew".into()));
 }
 

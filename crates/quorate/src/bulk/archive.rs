@@ -8,7 +8,7 @@ use quorate_client::Entry;
 use quorate_client::keys::{Access, is_possible_key};
 use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::PublicKey;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::backup::read_key_line;
 use super::directory::{INDEX, PARTS};
@@ -16,7 +16,7 @@ use super::folder::Folder;
 use super::index::Current;
 use super::lines::Decoder;
 use super::manifest::{MANIFEST, Manifest};
-use super::own_access;
+use super::{Progress, own_access};
 use crate::cli::Global;
 use crate::output::{count, note, say};
 
@@ -116,16 +116,35 @@ impl Archive {
         (1..).zip(part.split(|&byte| byte == b'\n')).filter(counts).filter_map(decode).collect()
     }
 
-    /// Ends a command that has found `keys` in the parts. It says whose they are and from when, since
-    /// a signature does not show that this is the backup that was wanted.
-    pub(super) fn finish(&self, keys: u64, verb: &str, json: bool) -> Result<()> {
-        let Manifest { keys: total, period, .. } = &self.manifest;
-        ensure!(keys == *total, "the backup's manifest counts {total} keys, and its parts {keys}");
+    /// Reads all of it, and passes each entry to `visit`.
+    pub(super) fn check(&self, mut visit: impl FnMut(Entry)) -> Result<()> {
+        let (progress, mut keys) = (Progress::new(), 0);
+        for index in 0..self.manifest.parts.len() {
+            for entry in self.part(index)? {
+                visit(entry);
+                progress.update(keys, || keys as f64 / self.manifest.keys as f64);
+                keys += 1;
+            }
+        }
+        self.ensure_count(keys)
+    }
+
+    /// Fails unless `keys`, which a command has found in the parts, are all.
+    pub(super) fn ensure_count(&self, keys: u64) -> Result<()> {
+        let total = self.manifest.keys;
+        ensure!(keys == total, "the backup's manifest counts {total} keys, and its parts {keys}");
+        Ok(())
+    }
+
+    /// Ends a command. It says whose the keys are and from when, since a signature does not show that
+    /// this is the backup that was wanted. With `json`, it prints `summary` with that added.
+    pub(super) fn report(&self, verb: &str, mut summary: Value, json: bool) -> Result<()> {
+        let &Manifest { keys, ref period, .. } = &self.manifest;
         if json {
-            let signer = self.signer.map(|signer| signer.key.to_string());
-            let namespace = self.signer.map(|signer| signer.namespace.to_string());
-            let summary =
-                json!({ "keys": keys, "namespace": namespace, "period": period, "signer": signer });
+            summary["keys"] = keys.into();
+            summary["namespace"] = self.signer.map(|signer| signer.namespace.to_string()).into();
+            summary["period"] = json!(period);
+            summary["signer"] = self.signer.map(|signer| signer.key.to_string()).into();
             return Ok(say(summary)?);
         }
         let period = period.as_ref().map_or(String::new(), |(began, ended)| {

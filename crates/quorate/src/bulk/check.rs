@@ -1,8 +1,8 @@
 //! `quorate check-backup`.
 
 use anyhow::Result;
+use serde_json::json;
 
-use super::Progress;
 use super::archive::Opening;
 use crate::cli::Global;
 
@@ -16,14 +16,7 @@ pub(crate) struct CheckBackup {
 impl CheckBackup {
     pub(super) fn run(self, global: &Global) -> Result<()> {
         let backup = self.opening.open(global)?;
-        let (progress, mut keys) = (Progress::new(), 0);
-        for index in 0..backup.manifest.parts.len() {
-            for _ in backup.part(index)? {
-                progress.update(keys, || keys as f64 / backup.manifest.keys as f64);
-                keys += 1;
-            }
-        }
-        drop(progress);
-        backup.finish(keys, "Checked", global.json)
+        backup.check(drop)?;
+        backup.report("Checked", json!({}), global.json)
     }
 }

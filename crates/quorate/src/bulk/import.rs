@@ -1,22 +1,24 @@
 //! `quorate import`.
 
 mod batch;
-mod compare;
 mod input;
 mod reads;
 mod resume;
+mod writer;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
-use quorate_client::{Client, Entry, Loader};
+use anyhow::{Context, Result, anyhow, ensure};
+use quorate_client::{Client, Version};
 use serde_json::json;
 
 use self::batch::Batch;
 use self::input::Input;
-use self::resume::{Resumed, State, resume};
+use self::reads::read_all;
+use self::resume::{Changes, Resumed, State, resume};
+use self::writer::{Policy, Step, Writer};
+use super::Progress;
 use super::checkpoint::{Checkpoint, Left};
-use super::{Progress, WRITE_FAILED};
 use crate::output::{count, note, say};
 
 /// Put each key and value of a JSON Lines file. Run it again to resume
@@ -27,113 +29,112 @@ pub(crate) struct Import {
     /// Where to keep progress [default: FILE.checkpoint]
     #[arg(long)]
     checkpoint: Option<PathBuf>,
-    /// Resume though imported keys have been deleted or put back, and leave those as they are
-    #[arg(long)]
-    keep_changes: bool,
+    #[command(flatten)]
+    policy: Policy,
+}
+
+/// An import that is under way.
+struct Job<'a> {
+    client: &'a Client,
+    input: Input,
+    writer: Writer<'a>,
+    changes: Changes,
+    /// A pipe has none, since it can't be read twice.
+    checkpoint: Option<Checkpoint<'a>>,
 }
 
 impl Import {
     pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
-        // A pipe can't be read twice.
-        let (keys, changed) = match self.file.as_os_str() != "-" && self.file.is_file() {
-            true => self.read_file(client)?,
-            false => (self.read_pipe(client)?, 0),
-        };
-        report(json, keys, changed)
+        let (file, writer) = (&self.file, Writer::new(client, self.policy));
+        let (input, changes) = (Input::open(file)?, Changes::default());
+        let mut job = Job { client, input, writer, changes, checkpoint: None };
+        let mut length = f64::INFINITY;
+        if file != "-" && file.is_file() {
+            Input::open(file)?.ensure_whole()?;
+            job.keep_progress(
+                file,
+                self.checkpoint.unwrap_or(file.with_added_extension("checkpoint")),
+            )?;
+            length = file.metadata()?.len() as f64;
+        } else {
+            ensure!(self.checkpoint.is_none(), "only a file can resume; leave out --checkpoint");
+        }
+        let ended = job.put_all(length);
+        if ended.is_err() && job.writer.imported > 0 {
+            note(format_args!("Imported {} before it stopped.", count(job.writer.imported, "key")));
+        }
+        ended?;
+        job.finish(json)
     }
+}
 
-    fn read_pipe(&self, client: &Client) -> Result<u64> {
-        let (mut input, mut loader) = (Input::open(&self.file)?, Loader::new(client));
-        let (progress, mut keys) = (Progress::new(), 0);
-        let ended = loop {
-            match input.next(u64::MAX) {
-                Ok(Some(entry)) => loader.put(entry).context(WRITE_FAILED)?,
-                ended => break ended.map(drop),
-            }
-            progress.update(keys, || 0.0);
-            keys += 1;
-        };
-        loader.drain().context(WRITE_FAILED)?;
-        drop(progress);
-        finish(&input, ended, keys).map(|()| keys)
-    }
-
-    /// Returns how many keys it imported, and how many it left to others' writes.
-    fn read_file(&self, client: &Client) -> Result<(u64, usize)> {
-        let file = &self.file;
-        Input::open(file)?.ensure_whole()?;
-        let path = self.checkpoint.clone().unwrap_or(file.with_added_extension("checkpoint"));
-        let mut checkpoint = Checkpoint::new(path.clone(), "import-checkpoint", client);
-        let resumed = match checkpoint.read()? {
-            Left::Nothing => Ok(Resumed::at_start(Input::open(file)?)),
+impl Job<'_> {
+    /// Takes the checkpoint at `path`, and finishes the batch at which an earlier run stopped.
+    fn keep_progress(&mut self, file: &Path, path: PathBuf) -> Result<()> {
+        let checkpoint = Checkpoint::new(path.clone(), "import-checkpoint", self.client);
+        let resumed = match self.checkpoint.insert(checkpoint).read()? {
+            Left::Nothing => return Ok(()),
             Left::Damaged => Err(anyhow!("its checkpoint is damaged, or from an earlier release")),
-            Left::State(state) => resume(client, file, state, self.keep_changes),
+            Left::State(state) => resume(self.client, file, state, &mut self.writer),
         };
-        let Resumed { mut input, unput, changes } = resumed.map_err(|error| {
+        let Resumed { input, begun: (batch, steps), changes } = resumed.map_err(|error| {
             if error.is::<quorate_client::Error>() {
                 return error;
             }
             anyhow!(
-                "can't resume the import of {file:?}: {error:#}. To put every line again, over \
-                 whatever its key holds now, delete {path:?}"
+                "can't resume the import of {file:?}: {error:#}. To start anew, delete {path:?}"
             )
         })?;
+        (self.input, self.changes) = (input, changes);
+        self.writer.check(&batch, &steps)?;
+        self.writer.put(batch, steps)
+    }
 
-        let (mut loader, progress) = (Loader::new(client), Progress::new());
-        let mut put = |entries: Vec<Entry>| {
-            let mut wanted = entries.into_iter().filter(|e| !changes.contains(client, &e.name));
-            let put = wanted.try_for_each(|entry| loader.put(entry));
-            put.and_then(|()| loader.drain()).context(WRITE_FAILED)
-        };
-        let mut save = |input: &Input, saved, before| {
-            let state = State { saved, begun: input.prefix(client), before };
-            checkpoint.save(&state).context("name a writable place with --checkpoint")
-        };
-        let (mut keys, length) = (unput.len() as u64, file.metadata()?.len());
-        put(unput)?;
+    /// Goes on to the end of the input, which has `length` bytes, or to its first mistake.
+    fn put_all(&mut self, length: f64) -> Result<()> {
+        let progress = Progress::new();
         let ended = loop {
-            let saved = input.lines;
-            let (batch, goes_on) = Batch::read(&mut input, u64::MAX);
-            save(&input, saved, batch.held(client)?)?;
-            put(batch.entries)?;
-            keys += batch.count;
-            progress.show(keys, input.bytes as f64 / length as f64);
+            let saved = self.input.lines;
+            let (batch, goes_on) = Batch::read(&mut self.input, u64::MAX);
+            let held = read_all(self.client, &batch.entries)?;
+            let steps = Vec::from_iter(batch.entries.iter().zip(&held).map(|(entry, &held)| {
+                match self.changes.contains(self.client, &entry.name) {
+                    true => Step::Leave,
+                    false => self.writer.step(entry, held),
+                }
+            }));
+            self.writer.check(&batch, &steps)?;
+            self.save(saved, held.iter().map(|held| held.version()).collect())?;
+            self.writer.put(batch, steps)?;
+            self.save(self.input.lines, Vec::new())?;
+            progress.show(self.writer.imported as u64, self.input.bytes as f64 / length);
             if !matches!(goes_on, Ok(true)) {
-                break goes_on.map(drop);
+                break goes_on;
             }
         };
-        save(&input, input.lines, Vec::new())?;
-        drop(progress);
-        finish(&input, ended, keys)?;
-        checkpoint.remove()?;
-        Ok((keys, changes.len()))
+        ended.and_then(|_| self.input.finish())
     }
-}
 
-/// Fails if the input ended at a mistake, or is an export that lacks its end.
-fn finish(input: &Input, ended: Result<()>, keys: u64) -> Result<()> {
-    let ended = ended.and_then(|()| input.finish());
-    if ended.is_err() && keys > 0 {
-        note(format_args!("Imported {} before the mistake.", count(keys as usize, "key")));
+    fn save(&mut self, saved: u64, before: Vec<Option<Version>>) -> Result<()> {
+        let Some(checkpoint) = &mut self.checkpoint else { return Ok(()) };
+        let state = State { saved, begun: self.input.prefix(self.client), before };
+        checkpoint.save(&state).context("name a writable place with --checkpoint")
     }
-    ended
-}
 
-fn report(json: bool, keys: u64, changed: usize) -> Result<()> {
-    let mut summary = json!({ "keys": keys });
-    if changed > 0 {
-        note(format_args!(
-            "Left {} with another value than the file's, since others may have written after an \
-             earlier run. Run the command again to put every line.",
-            count(changed, "key")
-        ));
-        summary["changed_since"] = changed.into();
+    fn finish(self, json: bool) -> Result<()> {
+        let (keys, left) = (self.writer.imported, self.changes.len() + self.writer.left);
+        self.checkpoint.map_or(Ok(()), Checkpoint::remove)?;
+        let mut summary = json!({ "keys": keys });
+        self.writer.expired.report(&mut summary);
+        if left > 0 {
+            note(format_args!("Left {} with another value than the file's.", count(left, "key")));
+            summary["changed_since"] = left.into();
+        }
+        if json {
+            say(summary)?
+        } else {
+            note(format_args!("Imported {}.", count(keys, "key")))
+        }
+        Ok(())
     }
-    let keys = count(keys as usize, "key");
-    if json {
-        say(summary)?
-    } else {
-        note(format_args!("Imported {keys}."))
-    }
-    Ok(())
 }

@@ -5,24 +5,99 @@
 use anyhow::{Context, Result, ensure};
 use quorate_client::{Client, Entry, Loader};
 use quorate_protocol::record::Id;
-use sha2::{Digest, Sha256};
+use serde_json::json;
 
 use super::archive::{Archive, Opening};
-use super::checkpoint::fingerprint;
-use super::{Progress, WRITE_FAILED};
+use super::expired::Expired;
+use super::source::Reading;
+use super::{Progress, WRITE_FAILED, digest};
 use crate::cli::Global;
+use crate::output::{count, note};
 
-const FOREIGN: &str = "the namespace holds keys or values that are not this backup's; use a new \
-    one, or pass --overwrite";
+const FOREIGN: &str = "the namespace holds keys or values that are not this backup's. Use a new \
+    one, or pass --overwrite to be left with the backup's keys alone, or --merge to keep the other \
+    keys too";
 
 /// Put each key and value of a backup, into any cluster. Run it again to resume
 #[derive(Debug, clap::Args)]
 pub(crate) struct Restore {
     #[command(flatten)]
     opening: Opening,
-    /// Restore into a namespace that holds keys, replacing those that the backup has too
+    /// Give a namespace that holds keys the backup's state. This deletes every key that the backup lacks
     #[arg(long)]
     overwrite: bool,
+    /// Replace the keys that the backup has, and keep the others. The result is a mix of two times
+    #[arg(long, conflicts_with = "overwrite")]
+    merge: bool,
+    #[command(flatten)]
+    reading: Reading,
+}
+
+impl Restore {
+    pub(super) fn run(self, client: &Client, global: &Global) -> Result<()> {
+        let backup = self.opening.open(global)?;
+        let (mut loader, mut summary) = (Loader::new(client), json!({}));
+        let (present, mut has_unreadable) = (self.present(&backup, client)?, false);
+        if self.overwrite {
+            let mut kept = Vec::new();
+            backup.check(|entry| kept.push(client.id(&entry.name)))?;
+            kept.sort_unstable();
+            // Deleting comes first, since the other keys may be what has filled the quota.
+            let deleted;
+            (deleted, has_unreadable) = delete_others(client, &mut loader, &kept)?;
+            note(format_args!("Deleted {} that the backup lacks.", count(deleted, "key")));
+            summary["deleted"] = deleted.into();
+        } else if self.merge {
+            backup.check(drop)?;
+        }
+
+        let (progress, mut expired, mut keys) = (Progress::new(), Expired::default(), 0);
+        for index in 0..backup.manifest.parts.len() {
+            for entry in backup.part(index)? {
+                expired.count(&entry);
+                match &present {
+                    None => loader.put(entry),
+                    Some(present) if present.find(client, &entry).is_some() => Ok(()),
+                    Some(_) => loader.put_if(entry, |held| held.is_none()),
+                }
+                .context(WRITE_FAILED)?;
+                progress.update(keys, || keys as f64 / backup.manifest.keys as f64);
+                keys += 1;
+            }
+            loader.drain().context(WRITE_FAILED)?;
+            ensure!(loader.take_refused().is_empty(), FOREIGN);
+        }
+        drop(progress);
+        backup.ensure_count(keys)?;
+        if has_unreadable {
+            // Such a record shows no name to delete it by. The puts may have replaced them all.
+            let mut rest = self.reading.scan(client, &std::env::temp_dir())?;
+            while rest.next().context("the backup's keys are restored")?.is_some() {}
+        }
+        expired.report(&mut summary);
+        backup.report("Restored", summary, global.json)
+    }
+
+    /// What an earlier run has put, unless every key is to be put again. In a namespace that was in
+    /// use, an equal value is no proof of such a put, and only a put outranks an application's write
+    /// whose outcome is still unknown.
+    fn present(&self, backup: &Archive, client: &Client) -> Result<Option<Present>> {
+        (!self.overwrite && !self.merge).then(|| Present::within(backup, client)).transpose()
+    }
+}
+
+/// Deletes the keys whose ids are not in `kept`, which is sorted. Returns how many there were, and
+/// whether it met an unreadable record.
+fn delete_others(client: &Client, loader: &mut Loader, kept: &[Id]) -> Result<(usize, bool)> {
+    let (mut scan, mut deleted) = (client.scan().skip_unreadable(), 0);
+    while let Some(Entry { name, .. }) = scan.wait_next().transpose()? {
+        if kept.binary_search(&client.id(&name)).is_err() {
+            loader.delete(name).context(WRITE_FAILED)?;
+            deleted += 1;
+        }
+    }
+    loader.drain().context(WRITE_FAILED)?;
+    Ok((deleted, scan.skipped() > 0))
 }
 
 /// The entries that a namespace holds, as sorted fingerprints.
@@ -50,37 +125,12 @@ impl Present {
         Ok(present)
     }
 
-    fn fingerprint(client: &Client, Entry { name, value, deadline }: &Entry) -> Id {
-        let mut hash = Sha256::new();
-        hash.update(borsh::to_vec(&(name, deadline)).expect("writing to memory can't fail"));
-        fingerprint(client, &hash.chain_update(value))
+    fn fingerprint(client: &Client, entry: &Entry) -> Id {
+        client.id(digest::of_entry(entry))
     }
 
     fn find(&self, client: &Client, entry: &Entry) -> Option<usize> {
         let any = Some(&self.0).filter(|all| !all.is_empty())?;
         any.binary_search(&Self::fingerprint(client, entry)).ok()
-    }
-}
-
-impl Restore {
-    pub(super) fn run(self, client: &Client, global: &Global) -> Result<()> {
-        let backup = self.opening.open(global)?;
-        // In a namespace that was in use, an equal value is no proof of an earlier run's put. Only a
-        // put outranks an application's write whose outcome is still unknown.
-        let present =
-            if self.overwrite { Present::default() } else { Present::within(&backup, client)? };
-        let (mut loader, progress, mut keys) = (Loader::new(client), Progress::new(), 0);
-        for index in 0..backup.manifest.parts.len() {
-            for entry in backup.part(index)? {
-                if present.find(client, &entry).is_none() {
-                    loader.put(entry).context(WRITE_FAILED)?;
-                }
-                progress.update(keys, || keys as f64 / backup.manifest.keys as f64);
-                keys += 1;
-            }
-            loader.drain().context(WRITE_FAILED)?;
-        }
-        drop(progress);
-        backup.finish(keys, "Restored", global.json)
     }
 }

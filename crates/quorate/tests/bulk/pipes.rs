@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::*;
 
 /// Runs a bash script in which `quorate` talks to `cluster`.
-fn shell(cluster: &TestCluster, script: &str) -> Output {
+pub fn shell(cluster: &TestCluster, script: &str) -> Output {
     let script = format!("quorate() {{ \"$0\" \"$@\"; }}\n{script}");
     let mut bash = Command::new("bash");
     bash.args(["-e", "-c", &script, env!("CARGO_BIN_EXE_quorate")]).current_dir(&cluster.dir);

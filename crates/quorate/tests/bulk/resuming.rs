@@ -83,7 +83,8 @@ fn an_import_never_succeeds_on_the_strength_of_an_earlier_run_that_was_undone() 
 
     interrupt_import(&cluster);
     client.put("k7", "newer").wait().unwrap();
-    let said = succeeds(quorate(&cluster, here, "import in --json"));
+    fails(quorate(&cluster, here, "import in"), "--keep-changes");
+    let said = succeeds(quorate(&cluster, here, "import in --keep-changes --json"));
     assert!(said.starts_with(r#"{"changed_since":1,"keys":10}"#), "{said}");
     assert_eq!(client.get("k7").wait().unwrap(), Some("newer".into()));
 }

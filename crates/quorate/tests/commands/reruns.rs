@@ -32,13 +32,14 @@ fn values<const N: usize>(dev: &Dev, keys: [&str; N]) -> [String; N] {
 #[test]
 fn a_resumed_import_keeps_later_writes_though_one_of_its_keys_has_expired() {
     let dev = Dev::start("--gateways 0");
-    let session = r#"{"key":"session","value":"s","expires_at_us":1000000}"#;
+    let session = r#"{"key":"session","value":"s","expires_at_us":1500000000000000}"#;
     write_lines(&dev, &[("balance", "100")], &format!("{session}\noops"));
     dev.run("import in").fails(2, "in:3");
     dev.run("cas balance 25 --expect 100").ok();
     let rest = r#"{"key":"last","value":"7"}"#;
     write_lines(&dev, &[("balance", "100")], &format!("{session}\n{rest}"));
-    assert_eq!(dev.run("import in --json").json()["changed_since"], 1);
+    dev.run("import in").fails(2, "(line 1) that an earlier run came to");
+    assert_eq!(dev.run("import in --keep-changes --json").json()["changed_since"], 1);
     assert_eq!(values(&dev, ["balance", "last"]), ["25", "7"]);
 }
 
@@ -51,7 +52,7 @@ fn a_resumed_import_stops_at_a_deleted_key_until_it_is_told_what_to_do() {
     dev.run("put balance 25").ok();
     dev.run("del session").ok();
     write_lines(&dev, &pairs, "");
-    dev.run("import in").fails(2, "(line 2); pass --keep-changes");
+    dev.run("import in").fails(2, "(line 1, 2) that an earlier run came to; pass --keep-changes");
     assert_eq!(values(&dev, ["balance", "session", "last"]), ["25", "", ""]);
     assert_eq!(dev.run("import in --keep-changes --json").json()["changed_since"], 2);
     assert_eq!(values(&dev, ["balance", "session", "last"]), ["25", "", "7"]);
@@ -65,41 +66,32 @@ fn a_resumed_import_puts_only_the_begun_keys_that_nobody_has_written_since() {
     dev.run("put old 1").ok();
     dev.run("put put-back 1").ok();
     // A reader's run ends at its first put, and the test makes the puts that a killed run got through.
-    dev.run(&format!("{} import in", reader(&dev))).fails(2, "a write failed");
+    dev.run(&format!("{} import in --overwrite", reader(&dev))).fails(2, "a write failed");
     keys[2..].iter().for_each(|key| _ = dev.run(&format!("put {key} 100")).ok());
     for write in ["cas swapped 25 --expect 100", "del deleted", "put put-back 1"] {
         dev.run(write).ok();
     }
-    dev.run("import in").fails(2, "(line 5, 6); pass --keep-changes");
-    assert_eq!(dev.run("import in --keep-changes --json").json()["changed_since"], 3);
+    dev.run("import in --overwrite").fails(2, "(line 4, 5, 6) that an earlier run came to");
+    assert_eq!(dev.run("import in --overwrite --keep-changes --json").json()["changed_since"], 3);
     assert_eq!(values(&dev, keys), ["100", "100", "100", "25", "", "1"]);
 }
 
+/// None of these is a put, but the key's new version could hide one.
 #[test]
-fn a_resumed_import_puts_the_keys_that_only_expired_or_were_settled_or_rotated() {
+fn a_resumed_import_stops_at_a_begun_key_that_expired_or_was_settled_or_rotated() {
     let rotate =
         "namespace rotate --owner cluster/client/dev.owner --keep cluster/client/dev.credential";
-    for meanwhile in ["expire k 1ms", "settle k", rotate] {
+    for meanwhile in [&["expire k 1ms"][..], &["settle k"], &[rotate], &[rotate, rotate]] {
         let dev = Dev::start("--gateways 0");
         write_lines(&dev, &[("k", "new")], "");
         dev.run("put k old").ok();
-        dev.run(&format!("{} import in", reader(&dev))).fails(2, "a write failed");
-        dev.run(meanwhile).ok();
-        let has_expired = || dev.run("get k").code == 1;
-        eventually("it has expired", || !meanwhile.starts_with("expire") || has_expired());
-        dev.run("import in").ok();
+        dev.run(&format!("{} import in --overwrite", reader(&dev))).fails(2, "a write failed");
+        meanwhile.iter().for_each(|line| _ = dev.run(line).ok());
+        dev.run("import in --overwrite").fails(2, "(line 1) that an earlier run came to");
+        fs::remove_file(dev.path("in.checkpoint")).unwrap();
+        dev.run("import in --overwrite").ok();
         assert_eq!(values(&dev, ["k"]), ["new"]);
     }
-}
-
-#[test]
-fn a_resumed_import_says_that_two_rotations_may_hide_that_it_put_nothing() {
-    let dev = Dev::start("--gateways 0");
-    write_lines(&dev, &[("k", "new")], "");
-    dev.run(&format!("{} import in", reader(&dev))).fails(2, "a write failed");
-    let files = "--owner cluster/client/dev.owner --keep cluster/client/dev.credential";
-    (0..2).for_each(|_| _ = dev.run(&format!("namespace rotate {files}")).ok());
-    dev.run("import in").fails(2, "never put if the data key has been rotated twice");
 }
 
 /// Starts a backup to `b`, and pauses it before it has read a key.
@@ -185,16 +177,23 @@ fn an_overwriting_restore_puts_a_key_that_already_has_its_value() {
     assert!(after.value == before.value && after.version != before.version);
 }
 
-/// Nothing tells the undoing from an application that has written the same value since.
 #[test]
-#[should_panic(expected = "the import succeeded without its line")]
-fn known_issue_a_resumed_import_leaves_a_key_whose_old_value_was_put_back() {
+fn a_restore_does_not_replace_a_key_that_is_written_after_its_check() {
+    let dev = half_restored();
+    let meanwhile = ["expire session 1ms", "put balance 250"];
+    let (succeeded, said) = restore_around(&dev, "b/part-000002.age", &meanwhile);
+    assert!(!succeeded && said.contains("--overwrite"), "{said}");
+    assert_eq!(values(&dev, ["balance"]), ["250"]);
+}
+
+#[test]
+fn a_resumed_import_stops_at_a_key_whose_old_value_was_put_back() {
     let dev = Dev::start("--gateways 0");
     dev.run("put k old").ok();
     write_lines(&dev, &[("k", "new")], "oops");
-    dev.run("import in").fails(2, "in:2");
+    dev.run("import in --overwrite").fails(2, "in:2");
     dev.run("put k old").ok();
     write_lines(&dev, &[("k", "new"), ("last", "7")], "");
-    let has_stopped = dev.run("import in").code != 0;
-    assert!(has_stopped || values(&dev, ["k"]) == ["new"], "the import succeeded without its line");
+    dev.run("import in --overwrite").fails(2, "(line 1) that an earlier run came to");
+    assert_eq!(values(&dev, ["k", "last"]), ["old", ""]);
 }

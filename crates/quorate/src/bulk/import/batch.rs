@@ -3,14 +3,9 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
-use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_client::{Client, Entry, Version, Versioned};
-use quorate_protocol::record::Id;
-use sha2::{Digest, Sha256};
+use quorate_client::Entry;
 
 use super::input::Input;
-use super::reads::read_each;
-use crate::bulk::checkpoint::fingerprint;
 
 /// A batch ends once it has this many lines or bytes.
 const LINES: usize = 1 << 15;
@@ -22,16 +17,7 @@ pub(super) struct Batch {
     /// The number of each entry's line.
     pub(super) numbers: Vec<u64>,
     /// How many entries there were, counting the replaced ones.
-    pub(super) count: u64,
-}
-
-/// What a key held at one time.
-#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Held {
-    /// Absent if the record is unreadable.
-    pub(super) version: Option<Version>,
-    /// The fingerprint of the value, if there is one.
-    pub(super) value: Option<Id>,
+    pub(super) count: usize,
 }
 
 impl Batch {
@@ -51,21 +37,10 @@ impl Batch {
                 break Ok(true);
             }
         };
-        let (count, mut later) = (lines.len() as u64, HashSet::new());
+        let (count, mut later) = (lines.len(), HashSet::new());
         lines.reverse();
         lines.retain(|(entry, _)| later.insert(entry.name.clone()));
         let (entries, numbers) = lines.into_iter().rev().unzip();
         (Self { entries, numbers, count }, goes_on)
-    }
-
-    /// What each entry's key holds now.
-    pub(super) fn held(&self, client: &Client) -> Result<Vec<Held>> {
-        let describe = |read: Option<Versioned>| {
-            read.map_or_else(Held::default, |Versioned { value, version, .. }| Held {
-                version: Some(version),
-                value: value.map(|value| fingerprint(client, &Sha256::new_with_prefix(value))),
-            })
-        };
-        read_each(client, &self.entries).map(|read| Ok(describe(read?.1))).collect()
     }
 }

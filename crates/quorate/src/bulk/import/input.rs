@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::{Client, Entry};
 use quorate_protocol::record::Id;
@@ -12,6 +12,19 @@ use sha2::{Digest, Sha256};
 
 use crate::bulk::checkpoint::fingerprint;
 use crate::bulk::lines::{self, Decoder};
+
+/// September 2001. A time of our day in seconds or milliseconds is less, and no export has one that is.
+const EARLIEST_DEADLINE: u64 = 10u64.pow(15);
+
+fn check_deadline(entry: Option<Entry>) -> Result<Option<Entry>> {
+    let deadline = entry.as_ref().and_then(|entry| entry.deadline);
+    ensure!(
+        deadline.is_none_or(|deadline| deadline >= EARLIEST_DEADLINE),
+        "`expires_at_us` counts microseconds since 1970, and this one is before 2002. Convert \
+         seconds and milliseconds, and leave the field out for a key that never expires"
+    );
+    Ok(entry)
+}
 
 /// Stands for the first lines of a file.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -62,7 +75,8 @@ impl Input {
     /// The next entry that is not after line `last`. A line with a mistake is not counted.
     pub(super) fn next(&mut self, last: u64) -> Result<Option<Entry>> {
         while self.lines < last && self.read()? {
-            let entry = self.decoder.decode(&self.line).with_context(|| self.place())?;
+            let entry = self.decoder.decode(&self.line).and_then(check_deadline);
+            let entry = entry.with_context(|| self.place())?;
             self.count();
             if entry.is_some() {
                 return Ok(entry);

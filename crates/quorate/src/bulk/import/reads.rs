@@ -3,67 +3,69 @@
 use std::iter;
 
 use anyhow::{Context, Result};
-use quorate_client::{Client, Content, Entry, Pending, Versioned};
+use quorate_client::{Client, Content, Entry, Error, Pending, Version, Versioned};
 use quorate_protocol::composite::MAX_BYTES;
+
+use crate::bulk::digest::{self, Digest};
 
 /// How many keys are read at once at first, and at most.
 const FIRST_ROUND: usize = 16;
 const MAX_ROUND: usize = 2048;
 
-/// What a read of a key gives.
-pub(super) trait Read: Sized {
-    fn start(client: &Client, name: &[u8]) -> Pending<Self>;
-    fn bytes(&self) -> usize;
+const READ_FAILED: &str = "can't read what the namespace holds; run the command again to go on";
+
+/// What a key held when it was read.
+#[derive(Clone, Copy)]
+pub(super) enum Held {
+    Absent(Version),
+    Value(Version, Digest),
+    Unreadable,
 }
 
-impl Read for Option<Content> {
-    fn start(client: &Client, name: &[u8]) -> Pending<Self> {
-        client.get_content(name)
+impl Held {
+    pub(super) fn version(self) -> Option<Version> {
+        match self {
+            Self::Absent(version) | Self::Value(version, _) => Some(version),
+            Self::Unreadable => None,
+        }
     }
 
-    fn bytes(&self) -> usize {
-        self.as_ref().map_or(0, |content| content.bytes.len())
+    pub(super) fn digest(self) -> Option<Digest> {
+        if let Self::Value(_, digest) = self { Some(digest) } else { None }
+    }
+
+    fn of(name: &[u8], read: Result<Versioned, Error>) -> Result<Self> {
+        let Versioned { value, deadline, version, .. } = match read {
+            Err(error) if error.reason().is_unreadable_record() => return Ok(Self::Unreadable),
+            read => read.context(READ_FAILED)?,
+        };
+        let Some(value) = value else { return Ok(Self::Absent(version)) };
+        let content = Content { deadline, ..Content::string(&value[..]) };
+        Ok(Self::Value(version, digest::of(name, content)))
     }
 }
 
-impl Read for Versioned {
-    fn start(client: &Client, name: &[u8]) -> Pending<Self> {
-        client.get_versioned(name)
-    }
-
-    fn bytes(&self) -> usize {
-        self.value.as_ref().map_or(0, Vec::len)
-    }
-}
-
-/// Each entry, in order, with what its key holds. That is `None` if its record is unreadable.
-pub(super) fn read_each<'a, T: Read>(
-    client: &Client,
-    mut entries: &'a [Entry],
-) -> impl Iterator<Item = Result<(&'a Entry, Option<T>)>> {
+/// What each entry's key holds now.
+pub(super) fn read_all(client: &Client, mut entries: &[Entry]) -> Result<Vec<Held>> {
     let mut size = FIRST_ROUND;
     let rounds = iter::from_fn(move || {
         let round = entries.split_off(..size.min(entries.len())).filter(|r| !r.is_empty())?;
-        let reads = Vec::from_iter(round.iter().map(|entry| T::start(client, &entry.name)));
+        let reads = Vec::from_iter(round.iter().map(|entry| client.get_versioned(&entry.name)));
         let reads = Vec::from_iter(reads.into_iter().map(Pending::wait));
-        let largest = reads.iter().flatten().map(T::bytes).max().unwrap_or(0);
+        let values = reads.iter().flatten().filter_map(|read| read.value.as_ref());
+        let largest = values.map(Vec::len).max().unwrap_or(0);
         let served = reads.iter().filter(|read| !is_refused(read)).count();
         size = if served < size { served } else { 2 * size };
         size = size.min(MAX_BYTES / largest.max(1)).clamp(1, MAX_ROUND);
         Some(round.iter().zip(reads))
     });
-    rounds.flatten().map(|(entry, read)| {
+    let describe = |(Entry { name, .. }, read): (&Entry, _)| {
         // The round may have been too large. Nothing else is in flight now.
-        let read = if is_refused(&read) { T::start(client, &entry.name).wait() } else { read };
-        match read {
-            Err(error) if error.reason().is_unreadable_record() => Ok((entry, None)),
-            read => Ok((entry, Some(read.context(READ_FAILED)?))),
-        }
-    })
+        Held::of(name, if is_refused(&read) { client.get_versioned(name).wait() } else { read })
+    };
+    rounds.flatten().map(describe).collect()
 }
 
-const READ_FAILED: &str = "can't read what the namespace holds; run the command again to go on";
-
-fn is_refused<T>(read: &Result<T, quorate_client::Error>) -> bool {
-    read.as_ref().is_err_and(quorate_client::Error::is_retryable)
+fn is_refused(read: &Result<Versioned, Error>) -> bool {
+    read.as_ref().is_err_and(Error::is_retryable)
 }

@@ -1,25 +1,27 @@
 //! Decides what a resumed import may still put.
 //!
-//! An import replaces what a key held before it, and nothing that was written after its own put.
-//! So before it puts a batch, it notes in its checkpoint what the batch's keys hold.
+//! An import replaces nothing that was written after it came to a key, even with `--overwrite`. So
+//! before it puts a batch, it notes the versions of the batch's keys in its checkpoint.
 
 use std::collections::HashMap;
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_client::{Client, Entry};
+use quorate_client::{Client, Entry, Version};
+use quorate_protocol::client::CLOCK_TOLERANCE;
 use quorate_protocol::record::Id;
+use quorate_protocol::time::Now;
 
-use super::batch::{Batch, Held};
-use super::compare::{Found, compare};
+use super::batch::Batch;
 use super::input::{Input, Prefix};
-use crate::output::{count, note};
+use super::reads::{Held, read_all};
+use super::writer::{Step, Writer, show_keys};
+use crate::bulk::digest;
+use crate::output::note;
 
 /// An import can't resume once this many of its keys have changed. It bounds memory.
 const MAX_CHANGED: usize = 1 << 20;
-/// How many lines an error names.
-const SHOWN: usize = 10;
 
 /// An import's checkpoint. Lines after `begun` may be edited between runs.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -28,36 +30,14 @@ pub(super) struct State {
     pub(super) saved: u64,
     /// Those lines, and one batch of which any may have been put.
     pub(super) begun: Prefix,
-    /// What the keys of that batch held before.
-    pub(super) before: Vec<Held>,
+    /// The versions that the keys of that batch had before. An unreadable record has none.
+    pub(super) before: Vec<Option<Version>>,
 }
 
-/// A key that does not hold what its line says, and was written after the import came to it.
-struct Change {
-    line: u64,
-    /// The key is absent, or holds what it held before. An application may have done that, or
-    /// somebody may have undone the import, or the line may never have been put.
-    is_unexplained: bool,
-}
-
-/// The keys that the import leaves alone.
+/// The keys that differ from their lines, and may have been written since the import came to them,
+/// each with its line. The import leaves them alone.
 #[derive(Default)]
-pub(super) struct Changes(HashMap<Id, Change>);
-
-/// Where a resumed import goes on.
-pub(super) struct Resumed {
-    /// The file, after the lines that were begun.
-    pub(super) input: Input,
-    /// The begun lines that were not put.
-    pub(super) unput: Vec<Entry>,
-    pub(super) changes: Changes,
-}
-
-impl Resumed {
-    pub(super) fn at_start(input: Input) -> Self {
-        Self { input, unput: Vec::new(), changes: Changes::default() }
-    }
-}
+pub(super) struct Changes(HashMap<Id, u64>);
 
 impl Changes {
     pub(super) fn len(&self) -> usize {
@@ -67,33 +47,15 @@ impl Changes {
     pub(super) fn contains(&self, client: &Client, name: &[u8]) -> bool {
         !self.0.is_empty() && self.0.contains_key(&client.id(name))
     }
+}
 
-    /// Notes a key's line. Only its last line says what it should hold.
-    fn set(&mut self, id: Id, change: Option<Change>) -> Result<()> {
-        match change {
-            Some(change) => _ = self.0.insert(id, change),
-            None => _ = self.0.remove(&id),
-        }
-        ensure!(self.len() <= MAX_CHANGED, "over {MAX_CHANGED} imported keys have other values");
-        Ok(())
-    }
-
-    fn ensure_explained(&self) -> Result<()> {
-        let unexplained = self.0.values().filter(|change| change.is_unexplained);
-        let mut lines = Vec::from_iter(unexplained.map(|change| change.line));
-        lines.sort_unstable();
-        if !lines.is_empty() {
-            let shown = Vec::from_iter(lines.iter().take(SHOWN).map(u64::to_string)).join(", ");
-            bail!(
-                "{} that an earlier run came to may have been deleted or put back since, or never \
-                 put if the data key has been rotated twice (line {shown}{}); pass --keep-changes \
-                 to leave such keys as they are",
-                count(lines.len(), "key"),
-                if lines.len() > SHOWN { " and more" } else { "" },
-            );
-        }
-        Ok(())
-    }
+/// Where a resumed import goes on.
+pub(super) struct Resumed {
+    /// The file, after the lines that were begun.
+    pub(super) input: Input,
+    /// The batch that was begun, and what is left to do for each of its entries.
+    pub(super) begun: (Batch, Vec<Step>),
+    pub(super) changes: Changes,
 }
 
 /// Compares the lines that `state` covers with the namespace. It writes nothing.
@@ -101,17 +63,19 @@ pub(super) fn resume(
     client: &Client,
     path: &Path,
     state: State,
-    keep_changes: bool,
+    writer: &mut Writer,
 ) -> Result<Resumed> {
     let is_unchanged = Input::open(path)?.starts_with(client, &state.begun)?;
     ensure!(is_unchanged, "it has changed at or before line {}", state.begun.lines);
-    let (mut input, mut changes) = (Input::open(path)?, Changes::default());
+    let mut input = Input::open(path)?;
+    let mut review = Review { client, changes: Changes::default(), is_clock_checked: false };
     while input.lines < state.saved {
         let (batch, goes_on) = Batch::read(&mut input, state.saved);
-        for (compared, &line) in compare(client, &batch.entries).zip(&batch.numbers) {
-            let (entry, found) = compared?;
-            let change = Change { line, is_unexplained: found == Found::Absent };
-            changes.set(client.id(&entry.name), (found != Found::Same).then_some(change))?;
+        for (index, held) in read_all(client, &batch.entries)?.into_iter().enumerate() {
+            let entry = &batch.entries[index];
+            if !review.is_imported(entry, held, writer)? {
+                review.note_change(entry, batch.numbers[index])?;
+            }
         }
         if !goes_on? {
             break;
@@ -122,26 +86,62 @@ pub(super) fn resume(
     goes_on?;
     let is_whole = input.prefix(client) == state.begun && batch.entries.len() == state.before.len();
     ensure!(is_whole, "it changed while it was being read");
-    let (now, mut unput) = (batch.held(client)?, Vec::new());
-    for (index, compared) in compare(client, &batch.entries).enumerate() {
-        let (entry, found) = compared?;
-        let (id, before, now) = (client.id(&entry.name), &state.before[index], &now[index]);
-        let is_unexplained = found == Found::Absent || now.value == before.value;
-        // An expiry, a settle and a rotation change a version too, but none of them is a put.
-        let versions = now.version.zip(before.version);
-        let is_unput =
-            is_unexplained && versions.is_some_and(|(now, was)| now.has_no_put_since(&was, client));
-        if found == Found::Same {
-            changes.set(id, None)?;
-        } else if now != before && !is_unput {
-            changes.set(id, Some(Change { line: batch.numbers[index], is_unexplained }))?;
-        } else if !changes.contains(client, &entry.name) {
-            unput.push(entry.clone());
+    let mut steps = vec![Step::Leave; batch.entries.len()];
+    for (index, held) in read_all(client, &batch.entries)?.into_iter().enumerate() {
+        let entry = &batch.entries[index];
+        if review.is_imported(entry, held, writer)? {
+            continue;
+        }
+        if held.version() != state.before[index] || review.changes.contains(client, &entry.name) {
+            review.note_change(entry, batch.numbers[index])?;
+        } else {
+            steps[index] = match (writer.step(entry, held), held) {
+                (Step::Always, Held::Absent(_) | Held::Value(..)) => Step::IfHolds(held.digest()),
+                (step, _) => step,
+            };
         }
     }
-    if !keep_changes {
-        changes.ensure_explained()?;
-    }
+
+    let Review { changes, .. } = review;
+    ensure!(
+        changes.0.is_empty() || writer.policy.keep_changes,
+        "the namespace differs from the file in {} that an earlier run came to; pass \
+         --keep-changes to leave such keys as they are",
+        show_keys(changes.0.values().copied().collect()),
+    );
     note(format_args!("Resuming after line {}.", state.saved));
-    Ok(Resumed { input, unput, changes })
+    Ok(Resumed { input, begun: (batch, steps), changes })
+}
+
+/// Goes through the lines that earlier runs came to, so that no import takes those on trust.
+struct Review<'a> {
+    client: &'a Client,
+    changes: Changes,
+    is_clock_checked: bool,
+}
+
+impl Review<'_> {
+    /// Whether the key holds the entry, or nothing if the entry has expired. Only a key's last line
+    /// says what it should hold, so this forgets any change that an earlier line showed.
+    fn is_imported(&mut self, entry: &Entry, held: Held, writer: &mut Writer) -> Result<bool> {
+        let has_expired = entry.deadline.is_some_and(|at| at <= Now::read().wall + CLOCK_TOLERANCE);
+        if has_expired && matches!(held, Held::Absent(_)) {
+            // This fails if the machine's clock is far from the replicas'.
+            if !std::mem::replace(&mut self.is_clock_checked, true) {
+                self.client.times(&entry.name).wait()?;
+            }
+        } else if held.digest() != Some(digest::of_entry(entry)) {
+            return Ok(false);
+        }
+        self.changes.0.remove(&self.client.id(&entry.name));
+        writer.note_own(entry);
+        Ok(true)
+    }
+
+    fn note_change(&mut self, entry: &Entry, line: u64) -> Result<()> {
+        self.changes.0.insert(self.client.id(&entry.name), line);
+        let is_few = self.changes.len() <= MAX_CHANGED;
+        ensure!(is_few, "over {MAX_CHANGED} imported keys have other values");
+        Ok(())
+    }
 }

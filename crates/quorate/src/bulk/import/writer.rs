@@ -1,0 +1,138 @@
+//! Decides which of a batch's lines an import may put, and puts them.
+
+use std::collections::HashSet;
+
+use anyhow::{Context, Result, bail};
+use quorate_client::{Client, Entry, Loader};
+use quorate_protocol::record::Id;
+
+use super::batch::Batch;
+use super::reads::Held;
+use crate::bulk::WRITE_FAILED;
+use crate::bulk::digest::{self, Digest};
+use crate::bulk::expired::Expired;
+use crate::output::count;
+
+/// How many of its own values an import remembers, which is as many as fit in about 140 MB.
+const MAX_OWN: usize = 7_000_000;
+/// How many lines an error names.
+const SHOWN: usize = 10;
+
+/// What to do with a key that holds something other than its line.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub(super) struct Policy {
+    /// Replace the values that keys already hold
+    #[arg(long)]
+    overwrite: bool,
+    /// Leave a key as it is if it holds another value, or has changed since an earlier run came to it
+    #[arg(long)]
+    pub(super) keep_changes: bool,
+}
+
+/// When a line is put.
+#[derive(Clone, Copy)]
+pub(super) enum Step {
+    Always,
+    /// Only while its key holds this. `None` stands for an absent key.
+    IfHolds(Option<Digest>),
+    /// Its key holds it already.
+    Done,
+    /// This run has nothing to do with it, since an earlier one came to its key.
+    Leave,
+    /// Its key holds a value that the import may not replace.
+    Conflict,
+}
+
+pub(super) struct Writer<'a> {
+    client: &'a Client,
+    loader: Loader,
+    pub(super) policy: Policy,
+    /// The values that it has put. A later line of the same key may replace one.
+    own: HashSet<Id>,
+    /// How many lines it has imported, and how many conflicts it has left.
+    pub(super) imported: usize,
+    pub(super) left: usize,
+    pub(super) expired: Expired,
+}
+
+impl<'a> Writer<'a> {
+    pub(super) fn new(client: &'a Client, policy: Policy) -> Self {
+        let (loader, own, expired) = (Loader::new(client), HashSet::new(), Expired::default());
+        Self { client, loader, policy, own, imported: 0, left: 0, expired }
+    }
+
+    /// Notes a value that this import has put, in this run or an earlier one.
+    pub(super) fn note_own(&mut self, entry: &Entry) {
+        if !self.policy.overwrite && self.own.len() < MAX_OWN {
+            self.own.insert(self.client.id(digest::of_entry(entry)));
+        }
+    }
+
+    pub(super) fn step(&self, entry: &Entry, held: Held) -> Step {
+        match held {
+            // Even an equal value is put, to outrank any write whose outcome is still unknown.
+            _ if self.policy.overwrite => Step::Always,
+            Held::Absent(_) => Step::IfHolds(None),
+            Held::Value(_, held) if held == digest::of_entry(entry) => Step::Done,
+            Held::Value(_, held) if self.own.contains(&self.client.id(held)) => {
+                Step::IfHolds(Some(held))
+            }
+            Held::Value(..) | Held::Unreadable => Step::Conflict,
+        }
+    }
+
+    /// Fails if any step is a conflict that the user has not allowed for.
+    pub(super) fn check(&mut self, batch: &Batch, steps: &[Step]) -> Result<()> {
+        let lines = steps.iter().zip(&batch.numbers);
+        let conflicts = lines.filter(|(step, _)| matches!(step, Step::Conflict));
+        self.note_conflicts(conflicts.map(|(_, &line)| line).collect())
+    }
+
+    /// Takes each entry's step, and returns once all are saved.
+    pub(super) fn put(&mut self, batch: Batch, steps: Vec<Step>) -> Result<()> {
+        let names = Vec::from_iter(batch.entries.iter().map(|entry| entry.name.clone()));
+        let left = steps.iter().filter(|step| matches!(step, Step::Leave | Step::Conflict)).count();
+        for (entry, step) in batch.entries.into_iter().zip(steps) {
+            let expected = match step {
+                Step::Done | Step::Leave | Step::Conflict => continue,
+                Step::Always => None,
+                Step::IfHolds(expected) => Some(expected),
+            };
+            self.expired.count(&entry);
+            self.note_own(&entry);
+            let name = entry.name.clone();
+            match expected {
+                None => self.loader.put(entry),
+                Some(expected) => self.loader.put_if(entry, move |held| {
+                    held.map(|held| digest::of(&name, held.borrowed())) == expected
+                }),
+            }
+            .context(WRITE_FAILED)?;
+        }
+        self.loader.drain().context(WRITE_FAILED)?;
+        let refused: HashSet<_> = self.loader.take_refused().into_iter().collect();
+        self.imported += batch.count - left - refused.len();
+        let lines = names.iter().zip(batch.numbers).filter(|(name, _)| refused.contains(*name));
+        self.note_conflicts(lines.map(|(_, line)| line).collect())
+    }
+
+    fn note_conflicts(&mut self, lines: Vec<u64>) -> Result<()> {
+        self.left += lines.len();
+        if !lines.is_empty() && !self.policy.keep_changes {
+            bail!(
+                "the namespace holds other values for {}; pass --overwrite to replace them, or \
+                 --keep-changes to leave them",
+                show_keys(lines)
+            );
+        }
+        Ok(())
+    }
+}
+
+/// "2 keys (line 5, 6)".
+pub(super) fn show_keys(mut lines: Vec<u64>) -> String {
+    lines.sort_unstable();
+    let shown = Vec::from_iter(lines.iter().take(SHOWN).map(u64::to_string)).join(", ");
+    let more = if lines.len() > SHOWN { " and more" } else { "" };
+    format!("{} (line {shown}{more})", count(lines.len(), "key"))
+}
