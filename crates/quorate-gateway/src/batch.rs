@@ -2,15 +2,16 @@
 
 use std::sync::{Mutex, MutexGuard};
 
-use quorate_protocol::client::Times;
 use smallvec::SmallVec;
 
 use crate::action::{Action, Cell, Value};
 use crate::budget::{Account, Reservation};
 use crate::reading::Reading;
+use crate::resp::Reply;
 
 /// Each action, and whether it belongs to the connection's oldest command.
 pub(crate) type Actions = SmallVec<[(Action, bool); 1]>;
+pub(crate) type Replies = SmallVec<[Reply; 1]>;
 
 /// A value's size is known only once it has been read. So a batch applies its actions only as far as
 /// their replies fit, and reserves that room before anything is written.
@@ -23,9 +24,8 @@ pub(crate) struct Batch {
 }
 
 struct Applied {
-    actions: usize,
-    times: Option<Times>,
-    replies: Reservation,
+    replies: Replies,
+    room: Reservation,
 }
 
 impl Batch {
@@ -39,11 +39,7 @@ impl Batch {
             actions,
             must_write,
             reading,
-            applied: Mutex::new(Applied {
-                actions: 0,
-                times: None,
-                replies: account.reservation(),
-            }),
+            applied: Mutex::new(Applied { replies: Replies::new(), room: account.reservation() }),
         }
     }
 
@@ -54,26 +50,31 @@ impl Batch {
 
     /// What the actions that fit make of `found`. Only the last call counts.
     pub(crate) fn apply(&self, found: Option<Value>) -> Cell {
-        let Applied { actions, times, replies } = &mut *self.applied();
-        *times = self.reading.as_ref().map(Reading::now);
-        let mut cell = Cell::new(found, *times);
-        replies.clear();
-        *actions = 0;
-        for (action, is_oldest) in &self.actions {
-            if !replies.grow(cell.reply_size(action), *is_oldest) {
-                break;
+        let Applied { replies, room } = &mut *self.applied();
+        let (times, mut actions) = (self.reading.as_ref().map(Reading::now), &self.actions[..]);
+        // A reply's size is known only once its action has changed the cell. So if one does not fit,
+        // those before it run again.
+        'run: loop {
+            let mut cell = Cell::new(found.clone(), times);
+            replies.clear();
+            room.clear();
+            for (action, is_oldest) in actions {
+                let reply = action.apply(&mut cell);
+                if !room.grow(action.room_for(&reply), *is_oldest) {
+                    actions = &actions[..replies.len()];
+                    continue 'run;
+                }
+                replies.push(reply);
             }
-            cell.apply(action);
-            *actions += 1;
+            return cell;
         }
-        cell
     }
 
-    /// Gives the reserved room to `account`, and returns how many actions were applied, and when.
-    pub(crate) fn conclude(&self, account: &mut Account) -> (usize, Option<Times>) {
+    /// Gives the reserved room to `account`, and returns the replies of the actions that were applied.
+    pub(crate) fn conclude(&self, account: &mut Account) -> Replies {
         let mut applied = self.applied();
-        account.adopt(&mut applied.replies);
-        (applied.actions, applied.times)
+        account.adopt(&mut applied.room);
+        std::mem::take(&mut applied.replies)
     }
 
     fn applied(&self) -> MutexGuard<'_, Applied> {

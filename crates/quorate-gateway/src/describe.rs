@@ -1,6 +1,7 @@
 //! What the gateway says about itself: COMMAND, CONFIG GET and INFO.
 
 use bytes::Bytes;
+use quorate_commands::Keys;
 use quorate_protocol::record::MAX_VALUE;
 use wildmatch::WildMatch;
 
@@ -65,28 +66,33 @@ fn keys(words: &[Bytes]) -> Reply {
         _ if !command.accepts(words.len()) => {
             return Reply::error("Invalid number of arguments specified for command");
         }
-        Handler::Key(_) => &arguments[..1],
-        _ => arguments,
+        Handler::Data(spec) => spec.keys_of(arguments),
+        _ => Ok(arguments.into()),
     };
-    let step = if let Handler::Pairs(_) = command.handler { 2 } else { 1 };
-    Reply::Array(keys.iter().step_by(step).cloned().map(Reply::Bulk).collect())
+    match keys {
+        Ok(keys) => Reply::Array(keys.iter().cloned().map(Reply::Bulk).collect()),
+        Err(_) => Reply::error("Invalid arguments specified for command"),
+    }
 }
 
 /// Name, arity, flags, first key, last key and step, then four sets that are empty here.
 fn entry(command: &Command) -> Reply {
     let (keys, is_read) = match &command.handler {
-        // Only a command that takes nothing after its key may be a read.
-        Handler::Key(parse) => {
-            ([1, 1, 1], Some(command.arity == 2 && parse(&[]).is_ok_and(|it| it.is_read())))
+        Handler::Data(spec) => {
+            let keys = match spec.keys {
+                Keys::One => [1, 1, 1],
+                Keys::All => [1, -1, 1],
+                Keys::Pairs => [1, -1, 2],
+            };
+            (keys, Some(spec.is_read()))
         }
-        Handler::Keys(action, _) => ([1, -1, 1], Some(action.is_read())),
-        Handler::Pairs(_) => ([1, -1, 2], Some(false)),
+        Handler::Remedy(_) => ([1, 1, 1], Some(false)),
         Handler::Session(_) if command.name == "watch" => ([1, -1, 1], None),
         Handler::Session(_) | Handler::Local(_) => ([0, 0, 0], None),
     };
     // Clients and proxies go by these flags to route a command, or to send it again.
     let flag = is_read.map(|is_read| if is_read { "readonly" } else { "write" });
-    let flags = Reply::Set(flag.into_iter().map(Reply::Status).collect());
+    let flags = Reply::Set(flag.into_iter().map(Reply::status).collect());
     let mut fields = vec![Reply::text(command.name), Reply::Integer(command.arity), flags];
     fields.extend(keys.map(Reply::Integer));
     fields.resize(10, Reply::Set(Vec::new()));
@@ -117,8 +123,11 @@ pub(crate) fn config(arguments: &[Bytes]) -> Reply {
     let show = |(name, value): (&'static str, String)| {
         let word = &asked[patterns.iter().position(|pattern| pattern.matches(name))?];
         // A name that is spelled out comes back as it was spelled.
-        let name =
-            if is(word, name) { word.escape_ascii().to_string().into() } else { name.into() };
+        let name = if is(word, name) {
+            Reply::Bulk(Bytes::copy_from_slice(word))
+        } else {
+            Reply::text(name)
+        };
         Some((name, Reply::Bulk(value.into())))
     };
     Reply::Map(settings.into_iter().filter_map(show).collect())

@@ -387,18 +387,17 @@ impl<S: Store> Lanes<S> {
         if !matches!(run.method, Method::Get) && self.unsettled.len() < MAX_UNSETTLED {
             self.unsettled.remove(&self.steps[first].lane);
         }
-        let (mut applied, times) = match run.batch.map(|batch| batch.conclude(account)) {
-            Some((actions, times)) => (Some(0..actions), times),
-            None => (None, self.steps[first].reading.as_ref().map(|reading| reading.now())),
-        };
+        let mut applied = run.batch.map(|batch| batch.conclude(account).into_iter());
+        let times = self.steps[first].reading.as_ref().map(|reading| reading.now());
         let (mut cell, mut next) = (Cell::new(found, times), Some(first));
         while let Some(id) = next.filter(|id| *id <= run.last) {
             let (action, is_oldest) = (&self.steps[id].action, id < run.oldest_end);
-            let fits = match &mut applied {
-                Some(applied) => applied.next().is_some(),
-                None => account.take(cell.reply_size(action), is_oldest),
+            let reply = match &mut applied {
+                Some(replies) => replies.next(),
+                None => Some(action.apply(&mut cell))
+                    .filter(|reply| account.take(action.room_for(reply), is_oldest)),
             };
-            if !fits {
+            let Some(reply) = reply else {
                 self.release(id, run.last);
                 if is_oldest {
                     self.no_room_before = self.no_room_before.max(run.oldest_end);
@@ -406,8 +405,7 @@ impl<S: Store> Lanes<S> {
                     self.deadlines.hold_back(self.steps.ids().end);
                 }
                 break;
-            }
-            let reply = cell.apply(action);
+            };
             let step = &mut self.steps[id];
             (step.provenance, step.found_bytes) = (provenance, found_bytes);
             step.ticket.iter().for_each(|ticket| ticket.confirm());

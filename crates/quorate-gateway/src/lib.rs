@@ -28,7 +28,6 @@ mod command;
 mod connection;
 mod deadlines;
 mod describe;
-mod expiry;
 mod forward;
 mod guesses;
 mod heartbeat;

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::budget::Account;
 use crate::call::Call;
-use crate::command::{Gather, Work};
+use crate::command::{Gather, Work, may_tear};
 use crate::deadlines::Arrival;
 use crate::lanes::{Lanes, NO_ROOM};
 use crate::library::Library;
@@ -123,7 +123,7 @@ impl<S: Store> Pipeline<S> {
         }
         let Plan { command, sender, mut work } = plan;
         let mut more = match &work {
-            Ok(Work::Each { keys, gather, .. }) if gather.may_tear(keys) => {
+            Ok(Work::Each { keys, gather, .. }) if may_tear(*gather, keys) => {
                 2 * keys.len() * OVERHEAD
             }
             Ok(Work::Each { keys, .. }) => keys.len() * OVERHEAD,
@@ -142,8 +142,7 @@ impl<S: Store> Pipeline<S> {
                 let arrived =
                     self.lanes.deadlines.arrived(arrival, action.is_read(), action.is_blind());
                 keys.iter().for_each(|key| self.lanes.push(key, action.clone(), arrived));
-                let may_tear = gather.may_tear(keys);
-                let mend = may_tear.then(|| {
+                let mend = may_tear(gather, keys).then(|| {
                     let mend = Mend {
                         keys: keys.into(),
                         wants_values: action.returns_value(),

@@ -1,14 +1,15 @@
 //! A connection's own state: its handshake, and whether it may run commands.
 
+use std::borrow::Cow;
 use std::fmt::Display;
 
 use bytes::Bytes;
+use quorate_commands::{Effect, too_distant};
 
 use crate::action::Action;
 use crate::call::Call;
 use crate::command::{self, COMMANDS, Command, Gather, Handler, Work, check_keys, is};
 use crate::describe::{REDIS_VERSION, unknown_subcommand};
-use crate::expiry::too_distant;
 use crate::guesses::{Guess, Source};
 use crate::library::{Library, UNSUPPORTED};
 use crate::resp::{Protocol, Reply, integer, quote};
@@ -170,7 +171,7 @@ impl Session {
         }
         if self.in_transaction && !matches!(name, "exec" | "discard" | "quit" | "reset") {
             return Err(match self.queue(command, arguments) {
-                Ok(()) => Reply::Status("QUEUED"),
+                Ok(()) => Reply::status("QUEUED"),
                 Err(error) => self.refuse(error),
             });
         }
@@ -190,13 +191,16 @@ impl Session {
                 Err(error)
             }
             Handler::Session(begin) => begin(self, arguments).map(Work::Call),
-            Handler::Key(parse) => each(&arguments[..1], parse(&arguments[1..])?, Gather::Only),
-            Handler::Keys(action, gather) => each(arguments, action.clone(), *gather),
-            Handler::Pairs(if_absent) => {
-                let mut transaction = Box::new(Transaction::default());
-                transaction.is_bare = true;
-                transaction.add_pairs(pairs(command, arguments)?, *if_absent);
-                transaction.check_size().map(|()| Work::Call(Call::Transact(transaction)))
+            Handler::Remedy(action) => each(arguments, action.clone(), Gather::Only),
+            Handler::Data(spec) => {
+                let command = spec.parse(arguments, rand::random())?;
+                match (command.keys, command.effect) {
+                    (Cow::Borrowed(keys), Effect::Each(action, gather)) => {
+                        Ok(Work::Each { keys, action: Action::Apply(action), gather })
+                    }
+                    (keys, effect) => Transaction::bare(&keys, effect)
+                        .map(|it| Work::Call(Call::Transact(it.into()))),
+                }
             }
         }
     }
@@ -230,35 +234,24 @@ impl Session {
         self.transaction.check_size()?;
         // A word is a slice of the input, all of which it would keep in memory.
         let arguments = &Vec::from_iter(arguments.iter().map(|word| Bytes::copy_from_slice(word)));
-        match command.handler {
-            Handler::Key(_) => check_keys(&arguments[..1])?,
-            Handler::Keys(..) => check_keys(arguments)?,
-            Handler::Pairs(_) => check_keys(arguments.iter().step_by(2))?,
-            Handler::Session(_) | Handler::Local(_) => {}
-        }
         match &command.handler {
             Handler::Local(_) if command.name == "unwatch" => self.transaction.add_reply(Reply::OK),
-            Handler::Local(_) | Handler::Session(_) if !matches!(command.name, "ping" | "echo") => {
+            Handler::Local(answer) if matches!(command.name, "ping" | "echo") => {
+                let reply = answer(self, arguments);
+                self.transaction.add_reply(reply);
+            }
+            // A remedy would not have its effect on earlier writes of unknown outcome.
+            Handler::Local(_) | Handler::Session(_) | Handler::Remedy(_) => {
                 return Err(not_allowed());
             }
-            Handler::Pairs(if_absent) => match pairs(command, arguments) {
-                Ok(pairs) => self.transaction.add_pairs(pairs, *if_absent),
-                Err(error) => self.transaction.add_reply(error),
-            },
-            _ => match self.work(command, arguments) {
-                // Neither would have its effect on earlier writes of unknown outcome.
-                Ok(Work::Each { action, .. })
-                    if [Action::Settle, command::ERASE].contains(&action) =>
-                {
-                    return Err(not_allowed());
+            Handler::Data(spec) => {
+                check_keys(spec.keys_of(arguments).unwrap_or_default().iter())?;
+                match spec.parse(arguments, rand::random()) {
+                    Ok(command) => self.transaction.add(&command.keys, command.effect),
+                    Err(reply) if reply == too_distant() => return Err(reply),
+                    Err(reply) => self.transaction.add_reply(reply),
                 }
-                Ok(Work::Call(_)) => return Err(not_allowed()),
-                Ok(Work::Each { keys, action, gather }) => {
-                    self.transaction.add(keys, action, gather)
-                }
-                Err(reply) if reply == too_distant() => return Err(reply),
-                Err(reply) => self.transaction.add_reply(reply),
-            },
+            }
         }
         self.transaction.check_size()
     }
@@ -276,7 +269,7 @@ impl Session {
             ("role", Reply::text("master")),
             ("modules", Reply::Array(Vec::new())),
         ];
-        Reply::Map(fields.map(|(name, value)| (name.into(), value)).into())
+        Reply::Map(fields.map(|(name, value)| (Reply::text(name), value)).into())
     }
 
     fn negotiate(&mut self, arguments: &[Bytes]) -> Result<(), Reply> {
@@ -400,7 +393,7 @@ impl Session {
     pub(crate) fn reset(&mut self, _: &[Bytes]) -> Reply {
         *self =
             Self { library: self.library, ..Self::new(self.id, self.source, self.password.take()) };
-        Reply::Status("RESET")
+        Reply::status("RESET")
     }
 
     pub(crate) fn multi(&mut self, _: &[Bytes]) -> Reply {
@@ -449,20 +442,13 @@ impl Session {
     }
 }
 
-fn pairs<'a>(command: &Command, arguments: &'a [Bytes]) -> Result<&'a [Bytes], Reply> {
-    if !arguments.len().is_multiple_of(2) {
-        return Err(Reply::wrong_arity(command.name));
-    }
-    check_keys(arguments.iter().step_by(2)).map(|()| arguments)
-}
-
 pub(crate) fn resolve(_: &mut Session, arguments: &[Bytes]) -> Result<Call, Reply> {
     String::from_utf8_lossy(&arguments[0]).parse().map(Call::Resolve).map_err(Reply::error)
 }
 
 pub(crate) fn ping(_: &mut Session, arguments: &[Bytes]) -> Reply {
     match arguments {
-        [] => Reply::Status("PONG"),
+        [] => Reply::status("PONG"),
         [message] => Reply::Bulk(message.clone()),
         _ => Reply::wrong_arity("ping"),
     }

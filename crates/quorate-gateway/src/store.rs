@@ -124,15 +124,16 @@ impl Queue for ClientQueues {
             Operation::Get => return queue.get(tag, deadline.into(), key),
             Operation::Settle => return queue.settle(tag, deadline.into(), key),
             Operation::Overwrite(batch) => {
-                let (size, content) = (batch.size(), move || batch.apply(None).value);
+                let (size, content) = (batch.size(), move || batch.apply(None).into_value());
                 return queue.overwrite(tag, deadline.into(), key, size, content);
             }
             Operation::Update(batch) => {
                 let apply = move |content: &mut Option<Content>| {
                     let cell = batch.apply(content.take().map(convert));
-                    *content = cell.value.map(convert);
                     // Only a new version tells a watcher that the key has been written.
-                    batch.must_write || cell.is_written
+                    let must_write = batch.must_write || cell.is_written;
+                    *content = cell.into_value().map(convert);
+                    must_write
                 };
                 return queue.update_or_rewrite(tag, deadline.into(), key, apply);
             }

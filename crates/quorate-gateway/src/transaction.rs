@@ -5,8 +5,9 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_client::{Content, Declared, MAX_TRANSACTION_KEYS, MAX_VALUE, Version};
+use quorate_commands::Effect;
 
-use crate::action::{Action, Cell, Value, convert};
+use crate::action::{Cell, convert};
 use crate::command::Gather;
 use crate::reading::Reading;
 use crate::resp::Reply;
@@ -27,7 +28,7 @@ pub(crate) struct Transaction {
     bytes: usize,
     reading: Option<Reading>,
     /// Whether it is one command, whose reply is not put in an array.
-    pub(crate) is_bare: bool,
+    is_bare: bool,
 }
 
 struct Key {
@@ -38,12 +39,18 @@ struct Key {
 
 /// Keys are given by their places.
 enum Command {
-    Each(Vec<usize>, Action, Gather),
-    SetAll { pairs: Vec<(usize, Bytes)>, if_absent: bool },
+    Data(Vec<usize>, Effect),
     Answered(Reply),
 }
 
 impl Transaction {
+    /// One command that needs all of its keys at one instant.
+    pub(crate) fn bare(keys: &[Bytes], effect: Effect) -> Result<Self, Reply> {
+        let mut transaction = Self { is_bare: true, ..Self::default() };
+        transaction.add(keys, effect);
+        transaction.check_size().map(|()| transaction)
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
     }
@@ -79,18 +86,10 @@ impl Transaction {
         watched.is_none().then(|| watched.insert(Watched::default()).clone())
     }
 
-    pub(crate) fn add(&mut self, keys: &[Bytes], action: Action, gather: Gather) {
-        let places = keys.iter().map(|key| self.place(key, !action.is_read())).collect();
-        let bytes = borsh::object_length(&action).unwrap_or_default();
-        self.push(Command::Each(places, action, gather), bytes);
-    }
-
-    /// `pairs` has each key followed by its value.
-    pub(crate) fn add_pairs(&mut self, pairs: &[Bytes], if_absent: bool) {
-        let pairs: Vec<_> =
-            pairs.chunks(2).map(|pair| (self.place(&pair[0], true), pair[1].clone())).collect();
-        let bytes = pairs.iter().map(|(_, value)| value.len()).sum();
-        self.push(Command::SetAll { pairs, if_absent }, bytes);
+    pub(crate) fn add(&mut self, keys: &[Bytes], effect: Effect) {
+        let place = |(position, key)| self.place(key, effect.writes(position));
+        let (places, bytes) = (keys.iter().enumerate().map(place).collect(), effect.size());
+        self.push(Command::Data(places, effect), bytes);
     }
 
     pub(crate) fn add_reply(&mut self, reply: Reply) {
@@ -101,7 +100,7 @@ impl Transaction {
     /// A key whose group can give the time, if a command needs it.
     pub(crate) fn timed_key(&self) -> Option<&Bytes> {
         self.commands.iter().find_map(|command| match command {
-            Command::Each(places, action, _) if action.needs_time() => {
+            Command::Data(places, effect) if effect.needs_time() => {
                 Some(&self.keys[places[0]].name)
             }
             _ => None,
@@ -148,7 +147,7 @@ impl Transaction {
                     format!("the transaction would make a value longer than {MAX_VALUE} bytes");
                 return Failure::not_applied(&cause).into_reply();
             }
-            values = cells.iter_mut().map(|cell| cell.value.take()).collect();
+            values = cells.drain(..).map(Cell::into_value).collect();
             if self.is_bare { Gather::Only } else { Gather::List }.combine(replies)
         });
         drop(cells);
@@ -177,18 +176,7 @@ impl Transaction {
 impl Command {
     fn run(&self, cells: &mut [Cell]) -> Reply {
         match self {
-            Self::Each(places, action, gather) => {
-                gather.combine(places.iter().map(|&place| cells[place].apply(action)).collect())
-            }
-            Self::SetAll { pairs, if_absent } => {
-                if *if_absent && pairs.iter().any(|(place, _)| cells[*place].value.is_some()) {
-                    return Reply::Integer(0);
-                }
-                for (place, value) in pairs {
-                    cells[*place].value = Some(Value::string(value.clone()));
-                }
-                if *if_absent { Reply::Integer(1) } else { Reply::OK }
-            }
+            Self::Data(places, effect) => effect.run(cells, places),
             Self::Answered(reply) => reply.clone(),
         }
     }

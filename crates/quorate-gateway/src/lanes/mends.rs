@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use tokio::time::Instant;
 
 use super::Lanes;
-use crate::action::{Action, Cell, Value};
+use crate::action::{Action, Cell, KeyAction, Value};
 use crate::budget::Account;
 use crate::call::Call;
 use crate::mend::Mend;
@@ -61,7 +61,7 @@ impl<S: Store> Lanes<S> {
             let Some(behind) = self.may_ride(gets.clone(), end, within, hurried) else { continue };
             let own = Mend {
                 keys: gets.clone().map(|get| self.steps[get].key.clone()).collect(),
-                wants_values: self.steps[gets.start].action != Action::Exists,
+                wants_values: self.steps[gets.start].action != Action::Apply(KeyAction::Exists),
                 sizes: Vec::new(),
             };
             let place = *places.entry(own.clone()).or_insert(mends.len());
@@ -115,8 +115,8 @@ impl<S: Store> Lanes<S> {
             let (step, is_get) = (&self.steps[id], gets.contains(&id));
             let is_front = fronts.remove(&id);
             // The mend gives values without their deadlines.
-            let is_served =
-                step.action.is_read() && !matches!(step.action, Action::Deadline { .. });
+            let is_served = step.action.is_read()
+                && !matches!(step.action, Action::Apply(KeyAction::Deadline { .. }));
             let is_ready = is_front || matches!(step.state, State::Ended(Ok(_)));
             if is_get && !(is_served && is_ready) || self.obstacle(id, hurried).is_some() {
                 return None;
@@ -149,8 +149,9 @@ impl<S: Store> Lanes<S> {
                     } else {
                         None
                     };
-                    let reply =
-                        Cell::new(bytes.map(Value::string), None).apply(&self.steps[get].action);
+                    let reply = self.steps[get]
+                        .action
+                        .apply(&mut Cell::new(bytes.map(Value::string), None));
                     let next = self.steps.end(get, Ok(reply));
                     self.resume(next);
                 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
 use super::Lanes;
-use crate::action::{Action, Cell, Method};
+use crate::action::{Action, Cell, KeyAction, Method};
 use crate::steps::{State, Step, StepId};
 use crate::store::{Failure, Queue, Store};
 use crate::unanswered::{Remedy, Way};
@@ -45,7 +45,9 @@ impl<S: Store> Lanes<S> {
     fn remedy(&self, step: &Step) -> Option<Remedy> {
         Some(match (step.action.method(), &step.action) {
             (Method::Settle, _) => Remedy::Settle,
-            (Method::Overwrite, Action::Write { value: None, .. }) => Remedy::Erase,
+            (Method::Overwrite, Action::Apply(KeyAction::Write { value: None, .. })) => {
+                Remedy::Erase
+            }
             (Method::Overwrite, _) if self.deadlines.is_long() => Remedy::BulkSet,
             (Method::Overwrite, _) => Remedy::Set,
             _ => return None,
@@ -71,7 +73,7 @@ impl<S: Store> Lanes<S> {
                 let times = self.steps[first].reading.as_ref().map(|reading| reading.now());
                 let (mut cell, mut next) = (Cell::new(None, times), Some(first));
                 while let Some(id) = next.filter(|id| *id <= last) {
-                    next = self.steps.end(id, Ok(cell.apply(&self.steps[id].action)));
+                    next = self.steps.end(id, Ok(self.steps[id].action.apply(&mut cell)));
                 }
                 self.resume(next);
             }

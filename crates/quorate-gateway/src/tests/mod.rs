@@ -178,9 +178,11 @@ impl Queue for Calls {
             let found = values.get(&key).cloned().flatten();
             match operation {
                 Operation::Get | Operation::Settle => {}
-                Operation::Overwrite(batch) => _ = values.insert(key, batch.apply(None).value),
+                Operation::Overwrite(batch) => {
+                    _ = values.insert(key, batch.apply(None).into_value())
+                }
                 Operation::Update(batch) => {
-                    _ = values.insert(key, batch.apply(found.clone()).value)
+                    _ = values.insert(key, batch.apply(found.clone()).into_value())
                 }
                 Operation::Clock => return Done::Reading(reading()),
                 Operation::Call(Call::Transact(mut transaction), _) => {

@@ -1,24 +1,28 @@
 //! The deadlines that commands give keys, and the syntax of those commands.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorate_protocol::client::Times;
-use quorate_protocol::time::{MILLISECOND, Micros, Now};
+use quorate_protocol::time::{MILLISECOND, Micros};
 
-use crate::action::{Action, Answer};
-use crate::command::is;
-use crate::resp::{Reply, integer};
+use crate::words::number;
+use crate::{Action, Answer, Cell, Reply, is};
 
 /// In milliseconds since the Unix epoch. A record's deadline can be only a little later.
 const YEAR_500_000: i64 = (500_000 - 1970) * 31_556_952_000;
+/// A lifetime is parsed without a clock, and checked as if it began at this time.
+const YEAR_2100: i64 = (2100 - 1970) * 31_556_952_000;
 
 /// What a write does to its key's deadline. Times are in milliseconds. A lifetime counts from the
 /// moment at which the write is applied.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Expiry {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Expiry {
+    /// A lifetime.
     After(i64),
+    /// A time since the Unix epoch.
     At(i64),
+    /// It removes the deadline.
     Never,
+    /// It leaves the deadline.
     Keep,
 }
 
@@ -32,8 +36,8 @@ pub(crate) enum Unit {
 }
 
 /// The options of `EXPIRE`. Each that is set must hold.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Guard {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Guard {
     has_none: bool,
     has_one: bool,
     is_later: bool,
@@ -43,6 +47,14 @@ pub(crate) struct Guard {
 impl Expiry {
     pub(crate) fn needs_time(self) -> bool {
         matches!(self, Self::After(_) | Self::At(_))
+    }
+
+    /// Changes the deadline of a key that is present.
+    pub(crate) fn apply(self, cell: &mut Cell) {
+        match self.after(cell.deadline(), cell.times) {
+            (_, true) => cell.delete(),
+            (deadline, false) => cell.set_deadline(deadline),
+        }
     }
 
     /// The deadline that follows `old`, and whether it has passed, so that the write deletes the key.
@@ -62,7 +74,7 @@ impl Expiry {
 }
 
 /// The reply to a deadline that Redis would take, and that a record can't hold.
-pub(crate) fn too_distant() -> Reply {
+pub fn too_distant() -> Reply {
     Reply::error("invalid expire time: a deadline must be before the year 500,000")
 }
 
@@ -90,14 +102,14 @@ impl Unit {
 
     /// Parses a time that is at least `least`.
     fn parse(self, word: &[u8], least: i64, command: &str) -> Result<Expiry, Reply> {
-        let number = integer(word).ok_or_else(Reply::not_an_integer)?;
+        let number = number(word)?;
         let scale = if matches!(self, Self::Seconds | Self::UnixSeconds) { 1000 } else { 1 };
         let millis = number.checked_mul(scale).filter(|_| number >= least);
         let (origin, expiry): (_, fn(i64) -> Expiry) = match self {
-            Self::Seconds | Self::Millis => (Now::read().wall / MILLISECOND, Expiry::After),
+            Self::Seconds | Self::Millis => (YEAR_2100, Expiry::After),
             Self::UnixSeconds | Self::UnixMillis => (0, Expiry::At),
         };
-        match millis.and_then(|millis| Some((millis, millis.checked_add(origin as i64)?))) {
+        match millis.and_then(|millis| Some((millis, millis.checked_add(origin)?))) {
             Some((millis, ..YEAR_500_000)) => Ok(expiry(millis)),
             Some(_) => Err(too_distant()),
             None => Err(Reply::error(format_args!("invalid expire time in '{command}' command"))),

@@ -1,0 +1,205 @@
+//! What a command does to one key.
+
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use quorate_protocol::record::MAX_VALUE;
+use quorate_protocol::time::MILLISECOND;
+
+use crate::{Cell, Expiry, Guard, Invocation, Reply, integer};
+
+/// One command's work on one key. The most used commands have variants of their own, which need no
+/// allocation, and show a caller which writes are blind.
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs, reason = "the variants are named for their commands")]
+pub enum Action {
+    Get,
+    Exists,
+    Length,
+    Type,
+    /// Replies with the key's deadline or the time left until it, in units of this many milliseconds.
+    Deadline {
+        is_relative: bool,
+        unit: u16,
+    },
+    /// Stores a string, or deletes the key, if the condition holds.
+    Write {
+        value: Option<Bytes>,
+        condition: Condition,
+        answer: Answer,
+        expiry: Expiry,
+    },
+    Add(i64),
+    Append(Bytes),
+    /// Changes the deadline of a key that is present.
+    Expire {
+        expiry: Expiry,
+        guard: Guard,
+        answer: Answer,
+    },
+    /// Any other command on one key.
+    Invoke(Arc<Invocation>),
+}
+
+/// What must hold for a write to be made.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// Nothing.
+    Always,
+    /// The key is absent.
+    Absent,
+    /// The key is present.
+    Present,
+    /// The key holds this string.
+    Equals(Bytes),
+}
+
+/// What a write replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// OK, or null if the condition failed.
+    Status,
+    /// 1, or 0 if the condition failed.
+    Count,
+    /// The value that it found.
+    Previous,
+}
+
+impl Action {
+    /// Whether it never changes its key.
+    pub fn is_read(&self) -> bool {
+        match self {
+            Self::Get | Self::Exists | Self::Length | Self::Type | Self::Deadline { .. } => true,
+            Self::Write { .. } | Self::Add(_) | Self::Append(_) | Self::Expire { .. } => false,
+            Self::Invoke(invocation) => invocation.spec.is_read(),
+        }
+    }
+
+    /// Whether its reply may be as large as the key's value.
+    pub fn returns_value(&self) -> bool {
+        match self {
+            Self::Write { answer, .. } | Self::Expire { answer, .. } => *answer == Answer::Previous,
+            Self::Invoke(invocation) => invocation.spec.returns_value(),
+            _ => matches!(self, Self::Get),
+        }
+    }
+
+    /// The bytes of its arguments.
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Write { value, condition, .. } => {
+                let expected = if let Condition::Equals(it) = condition { it.len() } else { 0 };
+                expected + value.as_ref().map_or(0, Bytes::len)
+            }
+            Self::Append(value) => value.len(),
+            Self::Invoke(invocation) => invocation.size(),
+            _ => 0,
+        }
+    }
+
+    /// Whether its cell must have the time.
+    pub fn needs_time(&self) -> bool {
+        match self {
+            Self::Write { expiry, .. } | Self::Expire { expiry, .. } => expiry.needs_time(),
+            _ => matches!(self, Self::Deadline { is_relative: true, .. }),
+        }
+    }
+
+    /// Whether it may make a key outlive its deadline, unless it is blind. The client then runs a transaction.
+    pub fn may_renew(&self) -> bool {
+        match self {
+            Self::Write { value: Some(_), condition, expiry, .. } => {
+                *condition != Condition::Absent && *expiry != Expiry::Keep
+            }
+            _ => matches!(self, Self::Expire { .. }),
+        }
+    }
+
+    /// Whether it is a write whose effect and reply don't depend on the value before it.
+    pub fn is_blind(&self) -> bool {
+        matches!(self, Self::Write { condition: Condition::Always, answer: Answer::Status, expiry, .. } if *expiry != Expiry::Keep)
+    }
+
+    /// Runs it. A reply that is an error has changed nothing.
+    pub fn apply(&self, cell: &mut Cell) -> Reply {
+        self.try_apply(cell).unwrap_or_else(|error| error)
+    }
+
+    fn try_apply(&self, cell: &mut Cell) -> Result<Reply, Reply> {
+        Ok(match self {
+            Self::Get => Reply::optional(cell.string().cloned()),
+            Self::Exists => Reply::Integer(cell.is_present().into()),
+            Self::Length => Reply::count(cell.string().map_or(0, Bytes::len)),
+            Self::Type => Reply::status(if cell.is_present() { "string" } else { "none" }),
+            Self::Deadline { is_relative, unit } => Reply::Integer(match cell.deadline() {
+                None if cell.is_present() => -1,
+                None => -2,
+                Some(deadline) => {
+                    let now = cell.times.filter(|_| *is_relative).map(|times| times.later);
+                    let origin = now.map_or(0, |now| now.next_multiple_of(MILLISECOND));
+                    let millis = deadline.saturating_sub(origin) / MILLISECOND;
+                    (millis as i64 + i64::from(unit / 2)) / i64::from(*unit)
+                }
+            }),
+            Self::Write { value, condition, answer, expiry } => {
+                let holds = match condition {
+                    Condition::Always => true,
+                    Condition::Absent => !cell.is_present(),
+                    Condition::Present => cell.is_present(),
+                    Condition::Equals(expected) => cell.string() == Some(expected),
+                };
+                let reply = answer.reply(holds, cell);
+                match value {
+                    _ if !holds => {}
+                    Some(value) => {
+                        cell.store(value.clone());
+                        expiry.apply(cell);
+                    }
+                    None => cell.delete(),
+                }
+                reply
+            }
+            Self::Expire { expiry, guard, answer } => {
+                let (new, _) = expiry.after(cell.deadline(), cell.times);
+                let holds = cell.is_present() && guard.allows(cell.deadline(), new);
+                let reply = answer.reply(holds, cell);
+                if holds {
+                    expiry.apply(cell);
+                }
+                reply
+            }
+            Self::Add(amount) => {
+                let number = cell.string().map_or(Some(0), |text| integer(text));
+                let sum = number.ok_or_else(Reply::not_an_integer)?.checked_add(*amount);
+                let sum = sum.ok_or_else(Reply::overflow)?;
+                cell.store(Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes()));
+                Reply::Integer(sum)
+            }
+            Self::Append(more) => {
+                let length = cell.string().map_or(0, Bytes::len) + more.len();
+                if length > MAX_VALUE {
+                    cell.has_overflowed = true;
+                    return Err(Reply::error(
+                        "string exceeds maximum allowed size (proto-max-bulk-len)",
+                    ));
+                }
+                let mut bytes = cell.take_string().map_or_else(BytesMut::new, BytesMut::from);
+                bytes.extend_from_slice(more);
+                cell.store(bytes.freeze());
+                Reply::count(length)
+            }
+            Self::Invoke(invocation) => invocation.run(std::slice::from_mut(cell), &[0]),
+        })
+    }
+}
+
+impl Answer {
+    fn reply(self, holds: bool, before: &Cell) -> Reply {
+        match self {
+            Self::Status if holds => Reply::OK,
+            Self::Status => Reply::Null,
+            Self::Count => Reply::Integer(holds.into()),
+            Self::Previous => Reply::optional(before.string().cloned()),
+        }
+    }
+}

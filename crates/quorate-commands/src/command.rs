@@ -1,0 +1,264 @@
+//! A command's entry in the table, and a command that has been parsed.
+
+use std::borrow::Cow;
+use std::ops::{Deref, Index, IndexMut};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_protocol::error::Reason;
+use quorate_protocol::record::MAX_NAME;
+
+use crate::{Action, Cell, Reply, find, quote};
+
+/// What the table says of a command.
+pub struct Spec {
+    /// In lower case.
+    pub name: &'static str,
+    /// Redis's convention: the number of words with the name, or if negative the least number.
+    pub arity: i64,
+    /// Which of its arguments are keys.
+    pub keys: Keys,
+    pub(crate) flags: u8,
+    pub(crate) handler: Handler,
+}
+
+/// It may change its keys.
+pub(crate) const WRITE: u8 = 1;
+/// Its reply may be as large as a value.
+pub(crate) const VALUE: u8 = 2;
+
+/// Which of a command's arguments are keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Keys {
+    /// The first.
+    One,
+    /// All of them.
+    All,
+    /// Every other one, from the first.
+    Pairs,
+}
+
+pub(crate) type Outcome = Result<Reply, Reply>;
+
+pub(crate) enum Handler {
+    /// Makes an action of the arguments after the key.
+    Action(fn(&[Bytes]) -> Result<Action, Reply>),
+    /// Does the same to each key.
+    Each(Action, Gather),
+    /// A function of all its keys, given all its arguments.
+    Joint(fn(&mut Cells, &Invocation) -> Outcome),
+}
+
+/// A command that has been parsed.
+#[derive(Clone, Debug)]
+pub struct Command<'a> {
+    /// The keys in the order of the arguments, so one may come twice.
+    pub keys: Cow<'a, [Bytes]>,
+    /// What it does to them.
+    pub effect: Effect,
+}
+
+/// What a command does to its keys.
+#[derive(Clone, Debug)]
+pub enum Effect {
+    /// The same to each key, whatever the others hold.
+    Each(Action, Gather),
+    /// Something to all of them together.
+    Joint(Arc<Invocation>),
+}
+
+/// How the replies for a command's keys make its own.
+#[derive(Clone, Copy, Debug)]
+pub enum Gather {
+    /// There is one key.
+    Only,
+    /// An array.
+    List,
+    /// How many of them are 1.
+    Count,
+    /// A count of writes, so that failing on one key does not mean that nothing was applied.
+    Deleted,
+}
+
+/// A command's function and its arguments. As in Redis, the function checks those as it goes.
+pub struct Invocation {
+    pub(crate) spec: &'static Spec,
+    arguments: Box<[Bytes]>,
+    /// Decides its random choices, so that it does the same whenever it is run.
+    pub(crate) seed: u64,
+}
+
+/// A command's keys' cells, in the order of its keys.
+pub(crate) struct Cells<'a> {
+    all: &'a mut [Cell],
+    places: &'a [usize],
+}
+
+/// Parses a command's name and arguments. `seed` decides its random choices.
+pub fn parse(words: &[Bytes], seed: u64) -> Result<Command<'_>, Reply> {
+    let (name, arguments) = words.split_first().ok_or_else(Reply::syntax_error)?;
+    let unknown = || Reply::error(format_args!("unknown command {}", quote(name)));
+    find(name).ok_or_else(unknown)?.parse(arguments, seed)
+}
+
+/// Every key is checked first, so that a bad one stops the whole command.
+pub fn check_keys<'a>(keys: impl IntoIterator<Item = &'a Bytes>) -> Result<(), Reply> {
+    match keys.into_iter().map(Bytes::len).find(|length| *length > MAX_NAME) {
+        None => Ok(()),
+        Some(length) => Err(Reply::error(Reason::NameTooLong(length))),
+    }
+}
+
+impl Spec {
+    /// Whether it never changes a key.
+    pub fn is_read(&self) -> bool {
+        self.flags & WRITE == 0
+    }
+
+    pub(crate) fn returns_value(&self) -> bool {
+        self.flags & VALUE != 0
+    }
+
+    /// Whether it takes this many arguments.
+    pub fn accepts(&self, arguments: usize) -> bool {
+        let words = 1 + arguments as i64;
+        words == self.arity || (self.arity < 0 && words >= -self.arity)
+    }
+
+    /// The keys among its arguments.
+    pub fn keys_of<'a>(&self, arguments: &'a [Bytes]) -> Result<Cow<'a, [Bytes]>, Reply> {
+        let is_unpaired = self.keys == Keys::Pairs && !arguments.len().is_multiple_of(2);
+        if !self.accepts(arguments.len()) || is_unpaired {
+            return Err(Reply::wrong_arity(self.name));
+        }
+        Ok(match self.keys {
+            Keys::One => arguments[..1].into(),
+            Keys::All => arguments.into(),
+            Keys::Pairs => arguments.iter().step_by(2).cloned().collect(),
+        })
+    }
+
+    /// Parses the arguments after its name. `seed` decides the command's random choices.
+    pub fn parse<'a>(
+        &'static self,
+        arguments: &'a [Bytes],
+        seed: u64,
+    ) -> Result<Command<'a>, Reply> {
+        let keys = self.keys_of(arguments)?;
+        check_keys(keys.iter())?;
+        let invocation = || Arc::new(Invocation { spec: self, arguments: arguments.into(), seed });
+        let effect = match &self.handler {
+            Handler::Action(parse) => Effect::Each(parse(&arguments[1..])?, Gather::Only),
+            Handler::Each(action, gather) => Effect::Each(action.clone(), *gather),
+            Handler::Joint(_) => Effect::Joint(invocation()),
+        };
+        Ok(Command { keys, effect })
+    }
+}
+
+impl Effect {
+    /// Whether it may change the key at this position among the command's keys.
+    pub fn writes(&self, position: usize) -> bool {
+        match self {
+            Self::Each(action, _) => !action.is_read(),
+            Self::Joint(invocation) => invocation.writes(position),
+        }
+    }
+
+    /// Whether its cells must have the time.
+    pub fn needs_time(&self) -> bool {
+        matches!(self, Self::Each(action, _) if action.needs_time())
+    }
+
+    /// The bytes of its arguments.
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Each(action, _) => action.size(),
+            Self::Joint(invocation) => invocation.size(),
+        }
+    }
+
+    /// Runs it. `places` says where each of the command's keys is in `cells`, and equal keys have one
+    /// place. A reply that is an error has changed nothing.
+    pub fn run(&self, cells: &mut [Cell], places: &[usize]) -> Reply {
+        match self {
+            Self::Each(action, Gather::Only) => action.apply(&mut cells[places[0]]),
+            Self::Each(action, gather) => gather
+                .combine(places.iter().map(|&place| action.apply(&mut cells[place])).collect()),
+            Self::Joint(invocation) => invocation.run(cells, places),
+        }
+    }
+}
+
+impl Gather {
+    /// The command's reply, given those for its keys.
+    pub fn combine(self, mut replies: Vec<Reply>) -> Reply {
+        match self {
+            Self::Only => replies.swap_remove(0),
+            Self::List => Reply::Array(replies),
+            Self::Count | Self::Deleted => {
+                Reply::count(replies.iter().filter(|it| **it == Reply::Integer(1)).count())
+            }
+        }
+    }
+}
+
+impl Invocation {
+    fn writes(&self, _: usize) -> bool {
+        !self.spec.is_read()
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        self.arguments.iter().map(|word| size_of::<Bytes>() + word.len()).sum()
+    }
+
+    pub(crate) fn run(&self, all: &mut [Cell], places: &[usize]) -> Reply {
+        let outcome = match self.spec.handler {
+            Handler::Joint(function) => function(&mut Cells { all, places }, self),
+            Handler::Action(_) | Handler::Each(..) => unreachable!("these parse into actions"),
+        };
+        outcome.unwrap_or_else(|error| error)
+    }
+}
+
+impl Deref for Invocation {
+    type Target = [Bytes];
+
+    fn deref(&self) -> &[Bytes] {
+        &self.arguments
+    }
+}
+
+impl PartialEq for Invocation {
+    fn eq(&self, other: &Self) -> bool {
+        (self.spec.name, &self.arguments, self.seed)
+            == (other.spec.name, &other.arguments, other.seed)
+    }
+}
+
+/// The arguments are left out, since they are private.
+impl std::fmt::Debug for Invocation {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(self.spec.name)
+    }
+}
+
+impl Cells<'_> {
+    pub(crate) fn len(&self) -> usize {
+        self.places.len()
+    }
+}
+
+impl Index<usize> for Cells<'_> {
+    type Output = Cell;
+
+    fn index(&self, position: usize) -> &Cell {
+        &self.all[self.places[position]]
+    }
+}
+
+impl IndexMut<usize> for Cells<'_> {
+    fn index_mut(&mut self, position: usize) -> &mut Cell {
+        &mut self.all[self.places[position]]
+    }
+}

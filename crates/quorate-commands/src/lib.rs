@@ -1,0 +1,36 @@
+//! Redis's commands as pure functions of their keys' contents.
+//!
+//! A plain call, a transaction, a script and the library all run a command in the same three steps:
+//! [`parse`] its words, put each of its keys in a [`Cell`], and [run](Effect::run) its effect.
+//!
+//! ```
+//! use bytes::Bytes;
+//! use quorate_commands::{Cell, Reply, parse};
+//!
+//! let words = ["APPEND", "greeting", "hello"].map(Bytes::from);
+//! let command = parse(&words, 0).unwrap();
+//! assert_eq!(command.keys[..], ["greeting"]);
+//! assert!(command.effect.writes(0));
+//!
+//! let mut cells = [Cell::new(None, None)];
+//! assert_eq!(command.effect.run(&mut cells, &[0]), Reply::Integer(5));
+//! let [cell] = cells;
+//! assert_eq!(cell.into_value().unwrap().bytes, "hello");
+//! ```
+
+mod action;
+mod cell;
+mod command;
+mod expiry;
+mod reply;
+mod strings;
+mod table;
+mod words;
+
+pub use action::{Action, Answer, Condition};
+pub use cell::{Cell, Value, convert};
+pub use command::{Command, Effect, Gather, Invocation, Keys, Spec, check_keys, parse};
+pub use expiry::{Expiry, Guard, too_distant};
+pub use reply::{Protocol, Reply, format_double};
+pub use table::{Index, SPECS, find};
+pub use words::{integer, is, quote};
