@@ -12,9 +12,7 @@ const REQUEST: RequestId = 1 << 40;
 pub fn after(request: &Request) -> Vec<Request> {
     let waiting = |ballot| vec![Request::Waiting { id: KEY.id, ballot }];
     match request {
-        Request::Hello { .. } => {
-            vec![Request::Outdated { request: REQUEST, keys: vec![KEYS[WRITER].public()] }]
-        }
+        Request::Hello { .. } => vec![Request::Clock { request: REQUEST }],
         Request::Write { .. } => {
             [true, false].map(|is_on| Request::Hold { request: REQUEST, is_on }).into()
         }

@@ -5,8 +5,7 @@
 //!    and [`Rotator::deliver`] puts it into effect.
 //! 3. [`Rotator::carry_all`] moves every key to the new generation.
 //! 4. [`Rotator::complete`] signs that all have moved. That is agreed and delivered too.
-//! 5. If that decree names a sweep, [`Rotator::sweep`] runs it, and [`Rotator::end_sweep`] signs the
-//!    last decree.
+//! 5. [`Rotator::sweep`] runs the sweep that it names, and [`Rotator::end_sweep`] signs the last decree.
 //!
 //! Keep the last decree, and open the next `Rotator` with it. Servers whose disks are restored from
 //! an earlier time have forgotten it.

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use quorate_protocol::wire::{VERSIONS, Versions};
-
 /// An endpoint's bounds. The defaults suit both replicas and clients.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -35,8 +33,6 @@ pub struct Limits {
     /// Once all connections together hold more bytes than this, the namespace or server that
     /// holds most loses connections. Strangers go first while they hold over an eighth.
     pub max_buffered: usize,
-    /// The wire versions that it offers. Tests change them to play another release.
-    pub versions: Versions,
 }
 
 impl Default for Limits {
@@ -52,7 +48,6 @@ impl Default for Limits {
             pause_output: 2 << 20,
             max_output: 256 << 20,
             max_buffered: 1 << 30,
-            versions: VERSIONS,
         }
     }
 }

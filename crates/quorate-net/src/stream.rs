@@ -6,7 +6,7 @@ use std::net::Shutdown;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mio::net::TcpStream;
 use quorate_protocol::crypto::PublicKey;
-use quorate_protocol::wire::{self, FrameError, VERSIONS};
+use quorate_protocol::wire::{self, FrameError, VERSION};
 use rustls::AlertDescription;
 
 use crate::{Traffic, tls};
@@ -37,7 +37,7 @@ pub(crate) enum Failure {
     Tls(rustls::Error),
     #[error("the server's key is not the one in the map")]
     WrongKey,
-    #[error("it runs another release, which has no wire version in common with {VERSIONS}")]
+    #[error("it runs another release, whose wire version is not {VERSION}")]
     OtherVersion,
     #[error("a TLS message was too long")]
     LongMessage,
@@ -88,8 +88,6 @@ impl Shared {
 pub(crate) struct Stream {
     socket: TcpStream,
     tls: rustls::Connection,
-    /// The wire version, once the handshake has ended.
-    pub(crate) version: u8,
     /// Plaintext left over from earlier turns.
     inbox: Vec<u8>,
     /// If `inbox` may hold a whole frame, where that starts.
@@ -114,7 +112,6 @@ impl Stream {
         Self {
             socket,
             tls,
-            version: 0,
             inbox: Vec::new(),
             undelivered: None,
             outbox: Vec::new(),
@@ -164,7 +161,7 @@ impl Stream {
         if self.tls.is_handshaking() {
             return Ok(None);
         }
-        self.version = tls::version(&self.tls)?;
+        tls::check_version(&self.tls)?;
         Ok(Some(tls::peer_key(&self.tls)?))
     }
 

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use quorate_protocol::crypto::{PublicKey, SecretKey};
-use quorate_protocol::wire::Versions;
+use quorate_protocol::wire::VERSION;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
@@ -21,8 +21,6 @@ use rustls::{
     DistinguishedName, Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
 
-/// A wire version's name as an application protocol (RFC 7301), without its number.
-const PROTOCOL: &str = "quorate/";
 /// The DER that precedes an Ed25519 seed in PKCS #8 (RFC 8410).
 const PRIVATE_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The DER that precedes an Ed25519 key in a SubjectPublicKeyInfo.
@@ -35,19 +33,15 @@ pub(crate) struct Tls {
 }
 
 impl Tls {
-    pub(crate) fn new(key: &SecretKey, versions: Versions) -> Result<Self, Error> {
-        // The server takes the first of its own that the client offers.
-        let offered = (versions.oldest..=versions.newest).rev();
-        let protocols: Vec<_> =
-            offered.map(|number| format!("{PROTOCOL}{number}").into()).collect();
-        Self::admitting(key, None, protocols)
+    pub(crate) fn new(key: &SecretKey) -> Result<Self, Error> {
+        Self::admitting(key, None, VERSION)
     }
 
     /// Talks only to the holder of `pinned`, if that is given.
     fn admitting(
         key: &SecretKey,
         pinned: Option<PublicKey>,
-        protocols: Vec<Vec<u8>>,
+        protocol: &str,
     ) -> Result<Self, Error> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
@@ -64,7 +58,7 @@ impl Tls {
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(Verifier::new(&provider, pinned))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity.clone())));
-        server.alpn_protocols = protocols.clone();
+        server.alpn_protocols = vec![protocol.into()];
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
@@ -74,7 +68,7 @@ impl Tls {
             .dangerous()
             .with_custom_certificate_verifier(Verifier::new(&provider, pinned))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity)));
-        client.alpn_protocols = protocols;
+        client.alpn_protocols = vec![protocol.into()];
         client.resumption = Resumption::disabled();
         client.enable_sni = false;
         Ok(Self { client, server: Arc::new(server) })
@@ -99,15 +93,13 @@ pub fn twin_tls(
     key: &SecretKey,
     protocol: &str,
 ) -> Result<(Arc<ClientConfig>, Arc<ServerConfig>), Error> {
-    let Tls { client, server } = Tls::admitting(key, Some(key.public()), vec![protocol.into()])?;
+    let Tls { client, server } = Tls::admitting(key, Some(key.public()), protocol)?;
     Ok((client.into(), server))
 }
 
-/// The wire version that a finished handshake chose. rustls accepts only one that this side offered.
-pub(crate) fn version(connection: &Connection) -> Result<u8, Error> {
-    let name = connection.alpn_protocol().and_then(|name| str::from_utf8(name).ok());
-    let number = name.and_then(|name| name.strip_prefix(PROTOCOL)?.parse().ok());
-    number.ok_or(Error::NoApplicationProtocol)
+/// Fails if a finished handshake named no wire version. rustls refuses any but the one that this side offered.
+pub(crate) fn check_version(connection: &Connection) -> Result<(), Error> {
+    connection.alpn_protocol().map(drop).ok_or(Error::NoApplicationProtocol)
 }
 
 /// The key that the peer proved in a finished handshake.
@@ -240,7 +232,7 @@ mod tests {
         let (client, server) = twin_tls(&key, "twins").unwrap();
         assert!(links(client.clone(), server.clone()));
         // This stranger is content with the twin's key, so only the twin can refuse.
-        let stranger = Tls::admitting(&other, Some(key.public()), vec!["twins".into()]).unwrap();
+        let stranger = Tls::admitting(&other, Some(key.public()), "twins").unwrap();
         assert!(!links(stranger.client.into(), server.clone()));
         assert!(!links(client, stranger.server));
         assert!(!links(twin_tls(&key, "another").unwrap().0, server));

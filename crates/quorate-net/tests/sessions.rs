@@ -10,9 +10,7 @@ use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::map::{Node, NodeId};
 use quorate_protocol::record::{Id, Key, Namespace, Version};
 use quorate_protocol::replica::SessionId;
-use quorate_protocol::wire::{
-    Answer, Denial, MAX_FRAME, Message, Refusal, Reply, Request, VERSIONS, Versions,
-};
+use quorate_protocol::wire::{Answer, Denial, MAX_FRAME, Reply, Request};
 
 const NODE: NodeId = NodeId(7);
 const HELLO: Request = Request::Hello { credential: None, epoch: 1 };
@@ -511,72 +509,18 @@ fn an_unfinished_handshake_is_counted_and_kept_small() {
     pair.until(|pair| pair.server.endpoint.buffered_bytes() == 0);
 }
 
-/// A message that the next wire version adds. Its bytes are no message of this one.
-struct Addition;
-
-impl borsh::BorshSerialize for Addition {
-    fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        writer.write_all(&[u8::MAX])
-    }
-}
-
-impl Message for Addition {
-    fn since(&self) -> u8 {
-        VERSIONS.newest + 1
-    }
-
-    fn awaits(&self) -> Option<u64> {
-        Some(9)
-    }
-}
-
-/// A server and a client, of which those that are `newer` speak the next version too.
-fn releases(newer: [bool; 2]) -> Pair {
-    let [server, client] = newer.map(|is_newer| {
-        let versions = Versions { newest: VERSIONS.newest + u8::from(is_newer), ..VERSIONS };
-        Limits { versions, ..Limits::default() }
-    });
-    Pair { client: Side::new(2, client), ..Pair::new(server) }
-}
-
 #[test]
-fn an_old_and_a_new_release_talk_and_neither_is_sent_an_addition() {
-    for newer in [[true, false], [false, true]] {
-        let mut pair = releases(newer);
-        let session = pair.open();
-        pair.client.endpoint.send_message(NODE, &Addition);
-        pair.client.endpoint.send(NODE, &HELLO);
-        pair.server.endpoint.reply(session, &Addition);
-        pair.server.endpoint.reply(session, &Reply::Done { request: 1 });
-        pair.until(|pair| pair.client.events.len() == 2 && !pair.server.events.is_empty());
-        assert!(matches!(pair.server.events[..], [Event::Request(_, HELLO)]));
-        let refusal = Reply::Refused { request: 9, why: Refusal::Unsupported };
-        for expected in [refusal, Reply::Done { request: 1 }] {
-            assert!(
-                pair.client.saw(|it| matches!(it, Event::Reply(NODE, got) if *got == expected))
-            );
-        }
-    }
-}
-
-#[test]
-fn two_new_releases_send_the_addition() {
-    let mut pair = releases([true, true]);
-    let session = pair.open();
-    pair.server.endpoint.reply(session, &Addition);
-    // This build can't decode it, which shows that it arrived.
-    pair.until(|pair| pair.client.reason().is_some());
-    assert!(pair.client.reason().unwrap().contains("malformed frame"));
-}
-
-#[test]
-fn releases_with_no_version_in_common_say_so() {
-    let versions = Versions { oldest: VERSIONS.newest + 1, newest: VERSIONS.newest + 2 };
-    let mut pair = Pair::new(Limits { versions, ..Limits::default() });
-    pair.client.endpoint.connect(NODE, &node(pair.address, &key(1)));
-    pair.until(|pair| pair.client.reason().is_some());
-    assert!(pair.client.reason().unwrap().contains("no wire version in common"));
-    assert_eq!(pair.server.endpoint.traffic().other_versions, 1);
+fn a_caller_of_another_wire_version_is_refused_and_counted() {
+    let mut pair = Pair::new(Limits::default());
+    let (config, _) = quorate_net::twin_tls(&key(1), "quorate/4").unwrap();
+    let mut tls = rustls::ClientConnection::new(config, pair.address.ip().into()).unwrap();
+    let mut socket = TcpStream::connect(pair.address).unwrap();
+    tls.write_tls(&mut socket).unwrap();
+    pair.until(|pair| pair.server.endpoint.traffic().other_versions == 1);
+    tls.read_tls(&mut socket).unwrap();
+    let alert = rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol);
+    assert_eq!(tls.process_new_packets().unwrap_err(), alert);
+    assert!(pair.server.events.is_empty());
 }
 
 #[test]

@@ -8,7 +8,7 @@ use quorate_net::{Endpoint, Event, Limits};
 use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::map::{Node, NodeId};
 use quorate_protocol::record::Version;
-use quorate_protocol::wire::{Answer, Reply, Request, VERSIONS, Versions};
+use quorate_protocol::wire::{Answer, Reply, Request};
 
 const NODE: NodeId = NodeId(7);
 const SILENCE: Duration = Duration::from_millis(30);
@@ -34,12 +34,8 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        Self::speaking(VERSIONS)
-    }
-
-    fn speaking(versions: Versions) -> Self {
         let key = SecretKey::from_seed([1; 32]);
-        let limits = Limits { silence: SILENCE, versions, ..Limits::default() };
+        let limits = Limits { silence: SILENCE, ..Limits::default() };
         let [mut client, mut server] =
             [(); 2].map(|()| Endpoint::with_limits(&key, limits).unwrap());
         let address = server.listen("127.0.0.1:0".parse().unwrap()).unwrap();
@@ -158,13 +154,4 @@ fn an_idle_session_that_dies_is_replaced() {
     rig.flows[0].pace = 0;
     rig.until(|rig| rig.heard.len() == 2);
     assert!(matches!(rig.heard[..], [Event::Disconnected(NODE, _), Event::Connected(NODE)]));
-}
-
-#[test]
-fn a_slow_request_to_an_older_release_keeps_its_session() {
-    let mut rig = Rig::speaking(Versions { oldest: 3, newest: 3 });
-    rig.flows[0].pace = 256;
-    rig.ask(4096);
-    rig.until(|rig| !rig.served.is_empty());
-    assert!(rig.heard.is_empty(), "{:?}", rig.heard);
 }

@@ -132,8 +132,8 @@ impl Statement for Ceiling {
     const DOMAIN: &'static str = "quorate/1/generation-ceiling";
 }
 
-/// A [`Ceiling`] as stores of the format `log-1` hold it. It counts in whichever generation is
-/// current, and no client signs one.
+/// A [`Ceiling`] as stores of the format `log-1` hold it. No client signs one. It counts until the
+/// namespace's first rotation. After that it is only a floor for a replica that starts with it on disk.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub struct OldCeiling {

@@ -24,13 +24,10 @@ use crate::record::{Id, Namespace, Version};
 pub const FIRST_GENERATION: u32 = 1;
 
 /// A rotation skips to the Unix time as its generation's number, so that it repeats none that a
-/// restore has erased. Beside release 0.2.0 generations count by one, from far below this.
+/// restore has erased. Earlier releases counted by one, from far below this.
 pub const FIRST_DATED_GENERATION: u32 = 1 << 30;
 
-/// The first wire version whose programs can follow a rotation that skips numbers.
-pub const SKIPS_SINCE: u8 = 4;
-
-/// The most members that a rotation lists.
+/// The most credentials that a rotation lists. Its [`Extension`] takes one more entry.
 pub const MAX_MEMBERS: usize = 4096;
 
 /// The longest [`Member::share`].
@@ -143,7 +140,8 @@ impl Decree {
         let (admission, rotation) = &*self.0;
         admission.body.namespace == self.namespace
             && self.generation > FIRST_GENERATION
-            && self.members.len() <= MAX_MEMBERS
+            && self.members.len() <= MAX_MEMBERS + 1
+            && self.credentials().count() <= MAX_MEMBERS
             && self.members.iter().all(|member| member.share.len() <= MAX_SHARE)
             && admission.is_by(cluster, &cluster.operator)
             && rotation.is_by(cluster, &admission.body.owner)
@@ -197,11 +195,6 @@ impl Generations {
     /// Whether some keys may still have to be carried over.
     pub fn is_under_way(&self) -> bool {
         self.oldest < self.current
-    }
-
-    /// Whether keys are being carried from a generation that is not the number before.
-    pub fn is_skipping(&self) -> bool {
-        self.is_under_way() && self.previous + 1 < self.current
     }
 
     /// Whether the version carries a key over for a rotation that has since been completed. Unless it

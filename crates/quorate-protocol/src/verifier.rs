@@ -185,9 +185,8 @@ impl Verifier {
                 let current = self.generations(&body.namespace).origin().generation;
                 body.generation == current.max(FIRST_GENERATION)
             }
-            // On a server of release 0.2.0 it can stand in for a ceiling of the current generation.
-            Fact::OldCeiling(Signed { body, .. }) => (self.rotation(&body.namespace))
-                .is_none_or(|decree| !decree.extension().are_servers_upgraded),
+            // It names no generation, so a liar could offer it again after any rotation.
+            Fact::OldCeiling(Signed { body, .. }) => self.rotation(&body.namespace).is_none(),
             _ => false,
         };
         is_current && fact.signer().is_some_and(|by| self.is_member(&by))

@@ -5,7 +5,6 @@
 
 mod lookup;
 mod packed;
-mod versions;
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +14,6 @@ use bytes::Bytes;
 pub use lookup::{
     Cell, Found, Lookup, MANY_READS, MAX_LOOKUP, Prepares, Probe, follow_up, split_follow_up,
 };
-pub use versions::{Message, VERSIONS, Versions};
 
 use crate::audit::{Challenge, MAX_CHALLENGES, Testimony};
 use crate::batch::Batch;
@@ -32,6 +30,10 @@ use crate::rotation::{Carried, Checkpoint, Decree, Ticket};
 use crate::status::Status;
 use crate::storage::Position;
 use crate::time::Micros;
+
+/// The one version of the wire that this release speaks, as an application protocol (RFC 7301). A
+/// handshake with any other fails. A release that changes a message raises the number.
+pub const VERSION: &str = "quorate/5";
 
 /// The longest message, in bytes.
 pub const MAX_FRAME: usize = 8 << 20;
@@ -119,9 +121,8 @@ pub enum Request {
     /// From a client: puts off its namespace's writes for up to a second, or ends the hold that this
     /// session began. Answered by [`Reply::Done`], or refused as inapplicable soon after another.
     Hold { request: RequestId, is_on: bool },
-    /// From a client: asks whether any of these keys of its namespace has a session under a wire
-    /// version that can't follow a skipped generation. Answered by [`Reply::Outdated`].
-    Outdated { request: RequestId, keys: Vec<PublicKey> },
+    /// From a client: asks for the replica's [`Reply::Clock`].
+    Clock { request: RequestId },
     /// From a writer: answers a [`Notice::Moving`], so that the ballot keeps its place in line. It has
     /// no reply.
     Waiting { id: Id, ballot: Ballot },
@@ -129,6 +130,8 @@ pub enum Request {
     /// [`Reply::Done`] once that is on disk, or by [`Reply::Reserved`]. A trial only asks, and has no
     /// signature, so that a liar can't pass its draft off as a reserved one.
     Reserve { request: RequestId, draft: Box<Draft>, signature: Option<Signature> },
+    /// Asks for a [`Reply::Pong`]. The transport sends and answers it, and reports neither.
+    Ping,
 }
 
 impl Request {
@@ -141,6 +144,7 @@ impl Request {
             | Self::Release { .. }
             | Self::Waiting { .. }
             | Self::Checkpoint { .. }
+            | Self::Ping
             | Self::Sync => None,
             Self::Read { request, .. }
             | Self::Lookup { request, .. }
@@ -160,7 +164,7 @@ impl Request {
             | Self::Lock { request }
             | Self::Reserve { request, .. }
             | Self::Hold { request, .. }
-            | Self::Outdated { request, .. }
+            | Self::Clock { request }
             | Self::List { request, .. }
             | Self::Override { request, .. } => Some(request),
         }
@@ -365,11 +369,10 @@ pub enum Reply {
         request: RequestId,
         found: Box<Found>,
     },
-    /// Whether such a session is open, and the replica's clock.
-    Outdated {
+    /// The replica's time of day.
+    Clock {
         request: RequestId,
-        is_open: bool,
-        clock: Micros,
+        time: Micros,
     },
     /// Precedes the refusal of a batch. It names the items whose keys' records it can't use, or that it has no room for.
     Unreadable {
@@ -386,6 +389,8 @@ pub enum Reply {
     },
     /// Precedes the first page of facts for a merge. It has reserved the next epoch for this draft.
     Draft(Arc<Signed<Draft>>),
+    /// Shows that the session is alive. It also comes unasked, while a long request is arriving.
+    Pong,
 }
 
 /// What a replica tells a proposer that waits in line.
@@ -420,6 +425,7 @@ impl Reply {
             | Self::Abandoned(_)
             | Self::Discarded(_)
             | Self::Draft(_)
+            | Self::Pong
             | Self::Rotation { .. } => None,
             Self::Holds { request, .. }
             | Self::Found { request, .. }
@@ -436,7 +442,7 @@ impl Reply {
             | Self::Status { request, .. }
             | Self::Listed { request, .. }
             | Self::Usage { request, .. }
-            | Self::Outdated { request, .. }
+            | Self::Clock { request, .. }
             | Self::Unreadable { request, .. }
             | Self::Reserved { request, .. }
             | Self::Done { request }
@@ -517,8 +523,6 @@ pub enum Refusal {
     OverQuota,
     #[error("it has not accepted a value that the batch leaves out")]
     LacksValue,
-    #[error("it runs an older release, which lacks the request")]
-    Unsupported,
 }
 
 impl Refusal {

@@ -83,9 +83,6 @@ impl<M: Machine> EventLoop<'_, '_, M> {
             let event = match event {
                 event if self.duplicate_check.intercept(&event) => return,
                 quorate_net::Event::Opened(session, key) => Event::Opened(session, key),
-                quorate_net::Event::Downgraded(session, version) => {
-                    Event::Downgraded(session, version)
-                }
                 quorate_net::Event::Closed(session) => Event::Closed(session),
                 quorate_net::Event::Request(session, request) => Event::Request(session, request),
                 quorate_net::Event::Connected(peer) => {

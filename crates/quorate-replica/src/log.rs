@@ -7,7 +7,7 @@ use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::status::{Status, Wait};
 use quorate_protocol::time::{Micros, Now, SECOND};
-use quorate_protocol::wire::VERSIONS;
+use quorate_protocol::wire::VERSION;
 use tracing::{error, info, warn};
 
 /// A wait is logged once it has stood unchanged for this long. Most end sooner.
@@ -69,7 +69,7 @@ impl ChangeLog {
             warn!(count, "too many connections; dropping those of the namespace that has most");
         }
         if has_doubled(&mut self.other_versions, traffic.other_versions) {
-            let (count, own) = (traffic.other_versions, VERSIONS);
+            let (count, own) = (traffic.other_versions, VERSION);
             warn!(count, %own, "a handshake failed because the other end has another wire version");
         }
     }

@@ -95,8 +95,6 @@ struct Session {
     is_news: bool,
     /// Whether the owner has said that a restore undid the last completed rotation.
     is_restored: bool,
-    /// Whether the members to be kept need every place in the decree, so that it has none for a sweep.
-    needs_every_place: bool,
     rotator: Rotator,
     json: bool,
     _lock: lock::Lock,
@@ -123,7 +121,6 @@ impl Session {
             decree,
             is_news: false,
             is_restored: false,
-            needs_every_place: false,
             rotator,
             json: global.json,
             _lock,
@@ -179,12 +176,9 @@ impl Session {
         Ok(())
     }
 
-    /// Completes the rotation of `last`, with a sweep where that is possible.
+    /// Completes the rotation of `last`, and sweeps.
     fn complete(&mut self, last: &Decree) -> anyhow::Result<()> {
-        let complete = match self.needs_every_place {
-            true => self.owner.complete_rotation(last)?,
-            false => self.rotator.complete(last).context(STOPPED)?,
-        };
+        let complete = self.rotator.complete(last).context(STOPPED)?;
         self.amend(complete.clone())?;
         if is_sweeping(&complete) {
             pass("swept", |count| self.rotator.sweep(&complete, count))?;
@@ -226,11 +220,7 @@ impl Session {
             {
                 let has_key = |key: &&PublicKey| last.permits(key, last.generation);
                 let members = Vec::from_iter(keep.iter().filter(has_key).copied());
-                self.needs_every_place = keep.len() + 1 == MAX_MEMBERS;
-                match self.needs_every_place {
-                    true => (self.owner.begin_rotation(Some(last), &members)?, true),
-                    false => (self.rotator.begin(Some(last), &members)?, true),
-                }
+                (self.rotator.begin(Some(last), &members)?, true)
             }
             (next, _) => (next?, false),
         };

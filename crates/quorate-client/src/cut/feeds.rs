@@ -15,7 +15,7 @@ use quorate_protocol::listing::{Ending, Listing, Page, Pass, Witnesses};
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::Now;
-use quorate_protocol::wire::{Refusal, Reply, Request, RequestId};
+use quorate_protocol::wire::{Reply, Request, RequestId};
 
 use super::TICK;
 use super::views::{Lists, Mentions};
@@ -42,8 +42,6 @@ pub(super) struct State {
     pub(super) breakdown: Option<Reason>,
     pub(super) newer_map: Option<Map>,
     pub(super) rotation: Option<Decree>,
-    /// How many members run a release that has no holds, or say so.
-    pub(super) old_members: usize,
     /// How many ids a member may list in this round, beyond twice what an honest one has. A page
     /// that has more waits, so that a liar can't make every round long.
     pub(super) spare: u64,
@@ -95,7 +93,6 @@ impl Feeds {
             breakdown: None,
             newer_map: None,
             rotation: None,
-            old_members: 0,
             spare: u64::MAX,
         }));
         let (shared, (sorter, notes), (giver, taken)) =
@@ -209,7 +206,7 @@ fn follow(
 ) -> io::Result<()> {
     let mut listing = Listing::new(0, map.clone(), pass).with_fingerprints();
     listing.members().for_each(|node| endpoint.connect(node, &map.nodes[&node]));
-    let (mut connected, mut old, mut gate) = (BTreeSet::new(), BTreeSet::new(), Gate::default());
+    let (mut connected, mut gate) = (BTreeSet::new(), Gate::default());
     let (mut requests, mut holds, mut notes) = (Vec::new(), Vec::new(), VecDeque::new());
     let (mut round, mut must_end, mut now) = (lock(state).round, false, 0);
     loop {
@@ -242,7 +239,7 @@ fn follow(
             }
             let mut state = lock(state);
             (state.round, state.lists.finished, state.failure) = (round, finished, None);
-            (state.has_stragglers, state.old_members) = (listing.has_stragglers(now), old.len());
+            state.has_stragglers = listing.has_stragglers(now);
             (state.listed, state.rotation) = (listing.attested(), listing.rotation().cloned());
             match ending {
                 Some(Ending::Moved(map)) => state.newer_map = Some(map),
@@ -264,18 +261,10 @@ fn follow(
         endpoint.poll(Some(TICK), |event| {
             match event {
                 Event::Reply(node, page @ Reply::Listed { .. }) => return gate.keep(node, page),
-                // Ending a hold that was never begun shows whether the member has holds.
-                Event::Connected(node) => {
-                    connected.insert(node);
-                    old.remove(&node);
-                    holds.push((node, false));
-                }
+                Event::Connected(node) => _ = connected.insert(node),
                 Event::Disconnected(node, _) => {
                     connected.remove(&node);
                     holds.retain(|(to, _)| *to != node);
-                }
-                Event::Reply(node, Reply::Refused { request: HOLD, why: Refusal::Unsupported }) => {
-                    old.insert(node);
                 }
                 _ => {}
             }

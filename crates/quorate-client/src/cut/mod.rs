@@ -38,11 +38,6 @@ const MAX_RESTARTS: usize = 5;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Unavailable {
-    #[error(
-        "the namespace keeps changing, and servers of an older release can't hold its writes; \
-         upgrade them, or pause the writers"
-    )]
-    OldServers,
     #[error("a group has over {} members", Witnesses::BITS)]
     LargeGroups,
     #[error("the namespace changes faster than it can be read; slow its writers down")]

@@ -183,9 +183,7 @@ impl<'a> Rounds<'a> {
                 wasted += took.min(patience / LEAST_SETBACKS);
             }
             if wasted >= patience {
-                let is_old = |feeds: &Feeds| feeds.state().old_members > self.map.faults();
-                let is_old = why == Unavailable::Busy && self.groups.values().any(is_old);
-                return Err(Stop::Unavailable(if is_old { Unavailable::OldServers } else { why }));
+                return Err(Stop::Unavailable(why));
             }
             self.update_times(is_held);
             // Every get has ended, and one round covers all groups.

@@ -61,10 +61,11 @@ impl Owner {
         // Those that earlier rotations dropped stay while there is room, since a restore of the
         // disks can bring their records back.
         members.sort_by_key(|member| (member.is_credential(), Reverse(member.generation)));
-        if members.get(MAX_MEMBERS).is_some_and(|member| member.generation >= oldest) {
+        let places = MAX_MEMBERS + usize::from(members.first().is_some_and(|m| !m.is_credential()));
+        if members.get(places).is_some_and(|member| member.generation >= oldest) {
             return Err(DecreeError::TooMany);
         }
-        members.truncate(MAX_MEMBERS);
+        members.truncate(places);
         members.sort_by_key(|member| member.key);
         self.sign(Rotation {
             serial: serial_by_clock().max(rotation.serial + 1),
@@ -73,14 +74,15 @@ impl Owner {
         })
     }
 
-    /// Begins the generation after `last`, which only the owner and `keep` can read and write. Its
-    /// number may be one that a restore has erased, which [`Rotator::begin`](super::Rotator::begin) avoids.
+    /// Begins the number after `last`, as earlier releases did. It lets tests make what those stored.
+    /// A restore may have erased that number, so use [`Rotator::begin`](super::Rotator::begin).
+    #[doc(hidden)]
     pub fn begin_rotation(
         &self,
         last: Option<&Decree>,
         keep: &[PublicKey],
     ) -> Result<Decree, DecreeError> {
-        self.begin(last, keep, (FIRST_GENERATION, false))
+        self.begin(last, keep, FIRST_GENERATION)
     }
 
     /// Begins the generation after `last`, or `least` if that is later.
@@ -88,7 +90,7 @@ impl Owner {
         &self,
         last: Option<&Decree>,
         keep: &[PublicKey],
-        (least, are_servers_upgraded): (u32, bool),
+        least: u32,
     ) -> Result<Decree, DecreeError> {
         if last.is_some_and(|last| !last.complete) {
             return Err(DecreeError::Unfinished);
@@ -100,11 +102,7 @@ impl Owner {
             .map(|member| Member { share: Default::default(), ..*member });
         let members = earlier.collect();
         let mut rotation = Rotation { namespace, generation, complete: false, serial: 0, members };
-        rotation.set_extension(Extension {
-            previous,
-            are_servers_upgraded,
-            sweep: Sweep::NotBegun,
-        });
+        rotation.set_extension(Extension { previous, sweep: Sweep::NotBegun });
         self.decree(rotation, &[keep, &[self.key.public()]].concat())
     }
 
@@ -113,9 +111,9 @@ impl Owner {
         self.decree(Rotation::clone(last), holders)
     }
 
-    /// Says that every key has been carried. No client serves an older record from then on, so call
-    /// it only after [`Rotator::carry_all`](super::Rotator::carry_all). A carry that a client left open
-    /// may still take effect afterwards, which [`Rotator::complete`](super::Rotator::complete) prevents.
+    /// Completes `last` with no sweep, as earlier releases did. It lets tests make what those stored.
+    /// An open carry may still take effect, so use [`Rotator::complete`](super::Rotator::complete).
+    #[doc(hidden)]
     pub fn complete_rotation(&self, last: &Decree) -> Result<Decree, DecreeError> {
         self.with_sweep(last, last.generations().sweep())
     }

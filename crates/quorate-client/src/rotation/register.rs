@@ -12,17 +12,8 @@ use super::{RotationError, Rotator};
 use crate::Client;
 use crate::pending::Finish;
 
-/// A key that no share can be sealed to. The register lists it in a decree that skips numbers, so that
-/// release 0.2.0 can't sign that decree. It would give out the wrong previous data key.
+/// A key that no share can be sealed to. Release 0.3.0 listed it in the register, among the members.
 const UNSEALABLE: PublicKey = PublicKey([0; 32]);
-
-fn encode_plan(plan: &Rotation) -> Vec<u8> {
-    let (mut plan, generation) = (plan.clone(), plan.generation);
-    if plan.generations().is_skipping() {
-        plan.members.insert(0, Member { key: UNSEALABLE, generation, share: Default::default() });
-    }
-    encode(&plan)
-}
 
 fn decode(plaintext: Option<&[u8]>) -> Option<Rotation> {
     let mut plan: Rotation = borsh::from_slice(plaintext?).ok()?;
@@ -81,7 +72,7 @@ impl Rotator {
     pub fn agree(&self, last: Option<&Decree>, next: &Decree) -> Result<(), RotationError> {
         let bare = |member: &Member| Member { share: Default::default(), ..*member };
         let plan = Rotation { members: next.members.iter().map(bare).collect(), ..**next };
-        let held = self.swap(rank(last), Some(encode_plan(&plan)))?;
+        let held = self.swap(rank(last), Some(encode(&plan)))?;
         match held.filter(|held| follows(held, rank(last))) {
             Some(other) if other != plan => Err(RotationError::Overtaken),
             _ => Ok(()),
@@ -108,17 +99,14 @@ impl Rotator {
 }
 
 #[test]
-fn a_plan_that_skips_can_be_signed_only_once_it_has_been_decoded() {
+fn a_plan_that_the_last_release_stored_is_read_without_its_false_member() {
     use quorate_protocol::record::Namespace;
     use quorate_protocol::rotation::Extension;
 
     let extension = Extension { previous: 1, ..Extension::implied(900) };
     let (namespace, members) = (Namespace([1; 8]), vec![extension.entry(900)]);
     let plan = Rotation { namespace, generation: 900, complete: false, serial: 1, members };
-    let stored = encode_plan(&plan);
-    assert_eq!(decode(Some(&stored)), Some(plan));
-    let keys = crate::share::DataKeys::new([[1; 32], [2; 32]]);
-    let is_unsealable =
-        |m: &Member| m.generation == 900 && crate::share::seal(&keys, &m.key).is_none();
-    assert!(borsh::from_slice::<Rotation>(&stored).unwrap().members.iter().any(is_unsealable));
+    let mut stored = plan.clone();
+    stored.members.insert(0, Member { key: UNSEALABLE, generation: 900, share: "".into() });
+    assert_eq!(decode(Some(&encode(&stored))), Some(plan));
 }

@@ -9,7 +9,7 @@ use quorate_protocol::rotation::{Decree, Mandate, Sweep};
 use rand::RngExt;
 
 use super::checkpoints::bear;
-use super::{Carry, DecreeError, RotationError, Rotator};
+use super::{Carry, RotationError, Rotator};
 use crate::keys::system_rng;
 use crate::{Scan, ScanPosition};
 
@@ -17,17 +17,9 @@ impl Rotator {
     /// Signs that every key has been carried. No client serves an older record from then on, so call
     /// it only after [`Rotator::carry_all`]. Once it is delivered, call [`Rotator::sweep`] with it.
     ///
-    /// Given a decree whose sweep was interrupted, it signs one that shuts that sweep out. It names no
-    /// sweep while release 0.2.0 is in use, whose programs would go on proposing carries.
+    /// Given a decree whose sweep was interrupted, it signs one that shuts that sweep out.
     pub fn complete(&self, last: &Decree) -> Result<Decree, RotationError> {
-        let members = last.credentials().filter(|member| member.generation == last.generation);
-        if self.ask_for_releases(&Vec::from_iter(members.map(|member| member.key)))?.is_some() {
-            match self.owner.with_sweep(last, Sweep::Running(system_rng().random())) {
-                Err(DecreeError::TooMany) => {}
-                sweeping => return Ok(sweeping?),
-            }
-        }
-        Ok(self.owner.with_sweep(last, Sweep::NotBegun)?)
+        Ok(self.owner.with_sweep(last, Sweep::Running(system_rng().random()))?)
     }
 
     /// Runs the sweep that `decree` names, if any. No two calls may be given the same one. For each key,

@@ -55,8 +55,8 @@ pub struct Rotator {
     forgeries: Forgeries,
     /// When the first rotation was complete, on the history's clock.
     locked_out: Option<u64>,
-    /// Whether the generations' numbers skip and rotations end with a sweep, as they do unless release
-    /// 0.2.0 is in use.
+    /// Whether the generations' numbers skip and rotations end with a sweep, unlike those that
+    /// earlier releases stored.
     skips: bool,
     /// Whether the thief signs anything.
     forges: bool,
@@ -246,7 +246,7 @@ impl World {
         members.sort_by_key(|member| member.key);
         let namespace = self.keys[0].namespace;
         let mut rotation = Rotation { namespace, generation, complete, serial, members };
-        rotation.set_extension(Extension { previous, are_servers_upgraded: false, sweep });
+        rotation.set_extension(Extension { previous, sweep });
         self.env.trace(Host::Operator, format_args!("decrees {:?}", rotation.rank()));
         let decree = self.operator.decree(rotation);
         self.rotator().decree = Some(decree.clone());

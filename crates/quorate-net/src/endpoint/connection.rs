@@ -5,12 +5,12 @@ use std::net::IpAddr;
 use std::time::Instant;
 
 use quorate_protocol::map::NodeId;
-use quorate_protocol::wire::{MAX_FRAME, VERSIONS};
+use quorate_protocol::wire::{MAX_FRAME, Reply, Request};
 
 use super::Event;
 use super::ready::{Queues, RoundRobin, Usage};
 use super::shares::Account;
-use super::watchdog::{PONG, UNASKED_PONGS_SINCE, Watchdog, is_ping};
+use super::watchdog::Watchdog;
 use crate::Limits;
 use crate::stream::{Failure, Shared, Stream};
 
@@ -101,9 +101,6 @@ impl Connection {
                 let Some(key) = stream.handshake(shared)? else { return Ok(()) };
                 self.phase = if node.is_some() { Phase::Open } else { Phase::Greeting };
                 handler(node.map_or(Event::Opened(id, key), Event::Connected));
-                if node.is_none() && stream.version < VERSIONS.newest {
-                    handler(Event::Downgraded(id, stream.version));
-                }
             }
             (Phase::Closing, _) => stream.discard(shared)?,
             (_, Some(node)) => {
@@ -131,15 +128,14 @@ impl Connection {
                     shared,
                     limits.requests_per_turn,
                     MAX_FRAME,
-                    |request| match is_ping(&request) {
-                        true => is_pinged = true,
-                        false => handler(Event::Request(id, request)),
+                    |request| match request {
+                        Request::Ping => is_pinged = true,
+                        request => handler(Event::Request(id, request)),
                     },
                 )?;
-                let is_due = self.next_pong <= now && stream.version >= UNASKED_PONGS_SINCE;
-                if is_pinged || is_due && stream.is_mid_frame() {
+                if is_pinged || self.next_pong <= now && stream.is_mid_frame() {
                     self.next_pong = now + limits.silence / 3;
-                    stream.queue(shared, &PONG);
+                    stream.queue(shared, &Reply::Pong);
                 }
             }
         }

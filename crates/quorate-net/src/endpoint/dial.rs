@@ -15,8 +15,9 @@ use std::time::{Duration, Instant};
 use foldhash::{HashMap, HashSet};
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::map::{Node, NodeId};
+use quorate_protocol::wire::Request;
 
-use super::watchdog::{Alarm, PING};
+use super::watchdog::Alarm;
 use super::{Endpoint, Event, Phase};
 use crate::socket;
 use crate::stream::Failure;
@@ -205,10 +206,10 @@ impl Endpoint {
         let Some(session) = self.dialler.connection(id) else { return true };
         let Some(connection) = self.connections.get_mut(&session) else { return true };
         let silence = self.limits.silence;
-        match connection.watchdog.check(now, silence, connection.stream.version) {
+        match connection.watchdog.check(now, silence) {
             Alarm::Later(time) => self.dialler.schedule(id, Some(time)),
             Alarm::Ping => {
-                connection.stream.queue(&mut self.shared, &PING);
+                connection.stream.queue(&mut self.shared, &Request::Ping);
                 let result = connection.flush(&mut self.shared);
                 self.dialler.schedule(id, Some(now + silence));
                 self.settle(session, result);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use quorate_protocol::batch::Batch;
-use quorate_protocol::wire::{Message, Request, RequestId};
+use quorate_protocol::wire::{Request, RequestId};
 
 use crate::stream::RECORD;
 
@@ -15,7 +15,6 @@ pub(super) struct EncodedWrite {
     /// Holding the batch keeps it unchanged, and its address from being used again.
     batch: Arc<Batch>,
     bytes: Vec<u8>,
-    since: u8,
 }
 
 impl EncodedWrite {
@@ -28,7 +27,7 @@ impl EncodedWrite {
             batch.items.iter().all(|item| item.ciphertext.len() < RECORD).then_some(())?;
             let mut bytes = Vec::with_capacity(borsh::object_length(message).ok()?);
             message.serialize(&mut bytes).ok()?;
-            Some(Self { request: *request, batch: batch.clone(), bytes, since: message.since() })
+            Some(Self { request: *request, batch: batch.clone(), bytes })
         })
     }
 }
@@ -36,15 +35,5 @@ impl EncodedWrite {
 impl BorshSerialize for EncodedWrite {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         writer.write_all(&self.bytes)
-    }
-}
-
-impl Message for EncodedWrite {
-    fn since(&self) -> u8 {
-        self.since
-    }
-
-    fn awaits(&self) -> Option<RequestId> {
-        Some(self.request)
     }
 }

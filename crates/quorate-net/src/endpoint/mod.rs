@@ -14,13 +14,14 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use borsh::BorshSerialize;
 use foldhash::HashMap;
 use mio::net::TcpStream;
 use quorate_protocol::credential::Caller;
 use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::map::NodeId;
 use quorate_protocol::replica::SessionId;
-use quorate_protocol::wire::{Message, Refusal, Reply, Request};
+use quorate_protocol::wire::{Reply, Request};
 
 use crate::Limits;
 use crate::poller::{Poller, Waker};
@@ -48,8 +49,6 @@ const BYTES_PER_REQUEST: u64 = 4 << 10;
 pub enum Event {
     /// Somebody opened a session, and proved this key.
     Opened(SessionId, PublicKey),
-    /// That session runs under this older version of the wire. It follows [`Event::Opened`] at once.
-    Downgraded(SessionId, u8),
     /// That session ended. It is reported once, whichever side ended it.
     Closed(SessionId),
     /// A request came.
@@ -97,7 +96,7 @@ pub struct Endpoint {
     dirty: Queues<VecDeque<u64>>,
     /// When the last wait ended.
     woke: Instant,
-    /// Endings and refusals to report, at the end of the current poll or in the next.
+    /// Endings to report, at the end of the current poll or in the next.
     ended: Vec<Event>,
     buffered: usize,
     /// The last write that was queued since the last flush.
@@ -114,7 +113,7 @@ impl Endpoint {
     pub fn with_limits(key: &SecretKey, limits: Limits) -> io::Result<Self> {
         Ok(Self {
             limits,
-            tls: Tls::new(key, limits.versions).map_err(io::Error::other)?,
+            tls: Tls::new(key).map_err(io::Error::other)?,
             poller: Poller::new()?,
             shared: Shared::new(),
             listener: None,
@@ -147,26 +146,24 @@ impl Endpoint {
         self.buffered
     }
 
-    /// Queues a request, or drops it if there is no open session. One that the session's wire
-    /// version lacks is not sent, and the next poll reports it as refused.
-    pub fn send(&mut self, id: NodeId, request: &Request) {
-        let Some(write) = EncodedWrite::of(request, &mut self.last_write) else {
-            return self.send_message(id, request);
-        };
-        self.send_message(id, &write);
-        self.last_write = Some(write);
-    }
-
-    /// [`Endpoint::send`], for a request of any type.
-    pub fn send_message(&mut self, id: NodeId, request: &impl Message) {
-        if let Some(connection) = self.dialler.connection(id) {
-            self.watch(id);
-            self.queue(connection, request);
+    /// Queues a request, or drops it if there is no open session.
+    pub fn send(&mut self, node: NodeId, request: &Request) {
+        let Some(id) = self.dialler.connection(node) else { return };
+        self.watch(node);
+        if let (Some(connection), Some(_)) = (self.connections.get_mut(&id), request.id()) {
+            connection.watchdog.asked(self.woke);
+        }
+        match EncodedWrite::of(request, &mut self.last_write) {
+            Some(write) => {
+                self.queue(id, &write);
+                self.last_write = Some(write);
+            }
+            None => self.queue(id, request),
         }
     }
 
-    /// Queues a reply, or drops it if the session has ended or its wire version lacks the reply.
-    pub fn reply(&mut self, session: SessionId, reply: &impl Message) {
+    /// Queues a reply, or drops it if the session has ended.
+    pub fn reply(&mut self, session: SessionId, reply: &Reply) {
         self.queue(session, reply);
     }
 
@@ -334,22 +331,10 @@ impl Endpoint {
         Ok(id)
     }
 
-    fn queue(&mut self, id: u64, message: &impl Message) {
+    fn queue(&mut self, id: u64, message: &impl BorshSerialize) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        if !matches!(connection.phase, Phase::Greeting | Phase::Open) {
-            return;
-        }
-        if message.since() > connection.stream.version {
-            if let Some((node, request)) = connection.node.zip(message.awaits()) {
-                let why = Refusal::Unsupported;
-                self.ended.push(Event::Reply(node, Reply::Refused { request, why }));
-            }
-        } else {
-            let before = connection.stream.queued();
+        if matches!(connection.phase, Phase::Greeting | Phase::Open) {
             connection.stream.queue(&mut self.shared, message);
-            if message.awaits().is_some() {
-                connection.watchdog.asked(self.woke, connection.stream.queued() - before);
-            }
             connection.await_flush(id, self.woke, &mut self.dirty);
             self.settle(id, Ok(()));
         }

@@ -20,7 +20,7 @@ use crate::fact::Fact;
 use crate::incarnation::{Condition, Incarnations, Standing};
 use crate::map::{GroupId, Map, MapError, NodeId, SlotSet, slot};
 use crate::record::{Fingerprint, Id};
-use crate::rotation::{Decree, Sweep};
+use crate::rotation::Decree;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Cursor, Refusal, Reply, Request, RequestId};
 
@@ -48,17 +48,6 @@ pub struct Pass {
     pub slack: u64,
     /// How long a member may take to send a page.
     pub timeout: Micros,
-}
-
-impl Pass {
-    /// Whether the owner lists for a [`Sweep`]. No server of release 0.2.0 counts then, since it lists
-    /// no carries, and goes on accepting them.
-    fn is_for_sweep(&self) -> bool {
-        self.rotation.as_ref().is_some_and(|decree| {
-            decree.owner() == self.credential.holder().key
-                && matches!(decree.generations().sweep(), Sweep::Running(_))
-        })
-    }
 }
 
 /// Which of the ids that a pass gathered must be read.
@@ -117,8 +106,6 @@ struct Member {
     is_at_start: bool,
     /// Whether the last request was made before the last [`Listing::go_on`].
     is_outdated: bool,
-    /// Whether it has yet to show, in this session, that it runs a later release than 0.2.0.
-    must_show_release: bool,
     /// Since when it has owed a page.
     heard: Micros,
     obstacle: Option<Obstacle>,
@@ -148,7 +135,6 @@ impl Member {
             state,
             is_at_start: true,
             is_outdated: false,
-            must_show_release: false,
             heard: now,
             obstacle,
         }
@@ -279,7 +265,6 @@ impl Listing {
         let member = self.members.get_mut(&node)?;
         match event {
             Event::Connected(_) => {
-                member.must_show_release = self.pass.is_for_sweep();
                 // What was meant for the last session must not go before this one's hello.
                 self.requests.retain(|(to, _)| *to != node);
                 let credential = Some(Box::new(self.pass.credential.clone()));
@@ -319,13 +304,6 @@ impl Listing {
             {
                 member.obstacle = Some(Obstacle::Refused(why));
                 member.state = State::Start(now + RETRY);
-            }
-            Event::Reply(_, Reply::Outdated { request, .. })
-                if member.state == State::Asked(request) =>
-            {
-                if std::mem::take(&mut member.must_show_release) {
-                    member.state = State::Start(now);
-                }
             }
             Event::Reply(_, Reply::Listed { request, mut ids, mut fingerprints, next, more })
                 if member.state == State::Asked(request) =>
@@ -404,11 +382,7 @@ impl Listing {
             member.is_at_start = matches!(member.state, State::Start(_));
             (member.state, member.is_outdated) = (State::Asked(request), false);
             let with_fingerprints = self.with_fingerprints;
-            let question = match member.must_show_release {
-                true => Request::Outdated { request, keys: Vec::new() },
-                false => Request::List { request, slots, cursor, with_fingerprints },
-            };
-            requests.push((node, question));
+            requests.push((node, Request::List { request, slots, cursor, with_fingerprints }));
         }
         self.conclude(now, limit)
     }

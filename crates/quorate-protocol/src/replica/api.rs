@@ -104,8 +104,6 @@ pub enum StartError {
 pub enum Event {
     /// Somebody opened a session, and proved this key.
     Opened(SessionId, PublicKey),
-    /// That session, which has just been opened, runs under this older wire version.
-    Downgraded(SessionId, u8),
     /// That session ended.
     Closed(SessionId),
     /// A request came, in its session's order.

@@ -254,9 +254,6 @@ impl<S: Storage> Machine for Replica<S> {
         self.records.expire(now.steady);
         match event {
             Event::Opened(session, key) => self.sessions.opened(session, key, now.steady),
-            Event::Downgraded(session, version) => {
-                self.sessions.get(session).into_iter().for_each(|open| open.version = version);
-            }
             Event::Closed(session) => self.sessions.closed(session),
             Event::Request(session, request) => {
                 let id = request.id().unwrap_or(0);

@@ -1,7 +1,6 @@
 //! A replica's part in rotating a data key: closing the old generation, and saying so.
 
 mod checkpoints;
-mod outdated;
 
 pub(super) use self::checkpoints::Checkpoints;
 use super::log::staging::Waiter;

@@ -1,6 +1,6 @@
-//! What a decree says beyond the fields that release 0.2.0 has.
+//! What a decree says beyond its first fields.
 //!
-//! That release must still parse and pass on every decree. So the extension is an entry among the
+//! Signed decrees are stored, so their layout is fixed. The extension is therefore an entry among the
 //! members, under a key that no credential has.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,7 +12,7 @@ use crate::proposal::Ballot;
 
 /// How many zeros begin the entry's key.
 const ZEROS: usize = 22;
-/// The generation follows them, since release 0.2.0 would copy the entry into the next rotation.
+/// The generation follows them, since a stored decree may hold the entry of an earlier rotation.
 const PREFIX: usize = ZEROS + 4;
 
 /// Names one run of the owner's last pass over the keys.
@@ -23,7 +23,7 @@ pub type SweepId = u32;
 /// Such a proposal may hold a thief's value. Nobody may ignore it while it may have been chosen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Sweep {
-    /// Replicas still accept them. So it is during a rotation, and after one beside release 0.2.0.
+    /// Replicas still accept them. So it is during a rotation, and after one that an earlier release made.
     #[default]
     NotBegun,
     /// Replicas accept them only from this sweep, which saves each key that may have a chosen one.
@@ -53,8 +53,6 @@ impl Sweep {
 pub struct Extension {
     /// The generation that the rotation follows.
     pub previous: u32,
-    /// Whether the owner has heard from every server that it runs a later release than 0.2.0.
-    pub are_servers_upgraded: bool,
     /// It counts only once the rotation is complete.
     pub sweep: Sweep,
 }
@@ -69,12 +67,12 @@ impl Extension {
     /// What a rotation without the entry stands for.
     pub fn implied(generation: u32) -> Self {
         let previous = generation.saturating_sub(1);
-        Self { previous, are_servers_upgraded: false, sweep: Sweep::NotBegun }
+        Self { previous, sweep: Sweep::NotBegun }
     }
 
     /// The entry for a rotation into `generation`.
     pub fn entry(self, generation: u32) -> Member {
-        let (mut key, fields) = ([0; 32], encode(&(self.are_servers_upgraded, self.sweep)));
+        let (mut key, fields) = ([0; 32], encode(&(false, self.sweep)));
         key[..PREFIX].copy_from_slice(&prefix(generation));
         key[PREFIX..][..fields.len()].copy_from_slice(&fields);
         Member { key: PublicKey(key), generation: self.previous, share: Bytes::new() }
@@ -86,9 +84,10 @@ impl Extension {
         let place = members.partition_point(|member| member.key.0[..PREFIX] < prefix[..]);
         let found = members.get(place).and_then(|entry| {
             let mut fields = entry.key.0.strip_prefix(&prefix)?;
-            let (are_servers_upgraded, sweep) = BorshDeserialize::deserialize(&mut fields).ok()?;
+            // Release 0.3.0 kept a flag in the first byte.
+            let (_, sweep) = <(bool, Sweep)>::deserialize(&mut fields).ok()?;
             let previous = entry.generation.min(implied.previous);
-            Some(Self { previous, are_servers_upgraded, sweep })
+            Some(Self { previous, sweep })
         });
         found.unwrap_or(implied)
     }
@@ -104,7 +103,7 @@ impl Member {
 #[test]
 fn an_extension_counts_only_in_its_own_generation() {
     for sweep in [Sweep::NotBegun, Sweep::Running(u32::MAX), Sweep::Ended] {
-        let extension = Extension { previous: 3, are_servers_upgraded: true, sweep };
+        let extension = Extension { previous: 3, sweep };
         let members = [Extension::implied(3).entry(3), extension.entry(900)];
         assert_eq!(Extension::among(&members, 900), extension);
         assert_eq!(Extension::among(&members, 901), Extension::implied(901));

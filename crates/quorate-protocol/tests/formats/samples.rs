@@ -274,7 +274,8 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ),
         ("hold", Request::Hold { request, is_on: true }),
         ("waiting", Request::Waiting { id: KEY.id, ballot: BALLOT }),
-        ("outdated", Request::Outdated { request, keys: vec![owner().public()] }),
+        ("clock", Request::Clock { request }),
+        ("ping", Request::Ping),
         (
             "checkpoint",
             Request::Checkpoint {
@@ -381,7 +382,8 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
             },
         ),
         ("notice", Reply::Notice { request, notice: Notice::Decided(record().stamp()) }),
-        ("outdated", Reply::Outdated { request, is_open: true, clock: 20 }),
+        ("clock", Reply::Clock { request, time: 20 }),
+        ("pong", Reply::Pong),
         ("unreadable", Reply::Unreadable { request, items: vec![0, 2] }),
         ("reserved", Reply::Reserved { request, rival: draft() }),
         ("draft", Reply::Draft(draft())),

@@ -124,10 +124,9 @@ fn supersede(group: &mut Group, namespace: u8, hundreds: usize) {
     }
 }
 
-/// The length and the gaps of the first page that member 0 gives under a version of the wire.
-fn recall(group: &mut Group, version: u8) -> (usize, Option<Vec<Namespace>>) {
+/// The length and the gaps of the first page that member 0 gives.
+fn recall(group: &mut Group) -> (usize, Option<Vec<Namespace>>) {
     let peer = group.call(0, group.key(1).public(), None);
-    group.tell(0, Event::Downgraded(peer.1, version));
     group.send(peer, Request::Superseded { request: 1, since: 0, after: None });
     let Some(Reply::Superseded { proposals, gaps, .. }) = group.replies(peer).pop() else {
         panic!("no page");
@@ -136,11 +135,10 @@ fn recall(group: &mut Group, version: u8) -> (usize, Option<Vec<Namespace>>) {
 }
 
 #[test]
-fn only_a_peer_of_this_release_is_given_long_pages_of_superseded_proposals() {
+fn a_peer_is_given_long_pages_of_superseded_proposals() {
     let mut group = Group::new();
     supersede(&mut group, 1, 4);
-    assert_eq!(recall(&mut group, 3), (256, None));
-    assert_eq!(recall(&mut group, 4), (400, Some(Vec::new())));
+    assert_eq!(recall(&mut group), (400, Some(Vec::new())));
 }
 
 #[test]
@@ -149,5 +147,5 @@ fn a_namespace_with_too_many_proposals_to_recall_is_a_gap_and_costs_no_other_its
     group.script = Box::new(|_, _, _| NEVER);
     supersede(&mut group, 1, 100);
     supersede(&mut group, 2, 1);
-    assert_eq!(recall(&mut group, 4), (100, Some(vec![group.writer(1).namespace])));
+    assert_eq!(recall(&mut group), (100, Some(vec![group.writer(1).namespace])));
 }

@@ -497,6 +497,11 @@ impl Group {
     /// What has come since the last call.
     pub fn replies(&mut self, caller: Caller) -> Vec<Reply> {
         self.run(3 * MILLISECOND);
+        self.heard(caller)
+    }
+
+    /// The replies that have come, with no wait.
+    pub fn heard(&mut self, caller: Caller) -> Vec<Reply> {
         self.heard.remove(&caller.1).unwrap_or_default()
     }
 

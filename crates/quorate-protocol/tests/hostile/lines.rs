@@ -10,7 +10,7 @@ use quorate_protocol::proposal::{Ballot, Proposal};
 use quorate_protocol::record::{Key, Version};
 use quorate_protocol::replica;
 use quorate_protocol::storage::Storage;
-use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Notice, Prepare, Reply, Request, RequestId, Want};
 
 use crate::group::{self, Caller, Group, id};
@@ -24,29 +24,23 @@ const TURN: Micros = SECOND / 10;
 fn wait_in_line(timeouts: RangeInclusive<Micros>, tellers: usize) -> (Result<(), Cause>, Micros) {
     let mut group = Group::new();
     let writer = group.writer(1);
-    for member in 0..4 {
-        // A client of 0.2.0 keeps its place without answering notices.
-        let rival = writer.call(&mut group, member);
-        group.tell(member, replica::Event::Downgraded(rival.1, 3));
-        for request in 0..8 * SECOND / TURN {
-            let ballot = Ballot { time: 1 + request, proposer: 0 };
-            let (want, turn) = (Want::Fingerprint, TURN as u32);
-            let prepare = Prepare { id: id(1), ballot, want, turn, pursuit: None };
-            group.send(rival, Request::Prepare { request, prepare });
-        }
+    let rivals = [0, 1, 2, 3].map(|member| writer.call(&mut group, member));
+    for rival in rivals {
+        (1..=8 * SECOND / TURN).for_each(|time| prepare(&mut group, rival, time));
     }
-    update(group, timeouts, |_, member, waiting, replies| {
+    update(group, timeouts, |group, member, waiting, replies| {
+        answer_notices(group, rivals[member]);
         replies.retain(|reply| member < tellers || !matches!(reply, Reply::Notice { .. }));
         let made_up = waiting.filter(|_| member == 0);
         replies.extend(made_up.map(|request| Reply::Notice { request, notice: Notice::Moving }));
     })
 }
 
-/// Runs an update. `tamper` is given the time, a member, the prepare under way, and its replies.
+/// Runs an update. `tamper` is given the group, a member, the prepare under way, and its replies.
 fn update(
     mut group: Group,
     timeouts: RangeInclusive<Micros>,
-    mut tamper: impl FnMut(Micros, usize, Option<RequestId>, &mut Vec<Reply>),
+    mut tamper: impl FnMut(&mut Group, usize, Option<RequestId>, &mut Vec<Reply>),
 ) -> (Result<(), Cause>, Micros) {
     let began = group.now;
     let (mut client, callers) = group::connected_client(&mut group);
@@ -75,7 +69,7 @@ fn update(
         }
         for (member, &caller) in callers.iter().enumerate() {
             let mut replies = group.replies(caller);
-            tamper(group.now, member, waiting, &mut replies);
+            tamper(&mut group, member, waiting, &mut replies);
             for reply in replies {
                 client.handle(group.clock(), Event::Reply(group.node(member), reply));
             }
@@ -109,29 +103,28 @@ fn prepare(group: &mut Group, caller: Caller, time: Micros) {
     group.send(caller, Request::Prepare { request: time, prepare });
 }
 
-fn update_behind_a_paused_crowd(is_of_an_older_release: bool) {
-    let mut group = Group::new();
-    let writer = group.writer(1);
-    for member in 0..4 {
-        let paused = writer.call(&mut group, member);
-        if is_of_an_older_release {
-            group.tell(member, replica::Event::Downgraded(paused.1, 3));
+/// Keeps the places of the caller's prepares, as a running client does. Returns its replies.
+fn answer_notices(group: &mut Group, caller: Caller) -> Vec<Reply> {
+    let replies = group.heard(caller);
+    for reply in &replies {
+        if let &Reply::Notice { request: time, .. } = reply {
+            group
+                .send(caller, Request::Waiting { id: id(1), ballot: Ballot { time, proposer: 0 } });
         }
-        (1..=600).for_each(|time| prepare(&mut group, paused, time));
     }
-    let ended = update(group, 5 * SECOND..=5 * SECOND, |_, _, _, _| {});
-    assert!(matches!(ended, (Ok(()), _)), "the crowd held the update up: {ended:?}");
+    replies
 }
 
 #[test]
 fn a_paused_crowd_holds_up_a_line_for_seconds_and_not_for_a_turn_each() {
-    update_behind_a_paused_crowd(false);
-}
-
-#[test]
-#[should_panic(expected = "the crowd held the update up")]
-fn known_issue_a_paused_crowd_of_an_older_release_takes_a_turn_each() {
-    update_behind_a_paused_crowd(true);
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    for member in 0..4 {
+        let paused = writer.call(&mut group, member);
+        (1..=600).for_each(|time| prepare(&mut group, paused, time));
+    }
+    let ended = update(group, 5 * SECOND..=5 * SECOND, |_, _, _, _| {});
+    assert!(matches!(ended, (Ok(()), _)), "the crowd held the update up: {ended:?}");
 }
 
 /// Lines up a high ballot, and then lower ones for four seconds of turns, one every `gap`. Returns
@@ -143,15 +136,21 @@ fn is_served_beside_rivals(gap: Micros) -> bool {
     let (rivals, ahead) = (writer.call(&mut group, 0), writer.call(&mut group, 0));
     prepare(&mut group, rivals, 1);
     group.run(TURN / 2);
-    group.tell(0, replica::Event::Downgraded(rivals.1, 3));
-    group.tell(0, replica::Event::Downgraded(ahead.1, 3));
     prepare(&mut group, ahead, HIGH);
+    let mut heard = Vec::new();
+    let mut run = |group: &mut Group, time| {
+        for _ in 0..time / MILLISECOND {
+            group.run(MILLISECOND);
+            answer_notices(group, rivals);
+            heard.extend(answer_notices(group, ahead));
+        }
+    };
     for time in 2..40 {
         prepare(&mut group, rivals, time);
-        group.run(gap);
+        run(&mut group, gap);
     }
-    group.run(3 * SECOND - 38 * gap);
-    group.replies(ahead).iter().any(|reply| matches!(reply, Reply::Promised { .. }))
+    run(&mut group, 3 * SECOND - 38 * gap);
+    heard.iter().any(|reply| matches!(reply, Reply::Promised { .. }))
 }
 
 #[test]
@@ -210,7 +209,7 @@ fn adopters_do_not_starve_an_update_that_waits_for_a_slow_member() {
 #[track_caller]
 fn outwait_a_slow_member(group: Group) {
     let (promised, mut held) = (Ballot::highest_at(Micros::MAX), VecDeque::new());
-    let ended = update(group, 30 * SECOND..=30 * SECOND, |now, member, _, replies| {
+    let ended = update(group, 30 * SECOND..=30 * SECOND, |group, member, _, replies| {
         for reply in replies.iter_mut().filter(|_| member == 0) {
             match reply {
                 &mut Reply::Promised { request, .. } => {
@@ -221,8 +220,8 @@ fn outwait_a_slow_member(group: Group) {
             }
         }
         if member == 1 {
-            held.extend(replies.drain(..).map(|reply| (now + SECOND / 2, reply)));
-            while let Some((_, reply)) = held.pop_front_if(|(due, _)| *due <= now) {
+            held.extend(replies.drain(..).map(|reply| (group.now + SECOND / 2, reply)));
+            while let Some((_, reply)) = held.pop_front_if(|(due, _)| *due <= group.now) {
                 replies.push(reply);
             }
         }

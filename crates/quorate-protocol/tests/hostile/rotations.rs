@@ -232,7 +232,7 @@ fn a_rotation_lists_a_key_whose_carry_was_accepted_and_never_stored() {
     assert!(matches!(&listed, Some(Reply::Listed { ids, .. }) if ids[..] == [id(1)]), "{listed:?}");
 }
 
-/// Release 0.2.0 takes the number before a generation's for the one that is being closed.
+/// The number before a generation's need not be the one that is being closed.
 #[test]
 fn a_report_of_a_skipped_generation_voids_nothing() {
     let mut group = Group::new();

@@ -7,12 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quorate_client::admin::{Admin, Answers, Problem};
+use quorate_client::admin::{Admin, Answers};
 use quorate_protocol::crypto::{SecretKey, Signed};
 use quorate_protocol::incarnation::Incarnation;
 use quorate_protocol::map::{Draft, Map, MapBody, Node, NodeId, Phase};
 use quorate_protocol::status::Status;
-use quorate_protocol::wire::Refusal::Unsupported;
 
 use super::{Ledger, PATIENCE, ServerList, ledger};
 
@@ -102,10 +101,7 @@ fn voters(admin: &mut Admin, servers: &BTreeMap<NodeId, Node>) -> Voters {
 /// may not have regained a rival yet. One that has lost its disk since may have merged before its peers had
 /// this draft.
 fn agreeing<T>(answers: &Answers<Option<T>>, before: &Voters, after: &Voters) -> BTreeSet<NodeId> {
-    // A server of release 0.2.0 has only its lock to give.
-    let agrees = |id: &NodeId| {
-        matches!(answers.get(id), Some(Ok(None) | Err(Problem::Refused(Unsupported))))
-    };
+    let agrees = |id: &NodeId| matches!(answers.get(id), Some(Ok(None)));
     before.keys().copied().filter(|id| agrees(id) && before.get(id) == after.get(id)).collect()
 }
 

@@ -18,16 +18,16 @@ use super::*;
 
 const ACCOUNTS: usize = 50;
 
-/// Answers a request for a hold as a session with an older release does.
+/// Refuses every request for a hold.
 #[derive(Default)]
-struct Old(Vec<Action>);
+struct Unheld(Vec<Action>);
 
-impl Meddler for Old {
+impl Meddler for Unheld {
     fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
         let Event::Request(session, Request::Hold { request, .. }) = event else {
             return replica.handle(now, event);
         };
-        self.0.push(Action::Reply(session, Reply::Refused { request, why: Refusal::Unsupported }));
+        self.0.push(Action::Reply(session, Reply::Refused { request, why: Refusal::Inapplicable }));
     }
 
     fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Action>) {
@@ -36,21 +36,21 @@ impl Meddler for Old {
     }
 }
 
-/// Holds no write, and claims to be old. It hides every change from a list that has ended once, or
+/// Holds no write. It hides every change from a list that has ended once, or
 /// else gives false fingerprints and invents ids.
 struct Liar {
-    old: Old,
+    unheld: Unheld,
     hides: bool,
     has_ended: Vec<quorate_protocol::replica::SessionId>,
 }
 
 impl Meddler for Liar {
     fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
-        self.old.handle(replica, now, event);
+        self.unheld.handle(replica, now, event);
     }
 
     fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Action>) {
-        self.old.poll(replica, now, outputs);
+        self.unheld.poll(replica, now, outputs);
         for output in outputs {
             let Action::Reply(to, Reply::Listed { ids, fingerprints, more, .. }) = output else {
                 continue;
@@ -73,10 +73,10 @@ fn members(cluster: &mut TestCluster, group: GroupId) -> impl Iterator<Item = &m
     cluster.servers.iter_mut().filter(move |server| keys.contains(&server.node.key))
 }
 
-/// Runs `action` while f+1 members of a group have no holds.
-fn while_a_group_is_old(cluster: &mut TestCluster, action: impl FnOnce(&TestCluster)) {
+/// Runs `action` while f+1 members of a group refuse holds.
+fn while_a_group_holds_nothing(cluster: &mut TestCluster, action: impl FnOnce(&TestCluster)) {
     let first = cluster.map.layout.slots[0];
-    members(cluster, first).take(2).for_each(|it| it.start(|it| Meddled(it, Old::default())));
+    members(cluster, first).take(2).for_each(|it| it.start(|it| Meddled(it, Unheld::default())));
     action(cluster);
     members(cluster, first).take(2).for_each(|server| server.start(|replica| replica));
 }
@@ -136,7 +136,7 @@ fn copies_under_load_and_liars_are_states_that_existed() {
         Vec::from_iter(cluster.map.layout.groups.keys().copied().zip([true, false]))
     {
         let liar =
-            move |it| Meddled(it, Liar { old: Old::default(), hides, has_ended: Vec::new() });
+            move |it| Meddled(it, Liar { unheld: Unheld::default(), hides, has_ended: Vec::new() });
         members(&mut cluster, group).next().unwrap().start(liar);
     }
     cluster.wait_until_voting();
@@ -204,8 +204,8 @@ fn an_export_has_no_write_from_after_its_first_line() {
 }
 
 #[test]
-fn beside_old_servers_an_export_has_no_write_from_after_its_first_line() {
-    while_a_group_is_old(&mut TestCluster::start(1), |cluster| {
+fn without_holds_an_export_has_no_write_from_after_its_first_line() {
+    while_a_group_holds_nothing(&mut TestCluster::start(1), |cluster| {
         let client = cluster.client();
         put_all(&client, "large", 100, &[b'0'; 256 << 10]);
         let before = contents(cluster);

@@ -4,7 +4,6 @@ mod carries;
 mod endings;
 mod forgotten;
 mod lockout;
-mod outdated;
 mod owners;
 mod restores;
 mod returns;

@@ -44,13 +44,6 @@ impl<C: Cipher> Context<C> {
         })
     }
 
-    /// Whether an old record that does not decrypt is sure to be rubbish. Where numbers were skipped,
-    /// release 0.2.0 shares a wrong key for the previous generation. The owner derives its own.
-    pub(crate) fn trusts_old_key(&self) -> bool {
-        self.generations.current() - self.generations.previous() == 1
-            || self.credential.holder().key == self.credential.admission.body.owner
-    }
-
     /// Fails unless the operator has said that a restore undid the carry. The replicas' answers are
     /// the same when checkpoints were lost, and then the record may be a thief's.
     pub(crate) fn check_may_repair(&self) -> Result<(), Cause> {

@@ -231,7 +231,7 @@ impl Prepare {
         let records = &self.promises.records;
         let opened = match cx.open_stamped(&records.key, &base.stamp, &base.ciphertext) {
             // A thief's rubbish must not stop a rotation. It stays unreadable.
-            Err(_) if records.is_old(&base.stamp) && cx.trusts_old_key() => Ok(Some(Vec::new())),
+            Err(_) if records.is_old(&base.stamp) => Ok(Some(Vec::new())),
             opened => opened,
         };
         Some(Prepared::of(base, opened))

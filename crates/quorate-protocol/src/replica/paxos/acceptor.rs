@@ -169,7 +169,7 @@ impl Acceptor {
     }
 
     /// Puts a prepare in line. It gets exactly one verdict.
-    pub(crate) fn prepare(&mut self, now: Micros, queued: QueuedPrepare, answers_notices: bool) {
+    pub(crate) fn prepare(&mut self, now: Micros, queued: QueuedPrepare) {
         let ballot = queued.prepare.ballot;
         let line = self.line(now, queued.key);
         if ballot <= line.promised {
@@ -178,7 +178,7 @@ impl Acceptor {
                 if is_promised { Verdict::Promised } else { Verdict::Outbid(line.to_pass(now)) };
             return self.mail.verdicts.push((queued, verdict));
         }
-        let repeated = line.join(now, queued, answers_notices);
+        let repeated = line.join(now, queued);
         let needs_timer = line.len() == 1 || line.turn_ends <= now;
         self.mail.verdicts.extend(repeated.map(|earlier| (earlier, Verdict::Left)));
         if needs_timer {

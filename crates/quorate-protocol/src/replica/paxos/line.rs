@@ -69,8 +69,6 @@ struct Queue {
 struct Waiter {
     queued: QueuedPrepare,
     joined: Micros,
-    /// Clients of release 0.2.0 do not.
-    answers_notices: bool,
     /// When it was sent the first notice that it has not answered.
     unanswered_since: Option<Micros>,
     /// How many that came much later have been served, since it has been the one that came first.
@@ -80,7 +78,7 @@ struct Waiter {
 impl Waiter {
     /// Whether its client is paused, cut off or too slow to use a turn.
     fn has_lapsed(&self, now: Micros) -> bool {
-        self.answers_notices && self.unanswered_since.is_some_and(|told| told + LONGEST_TURN <= now)
+        self.unanswered_since.is_some_and(|told| told + LONGEST_TURN <= now)
     }
 }
 
@@ -130,19 +128,13 @@ impl Line {
     }
 
     /// Adds a waiter, and returns the one with the same ballot that it replaces.
-    pub(crate) fn join(
-        &mut self,
-        now: Micros,
-        queued: QueuedPrepare,
-        answers_notices: bool,
-    ) -> Option<QueuedPrepare> {
+    pub(crate) fn join(&mut self, now: Micros, queued: QueuedPrepare) -> Option<QueuedPrepare> {
         let (queue, ballot) = (self.queue.get_or_insert_default(), queued.prepare.ballot);
         if queue.waiting.is_empty() {
             queue.notices = NoticeRound { began: now, ..NoticeRound::default() };
         }
         let earlier = queue.remove(&ballot);
-        let waiter =
-            Waiter { queued, joined: now, answers_notices, unanswered_since: None, overtakers: 0 };
+        let waiter = Waiter { queued, joined: now, unanswered_since: None, overtakers: 0 };
         queue.waiting.insert(ballot, waiter);
         queue.arrivals.insert((now, ballot));
         earlier.map(|earlier| earlier.queued)

@@ -14,7 +14,6 @@ use crate::incarnation::Condition;
 use crate::map::{NodeId, slot};
 use crate::proposal::Proposal;
 use crate::record::{Key, Namespace, Version};
-use crate::replica::sync::feed::MAX_FACTS;
 use crate::replica::sync::peers::{Follower, Step};
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::{Damaged, Storage};
@@ -25,9 +24,8 @@ use crate::wire::{FRAME_BUDGET, Reply, Request, RequestId};
 const REACH: Micros = SECOND;
 /// How long it goes on asking one owner for pages. Past that, the owner counts as having gaps everywhere.
 const TIME_LIMIT: Micros = SECOND;
-/// The most proposals in a page, from this version of the wire on. Before it, that is [`MAX_FACTS`].
+/// The most proposals in a page.
 const MAX_RECALLED: usize = 2048;
-const LONG_PAGES_SINCE: u8 = 4;
 /// An owner names a namespace as a gap at once if the proposals to list weigh more than this.
 const MAX_RECALLED_BYTES: usize = 2 << 20;
 /// How long a merge that has gaps waits for more owners, since liars may have named them.
@@ -66,10 +64,10 @@ impl<S: Storage> Replica<S> {
         if after.is_none() {
             open.unrecalled = self.acceptor.heavier_than(MAX_RECALLED_BYTES, is_wanted);
         }
-        let (heavy, is_new) = (open.unrecalled.clone(), open.version >= LONG_PAGES_SINCE);
+        let heavy = open.unrecalled.clone();
         let is_wanted = |p: &HeldProposal| is_wanted(p) && !heavy.contains(&p.key().namespace);
         let (mut proposals, mut bytes) = (Vec::new(), 0);
-        let limit = self.tuning.page_records.min(if is_new { MAX_RECALLED } else { MAX_FACTS });
+        let limit = self.tuning.page_records.min(MAX_RECALLED);
         let mut rest = self.acceptor.superseded_after(after, limit + 1, is_wanted).peekable();
         while let Some(next) = rest.next_if(|_| proposals.len() < limit && bytes < FRAME_BUDGET) {
             bytes += next.ciphertext.len();

@@ -20,7 +20,7 @@ use crate::replica::sync::follower::PENALTY;
 use crate::replica::sync::peers::Follower;
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::{Damaged, Storage};
-use crate::wire::{Denial, MAX_FRAME, Message, Notice, Refusal, Reply, Request};
+use crate::wire::{Denial, MAX_FRAME, Notice, Refusal, Reply};
 
 /// What became of a proposal that a peer listed.
 pub(crate) enum Merged {
@@ -46,18 +46,16 @@ impl<S: Storage> Replica<S> {
         self.check_ceiling(queued.key.namespace, &queued.prepare.ballot)?;
         self.check_proposal_room(&queued)?;
         let most = self.tuning.limits.session_prepares;
-        let version = match self.sessions.get(queued.session) {
+        match self.sessions.get(queued.session) {
             Some(session)
                 if session.in_line < most && self.acceptor.book(self.now.steady, &queued.key) =>
             {
                 session.in_line += 1;
-                session.version
             }
             _ => return Err(Refusal::Unfinished.into()),
-        };
-        let answer = Request::Waiting { id: queued.key.id, ballot: queued.prepare.ballot };
+        }
         self.tell_successor(&queued);
-        self.acceptor.prepare(self.now.steady, queued, answer.since() <= version);
+        self.acceptor.prepare(self.now.steady, queued);
         Ok(())
     }
 

@@ -141,7 +141,7 @@ impl<S: Storage> Replica<S> {
         Carried { generation, slots, tickets }: Carried,
     ) {
         let decree = self.verifier.rotation(&namespace);
-        // Release 0.2.0 would report a skipped number, and so void the keys that are yet to be carried.
+        // A report of a skipped number would void the keys that are yet to be carried.
         let is_known =
             |decree: &Decree| [decree.previous(), decree.generation].contains(&generation);
         if decree.is_some_and(|decree| decree.owner() == sender && is_known(decree))

@@ -18,15 +18,10 @@ use crate::wire::{Denial, MAX_LOOKUP, Refusal, Reply, Request};
 use crate::replica::Machine;
 
 fn is_costly(request: &Request) -> bool {
-    use Request::{Audit, Facts, List, Outdated, Revoked, Superseded};
+    use Request::{Audit, Facts, List, Revoked, Superseded};
     matches!(
         request,
-        Audit { .. }
-            | Facts { .. }
-            | List { .. }
-            | Outdated { .. }
-            | Revoked { .. }
-            | Superseded { .. }
+        Audit { .. } | Facts { .. } | List { .. } | Revoked { .. } | Superseded { .. }
     )
 }
 
@@ -128,7 +123,6 @@ impl<S: Storage> Replica<S> {
         let writes = role == Role::Writer;
         if request.id().is_some() {
             self.check_closed(&namespace)?;
-            self.check_can_follow(session, &namespace)?;
             self.check_has_data_key(session)?;
         }
         let unheld =
@@ -212,8 +206,9 @@ impl<S: Storage> Replica<S> {
             Request::Revoked { request, keys } => {
                 self.show_revoked(session, request, namespace, &keys)
             }
-            Request::Outdated { request, keys } => {
-                self.show_outdated(session, request, namespace, keys)
+            Request::Clock { request } => {
+                self.sessions.reply(session, Reply::Clock { request, time: self.now.wall });
+                Ok(())
             }
             Request::List { request, slots, cursor, with_fingerprints } => {
                 self.list_ids(session, request, namespace, slots, cursor, with_fingerprints)

@@ -17,7 +17,7 @@ use crate::rotation::{Decree, Rank};
 use crate::table::{Table, table};
 use crate::time::{Micros, Now, SECOND};
 use crate::verifier::Verifier;
-use crate::wire::{Denial, Refusal, Reply, RequestId, VERSIONS};
+use crate::wire::{Denial, Refusal, Reply, RequestId};
 
 /// How long a session may last without a credential or a key that the map knows.
 const STRANGER_PATIENCE: Micros = 10 * SECOND;
@@ -33,8 +33,6 @@ const INTRODUCED_PER_PEER: usize = 1 << 16;
 
 pub(crate) struct Session {
     pub(crate) key: PublicKey,
-    /// The version of the wire that it runs under.
-    pub(crate) version: u8,
     /// Present once it has shown a valid credential.
     pub(crate) grant: Option<Grant>,
     pub(crate) credential: Option<Arc<Verified<Credential>>>,
@@ -120,7 +118,6 @@ impl Sessions {
     pub(crate) fn opened(&mut self, id: SessionId, key: PublicKey, now: Micros) {
         let session = Session {
             key,
-            version: VERSIONS.newest,
             grant: None,
             credential: None,
             is_admitted: false,

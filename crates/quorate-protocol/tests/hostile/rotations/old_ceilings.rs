@@ -12,14 +12,13 @@ use super::sweeps::second_generation;
 use crate::group::Group;
 
 /// Whether member 0 promises a low ballot after a rotation, a replay of the highest ceiling, and a merge.
-fn promises_after_a_replay(are_servers_upgraded: bool) -> bool {
+fn promises_after_a_replay() -> bool {
     let mut group = Group::new();
     let writer = group.writer(1);
     let (namespace, signer) = (writer.namespace, writer.key.public());
     let highest = OldCeiling { namespace, signer, time: Micros::MAX };
     let highest = Fact::OldCeiling(Signed::new(&group.map.cluster, &writer.key, highest));
-    let extension = Extension { are_servers_upgraded, ..Extension::implied(2) };
-    let decree = second_generation(&group, true, extension);
+    let decree = second_generation(&group, true, Extension::implied(2));
     for member in 0..4 {
         let caller = writer.call(&mut group, member);
         group.send(caller, Request::Learn(Fact::Rotation(decree.clone())));
@@ -43,12 +42,6 @@ fn promises_after_a_replay(are_servers_upgraded: bool) -> bool {
 }
 
 #[test]
-fn a_replayed_ceiling_blocks_no_update_once_the_servers_are_upgraded() {
-    assert!(promises_after_a_replay(true));
-}
-
-/// A server of release 0.2.0 may have promised under it, and lists no other.
-#[test]
-fn a_replayed_ceiling_is_a_floor_while_a_server_may_run_an_older_release() {
-    assert!(!promises_after_a_replay(false));
+fn a_replayed_ceiling_blocks_no_update() {
+    assert!(promises_after_a_replay());
 }

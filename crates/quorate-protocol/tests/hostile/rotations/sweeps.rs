@@ -11,7 +11,6 @@ use quorate_protocol::crypto::Signed;
 use quorate_protocol::envelope::Envelope;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::limits::Limits;
-use quorate_protocol::listing::{Ending, Listing, Pass};
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::proposal::{Ballot, Bid};
 use quorate_protocol::record::{Key, Version};
@@ -19,7 +18,7 @@ use quorate_protocol::replica;
 use quorate_protocol::rotation::{Decree, Extension, Member, Rotation, Sweep};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
-use quorate_protocol::wire::{Message, Refusal, Reply, Request};
+use quorate_protocol::wire::{Reply, Request};
 
 use crate::group::{Caller, Group, Writer, deliver_replies, id, key};
 
@@ -225,55 +224,6 @@ fn a_sweep_finishes_a_carry_while_others_fill_the_room() {
     group.run(5 * MILLISECOND);
     let decree = sweeping(&group);
     assert!(carry(&mut group, &decree) >= 3);
-}
-
-/// Lists the keys for a sweep. Member 3 is silent, and member 0 speaks this version of the wire.
-fn list_for_sweep(version: u8) -> Ending {
-    let mut group = Group::new();
-    let callers = sessions(&mut group);
-    let (credential, rotation) = (owner(&group).credential, Some(sweeping(&group)));
-    let wanted = SlotSet::from_fn(|_| true);
-    let pass = Pass { credential, rotation, first: 0, wanted, slack: 100, timeout: SECOND / 4 };
-    let mut listing = Listing::new(group.now, group.map.clone(), pass);
-    (0..3).for_each(|member| _ = listing.handle(group.now, Event::Connected(group.node(member))));
-    loop {
-        let mut requests = Vec::new();
-        if let Some(ending) = listing.poll(group.now, &mut requests) {
-            return ending;
-        }
-        for (node, request) in requests {
-            let member = (0..4).position(|at| group.node(at) == node).unwrap();
-            match (request.id(), request) {
-                (_, Request::Hello { .. }) => {}
-                (Some(request), asked) if member == 0 && asked.since() > version => {
-                    let refusal = Reply::Refused { request, why: Refusal::Unsupported };
-                    _ = listing.handle(group.now, Event::Reply(node, refusal));
-                }
-                (_, request) => group.send(callers[member], request),
-            }
-        }
-        for &caller in &callers[..3] {
-            for reply in group.replies(caller) {
-                _ = listing.handle(group.now, Event::Reply(group.node(caller.0), reply));
-            }
-        }
-    }
-}
-
-#[test]
-fn a_sweep_counts_no_list_from_a_server_that_would_go_on_accepting_carries() {
-    assert!(matches!(list_for_sweep(4), Ending::Listed(_)));
-    assert!(matches!(list_for_sweep(3), Ending::Failed(_)));
-}
-
-/// Beside release 0.2.0 a rotation has no sweep, and a carry that f+1 members show is finished.
-#[test]
-#[should_panic(expected = "a key appeared after its rotation")]
-fn known_issue_a_rotation_without_a_sweep_lets_a_key_appear() {
-    let (mut group, _) = rotating(false);
-    assert!([0, 1].into_iter().all(|member| send(&mut group, member, Some(0), "stolen")));
-    let complete = second_generation(&group, true, Extension::implied(2));
-    assert_eq!(carry(&mut group, &complete), 0, "a key appeared after its rotation");
 }
 
 /// A client of the namespace's writer, which runs only while a test waits for it.

@@ -2,10 +2,10 @@
 
 use quorate_client::keys::Role;
 use quorate_client::rotation::{Decree, RotationError, Rotator};
-use quorate_protocol::rotation::{MAX_MEMBERS, Sweep};
+use quorate_protocol::rotation::{FIRST_DATED_GENERATION, MAX_MEMBERS, Sweep};
 
 use super::{OWNER, issue, open, rotator};
-use crate::harness::{Dev, kill};
+use crate::harness::Dev;
 
 fn publish(rotator: &mut Rotator, next: &Decree) {
     let last = rotator.latest().unwrap();
@@ -41,23 +41,6 @@ fn a_rotation_that_stops_in_its_sweep_is_resumed() {
     assert_eq!(latest(&dev).generations().sweep(), Sweep::Ended);
     assert_eq!(client.get("key").wait(), Ok(Some(b"value".into())));
     dev.run(&format!("namespace rotate {OWNER}")).fails(2, "no rotation is under way");
-}
-
-#[test]
-fn a_decree_says_that_the_servers_are_upgraded_once_all_have_answered() {
-    let dev = Dev::start("");
-    issue(&dev, "kept", "writer");
-    let rotate = || {
-        dev.run(&format!("namespace rotate {OWNER} --keep kept")).ok();
-        latest(&dev).extension().are_servers_upgraded
-    };
-    let node = &dev.manifest().nodes[0];
-    kill(node.pid);
-    assert!(!rotate());
-    let server = dev.restart(node);
-    crate::harness::eventually("a rotation hears from every server", rotate);
-    server.kill();
-    assert!(rotate());
 }
 
 /// Completes a rotation that lists as many credentials as a decree can.
@@ -98,4 +81,8 @@ fn a_rotation_that_needs_every_place_admits_its_new_member() {
     let kept = Vec::from_iter(members.filter(|key| ![&old, &owner].contains(&key))).join(" ");
     dev.run(&format!("namespace rotate {OWNER} --keep new {kept}")).ok();
     dev.run("--config new.toml put key value").ok();
+    let last = latest(&dev);
+    assert_eq!(last.credentials().count(), MAX_MEMBERS);
+    assert!(last.generation >= FIRST_DATED_GENERATION);
+    assert_eq!(last.generations().sweep(), Sweep::Ended);
 }

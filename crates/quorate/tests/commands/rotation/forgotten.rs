@@ -43,7 +43,7 @@ fn rotate_with_a_fast_clock(dev: &Dev, key: &str) {
     dev.run_an_hour_ahead(&format!("namespace rotate {OWNER} --keep {key}")).ok();
 }
 
-/// As beside release 0.2.0, which can follow only consecutive generations.
+/// As earlier releases did.
 fn rotate_by_one(dev: &Dev, key: &str) {
     begin_rotation(dev, key);
     dev.run(&format!("namespace rotate {OWNER}")).ok();
