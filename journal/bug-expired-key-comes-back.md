@@ -77,3 +77,5 @@ These are commands answered in 3 s through two gateways, with four servers and t
 | 64 connections on one key | 8,720 | 1,948 |
 | The same, with an `INCR` before each | 9,960 | 2,142 |
 | A third each of `INCR`, `PEXPIRE` and `GET` on one key | 12,509 | 9,976 |
+
+The part that needed a program of 0.2.0 ended in 0.4.0, which speaks [one wire version](one-wire-version.md).

@@ -78,3 +78,5 @@ the simulator's rotating seeds skip numbers. No test covers the rule on rubbish,
 ## Cost
 
 `rotate` takes one more round and waits for up to a second. A program of 0.2.0 that starts during a rotation is refused until it ends. The data path gains a comparison for each request.
+
+The part that needed a program of 0.2.0 ended in 0.4.0, which speaks [one wire version](one-wire-version.md).

@@ -92,3 +92,5 @@ We timed 200,000 keys of 300 B on four replicas and 32 AMD EPYC cores, in three 
 | `namespace rotate` | 13.4, 10.0, 10.3 | 13.2, 11.4, 13.8 |
 | `import`, after the rotation | 4.2, 3.5, 3.8 | 3.6, 3.5, 3.7 |
 | `list`, after the rotation | 0.85, 0.90, 0.87 | 0.82, 0.86, 0.74 |
+
+The part that needed a program of 0.2.0 ended in 0.4.0, which speaks [one wire version](one-wire-version.md).

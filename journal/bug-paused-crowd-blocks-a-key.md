@@ -31,3 +31,5 @@ never answer, so they now run under the older wire version, which also shows tha
 ## Cost
 
 Each waiter sends each replica one small message every two seconds, and a replica keeps about 60 B more for it. A client whose round trip takes over 2 s loses its place in a line that moves.
+
+The part that needed a program of 0.2.0 ended in 0.4.0, which speaks [one wire version](one-wire-version.md).

@@ -7,18 +7,16 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
-| Mixed puts | A put or delete of unknown outcome from the library, the command line or a 0.2.0 gateway can replace later updates by other processes, which include a gateway's `SET` and `ERASE`. | [cut_off_library_client_wipes_out_confirmed_updates](../tests/known-issues/gaps/cut_off_library_client_wipes_out_confirmed_updates.py), [library_put_replaces_a_later_set](../tests/known-issues/known/library_put_replaces_a_later_set.py) | [unknown-put-known-to-one-client](bug-unknown-put-known-to-one-client.md), [unknown-set-outlives-settle](bug-unknown-set-outlives-settle.md) |
+| Mixed puts | A put or delete of unknown outcome from the library or the command line can replace later updates by other processes, which include a gateway's `SET` and `ERASE`. | [cut_off_library_client_wipes_out_confirmed_updates](../tests/known-issues/gaps/cut_off_library_client_wipes_out_confirmed_updates.py), [library_put_replaces_a_later_set](../tests/known-issues/known/library_put_replaces_a_later_set.py) | [unknown-put-known-to-one-client](bug-unknown-put-known-to-one-client.md), [unknown-set-outlives-settle](bug-unknown-set-outlives-settle.md) |
 | B10 | Such a put can also undo a later delete, if a clock that was ahead once wrote the key. | [unknown_put_outranks_a_later_delete_with_right_clocks](../tests/known-issues/library/unknown_put_outranks_a_later_delete_with_right_clocks.py) | [unknown-put-outranks-a-later-delete](bug-unknown-put-outranks-a-later-delete.md) |
 | A17 | A whole group that is restored from before a change of groups drops the keys that moved, and with an old map it serves keys that it gave away. | [restored_group_that_hears_no_map_serves_keys_it_gave_away](../tests/known-issues/gaps/restored_group_that_hears_no_map_serves_keys_it_gave_away.py) | [restored-group-drops-moved-keys](bug-restored-group-drops-moved-keys.md) |
 | K11 | A gateway or client that is not stopped for the restore of a whole group can replace later writes, and its `WATCH` can miss one. | [update_in_flight_replaces_writes_after_a_restore](../tests/known-issues/upgrade/update_in_flight_replaces_writes_after_a_restore.py), [watch_misses_a_write_after_a_restore](../tests/known-issues/upgrade/watch_misses_a_write_after_a_restore.py) | [client-outlives-a-restore](bug-client-outlives-a-restore.md) |
-| A12 | While release 0.2.0 is in use, a rotation that a restore has erased can undo the next one, which also repeats its data key. | [forgotten_rotation_still_wins](../tests/known-issues/upgrade/forgotten_rotation_still_wins.py) | [forgotten-decree-undoes-a-rotation](bug-forgotten-decree-undoes-a-rotation.md) |
 
 ## Wrong answers and access
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | C2 | A running replica that is cut off from its peers during a revocation still takes the revoked writer's put, and later spreads it. | [cut_off_replica_takes_a_revoked_writers_put](../tests/known-issues/gaps/cut_off_replica_takes_a_revoked_writers_put.py) | [returning-replica-admits-a-revoked-writer](bug-returning-replica-admits-a-revoked-writer.md) |
-| K16 | A client or gateway of 0.2.0 can bring back a key that a reader saw expire. | [old_client_renews_a_key_that_a_reader_saw_expire](../tests/known-issues/upgrade/old_client_renews_a_key_that_a_reader_saw_expire.py) | [expired-key-comes-back](bug-expired-key-comes-back.md) |
 | Snapshots | If clocks differ, a backup can lack a key that is renewed within 100 ms of its deadline, or hold one of two keys that have just expired together. | [export_drops_a_key_by_right_clocks](../tests/known-issues/snapshots/export_drops_a_key_by_right_clocks.py), [export_with_a_slow_clock_holds_half_of_twins](../tests/known-issues/snapshots/export_with_a_slow_clock_holds_half_of_twins.py) | [snapshot-misjudges-a-near-deadline](bug-snapshot-misjudges-a-near-deadline.md) |
 | Checkups | `status` and a gateway's checkup call an honest server stale while a full disk, a quota or a rotation keeps it behind. They pass a liar that answers them honestly. | [The three tests of checkups](../crates/quorate-client/tests/library/checkups.rs). The quota's case has none | [no-alert-for-quiet-liars](bug-no-alert-for-quiet-liars.md), [status-misses-unsound-replicas](bug-status-misses-unsound-replicas.md) |
 
@@ -51,12 +49,11 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 |---|---|---|
 | A15, B7, K7 | A write whose caller gave up before its reply can land after `SETTLE`, `ERASE` or `SET`, if it reaches the gateway after them or [they can't see it](../docs/gateway.md#after-an-unknown-outcome), as through another gateway | [write-of-a-closed-connection-lands-late](bug-write-of-a-closed-connection-lands-late.md), [known_issue_a_write_that_a_proxy_holds_takes_effect_after_its_remedy](../crates/quorate-gateway/src/tests/given_up.rs) |
 | A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. On more than f members, that needs `salvage` | [read-errors-destroy-intact-data](bug-read-errors-destroy-intact-data.md), and [its test](../crates/quorate-store/tests/conformance/faults/read_errors.rs) |
-| D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks or 0.2.0's servers | [two-bad-sectors-stop-a-group](bug-two-bad-sectors-stop-a-group.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
+| D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks | [two-bad-sectors-stop-a-group](bug-two-bad-sectors-stop-a-group.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
 | K14 | A wrong override, or a server restored with its memory, can lose writes. So can liars, lost disks and old disks that together pass 2f | [false-override-loses-writes](bug-false-override-loses-writes.md). The test is [known_issue_vouching_for_old_disks_loses_a_write](../crates/quorate/tests/commands/restored.rs) |
 | K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bug-handshake-flood-displaces-callers.md). The test is [known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake](../crates/quorate-net/src/endpoint/shares.rs) |
 | K30 | A liar can force one more merge on a replica that lost its disk during a merge. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bug-forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
-| K13 | Two operator directories can fork the map if the operator wrongly gives `--only-signer` or `--assume-newest`, or beside release 0.2.0 | [killed-apply-lets-the-map-fork](bug-killed-apply-lets-the-map-fork.md). The test is [known_issue_two_directories_that_reach_no_server_both_assume_the_newest_map](../crates/quorate/tests/commands/reserved_drafts.rs) |
-| C4 | A rotation that is made beside release 0.2.0 has no sweep. Until the next one, a key that a dropped writer planted can appear, or its updates can wait for a silent server | [key-appears-after-its-rotation](bug-key-appears-after-its-rotation.md). The test is [known_issue_a_rotation_without_a_sweep_lets_a_key_appear](../crates/quorate-protocol/tests/hostile/rotations/sweeps.rs) |
+| K13 | Two operator directories can fork the map if the operator wrongly gives `--only-signer` or `--assume-newest` | [killed-apply-lets-the-map-fork](bug-killed-apply-lets-the-map-fork.md). The test is [known_issue_two_directories_that_reach_no_server_both_assume_the_newest_map](../crates/quorate/tests/commands/reserved_drafts.rs) |
 | K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls fail on a key whose old record was never saved, until the owner says whether disks were restored. With members down in place of the liars, those calls and the next rotation wait for them | [lost-checkpoint-fails-a-key](bug-lost-checkpoint-fails-a-key.md). The schedule [thief-reaches-a-laggard](../crates/quorate-lab/src/sim/rotation/restores.rs) expects that failure, and a `known_issue` test beside it the wait |
 | K11 | If clients start before the rotation that ends a restore, their transactions and updates can fail, and a record that a liar kept can outrank their writes | [calls-fail-before-a-restore-is-repaired](bug-calls-fail-before-a-restore-is-repaired.md). The test is [known_issue_an_erased_record_outranks_an_update_that_precedes_the_restores_rotation](../crates/quorate/tests/commands/restored.rs) |
 | A16 | A liar can void intact keys if a whole group is restored one server after another | [restore-voids-intact-keys](bug-restore-voids-intact-keys.md). The test is [known_issue_a_liar_voids_a_key_while_its_group_is_restored_in_turn](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
@@ -71,7 +68,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 |  | phpredis returns `false` for a failed `mget`. A failed `WATCH` aborts the next transaction of a pooled connection | [small-differences-from-redis](bug-small-differences-from-redis.md) |
 | K17 | Forwarding gateways trust each other's answers | [forwarding-gateways-trust-each-other](bug-forwarding-gateways-trust-each-other.md). The test is [known_issue_an_origin_believes_an_agent_that_has_only_a_readers_credential](../crates/quorate-gateway/src/forward/tests.rs) |
 | D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bug-overload-leaves-small-writes-unknown.md), and its [test](../crates/quorate-protocol/tests/hostile/slow_clients.rs) |
-| D13 | A paused crowd of 0.2.0's clients still takes a turn each | [paused-crowd-blocks-a-key](bug-paused-crowd-blocks-a-key.md), and its [test](../crates/quorate-protocol/tests/hostile/lines.rs) |
 |  | `import` refuses 0.1.0's export of an empty namespace | [empty-export-of-the-first-release](bug-empty-export-of-the-first-release.md). The test is [known_issue_the_first_releases_export_of_an_empty_namespace_is_refused](../crates/quorate/tests/commands/data.rs) |
 | K9 | A resumed import leaves a key alone if someone has put its old value back | [undone-import-counts-as-later-writes](bug-undone-import-counts-as-later-writes.md). The test is [known_issue_a_resumed_import_leaves_a_key_whose_old_value_was_put_back](../crates/quorate/tests/commands/reruns.rs) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
@@ -81,7 +77,7 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | K31 | If a put overtakes an update, one honest "forgotten" and f silent members hold that update until its deadline, and that client's other updates of the key behind it. [A test](../crates/quorate-lab/src/sim/directed/turns.rs) shows it | [forgotten-instance-holds-an-update](bug-forgotten-instance-holds-an-update.md) |
 | Hot puts | A transaction times out if it writes a key that is put all the time, or reads two such keys | [hot-key-starves-its-readers](bug-hot-key-starves-its-readers.md), [test](../crates/quorate-protocol/tests/transactions/hot_reads.rs) |
 | A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bug-lifetime-counts-from-an-old-reading.md), [test](../crates/quorate-protocol/src/rules/clock.rs) |
-| B5 | A backup fails if writes outrun its reads, beside 0.2.0's servers unless the writers pause, and for a reader while a crashed transaction is undecided. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bug-backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/library/snapshots.rs) |
+| B5 | A backup fails if writes outrun its reads, and for a reader while a crashed transaction is undecided. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bug-backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/library/snapshots.rs) |
 | K26 | A client whose rounds take over 3 s can be aborted on every try. One pipeline's transactions on one key make about 100 a second, and the excess is refused | [transactions-time-out-together](bug-transactions-time-out-together.md) |
 | K27 | Nothing mends a status record that a stolen writer has corrupted | [status-record-is-never-mended](bug-status-record-is-never-mended.md). The test is [known_issue_nothing_mends_the_status_record_of_a_lock](../crates/quorate-protocol/tests/transactions/limits.rs) |
 | K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks | [deleted-keys-keep-their-memory](bug-deleted-keys-keep-their-memory.md). The test is [known_issue_a_deleted_key_keeps_its_record_through_a_rotation](../crates/quorate/tests/commands/data.rs) |
