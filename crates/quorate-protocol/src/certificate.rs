@@ -9,7 +9,7 @@ use crate::crypto::{Claim, Digest, HashDomain, Signature, Statement};
 use crate::incarnation::Incarnation;
 use crate::map::{Epoch, Map, NodeId};
 use crate::merkle::{MAX_DEPTH, Path, Tree};
-use crate::record::{Key, Stamp};
+use crate::record::{Id, Key, Stamp};
 
 /// What a replica signs after an fsync: "of each record in these batches, I hold it or a higher".
 #[derive(Clone, Copy, Debug, BorshSerialize)]
@@ -167,27 +167,42 @@ impl Certificate {
     /// Checks that 2f+1 distinct members of the key's group voted for the record, and that none of
     /// them knew a later incarnation of another.
     pub fn verify(&self, map: &Map) -> Result<(), CertificateError> {
-        if self.epoch != map.epoch() {
-            return Err(CertificateError::WrongEpoch { certificate: self.epoch, map: map.epoch() });
-        }
         let root = self.batch_root().ok_or(CertificateError::Malformed)?;
-        let members = map.layout.members(map.layout.group_of(&self.key.id));
-        let mut voters = BTreeSet::new();
-        for vote in self.votes.iter() {
-            let place = members.iter().position(|member| *member == vote.node);
-            let place = place.ok_or(CertificateError::Outsider(vote.node))?;
-            if !vote.is_genuine(map, &root) {
-                return Err(CertificateError::BadVote(vote.node));
-            }
-            let own = vote.incarnations.get(place);
-            if self.votes.iter().any(|other| other.incarnations.get(place) > own) {
-                return Err(CertificateError::Superseded(vote.node));
-            }
-            voters.insert(vote.node);
-        }
-        if voters.len() < map.quorum() {
-            return Err(CertificateError::TooFew { found: voters.len(), needed: map.quorum() });
-        }
-        Ok(())
+        let votes = Vec::from_iter(self.votes.iter().map(|vote| (root, vote)));
+        verify_quorum(map, self.epoch, &self.key.id, &votes)
     }
+}
+
+/// Checks that 2f+1 distinct members of the group of `id` cast `votes` in `epoch`, each for the subject
+/// beside it, and that none of them knew a later incarnation of another.
+pub(crate) fn verify_quorum(
+    map: &Map,
+    epoch: Epoch,
+    id: &Id,
+    votes: &[(Digest, &Vote)],
+) -> Result<(), CertificateError> {
+    if epoch != map.epoch() {
+        return Err(CertificateError::WrongEpoch { certificate: epoch, map: map.epoch() });
+    }
+    let members = map.layout.members(map.layout.group_of(id));
+    let mut voters = BTreeSet::new();
+    for (subject, vote) in votes {
+        let place = members.iter().position(|member| *member == vote.node);
+        let place = place.ok_or(CertificateError::Outsider(vote.node))?;
+        // A repeated voter costs no second check, so a liar can't make a certificate dear to verify.
+        if !voters.insert(vote.node) {
+            continue;
+        }
+        if !vote.is_genuine(map, subject) {
+            return Err(CertificateError::BadVote(vote.node));
+        }
+        let own = vote.incarnations.get(place);
+        if votes.iter().any(|(_, other)| other.incarnations.get(place) > own) {
+            return Err(CertificateError::Superseded(vote.node));
+        }
+    }
+    if voters.len() < map.quorum() {
+        return Err(CertificateError::TooFew { found: voters.len(), needed: map.quorum() });
+    }
+    Ok(())
 }

@@ -88,6 +88,10 @@ pub enum HashDomain {
     Secrets = 7,
     /// The facts that a replica knows.
     Facts = 8,
+    /// A write's key, header and ciphertext, for its fingerprint.
+    Write = 9,
+    /// The writes of a batch that a replica has accepted, as the subject of its vote.
+    Accepted = 10,
     /// A vote's signature, in an audit.
     Vote = 16,
     /// An incarnation, for its tag.

@@ -58,6 +58,11 @@ impl Tree {
         self.nodes[self.nodes.len() - 1]
     }
 
+    /// How many leaves it has.
+    pub fn width(&self) -> usize {
+        self.leaves
+    }
+
     /// The leaf at `index`.
     pub fn leaf(&self, index: usize) -> Digest {
         self.nodes[index]

@@ -7,6 +7,8 @@
 //! | Module | What it decides | After |
 //! |---|---|---|
 //! | [`quorum`] | Whether some members are enough | Malkhi and Reiter's dissemination quorums |
+//! | [`tally`] | Whether a write is decided, and whether it is current | CASPaxos |
+//! | [`lineage`] | Whether a preempted call has taken effect, and when a put is absorbed | |
 //! | [`responses`] | What the members are known to hold for one key | |
 //! | [`read`] | What a get returns or writes back | ABD |
 //! | [`columns`] | The same for a key on which a quorum agrees | |
@@ -17,10 +19,12 @@
 
 pub(crate) mod clock;
 pub(crate) mod columns;
+pub mod lineage;
 pub(crate) mod proposer;
-pub(crate) mod quorum;
+pub mod quorum;
 pub(crate) mod read;
 pub(crate) mod responses;
+pub mod tally;
 #[cfg(test)]
 mod tests;
 pub(crate) mod void;

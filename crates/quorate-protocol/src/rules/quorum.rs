@@ -2,7 +2,7 @@
 
 /// The f of a group: how many of its members may lie.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Faults(pub(crate) usize);
+pub struct Faults(pub usize);
 
 /// A map's f is one byte.
 const MAX_MEMBERS: usize = 3 * u8::MAX as usize + 1;
@@ -18,17 +18,48 @@ fn distinct(members: impl IntoIterator<Item = usize>) -> usize {
 
 impl Faults {
     /// How many more members these need to be a quorum.
-    pub(crate) fn shortfall(self, members: impl IntoIterator<Item = usize>) -> usize {
+    pub fn shortfall(self, members: impl IntoIterator<Item = usize>) -> usize {
         (2 * self.0 + 1).saturating_sub(distinct(members))
     }
 
     /// Whether they are 2f+1. Any two such sets share an honest member.
-    pub(crate) fn is_quorum(self, members: impl IntoIterator<Item = usize>) -> bool {
+    pub fn is_quorum(self, members: impl IntoIterator<Item = usize>) -> bool {
         self.shortfall(members) == 0
     }
 
     /// Whether they are f+1, so that one of them is honest.
-    pub(crate) fn include_honest(self, members: impl IntoIterator<Item = usize>) -> bool {
+    pub fn include_honest(self, members: impl IntoIterator<Item = usize>) -> bool {
         distinct(members) > self.0
     }
+
+    /// Whether they are all 3f+1.
+    pub fn are_all(self, members: impl IntoIterator<Item = usize>) -> bool {
+        distinct(members) > 3 * self.0
+    }
+
+    /// The highest value that f+1 members have reached, and so an honest one.
+    pub fn reached_by_honest<T: Ord>(
+        self,
+        shown: impl IntoIterator<Item = (usize, T)>,
+    ) -> Option<T> {
+        reached_by(self.0 + 1, shown)
+    }
+
+    /// The highest value that 2f+1 members have reached.
+    pub fn reached_by_quorum<T: Ord>(
+        self,
+        shown: impl IntoIterator<Item = (usize, T)>,
+    ) -> Option<T> {
+        reached_by(2 * self.0 + 1, shown)
+    }
+}
+
+/// Takes pairs of a member and a value. A member counts with its highest.
+fn reached_by<T: Ord>(count: usize, shown: impl IntoIterator<Item = (usize, T)>) -> Option<T> {
+    let mut shown = Vec::from_iter(shown);
+    shown.sort_unstable_by(|a, b| b.cmp(a));
+    shown.dedup_by_key(|(member, _)| *member);
+    let mut values = Vec::from_iter(shown.into_iter().map(|(_, value)| value));
+    values.sort_unstable();
+    values.into_iter().nth_back(count - 1)
 }

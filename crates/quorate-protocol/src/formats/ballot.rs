@@ -1,0 +1,128 @@
+//! Ballots, which put all of a key's writes in one order, as in Rystsov's CASPaxos.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::record::{Fingerprint, Version};
+use crate::time::Micros;
+
+/// A stretch of a namespace's life. A revocation, rotation, restore or salvage begins a new one.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Era(pub u32);
+
+impl Era {
+    /// The era of a new namespace.
+    pub const FIRST: Self = Self(1);
+}
+
+/// How a write is hashed and signed.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub enum Form {
+    /// A record that a release before 0.4.0 stored. Its version is its ballot, and it has no header.
+    #[default]
+    Record,
+    /// A write with a header. It ranks above every record of its era.
+    Write,
+}
+
+/// A write's place in its key's history. Fields compare in order.
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Ballot {
+    /// The era in which it was signed.
+    pub era: Era,
+    /// The form of its write.
+    pub form: Form,
+    /// Roughly the writer's wall clock. One writer never prepares the same counter twice for a key.
+    pub counter: Micros,
+    /// Random for each client, which makes ballots unique.
+    pub writer: u64,
+    /// How many writes have followed the prepared one, each under a kept promise.
+    pub step: u64,
+}
+
+impl Ballot {
+    /// The ballot of "absent", which is below every write's.
+    pub const ZERO: Self = Self { form: Form::Record, ..Self::first_of(Era(0)) };
+
+    /// The lowest ballot that a writer can use in `era`.
+    pub const fn first_of(era: Era) -> Self {
+        Self::at(era, 0)
+    }
+
+    /// The lowest ballot of any writer at `counter`.
+    pub const fn at(era: Era, counter: Micros) -> Self {
+        Self { era, form: Form::Write, counter, writer: 0, step: 0 }
+    }
+
+    /// The very next ballot. None lies between the two, so this one's accepts serve as its promises.
+    pub fn next_step(self) -> Option<Self> {
+        Some(Self { step: self.step.checked_add(1)?, ..self })
+    }
+
+    /// The version of the stored record that has this ballot, if it is a record's.
+    pub fn record_version(self) -> Option<Version> {
+        let Self { era: Era(generation), form, counter, writer: tag, step } = self;
+        (form == Form::Record).then_some(Version { generation, counter, tag, step })
+    }
+}
+
+impl From<Version> for Ballot {
+    fn from(Version { generation, counter, tag, step }: Version) -> Self {
+        Self { era: Era(generation), form: Form::Record, counter, writer: tag, step }
+    }
+}
+
+impl fmt::Debug for Ballot {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let form = if self.form == Form::Record { "r" } else { "" };
+        write!(f, "{}{form}.{}.{:x}.{}", self.era.0, self.counter, self.writer, self.step)
+    }
+}
+
+/// The total order of a key's writes. A stolen key can sign two at one ballot, so fingerprints break ties.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Rank {
+    /// The write's ballot.
+    pub ballot: Ballot,
+    /// The write's fingerprint.
+    pub fingerprint: Fingerprint,
+}
+
+impl Rank {
+    /// The rank of a key that holds no write.
+    pub const ABSENT: Self = Self { ballot: Ballot::ZERO, fingerprint: Fingerprint::ABSENT };
+
+    /// Whether it stands for no write.
+    pub fn is_absent(&self) -> bool {
+        self.fingerprint == Fingerprint::ABSENT
+    }
+}

@@ -1,0 +1,199 @@
+//! A writer's batch: writes for one group, under one signature.
+
+use std::io::{Error, ErrorKind, Read};
+use std::ops::Deref;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use super::ballot::Form;
+use super::write::{HashedWrite, Header, Write};
+use crate::batch::{BatchRoot, MAX_ITEMS};
+use crate::credential::Holder;
+use crate::crypto::{Claim, Cluster, Digest, SecretKey, Signature, Verified};
+use crate::merkle::Tree;
+use crate::record::{Id, Key, Proof, Record};
+use crate::wire::MAX_FRAME;
+
+/// A batch as it is sent. The session's credential names its namespace and its signer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch {
+    /// From 1 to [`MAX_ITEMS`] writes, each of a different key.
+    pub writes: Vec<(Id, Write)>,
+    /// Over the [`BatchRoot`] of the writes' fingerprints.
+    pub signature: Signature,
+}
+
+/// The headers come first, and then all the ciphertexts, which are decoded into one allocation.
+impl BorshSerialize for Batch {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        (self.signature, self.writes.len() as u16).serialize(writer)?;
+        for (id, Write { header, ciphertext }) in &self.writes {
+            (id, header, ciphertext.len() as u32).serialize(writer)?;
+        }
+        self.writes.iter().try_for_each(|(_, write)| writer.write_all(&write.ciphertext))
+    }
+}
+
+impl BorshDeserialize for Batch {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (signature, count): (_, u16) = BorshDeserialize::deserialize_reader(reader)?;
+        if usize::from(count) > MAX_ITEMS {
+            return Err(Error::new(ErrorKind::InvalidData, "a batch has too many writes"));
+        }
+        let column = (0..count).map(|_| BorshDeserialize::deserialize_reader(reader));
+        let column: Vec<(Id, Header, u32)> = column.collect::<Result<_, _>>()?;
+        let total: u64 = column.iter().map(|(.., length)| u64::from(*length)).sum();
+        let mut blob = Vec::with_capacity(total.min(MAX_FRAME as u64) as usize);
+        if (reader.take(total).read_to_end(&mut blob)? as u64) < total {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        let mut blob = Bytes::from(blob);
+        let writes = column.into_iter().map(|(id, header, length)| {
+            (id, Write { header, ciphertext: blob.split_to(length as usize) })
+        });
+        Ok(Self { writes: writes.collect(), signature })
+    }
+}
+
+/// A well-formed batch with its hashes worked out.
+#[derive(Debug)]
+pub struct HashedBatch {
+    writer: Holder,
+    writes: Vec<HashedWrite>,
+    tree: Tree,
+    signature: Signature,
+}
+
+fn tree_of(writes: &[HashedWrite]) -> Tree {
+    Tree::new(writes.iter().map(HashedWrite::leaf).collect())
+}
+
+impl HashedBatch {
+    /// Signs from 1 to [`MAX_ITEMS`] writes of different keys in one namespace.
+    pub fn sign(cluster: &Cluster, key: &SecretKey, writes: Vec<HashedWrite>) -> Verified<Self> {
+        assert!((1..=MAX_ITEMS).contains(&writes.len()));
+        let writer = Holder { namespace: writes[0].key().namespace, key: key.public() };
+        let tree = tree_of(&writes);
+        let signature = key.sign(cluster, &BatchRoot(tree.root()));
+        Verified(Self { writer, writes, tree, signature })
+    }
+
+    /// Hashes a batch that `writer` sent, unless it is malformed.
+    pub fn new(writer: Holder, Batch { writes, signature }: Batch) -> Option<Self> {
+        let mut ids: Vec<Id> = writes.iter().map(|(id, _)| *id).collect();
+        ids.sort_unstable();
+        let is_new = |write: &Write| write.header.ballot.form == Form::Write;
+        let is_well_formed = (1..=MAX_ITEMS).contains(&ids.len())
+            && ids.is_sorted_by(|a, b| a < b)
+            && writes.iter().all(|(_, write)| is_new(write) && write.is_well_formed());
+        is_well_formed.then(|| {
+            let hash =
+                |(id, write)| HashedWrite::new(Key { namespace: writer.namespace, id }, write);
+            let writes: Vec<_> = writes.into_iter().map(hash).collect();
+            Self { writer, tree: tree_of(&writes), writes, signature }
+        })
+    }
+
+    /// Checks its signature. The caller must still ask whether that signer may write.
+    pub fn verify(self, cluster: &Cluster) -> Option<Verified<Self>> {
+        let root = BatchRoot(self.root());
+        Claim::new(cluster, &self.writer.key, &root, &self.signature)
+            .holds()
+            .then_some(Verified(self))
+    }
+
+    /// Who claims to have signed it.
+    pub fn writer(&self) -> Holder {
+        self.writer
+    }
+
+    /// Its writes.
+    pub fn writes(&self) -> &[HashedWrite] {
+        &self.writes
+    }
+
+    /// The tree of its writes' fingerprints.
+    pub fn tree(&self) -> &Tree {
+        &self.tree
+    }
+
+    /// What its writer signed. It names the batch in receipts and votes.
+    pub fn root(&self) -> Digest {
+        self.tree.root()
+    }
+
+    /// The batch, to be sent.
+    pub fn batch(&self) -> Batch {
+        let writes = self.writes.iter().map(|write| (write.key().id, write.write())).collect();
+        Batch { writes, signature: self.signature }
+    }
+
+    /// About how much memory it takes.
+    pub fn weight(&self) -> usize {
+        let each = size_of::<(HashedWrite, [Digest; 2])>();
+        self.writes.iter().map(|write| write.ciphertext().len() + each).sum()
+    }
+}
+
+/// A write that travels without its batch, and that nobody has checked yet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedWrite {
+    /// The write.
+    pub write: Write,
+    /// Its writer's signature.
+    pub proof: Proof,
+}
+
+impl From<Record> for SignedWrite {
+    fn from(Record { version, ciphertext, proof, .. }: Record) -> Self {
+        Self { write: Write { header: Header::of_record(version), ciphertext }, proof }
+    }
+}
+
+impl SignedWrite {
+    /// Checks that it is a well-formed write of `key`, signed by the key that its proof names. The
+    /// caller must still ask whether that signer may write.
+    pub fn verify(self, cluster: &Cluster, key: Key) -> Option<Held> {
+        let Self { write, proof } = self;
+        let write = write.is_well_formed().then(|| HashedWrite::new(key, write))?;
+        let root = BatchRoot(proof.path.root(write.leaf())?);
+        let is_signed = Claim::new(cluster, &proof.signer, &root, &proof.signature).holds();
+        is_signed.then(|| Held::Loose(Arc::new(Verified((write, proof)))))
+    }
+}
+
+/// A write whose signature has been checked. A clone shares its bytes.
+#[derive(Clone, Debug)]
+pub enum Held {
+    /// The write at this index of a batch, all of which it keeps in memory.
+    Batched(Arc<Verified<HashedBatch>>, usize),
+    /// A write that came by itself.
+    Loose(Arc<Verified<(HashedWrite, Proof)>>),
+}
+
+impl Deref for Held {
+    type Target = HashedWrite;
+
+    fn deref(&self) -> &HashedWrite {
+        match self {
+            Self::Batched(batch, index) => &batch.writes[*index],
+            Self::Loose(checked) => &checked.0.0,
+        }
+    }
+}
+
+impl Held {
+    /// The write with its proof, to be sent or stored.
+    pub fn signed(&self) -> SignedWrite {
+        let proof = match self {
+            Self::Batched(batch, index) => {
+                let (signer, signature) = (batch.writer.key, batch.signature);
+                Proof { signer, signature, path: batch.tree.path(*index) }
+            }
+            Self::Loose(checked) => checked.0.1.clone(),
+        };
+        SignedWrite { write: self.write(), proof }
+    }
+}

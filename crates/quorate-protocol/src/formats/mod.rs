@@ -1,0 +1,17 @@
+//! What writers and replicas sign and store, when every write is a ballot.
+//!
+//! | Module | Its format |
+//! |---|---|
+//! | [`ballot`] | The one order of a key's writes |
+//! | [`write`](mod@write) | A write, its header and its fingerprint |
+//! | [`batch`] | Writes under one writer's signature |
+//! | [`votes`] | What replicas sign for the writes that they accept |
+//! | [`certificate`] | The evidence that a call is saved |
+//! | [`bounds`] | The ballots that a replica keeps for a whole namespace |
+
+pub mod ballot;
+pub mod batch;
+pub mod bounds;
+pub mod certificate;
+pub mod votes;
+pub mod write;

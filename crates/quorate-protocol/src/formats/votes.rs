@@ -1,0 +1,187 @@
+//! What a replica signs for the writes of a batch that it has accepted.
+//!
+//! It signs the root of a Merkle tree over just those writes. If it accepted them all, that is the
+//! batch's own tree. So no path leads from a refused write to a vote.
+
+use std::ops::{BitAnd, BitOr, Sub};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::certificate::VoteSet;
+use crate::batch::MAX_ITEMS;
+use crate::certificate::Vote;
+use crate::crypto::{Digest, HashDomain};
+use crate::map::Epoch;
+use crate::merkle::{Path, Tree};
+
+/// A set of a batch's writes, by index.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Bitmap([u64; MAX_ITEMS / 64]);
+
+impl Bitmap {
+    /// The set with no write.
+    pub const EMPTY: Self = Self([0; MAX_ITEMS / 64]);
+
+    /// Every write of a batch of this length.
+    pub fn all(length: usize) -> Self {
+        let word = |word: usize| match length.saturating_sub(word * 64) {
+            bits @ ..64 => (1 << bits) - 1,
+            _ => u64::MAX,
+        };
+        Self(std::array::from_fn(word))
+    }
+
+    /// Adds the write at `index`, which is below [`MAX_ITEMS`].
+    pub fn insert(&mut self, index: usize) {
+        self.0[index / 64] |= 1 << (index % 64);
+    }
+
+    /// Whether the write at `index` is a member.
+    pub fn contains(&self, index: usize) -> bool {
+        self.0.get(index / 64).is_some_and(|word| word >> (index % 64) & 1 == 1)
+    }
+
+    /// Whether it has no member.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::EMPTY
+    }
+
+    /// How many members it has.
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    /// Its members, in order.
+    pub fn iter(self) -> impl Iterator<Item = usize> {
+        (0..).zip(self.0).flat_map(|(word, bits): (usize, u64)| {
+            let rests = std::iter::successors(Some(bits), |rest| Some(rest & rest.wrapping_sub(1)));
+            rests
+                .take_while(|rest| *rest != 0)
+                .map(move |rest| word * 64 + rest.trailing_zeros() as usize)
+        })
+    }
+
+    fn combine(self, other: Self, words: impl Fn(u64, u64) -> u64) -> Self {
+        Self(std::array::from_fn(|word| words(self.0[word], other.0[word])))
+    }
+}
+
+impl FromIterator<usize> for Bitmap {
+    fn from_iter<I: IntoIterator<Item = usize>>(indexes: I) -> Self {
+        let mut set = Self::EMPTY;
+        indexes.into_iter().for_each(|index| set.insert(index));
+        set
+    }
+}
+
+impl BitOr for Bitmap {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        self.combine(other, |a, b| a | b)
+    }
+}
+
+impl BitAnd for Bitmap {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        self.combine(other, |a, b| a & b)
+    }
+}
+
+impl Sub for Bitmap {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.combine(other, |a, b| a & !b)
+    }
+}
+
+/// What stands for the accepted writes under `root` in a replica's
+/// [`VoteTree`](crate::certificate::VoteTree). It has its own domain, since a vote of an earlier
+/// release meant only "this or a higher record".
+pub fn acceptance(root: &Digest) -> Digest {
+    Digest::of(HashDomain::Accepted, root)
+}
+
+/// The tree over the writes of a batch that one vote accepts.
+#[derive(Debug)]
+pub struct AcceptedTree<'a> {
+    batch: &'a Tree,
+    accepted: Bitmap,
+    /// Present unless the vote accepts the whole batch.
+    subset: Option<Tree>,
+}
+
+impl<'a> AcceptedTree<'a> {
+    /// Takes the batch's tree. Returns `None` if `accepted` is empty, or names a write that the batch lacks.
+    pub fn new(batch: &'a Tree, accepted: Bitmap) -> Option<Self> {
+        let all = Bitmap::all(batch.width());
+        (!accepted.is_empty() && (accepted - all).is_empty()).then(|| {
+            let subset = || Tree::new(accepted.iter().map(|index| batch.leaf(index)).collect());
+            Self { batch, accepted, subset: (accepted != all).then(subset) }
+        })
+    }
+
+    fn tree(&self) -> &Tree {
+        self.subset.as_ref().unwrap_or(self.batch)
+    }
+
+    /// What the vote is cast for: the [`acceptance`] of this tree's root.
+    pub fn subject(&self) -> Digest {
+        acceptance(&self.tree().root())
+    }
+
+    /// The path to this tree's root from the batch's write at `index`, if the vote accepts it.
+    pub fn path(&self, index: usize) -> Option<Path> {
+        let place = || (self.accepted & Bitmap::all(index)).len();
+        self.accepted.contains(index).then(|| self.tree().path(place()))
+    }
+}
+
+/// Votes for one batch. A member may cast several, if some of the writes had to wait.
+///
+/// A writer forwards them to a replica that asks. They are then both the evidence that it shows to
+/// the key's other clients, and receipts that no member can withhold.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchVotes {
+    /// The batch's root.
+    pub root: Digest,
+    /// The epoch of the votes.
+    pub epoch: Epoch,
+    /// Each vote, with the writes that it accepts.
+    pub votes: Vec<(Bitmap, Vote)>,
+}
+
+impl BatchVotes {
+    /// For each write of the batch with this tree that `wanted` has, the votes that accept it. Nothing
+    /// is verified. Writes with the same voters share their votes.
+    pub fn by_write(&self, batch: &Tree, wanted: Bitmap) -> Vec<(usize, Vec<VoteSet>)> {
+        let mut bitmaps: Vec<Bitmap> = self.votes.iter().map(|(accepted, _)| *accepted).collect();
+        bitmaps.sort_unstable();
+        bitmaps.dedup();
+        let mut found: Vec<_> = wanted.iter().map(|index| (index, Vec::new())).collect();
+        for accepted in bitmaps.into_iter().filter(|accepted| !(*accepted & wanted).is_empty()) {
+            let Some(tree) = AcceptedTree::new(batch, accepted) else { continue };
+            let alike = self.votes.iter().filter(|(other, _)| *other == accepted);
+            let votes: std::sync::Arc<[Vote]> = alike.map(|(_, vote)| vote.clone()).collect();
+            for (index, sets) in &mut found {
+                sets.extend(tree.path(*index).map(|path| VoteSet { path, votes: votes.clone() }));
+            }
+        }
+        found
+    }
+}

@@ -1,0 +1,151 @@
+//! The two tests by which gets, prepares, passes and merges all read answers: *decided* and *current*.
+//!
+//! A *candidate* is a write, or "absent". An honest voter that accepted a chosen write holds that write
+//! or a higher one, unless it has dropped the key under a higher horizon. Any 2f+1 members include such
+//! a voter. So a candidate with which 2f+1 agree is never older than a write that was chosen before
+//! they were asked.
+
+use super::quorum::Faults;
+use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::bounds::{Bounds, State};
+use crate::record::Fingerprint;
+
+/// What one member says of one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// The member's index in its group.
+    pub member: usize,
+    /// Its top. The ballot may be an upper bound, since a store's index has no ballots.
+    pub top: Rank,
+    /// What it knows of that top.
+    pub state: State,
+    /// Its bounds when it answered.
+    pub bounds: Bounds,
+}
+
+impl Answer {
+    /// No chosen write that this member had accepted, if it is honest, has a higher ballot.
+    pub fn bound(&self) -> Ballot {
+        self.top.ballot.max(self.bounds.horizon.ballot)
+    }
+
+    fn holds(&self, fingerprint: Fingerprint) -> bool {
+        self.top.fingerprint == fingerprint
+    }
+}
+
+/// The most answers that are kept of one member. Its first always stays, since that is its lowest.
+const ANSWERS_EACH: usize = 4;
+
+/// One group's answers about one key. A member may give several, and counts once if any passes a test.
+///
+/// Its owner adds only the answers of voters in one epoch, and [forgets](Tally::forget) a member whose
+/// incarnation is superseded.
+#[derive(Clone, Debug)]
+pub struct Tally {
+    faults: Faults,
+    answers: Vec<Answer>,
+}
+
+impl Tally {
+    /// A tally with no answer.
+    pub fn new(faults: Faults) -> Self {
+        Self { faults, answers: Vec::new() }
+    }
+
+    /// How many of the group's members may lie.
+    pub fn faults(&self) -> Faults {
+        self.faults
+    }
+
+    /// The answers, in the order in which they came.
+    pub fn answers(&self) -> &[Answer] {
+        &self.answers
+    }
+
+    /// Takes in an answer.
+    pub fn add(&mut self, answer: Answer) {
+        if self.answers.contains(&answer) {
+            return;
+        }
+        let mut own =
+            (0..self.answers.len()).filter(|&at| self.answers[at].member == answer.member);
+        if own.clone().count() >= ANSWERS_EACH {
+            let second = own.nth(1).expect("the member has several answers");
+            self.answers.remove(second);
+        }
+        self.answers.push(answer);
+    }
+
+    /// Drops every answer of `member`.
+    pub fn forget(&mut self, member: usize) {
+        self.answers.retain(|answer| answer.member != member);
+    }
+
+    /// The answers that pass `test`.
+    #[must_use]
+    pub fn only(&self, test: impl Fn(&Answer) -> bool) -> Self {
+        Self { faults: self.faults, answers: self.answers.iter().copied().filter(test).collect() }
+    }
+
+    /// The member of each answer that passes `test`. One may come several times.
+    pub fn members(&self, test: impl Fn(&Answer) -> bool) -> impl Iterator<Item = usize> {
+        self.answers.iter().filter(move |answer| test(answer)).map(|answer| answer.member)
+    }
+
+    /// Whether 2f+1 members gave an answer that passes `test`.
+    pub fn has_quorum(&self, test: impl Fn(&Answer) -> bool) -> bool {
+        self.faults.is_quorum(self.members(test))
+    }
+
+    /// The tops that members show, each once, in no useful order.
+    pub fn fingerprints(&self) -> Vec<Fingerprint> {
+        let mut shown: Vec<_> = self.answers.iter().map(|answer| answer.top.fingerprint).collect();
+        shown.sort_unstable();
+        shown.dedup();
+        shown
+    }
+
+    /// The members that hold this top in `least` or a surer state.
+    pub fn holders(&self, top: Fingerprint, least: State) -> impl Iterator<Item = usize> {
+        self.members(move |answer| answer.holds(top) && answer.state >= least)
+    }
+
+    /// Whether f+1 members hold this top, so that a writer must have signed it.
+    pub fn is_vouched_for(&self, top: Fingerprint) -> bool {
+        self.faults.include_honest(self.holders(top, State::Copied))
+    }
+
+    /// Whether the members' own word shows that the candidate was chosen.
+    pub fn is_decided(&self, candidate: Fingerprint) -> bool {
+        self.faults.is_quorum(self.holders(candidate, State::Accepted))
+            || self.faults.include_honest(self.holders(candidate, State::Final))
+    }
+
+    /// The candidate's ballot, or the watermark that f+1 of its holders have reached if that is higher.
+    /// No other write above the candidate and below its reach can ever be chosen.
+    fn reach(&self, candidate: Rank) -> Ballot {
+        let holders = self.answers.iter().filter(|answer| answer.holds(candidate.fingerprint));
+        let watermarks = holders.map(|holder| (holder.member, holder.bounds.watermark));
+        self.faults.reached_by_honest(watermarks).unwrap_or_default().max(candidate.ballot)
+    }
+
+    /// The members that agree with a candidate. Each holds it, or has a top strictly below its reach
+    /// and a horizon that does not exceed that.
+    ///
+    /// The caller must know that the candidate's ballot is its true one or lower. So
+    /// [`Ballot::ZERO`] will do until a header is known.
+    pub fn agreeing(&self, candidate: Rank) -> impl Iterator<Item = usize> {
+        let reach = self.reach(candidate);
+        self.members(move |answer| {
+            let is_below = answer.top.ballot < reach || answer.top < candidate;
+            answer.holds(candidate.fingerprint) || is_below && answer.bound() <= reach
+        })
+    }
+
+    /// Whether 2f+1 members [agree](Tally::agreeing) with a candidate, so that nothing newer was chosen
+    /// before they were asked.
+    pub fn is_current(&self, candidate: Rank) -> bool {
+        self.faults.is_quorum(self.agreeing(candidate))
+    }
+}
