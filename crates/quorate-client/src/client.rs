@@ -17,7 +17,6 @@ use quorate_protocol::rotation::{Decree, Mandate};
 use quorate_protocol::time::{Micros, Now};
 
 use crate::config::{ClientConfig, Options};
-use crate::doubts::Doubts;
 use crate::driver;
 use crate::error::{Error, OpenError, Reason};
 use crate::health::Health;
@@ -79,7 +78,6 @@ struct Shared {
     mandate: Mandate,
     namer: Namer,
     link: Link,
-    doubts: Arc<Doubts>,
     spawner: Spawner,
 }
 
@@ -115,9 +113,7 @@ impl Client {
         let (timeout, longest) = (options.timeout, options.longest());
         let room = Room::new(&options.tuning);
         let (spawner, jobs) = Spawner::new();
-        let doubts = Doubts::of(map.cluster, namespace);
-        let link =
-            driver::spawn(map, access, (options.clone(), jobs, doubts.clone()), decree, mandate)?;
+        let link = driver::spawn(map, access, (options.clone(), jobs), decree, mandate)?;
         let spawner = spawner.within(link.budget(Namer::new(&access.secrets)));
         let shared = Shared {
             access: access.clone(),
@@ -125,7 +121,6 @@ impl Client {
             mandate,
             namer: Namer::new(&access.secrets),
             link,
-            doubts,
             spawner,
         };
         Ok(Self { shared: Arc::new(shared), timeout, longest, room })
@@ -176,12 +171,14 @@ impl Client {
         MultiGet::new(self.clone(), names)
     }
 
-    /// Writes `value`, whatever the key holds. Contention never makes it fail or retry.
+    /// Writes `value`, whatever the key holds. It waits its turn like an [`update`](Self::update).
+    /// A client's waiting writes of one key share the certificate of their combined result.
     pub fn put(&self, name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Pending<Certificate> {
         self.write(Envelope::plain(name.as_ref(), Some(value.as_ref())))
     }
 
-    /// Deletes the key, whatever it holds.
+    /// Deletes the key, whatever it holds. It writes even if the key is absent, so that no earlier
+    /// write of unknown outcome can bring the key back.
     pub fn delete(&self, name: impl AsRef<[u8]>) -> Pending<Certificate> {
         self.write(Envelope::plain(name.as_ref(), None))
     }
@@ -281,27 +278,16 @@ impl Client {
 
     /// Learns how the key's writes of unknown outcome ended, and returns its value.
     ///
-    /// A read can't do that, since an update that only a few replicas accepted may take effect
+    /// A read can't do that, since a write that only a few replicas accepted may take effect
     /// later. This writes the value again as its own successor, or a delete if the key is absent.
-    /// Once it has succeeded, none of these can take effect any more:
-    ///
-    /// - an update of the key whose client had died or answered before this call began;
-    /// - a put or delete of the key that a client in this process had answered by then.
-    ///
-    /// Another process's unknown put still can, and with it any update that built on that put. A
-    /// [`delete`](Self::delete) or [`put`](Self::put) outranks those, unless the clock of one of
-    /// the key's writers was ahead.
+    /// Once it has succeeded, no write of the key can take effect any more whose client had died
+    /// or answered before this call began. Any other write that is saved has the same effect.
     ///
     /// It changes no value, so every failure is [`Error::NotApplied`].
     pub fn settle(&self, name: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
         let name = name.as_ref();
         let absent = || Envelope::plain(name, None).encode();
         self.start(name, [], || (Operation::Settle(absent()), Finish::get(name)))
-    }
-
-    /// Whether a put or delete of `name` ended as unknown in this process, and has yet to be finished.
-    pub fn has_put_in_doubt(&self, name: impl AsRef<[u8]>) -> bool {
-        self.shared.doubts.contains(|| self.id(name))
     }
 
     /// A queue, which is cheaper than a future for each of many operations.
@@ -390,8 +376,7 @@ impl Client {
     }
 
     pub(crate) fn write(&self, envelope: Envelope) -> Pending<Certificate> {
-        let operation = if envelope.value().is_some() { Operation::Put } else { Operation::Delete };
-        let prepare = || (operation(envelope.encode()), Finish::put());
+        let prepare = || (Operation::put(envelope.encode()), Finish::put());
         self.start(envelope.name, [envelope.value()], prepare)
     }
 

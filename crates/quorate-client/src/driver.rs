@@ -20,7 +20,6 @@ use slab::Slab;
 
 use crate::certificate_log::CertificateLog;
 use crate::config::Options;
-use crate::doubts::{Doubts, Sharer};
 use crate::health::Monitor;
 use crate::keys::{Access, system_rng};
 use crate::link::{self, Charge, Completion, Inbox, Link, Submission};
@@ -34,7 +33,7 @@ const LONGEST_NAP: Micros = 5 * MILLISECOND;
 pub(crate) fn spawn(
     map: Map,
     access: &Access,
-    (options, jobs, doubts): (Options, Jobs, Arc<Doubts>),
+    (options, jobs): (Options, Jobs),
     decree: Option<&Decree>,
     mandate: Mandate,
 ) -> io::Result<Link> {
@@ -73,7 +72,6 @@ pub(crate) fn spawn(
             executor
         },
         machine,
-        sharer: Sharer::new(doubts, endpoint.waker()),
         endpoint,
         inbox,
         map_cache_file: options.map_cache_file,
@@ -110,7 +108,6 @@ fn time_until(steady: Micros) -> Duration {
 struct Driver {
     machine: Machine<Sealer>,
     executor: Executor,
-    sharer: Sharer,
     endpoint: Endpoint,
     inbox: Inbox,
     map_cache_file: Option<PathBuf>,
@@ -131,8 +128,6 @@ struct Driver {
 impl Driver {
     fn run(mut self) -> io::Result<()> {
         let (mut submissions, mut outputs) = (Vec::new(), Vec::new());
-        // Clients that ended before this one began may have left it puts to finish.
-        self.sharer.adopt_orphans(&mut self.machine);
         loop {
             let now = self.receive()?;
             let abandoned = self.inbox.take(&mut submissions);
@@ -148,10 +143,8 @@ impl Driver {
     }
 
     fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
-        let Self { machine, executor, sharer, certificate_log: log, .. } = self;
-        sharer.adopt_orphans(machine);
+        let Self { machine, executor, certificate_log: log, .. } = self;
         executor.run(now, |token, id, operation, by| {
-            sharer.precede(machine, id, &operation);
             machine.submit_patiently(now, token, id, operation, by);
         });
         machine.poll(now, outputs);
@@ -202,7 +195,6 @@ impl Driver {
         let index = self.in_flight.insert((completion, charge));
         let token = Token::from(self.submitted) << 32 | index as Token;
         self.executor.follow(now, token, (id, &mut operation), &deadlines);
-        self.sharer.precede(&mut self.machine, id, &operation);
         self.machine.submit_patiently(now, token, id, operation, deadlines);
     }
 
@@ -220,7 +212,7 @@ impl Driver {
                     self.endpoint.disconnect(node);
                 }
                 Output::NewMap(map) => new_map = Some(map),
-                Output::InDoubt(id, _) => self.sharer.review(&self.machine, id),
+                Output::InDoubt(..) => {}
                 Output::Done(token, result) => {
                     let (completion, charge) = self.in_flight.remove(token as u32 as usize);
                     self.ended.push((completion, charge, result));

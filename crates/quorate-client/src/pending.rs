@@ -114,6 +114,11 @@ impl Finish<Option<Content>> {
         Self { veto, uncertain: Error::OutcomeUnknown, ..Self::content(name) }
     }
 
+    /// For a write whose caller wants no result.
+    pub(crate) fn blind() -> Self {
+        Self::write(b"", None, |_, _| Ok(None))
+    }
+
     /// Like [`Self::previous`], for a write that is saved even if the content before it is malformed.
     pub(crate) fn replaced(name: &[u8], veto: Veto) -> Self {
         Self::write(name, Some(veto), |name, success| {

@@ -68,10 +68,9 @@ impl Queue {
         name: &[u8],
         content: Option<Content<&[u8]>>,
     ) {
-        let operation = if content.is_some() { Operation::Put } else { Operation::Delete };
         let envelope = Envelope { content, ..Envelope::plain(name, None) };
-        let put = || operation(envelope.encode());
-        self.note((tag, Finish::previous(b"", None)), deadline, name, envelope.value(), put);
+        let put = || Operation::put(envelope.encode());
+        self.note((tag, Finish::blind()), deadline, name, envelope.value(), put);
     }
 
     /// Like [`Client::update_content`]. Its result is the content that it found.
@@ -110,9 +109,6 @@ impl Queue {
 
     /// Stores what `content` gives, or deletes the key, whatever the key holds. `size` is about the
     /// value's length. The result is the content that it replaced, if that was readable.
-    ///
-    /// Unlike a put, this is an atomic update. It takes one more round and waits its turn, and any
-    /// client's [`settle`](Client::settle) ends it if its outcome is unknown.
     pub fn overwrite<B: AsRef<[u8]>>(
         &mut self,
         tag: u64,

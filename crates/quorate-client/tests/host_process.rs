@@ -20,11 +20,12 @@ fn draw() -> String {
 
     let lowered = Rlimit { current: Some(500), ..getrlimit(Resource::Nofile) };
     setrlimit(Resource::Nofile, lowered).unwrap();
-    let tag = cluster.client().put("k", "v").wait().unwrap().stamp.version.tag;
+    // It covers the ciphertext's nonce.
+    let digest = cluster.client().put("k", "v").wait().unwrap().stamp.digest;
     assert_eq!(getrlimit(Resource::Nofile), lowered);
 
     let (namespace, owner_key) = (owner.namespace(), access.credential.admission.body.owner);
-    format!("{namespace}\n{owner_key}\n{}\n{secrets:?}\n{tag}\n", access.key.public())
+    format!("{namespace}\n{owner_key}\n{}\n{secrets:?}\n{digest}\n", access.key.public())
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What becomes of writes whose outcome is unknown.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use quorate_client::{Cause, Change, Client, Error, MAX_VALUE, Pending, Reason};
 use quorate_protocol::replica::{Event, Machine, Output};
@@ -80,25 +80,55 @@ fn no_unknown_update_takes_effect_after_a_settle() {
     assert_eq!(client.update("absent", append).wait().unwrap().previous, None);
 }
 
-#[test]
-fn a_key_that_was_removed_after_an_unknown_put_stays_absent() {
-    let mut cluster = TestCluster::start(1);
+/// Leaves a put of each name on the first server alone, and runs `later` without that server. The
+/// client that gave the puts up lives on. Returns what the keys hold once the server is back.
+fn after_unknown_puts<const N: usize>(
+    mut cluster: TestCluster,
+    names: [&str; N],
+    later: impl FnOnce(&Client, &Client),
+) -> [Option<Vec<u8>>; N] {
     begin_outage(&mut cluster);
-    let client = cluster.client();
-    assert!(fail(&client, |client| client.put("login", "token")).is_outcome_unknown());
-    assert!(client.has_put_in_doubt("login") && !client.has_put_in_doubt("other"));
-
+    let own = cluster.client();
+    for name in names {
+        assert!(fail(&own, |client| client.put(name, "unknown")).is_outcome_unknown());
+    }
     run_without(&mut cluster, 0);
-    let remove = |value: Option<&[u8]>| value.map_or(Change::Keep, |_| Change::Delete);
-    client.update("login", remove).wait().unwrap();
-    assert!(!client.has_put_in_doubt("login"));
-
+    later(&own, &cluster.client());
     run_without(&mut cluster, 1);
-    assert_eq!(cluster.client().get("login").wait(), Ok(None));
+    // A settle finishes any write that can still take effect.
+    names.map(|name| own.settle(name).wait().unwrap())
 }
 
 #[test]
-fn unknown_puts_are_bounded_and_finished_in_the_background() {
+fn a_key_that_was_removed_after_an_unknown_put_stays_absent() {
+    let names = ["own", "delete", "update", "swap", "transaction"];
+    let found = after_unknown_puts(TestCluster::start(1), names, |own, other| {
+        own.update("own", |_| Change::Delete).wait().unwrap();
+        other.delete("delete").wait().unwrap();
+        other.update("update", |_| Change::Delete).wait().unwrap();
+        assert!(other.compare_and_swap("swap", None, None).wait().unwrap().wrote());
+        let remove = other.transact(async |transaction| {
+            transaction.delete("transaction");
+            Ok::<_, Error>(())
+        });
+        pollster::block_on(remove).unwrap();
+    });
+    assert_eq!(found, [const { None }; 5]);
+}
+
+#[test]
+fn an_unknown_put_replaces_no_later_write_of_another_client() {
+    let cluster = TestCluster::start(1);
+    cluster.client().put("update", "v").wait().unwrap();
+    let found = after_unknown_puts(cluster, ["update", "put"], |_, other| {
+        other.update("update", append).wait().unwrap();
+        other.put("put", "later").wait().unwrap();
+    });
+    assert_eq!(found, [Some(b"v+".to_vec()), Some(b"later".to_vec())]);
+}
+
+#[test]
+fn large_unknown_puts_hold_up_no_later_write() {
     let mut cluster = TestCluster::start(1);
     begin_outage(&mut cluster);
     let (client, value) = (cluster.client(), vec![7; MAX_VALUE]);
@@ -107,18 +137,12 @@ fn unknown_puts_are_bounded_and_finished_in_the_background() {
     for name in &names {
         assert!(fail(&client, |client| client.put(name.as_str(), &value)).is_outcome_unknown());
     }
-    let refusal = Error::NotApplied(Reason::Protocol(Cause::TooManyInDoubt { group: 0 }));
-    assert_eq!(fail(&client, |client| client.put("one more", "v")), refusal);
     assert!(fail(&client, |client| client.delete("makes room")).is_outcome_unknown());
 
-    run_without(&mut cluster, 0);
-    let began = Instant::now();
-    while names.iter().any(|name| client.has_put_in_doubt(name)) {
-        assert!(began.elapsed() < PATIENCE, "some puts were never finished");
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    run_without(&mut cluster, 1);
     client.put("one more", "v").wait().unwrap();
-    assert!(names.iter().all(|name| client.get(name).wait().unwrap().as_ref() == Some(&value)));
+    let settled = |name| client.settle(name).wait().unwrap();
+    assert!(names.iter().all(|name| settled(name).as_ref() == Some(&value)));
 }
 
 #[test]

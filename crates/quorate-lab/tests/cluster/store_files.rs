@@ -20,10 +20,10 @@ fn first_segment(dir: &Path) -> PathBuf {
     file(dir, "0000000000-")
 }
 
-/// Two calls fill a segment.
+/// Two calls fill a segment. The log holds each value twice, as a proposal and as a record.
 fn fill(client: &Client, part: u8) {
     for number in 0..3 {
-        client.put(format!("filler:{part}:{number}"), vec![0; 1 << 20]).wait().unwrap();
+        client.put(format!("filler:{part}:{number}"), vec![0; 1 << 19]).wait().unwrap();
     }
 }
 

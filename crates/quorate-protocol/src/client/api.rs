@@ -85,6 +85,11 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// An [overwrite](Self::Overwrite) with this plaintext.
+    pub fn put(plaintext: Vec<u8>) -> Self {
+        Self::Overwrite(plaintext.len(), Box::new(move |_| Some(plaintext.clone())))
+    }
+
     /// The operation inside, without what it is allowed, and how far that lets it grow its record.
     pub fn bare(self) -> (Self, Growth) {
         match self {

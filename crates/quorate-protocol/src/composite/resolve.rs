@@ -14,7 +14,7 @@ use super::expiry;
 use super::transaction::intent::{self, intent_of};
 use super::transaction::renewal;
 use crate::client::{Cause, Failure, Growth, Operation, Success, Times};
-use crate::envelope::{self, Content, Envelope, Nonce, Space};
+use crate::envelope::{self, Content, Envelope, Nonce, Space, TransactionId};
 use crate::error::{Error, Reason};
 use crate::record::{Id, Version};
 use crate::time::{Micros, Now};
@@ -141,7 +141,8 @@ impl Sequel {
                 Ok(Success { certificate: found.certificate, ..read })
             }
             Rest::Overwrite(update) => {
-                intent::write_through(handle, self.id, found?, || update.guarded(None)).await
+                intent::overwrite_through(handle, self.id, found?, |lost| update.over(lost, None))
+                    .await
             }
             Rest::Update(update) => {
                 let found = intent::write_through(handle, self.id, found?, || update.guarded(None));
@@ -224,24 +225,37 @@ impl Update {
     /// An operation like it, which writes nothing over an intent and keeps the key's mark. Unless it is
     /// an overwrite, it writes over a deadline only if `times` are before that, and never renews a key.
     fn guarded(&self, times: Option<Times>) -> Operation {
+        self.over(None, times)
+    }
+
+    /// The same, but it does write over the intent of a transaction whose decision is `lost`.
+    fn over(&self, lost: Option<TransactionId>, times: Option<Times>) -> Operation {
         let update = self.clone();
-        let quick =
-            |update: Self| Box::new(move |found: Option<&[u8]>| at_once(update.call(found, times)));
+        let quick = |update: Self| {
+            Box::new(move |found: Option<&[u8]>| at_once(update.call(found, lost, times)))
+        };
         match &self.lock().operation {
-            Operation::Poll(_) => Operation::Poll(Box::new(move |found| update.call(found, times))),
+            Operation::Poll(_) => {
+                Operation::Poll(Box::new(move |found| update.call(found, lost, times)))
+            }
             Operation::Swap(swap) => Operation::Swap(Box::new((swap.0, quick(update)))),
             Operation::Overwrite(size, _) => Operation::Overwrite(*size, quick(update)),
             _ => Operation::Update(quick(update)),
         }
     }
 
-    fn call(&self, found: Option<&[u8]>, times: Option<Times>) -> Poll<Option<Vec<u8>>> {
+    fn call(
+        &self,
+        found: Option<&[u8]>,
+        lost: Option<TransactionId>,
+        times: Option<Times>,
+    ) -> Poll<Option<Vec<u8>>> {
         let old = found.and_then(envelope::unless_plain);
         let mut function = self.lock();
         function.is_renewal = false;
         let is_blind = matches!(function.operation, Operation::Overwrite(..));
         let may_have_passed = |deadline| times.is_none_or(|times| !times.is_before(deadline));
-        if old.is_some_and(|old| old.intent.is_some())
+        if old.is_some_and(|old| old.intent.is_some() && old.intent != lost)
             || !is_blind && expiry::deadline_of(found).is_some_and(may_have_passed)
         {
             return Poll::Ready(None);

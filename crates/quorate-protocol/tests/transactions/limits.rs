@@ -2,7 +2,7 @@
 
 use quorate_protocol::client::Operation;
 use quorate_protocol::composite::{PATIENCE, Spawner};
-use quorate_protocol::envelope::Space;
+use quorate_protocol::envelope::{Content, Envelope, Space};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use crate::world::{Fate, World, id, is_status, names};
@@ -44,9 +44,8 @@ fn known_issue_restoring_one_groups_disks_splits_a_transaction() {
     assert_eq!(seen[0].content, seen[1].content, "half of a transaction");
 }
 
-#[test]
-#[should_panic(expected = "the key stays unreadable")]
-fn known_issue_nothing_mends_the_status_record_of_a_lock() {
+/// The same, after the writer has crashed and a thief has spoiled the transaction's status record.
+fn spoiled() -> World {
     let (mut world, _) = answered();
     world.crash();
     let holds_an_entry = |record| world.read(record).found.is_some();
@@ -54,6 +53,23 @@ fn known_issue_nothing_mends_the_status_record_of_a_lock() {
     for record in Vec::from_iter(records.filter(|it| holds_an_entry(*it))) {
         world.spoil(record);
     }
+    world
+}
+
+#[test]
+fn a_put_frees_a_key_whose_status_record_is_spoiled() {
+    let mut world = spoiled();
+    let writer = world.client(true, PATIENCE);
+    world.start(1, "b", Operation::put(Envelope::plain(b"b", Some(b"new")).encode()));
+    assert!(world.finish().unwrap().certificate.is_some());
+    let seen = world.wait(writer.snapshot(world.deadline(), names("b"))).unwrap();
+    assert_eq!(seen[0].content, Some(Content::string("new".into())));
+}
+
+#[test]
+#[should_panic(expected = "the key stays unreadable")]
+fn known_issue_nothing_mends_the_status_record_of_a_lock() {
+    let mut world = spoiled();
     let sweeper = world.client(true, PATIENCE);
     for _ in 0..3 {
         world.pass(10 * SECOND);

@@ -282,7 +282,7 @@ impl World {
         let found = success.found.as_deref();
         let written = match operation {
             Operation::Put(plaintext) => Some(plaintext.clone()),
-            Operation::Update(function) => function(found),
+            Operation::Update(function) | Operation::Overwrite(_, function) => function(found),
             Operation::Poll(function) => std::task::ready!(function(found)),
             // A real client may answer with any clocks from that moment on.
             Operation::Clock(since) => {

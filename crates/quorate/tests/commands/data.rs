@@ -52,10 +52,10 @@ fn settle_prints_the_value_and_writes_its_successor() {
     assert_eq!(dev.run("settle k").stdout, b"1\n");
     dev.run("cas k 2 --expect 1 --certificate second").ok();
     dev.run("cas absent 2 --expect-absent --certificate first").ok();
-    for file in ["first", "second"] {
+    for (file, step) in [("first", 2), ("second", 3)] {
         let (certificate, _): (Certificate, SignedMap) =
             quorate_files::read_public(&dev.path(file), "certificate").unwrap();
-        assert_eq!(certificate.stamp.version.step, 2);
+        assert_eq!(certificate.stamp.version.step, step);
     }
 }
 

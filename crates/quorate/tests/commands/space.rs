@@ -81,10 +81,11 @@ fn a_quota_refuses_growth_as_not_applied_until_keys_are_deleted() {
     let set = dev.run(&format!("namespace quota {namespace} 1MB")).ok();
     assert!(set.ends_with("set at 4 of 4 servers"), "{set}");
 
-    assert_eq!(fill(&client, 1, Refusal::OverQuota), 9);
+    // A write that begins below the quota may pass it.
+    assert_eq!(fill(&client, 1, Refusal::OverQuota), 10);
     let used = usage(&dev, namespace);
-    assert_eq!((&used["keys"], &used["quota"]), (&10.into(), &1_000_000.into()));
-    dev.run(&format!("namespace quota {namespace} 850KB")).ok();
+    assert_eq!((&used["keys"], &used["quota"]), (&11.into(), &1_000_000.into()));
+    dev.run(&format!("namespace quota {namespace} 950KB")).ok();
     dev.run("put new v").fails(3, "reached its quota");
     for growing in ["SET new v", "SETNX new v", "INCR new"] {
         let reply = ask_gateway(&dev, growing);

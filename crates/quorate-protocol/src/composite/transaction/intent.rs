@@ -198,6 +198,27 @@ pub(in crate::composite) async fn write_through(
     Ok(found)
 }
 
+/// Finishes an overwrite that has found `found`. `update` must write over no intent but the one that
+/// it is given, whose status record is unreadable. Nothing else could ever free that key.
+pub(in crate::composite) async fn overwrite_through(
+    handle: &Handle,
+    key: Id,
+    mut found: Success,
+    update: impl Fn(Option<TransactionId>) -> Operation,
+) -> Result<Success, Error> {
+    while let Some(id) = intent_of(&found).filter(|_| found.certificate.is_none()) {
+        let after = after_decision(handle, (key, id), |_, _| Ok(()), || update(None)).await;
+        if after.as_ref().is_err_and(Error::is_outcome_unknown) {
+            return after;
+        }
+        found = match status::unless_unreadable(handle, id.status, after)? {
+            Some(found) => found,
+            None => handle.start(key, update(Some(id))).await?,
+        };
+    }
+    Ok(found)
+}
+
 /// Waits until the intent of `id` is decided or gone, and then runs `update`. That follows the cleanup
 /// in one instance, whose prepare comes after the decision is known.
 ///
