@@ -22,6 +22,37 @@ tests:
         exp_samples:
           - {labels: '{alertname="QuorateGroupHasNoMargin"}', value: 1}
           - {labels: '{alertname="QuorateReplicaDown"}', value: 1}
+  - name: service discovery drops one replica of seven, and then another
+    interval: 1m
+    input_series:
+      - {series: 'quorate_replica_faults{job="quorate-replica", instance="a", group="0"}', values: '2x40'}
+      - {series: 'up{job="quorate-replica", instance="a", group="0"}', values: '1x40'}
+      - {series: 'up{job="quorate-replica", instance="b", group="0"}', values: '1x40'}
+      - {series: 'up{job="quorate-replica", instance="c", group="0"}', values: '1x40'}
+      - {series: 'up{job="quorate-replica", instance="d", group="0"}', values: '1x40'}
+      - {series: 'up{job="quorate-replica", instance="e", group="0"}', values: '1x40'}
+      - {series: 'up{job="quorate-replica", instance="f", group="0"}', values: '1x24 stale'}
+      - {series: 'up{job="quorate-replica", instance="g", group="0"}', values: '1x4 stale'}
+      - {series: 'quorate_replica_voting{job="quorate-replica", instance="a", group="0"}', values: '1x40'}
+      - {series: 'quorate_replica_voting{job="quorate-replica", instance="b", group="0"}', values: '1x40'}
+      - {series: 'quorate_replica_voting{job="quorate-replica", instance="c", group="0"}', values: '1x40'}
+      - {series: 'quorate_replica_voting{job="quorate-replica", instance="d", group="0"}', values: '1x40'}
+      - {series: 'quorate_replica_voting{job="quorate-replica", instance="e", group="0"}', values: '1x40'}
+      - {series: 'quorate_replica_voting{job="quorate-replica", instance="f", group="0"}', values: '1x24 stale'}
+      - {series: 'quorate_replica_voting{job="quorate-replica", instance="g", group="0"}', values: '1x4 stale'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="QuorateReplicaMissing"}', value: 1}
+      - expr: *firing
+        eval_time: 28m
+        exp_samples:
+          - {labels: '{alertname="QuorateGroupHasNoMargin"}', value: 1}
+          - {labels: '{alertname="QuorateReplicaMissing"}', value: 1}
   - name: a disk stalls, and no commit ends
     interval: 1m
     input_series:

@@ -9,12 +9,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
+      - alert: QuorateReplicaMissing
+        # The rule above is silent once service discovery has dropped the target.
+        expr: >-
+          count by (group) (up{job="quorate-replica"})
+          < 3 * max by (group) (quorate_replica_faults) + 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Prometheus knows only {{ $value }} replicas of group {{ $labels.group }}"
       - alert: QuorateGroupHasNoMargin
-        # A group of n = 3f+1 needs 2f+1 = (2n+1)/3 voters, and one with a stalled disk is none.
+        # A group needs 2f+1 voters, and one with a stalled disk is none. Service discovery may have
+        # dropped a dead server, so the targets give f only if no replica does.
         expr: >-
           sum by (group) ((quorate_replica_voting unless quorate_replica_commit_age_seconds >= 5)
           or on (instance) 0 * up{job="quorate-replica"})
-          <= (2 * count by (group) (up{job="quorate-replica"}) + 1) / 3
+          <= (2 * max by (group) (quorate_replica_faults) + 1
+          or (2 * count by (group) (up{job="quorate-replica"}) + 1) / 3)
         for: 1m
         labels: {severity: critical}
         annotations:

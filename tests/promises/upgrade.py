@@ -44,7 +44,9 @@ class Tenant:
         link = Link(cluster.gateways[0])
         keys = [f"key/{n}" for n in self.random.sample(range(2 * KEYS), KEYS)]
         puts = {key: self.random.randbytes(self.random.randrange(1000)).hex() for key in keys}
-        cluster.run("import", "-", given=json_lines(puts))
+        # Only this release needs the option, and the earlier ones don't know it.
+        knows_option = "--overwrite" in cluster.run("import", "--help")
+        cluster.run("import", "-", *["--overwrite"] * knows_option, given=json_lines(puts))
         link.insist([("DEL", key) for key in keys[:1000]])
         link.insist([("SET", key, era, "XX") for key in keys[1000:2000]])
         self.values |= puts | dict.fromkeys(keys[:1000]) | dict.fromkeys(keys[1000:2000], era)
