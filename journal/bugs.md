@@ -9,7 +9,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | Mixed puts | A put or delete of unknown outcome from the library or the command line can replace later updates by other processes, which include a gateway's `SET` and `ERASE`. | [cut_off_library_client_wipes_out_confirmed_updates](../tests/known-issues/gaps/cut_off_library_client_wipes_out_confirmed_updates.py), [library_put_replaces_a_later_set](../tests/known-issues/known/library_put_replaces_a_later_set.py) | [unknown-put-known-to-one-client](bug-unknown-put-known-to-one-client.md), [unknown-set-outlives-settle](bug-unknown-set-outlives-settle.md) |
 | B10 | Such a put can also undo a later delete, if a clock that was ahead once wrote the key. | [unknown_put_outranks_a_later_delete_with_right_clocks](../tests/known-issues/library/unknown_put_outranks_a_later_delete_with_right_clocks.py) | [unknown-put-outranks-a-later-delete](bug-unknown-put-outranks-a-later-delete.md) |
-| A17 | A whole group that is restored from before a change of groups drops the keys that moved, and with an old map it serves keys that it gave away. | [restored_group_that_hears_no_map_serves_keys_it_gave_away](../tests/known-issues/gaps/restored_group_that_hears_no_map_serves_keys_it_gave_away.py) | [restored-group-drops-moved-keys](bug-restored-group-drops-moved-keys.md) |
+| A17 | A whole group that is restored from before a change of groups drops the keys that moved. | [restored_group_that_hears_no_map_serves_keys_it_gave_away](../tests/known-issues/gaps/restored_group_that_hears_no_map_serves_keys_it_gave_away.py) | [restored-group-drops-moved-keys](bug-restored-group-drops-moved-keys.md) |
 | K11 | A gateway or client that is not stopped for the restore of a whole group can replace later writes, and its `WATCH` can miss one. | [update_in_flight_replaces_writes_after_a_restore](../tests/known-issues/upgrade/update_in_flight_replaces_writes_after_a_restore.py), [watch_misses_a_write_after_a_restore](../tests/known-issues/upgrade/watch_misses_a_write_after_a_restore.py) | [client-outlives-a-restore](bug-client-outlives-a-restore.md) |
 
 ## Wrong answers and access
@@ -18,7 +18,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | C2 | A running replica that is cut off from its peers during a revocation still takes the revoked writer's put, and later spreads it. | [cut_off_replica_takes_a_revoked_writers_put](../tests/known-issues/gaps/cut_off_replica_takes_a_revoked_writers_put.py) | [returning-replica-admits-a-revoked-writer](bug-returning-replica-admits-a-revoked-writer.md) |
 | Snapshots | If clocks differ, a backup can lack a key that is renewed within 100 ms of its deadline, or hold one of two keys that have just expired together. | [export_drops_a_key_by_right_clocks](../tests/known-issues/snapshots/export_drops_a_key_by_right_clocks.py), [export_with_a_slow_clock_holds_half_of_twins](../tests/known-issues/snapshots/export_with_a_slow_clock_holds_half_of_twins.py) | [snapshot-misjudges-a-near-deadline](bug-snapshot-misjudges-a-near-deadline.md) |
-| Checkups | `status` and a gateway's checkup call an honest server stale while a full disk, a quota or a rotation keeps it behind. They pass a liar that answers them honestly. | [The three tests of checkups](../crates/quorate-client/tests/library/checkups.rs). The quota's case has none | [no-alert-for-quiet-liars](bug-no-alert-for-quiet-liars.md), [status-misses-unsound-replicas](bug-status-misses-unsound-replicas.md) |
+| Checkups | `status` and a gateway's checkup call an honest server stale while a full disk, a quota or a rotation keeps it behind. | [The three tests of checkups](../crates/quorate-client/tests/library/checkups.rs). The quota's case has none | [no-alert-for-quiet-liars](bug-no-alert-for-quiet-liars.md), [status-misses-unsound-replicas](bug-status-misses-unsound-replicas.md) |
 
 ## Stalls and limits that don't hold
 
@@ -50,10 +50,10 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | A15, B7, K7 | A write whose caller gave up before its reply can land after `SETTLE`, `ERASE` or `SET`, if it reaches the gateway after them or [they can't see it](../docs/gateway.md#after-an-unknown-outcome), as through another gateway | [write-of-a-closed-connection-lands-late](bug-write-of-a-closed-connection-lands-late.md), [known_issue_a_write_that_a_proxy_holds_takes_effect_after_its_remedy](../crates/quorate-gateway/src/tests/given_up.rs) |
 | A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. On more than f members, that needs `salvage` | [read-errors-destroy-intact-data](bug-read-errors-destroy-intact-data.md), and [its test](../crates/quorate-store/tests/conformance/faults/read_errors.rs) |
 | D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks | [two-bad-sectors-stop-a-group](bug-two-bad-sectors-stop-a-group.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
-| K14 | A wrong override, or a server restored with its memory, can lose writes. So can liars, lost disks and old disks that together pass 2f | [false-override-loses-writes](bug-false-override-loses-writes.md). The test is [known_issue_vouching_for_old_disks_loses_a_write](../crates/quorate/tests/commands/restored.rs) |
+| K14 | Liars, lost disks and old disks that together pass 2f can lose writes | [false-override-loses-writes](bug-false-override-loses-writes.md) |
 | K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bug-handshake-flood-displaces-callers.md). The test is [known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake](../crates/quorate-net/src/endpoint/shares.rs) |
 | K30 | A liar can force one more merge on a replica that lost its disk during a merge. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bug-forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
-| K13 | Two operator directories can fork the map if the operator wrongly gives `--only-signer` or `--assume-newest` | [killed-apply-lets-the-map-fork](bug-killed-apply-lets-the-map-fork.md). The test is [known_issue_two_directories_that_reach_no_server_both_assume_the_newest_map](../crates/quorate/tests/commands/reserved_drafts.rs) |
+| K13 | Two operator directories can fork the map if the operator wrongly gives `--only-signer`, or gives `--assume-newest` while a map is still being saved | [killed-apply-lets-the-map-fork](bug-killed-apply-lets-the-map-fork.md). The test is [known_issue_two_directories_that_reach_no_server_both_assume_the_newest_map](../crates/quorate/tests/commands/reserved_drafts.rs) |
 | K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls fail on a key whose old record was never saved, until the owner says whether disks were restored. With members down in place of the liars, those calls and the next rotation wait for them | [lost-checkpoint-fails-a-key](bug-lost-checkpoint-fails-a-key.md). The schedule [thief-reaches-a-laggard](../crates/quorate-lab/src/sim/rotation/restores.rs) expects that failure, and a `known_issue` test beside it the wait |
 | K11 | If clients start before the rotation that ends a restore, their transactions and updates can fail, and a record that a liar kept can outrank their writes | [calls-fail-before-a-restore-is-repaired](bug-calls-fail-before-a-restore-is-repaired.md). The test is [known_issue_an_erased_record_outranks_an_update_that_precedes_the_restores_rotation](../crates/quorate/tests/commands/restored.rs) |
 | A16 | A liar can void intact keys if a whole group is restored one server after another | [restore-voids-intact-keys](bug-restore-voids-intact-keys.md). The test is [known_issue_a_liar_voids_a_key_while_its_group_is_restored_in_turn](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
@@ -69,10 +69,8 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | K17 | Forwarding gateways trust each other's answers | [forwarding-gateways-trust-each-other](bug-forwarding-gateways-trust-each-other.md). The test is [known_issue_an_origin_believes_an_agent_that_has_only_a_readers_credential](../crates/quorate-gateway/src/forward/tests.rs) |
 | D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bug-overload-leaves-small-writes-unknown.md), and its [test](../crates/quorate-protocol/tests/hostile/slow_clients.rs) |
 |  | `import` refuses 0.1.0's export of an empty namespace | [empty-export-of-the-first-release](bug-empty-export-of-the-first-release.md). The test is [known_issue_the_first_releases_export_of_an_empty_namespace_is_refused](../crates/quorate/tests/commands/data.rs) |
-| K9 | A resumed import leaves a key alone if someone has put its old value back | [undone-import-counts-as-later-writes](bug-undone-import-counts-as-later-writes.md). The test is [known_issue_a_resumed_import_leaves_a_key_whose_old_value_was_put_back](../crates/quorate/tests/commands/reruns.rs) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
 |  | If disks of a generation that a rotation skipped are restored while that rotation is unfinished, merges pass over their records until it is complete | [second-restore-loses-a-skipped-generation](bug-second-restore-loses-a-skipped-generation.md). It has no test |
-|  | Restoring a group's disks can leave a transaction that spans groups in halves | [restored-disks-split-a-transaction](bug-restored-disks-split-a-transaction.md). The test is [known_issue_restoring_one_groups_disks_splits_a_transaction](../crates/quorate-protocol/tests/transactions/limits.rs) |
 | K29 | A liar with a writer's key can leave so many proposals on an honest replica that a later merge waits for a restart, an eviction or an honest writer. [A test](../crates/quorate-protocol/tests/hostile/proposals.rs) shows it | [outdated-offers-jam-a-namespace](bug-outdated-offers-jam-a-namespace.md#a-merge-that-waits-on-an-overfilled-peer) |
 | K31 | If a put overtakes an update, one honest "forgotten" and f silent members hold that update until its deadline, and that client's other updates of the key behind it. [A test](../crates/quorate-lab/src/sim/directed/turns.rs) shows it | [forgotten-instance-holds-an-update](bug-forgotten-instance-holds-an-update.md) |
 | Hot puts | A transaction times out if it writes a key that is put all the time, or reads two such keys | [hot-key-starves-its-readers](bug-hot-key-starves-its-readers.md), [test](../crates/quorate-protocol/tests/transactions/hot_reads.rs) |
