@@ -12,10 +12,6 @@ use serde::{Deserialize, Deserializer, Serialize};
 /// A replica takes in writes until twice this waits, and one commit may have them all.
 const MAX_STAGED_BYTES: usize = quorate_store::MAX_COMMIT_BYTES / 2 - 2 * MAX_FRAME;
 
-/// The kinds of file system that are kept in memory, from statfs(2).
-const TMPFS_MAGIC: u32 = 0x0102_1994;
-const RAMFS_MAGIC: u32 = 0x8584_58f6;
-
 /// Where a replica keeps things, and where it listens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,7 +22,7 @@ pub struct Config {
     pub map_file: PathBuf,
     /// The store.
     pub data_dir: PathBuf,
-    /// The marker. It should be memory-backed, and must never be restored from a copy.
+    /// The marker. It counts only in memory, as on a tmpfs, and must never be restored from a copy.
     pub runtime_dir: PathBuf,
     /// Where clients and peers connect.
     #[serde(deserialize_with = "address")]
@@ -69,7 +65,6 @@ impl Config {
             *named = quorate_files::relative_to(path, named);
         }
         config.check().with_context(|| path.display().to_string())?;
-        config.warn_of_marker_on_disk();
         Ok(config)
     }
 
@@ -84,19 +79,6 @@ impl Config {
             essential_bytes,
             owner,
             ..Default::default()
-        }
-    }
-
-    /// A marker on a disk can be restored together with the store, which then passes for current.
-    fn warn_of_marker_on_disk(&self) {
-        let dir = resolve(&self.runtime_dir);
-        let file_system = dir.ancestors().find_map(|dir| rustix::fs::statfs(dir).ok());
-        if file_system.is_some_and(|fs| ![TMPFS_MAGIC, RAMFS_MAGIC].contains(&(fs.f_type as u32))) {
-            tracing::warn!(
-                runtime_dir = ?self.runtime_dir,
-                "runtime_dir is not in memory; if a copy of it is restored with data_dir, this \
-                 server will vote on old data, so move it to a tmpfs such as /run"
-            );
         }
     }
 

@@ -18,6 +18,8 @@ const MAGIC: [u8; 16] = *b"quorate-marker-1";
 const BODY: usize = 96;
 const LENGTH: usize = BODY + 32;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// The kinds of file system that are kept in memory, from statfs(2): tmpfs and ramfs.
+const IN_MEMORY: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Body {
@@ -58,12 +60,23 @@ impl MarkerFile {
             locked => locked.with_context(|| format!("can't lock the marker {path:?}"))?,
         };
         let owner = *key.0.first_chunk().expect("a key has 32 bytes");
-        let applies = |body: &Body| body.boot == boot && body.owner.is_none_or(|of| of == owner);
+        // A file on a disk can be rolled back together with the store, with no reboot.
+        let is_in_memory = IN_MEMORY.contains(&(rustix::fs::fstatfs(&*file)?.f_type as u32));
+        if !is_in_memory {
+            tracing::warn!(
+                runtime_dir = ?dir,
+                "runtime_dir is not in memory, so every start counts as a reboot, and this server \
+                 merges before it votes; move it to a tmpfs such as /run"
+            );
+        }
+        let applies = |body: &Body| {
+            is_in_memory && body.boot == boot && body.owner.is_none_or(|of| of == owner)
+        };
         let marker = read(&file).filter(applies).and_then(|body| body.marker);
         Ok(Self { file, boot, owner, marker })
     }
 
-    /// The marker, if one was written for this key since the machine booted.
+    /// The marker, if one was written to memory for this key since the machine booted.
     pub(crate) fn marker(&self) -> Option<Marker> {
         self.marker
     }
@@ -103,7 +116,7 @@ mod tests {
     }
 
     fn marked() -> (tempfile::TempDir, MarkerFile) {
-        let dir = tempfile::tempdir().unwrap();
+        let dir = tempfile::tempdir_in("/dev/shm").unwrap();
         let mut file = MarkerFile::open_in_boot(dir.path(), &KEY, [1; 32]).unwrap();
         assert_eq!(file.marker(), None);
         file.write(MARKER).unwrap();

@@ -37,6 +37,7 @@ pub struct Server {
     pub node: Node,
     pub config: Config,
     running: Option<(Arc<AtomicBool>, JoinHandle<()>)>,
+    _memory: tempfile::TempDir,
 }
 
 impl TestCluster {
@@ -118,16 +119,17 @@ impl Server {
             address: listen.to_string(),
             key: key.public(),
         };
+        let memory = tempfile::tempdir_in("/dev/shm").unwrap();
         let config = Config {
             key_file: path("key"),
             map_file: dir.path().join("cluster.map"),
             data_dir: path("data"),
-            runtime_dir: path("run"),
+            runtime_dir: memory.path().join("run"),
             listen,
             metrics: None,
             tuning: quorate_replica::Tuning { page_records: 100, ..Default::default() },
         };
-        Self { node, config, running: None }
+        Self { node, config, running: None, _memory: memory }
     }
 
     /// Starts or restarts it, with its state machine wrapped.

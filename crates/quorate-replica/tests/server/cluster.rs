@@ -36,6 +36,7 @@ pub struct Server {
     pub config: Config,
     pub node: Node,
     running: Option<(Arc<AtomicBool>, JoinHandle<anyhow::Result<()>>)>,
+    _memory: TempDir,
 }
 
 impl Server {
@@ -48,11 +49,12 @@ impl Server {
         let free = [(); 2].map(|()| TcpListener::bind((ip, 0)).unwrap());
         let [listen, metrics] = free.map(|listener| listener.local_addr().unwrap());
         let path = |what| dir.path().join(format!("{what}{name}"));
+        let memory = tempfile::tempdir_in("/dev/shm").unwrap();
         let config = Config {
             key_file: path("key"),
             map_file: dir.path().join("map"),
             data_dir: path("data"),
-            runtime_dir: path("run"),
+            runtime_dir: memory.path().join("run"),
             listen,
             metrics: Some(metrics),
             tuning: Tuning { pull_interval_us: 50_000, ..Tuning::default() },
@@ -65,7 +67,7 @@ impl Server {
             address: listen.to_string(),
             key: key(name).public(),
         };
-        Self { config, node, running: None }
+        Self { config, node, running: None, _memory: memory }
     }
 
     pub fn start(&mut self) {

@@ -49,6 +49,10 @@ pub fn configure(dev: &Dev, dir: &str, key_file: &Path, address: &str) -> PathBu
     );
     fs::create_dir_all(&path).unwrap();
     fs::write(path.join("replica.toml"), config).unwrap();
+    let memory = dev.manifest().nodes[0].runtime_dir.with_file_name(format!("own-{dir}"));
+    if fs::create_dir(&memory).is_ok() {
+        std::os::unix::fs::symlink(memory, path.join("run")).unwrap();
+    }
     path
 }
 

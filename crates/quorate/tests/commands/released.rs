@@ -29,6 +29,8 @@ const CRASHED: &str = "crashed/";
 struct Site {
     servers: Vec<Background>,
     scratch: TempDir,
+    /// Holds the servers' runtime directories.
+    memory: TempDir,
     /// The lines that an export must have, apart from the keys of a killed gateway.
     expected: BTreeSet<String>,
 }
@@ -39,8 +41,16 @@ impl Site {
         let scratch = tempfile::tempdir().unwrap();
         let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(archive);
         finish(Command::new("tar").arg("-xzmf").arg(archive).current_dir(&scratch), b"").ok();
-        let mut site = Self { servers: Vec::new(), scratch, expected: BTreeSet::new() };
+        let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let mut site = Self { servers: Vec::new(), scratch, memory, expected: BTreeSet::new() };
         site.expected = entries(&site.read("expected.jsonl"));
+
+        for dir in site.server_dirs() {
+            let (run, moved) = (dir.join("run"), site.memory.path().join(dir.file_name().unwrap()));
+            crate::changes::copy_directory(&run, &moved);
+            fs::remove_dir_all(&run).unwrap();
+            std::os::unix::fs::symlink(moved, run).unwrap();
+        }
 
         let host = Ipv4Addr::new(127, rand::random_range(64..255), rand::random(), rand::random());
         let configs = site.server_dirs().into_iter().map(|dir| dir.join("replica.toml"));

@@ -116,19 +116,25 @@ fn a_revoked_credential_is_not_taken_for_an_outage() {
     dev.run("cluster status --strict").ok();
 }
 
+/// With its peers down, only its marker could let a server vote.
 #[test]
-fn a_marker_on_a_disk_draws_a_warning() {
+fn a_marker_counts_only_in_memory() {
     const WARNING: &str = "runtime_dir is not in memory";
     let dev = Dev::start("--gateways 0");
-    let node = dev.node("node-0");
-    assert!(!logged(&node, WARNING));
-    kill(node.pid);
-    let on_disk = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    reconfigure(&node, |config| config.runtime_dir = on_disk.path().into());
-    let _back = dev.restart(&node);
-    eventually("it votes", || dev.status_of("node-0")["state"] == "voting");
+    eventually("all vote", || dev.run("cluster status --strict").code == 0);
+    let nodes = dev.manifest().nodes;
+    nodes.iter().for_each(|node| kill(node.pid));
+    let disk = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    crate::changes::copy_directory(&nodes[0].runtime_dir, disk.path());
+    reconfigure(&nodes[0], |config| config.runtime_dir = disk.path().into());
+    let _running = [0, 1].map(|at| dev.restart(&nodes[at]));
+    let state = |at: usize| dev.status_of(&nodes[at].name)["state"].clone();
+    eventually("both answer", || [0, 1].iter().all(|at| state(*at) != "unreachable"));
+
     let kind = |dir| rustix::fs::statfs(dir).unwrap().f_type;
-    assert_eq!(logged(&node, WARNING), kind(on_disk.path()) != kind(&node.runtime_dir));
+    let is_on_disk = kind(disk.path()) != kind(&nodes[1].runtime_dir);
+    assert_eq!([state(0), state(1)], [if is_on_disk { "unproven" } else { "voting" }, "voting"]);
+    assert_eq!([0, 1].map(|at| logged(&nodes[at], WARNING)), [is_on_disk, false]);
 }
 
 #[test]
