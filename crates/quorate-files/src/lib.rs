@@ -8,13 +8,13 @@ mod disk;
 mod error;
 mod line;
 mod lock;
+mod map;
 mod secrets;
 
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::crypto::SecretKey;
-use quorate_protocol::map::Map;
 use zeroize::Zeroizing;
 
 pub use config::{load_toml, relative_to};
@@ -24,14 +24,13 @@ pub use disk::{
 pub use error::{Cause, Error};
 use line::Secrecy;
 pub use lock::Lock;
+pub use map::{MAP, Pending, read_map, read_map_and_pending, write_map, write_map_and_pending};
 pub use secrets::{holds_secret, is_word, without_data};
 
 /// The kind of a server's key file.
 pub const NODE_KEY: &str = "node-key";
 /// The kind of the operator's key file.
 pub const OPERATOR_KEY: &str = "operator-key";
-/// The kind of a map file.
-pub const MAP: &str = "map";
 
 /// Creates a file that only its owner can read. Fails if `path` exists.
 ///
@@ -79,14 +78,4 @@ pub fn public_line(kind: &str, payload: &impl BorshSerialize) -> String {
 /// Reads what [`public_line`] made.
 pub fn parse_public_line<T: BorshDeserialize>(kind: &str, text: &str) -> Result<T, Cause> {
     line::decode(Secrecy::Public, kind, text)
-}
-
-/// Creates or atomically replaces a map file.
-pub fn write_map(path: &Path, map: &Map) -> Result<(), Error> {
-    write_public(path, MAP, map.signed())
-}
-
-/// Reads a map file, and checks that the operator whom it names signed it.
-pub fn read_map(path: &Path) -> Result<Map, Error> {
-    Map::verify(read_public(path, MAP)?).map_err(|error| Cause::Map(error).at(path))
 }

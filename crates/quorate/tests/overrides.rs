@@ -7,7 +7,7 @@ mod cluster;
 use std::process::Command;
 use std::sync::mpsc::{Sender, channel};
 
-use cluster::{Meddled, Meddler, PATIENCE, TestCluster};
+use cluster::{Meddled, Meddler, TestCluster};
 use quorate_protocol::map::Map;
 use quorate_protocol::placement;
 use quorate_protocol::replica::{Event, Machine, Output};
@@ -71,33 +71,35 @@ fn an_override_waits_for_the_ticket_of_a_replica_that_has_just_started() {
     }
 }
 
-/// Gets a newer map, as from a peer, when it is asked for a reservation. It answers once it has saved
-/// that map, since it shows none before then.
+/// Gets a newer map, as from a peer, when it is asked for a reservation. It never finishes saving that.
 struct Overtaken {
     newer: Map,
-    held: Vec<Event>,
+    is_saving: bool,
 }
 
 impl Meddler for Overtaken {
     fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
-        if let Event::Request(session, Request::Reserve { .. }) = event {
-            replica.handle(now, Event::Request(session, Request::Map(self.newer.signed().clone())));
-            self.held.push(event);
-        } else {
-            replica.handle(now, event);
+        match event {
+            Event::Request(session, Request::Reserve { .. }) => {
+                replica.handle(
+                    now,
+                    Event::Request(session, Request::Map(self.newer.signed().clone())),
+                );
+                self.is_saving = true;
+            }
+            Event::Committed(_) if self.is_saving => return,
+            _ => {}
         }
+        replica.handle(now, event);
     }
 
     fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
-        if replica.status().standing.epoch >= self.newer.epoch() {
-            self.held.drain(..).for_each(|event| replica.handle(now, event));
-        }
         replica.poll(now, outputs);
     }
 }
 
 #[test]
-fn assuming_the_newest_map_signs_no_rival_of_one_that_turns_up_during_the_reservation() {
+fn assuming_the_newest_map_signs_no_rival_of_one_that_is_still_being_saved() {
     let mut cluster = with_operators_key();
     let mut servers = placement::servers(&cluster.map);
     servers[0].provider = "theirs".into();
@@ -106,7 +108,7 @@ fn assuming_the_newest_map_signs_no_rival_of_one_that_turns_up_during_the_reserv
     for server in &mut cluster.servers {
         let theirs = theirs.clone();
         server.start(move |replica| {
-            Meddled(replica, Overtaken { newer: theirs.clone(), held: Vec::new() })
+            Meddled(replica, Overtaken { newer: theirs.clone(), is_saving: false })
         });
     }
     cluster.wait_until_voting();
@@ -116,9 +118,6 @@ fn assuming_the_newest_map_signs_no_rival_of_one_that_turns_up_during_the_reserv
     std::fs::write(dir.join("servers.toml"), list).unwrap();
     let ran = run(&cluster, "cluster apply --assume-newest --timeout 30s");
     let said = String::from_utf8_lossy(&ran.stderr);
-    let reports = cluster.admin().statuses(PATIENCE);
-    assert!(reports.values().flatten().any(|it| it.standing.epoch > 1), "nobody was asked: {said}");
-    if let Ok(second) = quorate_files::read_map(&dir.join("maps/000002.map")) {
-        assert!(second.nodes == theirs.nodes, "it signed a rival: {said}");
-    }
+    let second = quorate_files::read_map(&dir.join("maps/000002.map")).expect(&said);
+    assert!(second.nodes == theirs.nodes, "it signed a rival: {said}");
 }

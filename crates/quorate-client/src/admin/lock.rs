@@ -21,7 +21,7 @@ impl Admin {
 
     /// Offers `map` to `nodes`, and has them reserve the next epoch for `draft`. An answer of `None` says
     /// that the server has done so on its disk, or in a trial that it would. Otherwise it is the rival draft
-    /// that the server holds, unchecked. Only the operator may ask.
+    /// that the server holds, unchecked.
     pub fn reserve(
         &mut self,
         nodes: &BTreeMap<NodeId, Node>,

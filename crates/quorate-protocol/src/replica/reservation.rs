@@ -12,7 +12,7 @@ use super::{Outcome, Replica, SessionId};
 use crate::crypto::{Signature, Signed};
 use crate::map::Draft;
 use crate::storage::Storage;
-use crate::wire::{Refusal, Reply, RequestId};
+use crate::wire::{Denial, Refusal, Reply, RequestId};
 
 /// With two drafts, a replica has a rival to show for any.
 const MAX_DRAFTS: usize = 2;
@@ -41,7 +41,6 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Agrees only to the first draft. It keeps a second too, which the operator may sign without a quorum.
-    /// Only the operator may ask, so the signature needs no check here.
     pub(crate) fn reserve(
         &mut self,
         (session, request): (SessionId, RequestId),
@@ -49,12 +48,20 @@ impl<S: Storage> Replica<S> {
         signature: Option<Signature>,
     ) -> Outcome {
         if !self.is_for_next_epoch(&draft) {
+            // Its standing shows a map only once that is on disk, and a bare refusal could be a lie.
+            if self.next.map.epoch() >= draft.0.epoch() {
+                self.sessions.reply(session, Reply::Map(self.next.map.signed().clone()));
+            }
             return Err(Refusal::Inapplicable.into());
         }
         let rival = self.reserved.iter().find(|rival| rival.body != draft).cloned();
         if let Some(signature) = signature {
+            let (draft, cluster) = (Signed { body: draft, signature }, &self.next.map.cluster);
+            if !draft.is_by(cluster, &cluster.operator) {
+                return Err(Denial::Violation.into());
+            }
             self.check_room()?;
-            self.keep_draft(Arc::new(Signed { body: draft, signature }));
+            self.keep_draft(Arc::new(draft));
         }
         match (rival, signature) {
             (None, None) => self.sessions.reply(session, Reply::Done { request }),

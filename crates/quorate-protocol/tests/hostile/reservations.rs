@@ -96,3 +96,15 @@ fn a_draft_that_is_signed_past_a_reservation_is_kept_beside_it() {
     assert!(!agrees(&mut group, 0, &drafts[1], false));
     assert_eq!(choices(&mut group, 0, &drafts), [false, false]);
 }
+
+#[test]
+fn a_draft_that_the_operator_did_not_sign_reserves_nothing() {
+    let mut group = Group::new();
+    let forged = draft(&group, "forged", 3);
+    let caller = group.call(0, key(3).public(), None);
+    let (draft_body, signature) = (Box::new(forged.body.clone()), Some(forged.signature));
+    group.send(caller, Request::Reserve { request: 1, draft: draft_body, signature });
+    group.run(SECOND);
+    let genuine = draft(&group, "first", OPERATOR);
+    assert!(agrees(&mut group, 0, &genuine, true));
+}

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use quorate_client::admin::{Admin, Answers, Problem};
 use quorate_client::keys::Access;
-use quorate_protocol::crypto::SecretKey;
-use quorate_protocol::map::{Map, MapBody, Node, NodeId, Phase};
+use quorate_protocol::crypto::{SecretKey, Signed};
+use quorate_protocol::map::{Draft, Map, MapBody, Node, NodeId, Phase};
 use quorate_protocol::placement::{self, Holdup, Progress, Reports, Why};
 use quorate_protocol::status::Status;
 use quorate_protocol::wire::Refusal::Inapplicable;
@@ -74,6 +74,12 @@ pub struct Patience {
     pub timeout: Option<humantime::Duration>,
 }
 
+impl Patience {
+    fn deadline(self) -> Option<Instant> {
+        Instant::now().checked_add(*self.timeout?)
+    }
+}
+
 /// How far a change got.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -108,6 +114,20 @@ impl Change {
     /// The newest map.
     pub fn map(&self) -> &Map {
         self.ledger.newest()
+    }
+
+    /// Puts into force the map that was signed with no network, if there is one. Returns why the command
+    /// ends here, if it must.
+    pub fn release_pending(&mut self, patience: Patience) -> anyhow::Result<Option<Outcome>> {
+        let Some(body) = self.ledger.pending().map(|pending| (*pending.map).clone()) else {
+            return Ok(None);
+        };
+        let consent = match placement::proceed(self.map()) {
+            _ if patience.assume_newest => Consent::Assumed,
+            Some(next_step) if next_step == body => Consent::OneGroup,
+            _ => Consent::EveryGroup,
+        };
+        self.release(body, consent, patience.deadline())
     }
 
     /// Takes the cluster to `list`, and reports progress on standard error.
@@ -184,8 +204,7 @@ impl Change {
 
     /// Releases `first`, if any, and then each further step when the replicas are ready for it.
     pub fn drive(&mut self, first: Option<MapBody>, pace: Pace) -> anyhow::Result<Outcome> {
-        let Patience { assume_newest, timeout } = pace.patience;
-        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(*timeout));
+        let (assume_newest, deadline) = (pace.patience.assume_newest, pace.patience.deadline());
         let mut consent = if assume_newest { Consent::Assumed } else { Consent::EveryGroup };
         let mut next = first;
         loop {
@@ -223,19 +242,35 @@ impl Change {
                 return Ok(Some(Outcome::TimedOut));
             };
             self.expect_unstarted(reached.keys().copied())?;
-            let Signer::Here(key) = &self.signer else {
-                let path = self.ledger.home().draft_file();
-                quorate_files::write_public(&path, DRAFT, &body)?;
-                return Ok(Some(Outcome::NeedsSignature(path)));
+            let pending = self.ledger.pending().filter(|pending| *pending.map == body);
+            let key = match &self.signer {
+                Signer::Here(key) => Some(key),
+                Signer::Elsewhere(_) => None,
             };
-            let epoch = body.epoch();
-            match reserve(&mut self.admin, (&self.ledger, key), &reached, &body, consent)? {
-                Some(reserved) if reserved == body => {
-                    self.ledger.sign(body, key)?;
+            let own = match (pending, key) {
+                (Some(pending), _) => {
+                    Signed { body: Draft(body.clone()), signature: pending.as_draft }
+                }
+                (None, Some(key)) => Signed::new(&body.cluster, key, Draft(body.clone())),
+                (None, None) => {
+                    let path = self.ledger.home().draft_file();
+                    quorate_files::write_public(&path, DRAFT, &body)?;
+                    return Ok(Some(Outcome::NeedsSignature(path)));
+                }
+            };
+            let (epoch, own) = (body.epoch(), own.into());
+            let reserved =
+                reserve(&mut self.admin, &self.ledger, &reached, own, key.is_some(), consent)?;
+            match (reserved, key) {
+                (Some(reserved), _) if reserved == body => {
+                    match key.filter(|_| pending.is_none()) {
+                        Some(key) => self.ledger.sign(body, key)?,
+                        None => self.ledger.confirm_pending()?,
+                    }
                     self.unstarted.clear();
                     return self.offer().map(|()| None);
                 }
-                Some(rival) => {
+                (Some(rival), Some(key)) => {
                     self.ledger.sign_draft(rival, key)?;
                     self.offer()?;
                     anyhow::bail!(
@@ -244,7 +279,7 @@ impl Change {
                          and apply again"
                     );
                 }
-                None => note(format_args!(
+                _ => note(format_args!(
                     "waiting for 2f+1 of a group to reserve epoch {epoch}. If they can't, and no \
                      other directory has signed that epoch, add --assume-newest"
                 )),
@@ -279,8 +314,7 @@ impl Change {
             for nodes in [&map.nodes, &draft.nodes] {
                 let answers = match self.signer {
                     Signer::Here(_) => self.admin.lock(nodes.clone(), PATIENCE),
-                    // `cluster sign` signs one map for each epoch, whoever drafts them, and has the
-                    // operator's word that nothing else signs.
+                    // Only the operator may lock. Reservations keep rivals apart without that.
                     Signer::Elsewhere(_) => self.admin.statuses_of(nodes.clone(), PATIENCE),
                 };
                 let is_taken = |id: &NodeId| answers[id] == Err(Problem::Refused(Inapplicable));

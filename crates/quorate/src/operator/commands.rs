@@ -46,8 +46,8 @@ enum Command {
     Sign {
         /// The draft
         draft: PathBuf,
-        /// Affirm that this directory has every map that was signed, and that no other signs
-        #[arg(long)]
+        /// Has no effect
+        #[arg(long, hide = true)]
         only_signer: bool,
         #[command(flatten)]
         swap: Swap,
@@ -85,11 +85,18 @@ impl Args {
             }
             Command::Apply { pace, swap } => {
                 let apply = if swap.never_started { Change::swap_unstarted } else { Change::apply };
-                // Connecting comes first, since it may find the list stale.
-                return conclude(apply(&mut connect()?, &list()?, pace)?, json);
+                let mut change = connect()?;
+                if let Some(outcome) = change.release_pending(pace.patience)? {
+                    return conclude(outcome, json);
+                }
+                // The list is read last, since each step so far may have found it stale.
+                return conclude(apply(&mut change, &list()?, pace)?, json);
             }
             Command::Abandon(patience) => {
                 let mut change = connect()?;
+                if let Some(outcome) = change.release_pending(patience)? {
+                    return conclude(outcome, json);
+                }
                 let body = placement::abandon(change.map())
                     .context("only a change that is still copying can be abandoned")?;
                 let epoch = change.map().epoch();
@@ -101,16 +108,7 @@ impl Args {
                 note("servers.toml is now out of date; `quorate cluster show` prints a new one");
                 return conclude(outcome, json);
             }
-            Command::Sign { draft, only_signer, swap } => {
-                ensure!(
-                    only_signer,
-                    "with no network, this command can't see whether another copy of the key has \
-                     signed a map for the same epoch, or is about to. Two such maps can split the \
-                     cluster for good. If this directory has every map that was signed, and no other \
-                     signs until this map is handed out, add --only-signer"
-                );
-                sign(home, &draft, &swap, json)?;
-            }
+            Command::Sign { draft, swap, .. } => sign(home, &draft, &swap, json)?,
             Command::Deliver { file } => {
                 return overrides::deliver_file(admin(home, global)?, &file, json);
             }
@@ -179,7 +177,9 @@ fn preview(home: &Home, list: &ServerList, json: bool) -> anyhow::Result<()> {
 fn sign(home: &Home, path: &Path, swap: &Swap, json: bool) -> anyhow::Result<()> {
     let draft: MapBody = quorate_files::read_public(path, DRAFT)?;
     let mut ledger = Ledger::open(home)?;
-    let map = ledger.newest().clone();
+    let last_signed =
+        |ledger: &Ledger| ledger.pending().map_or(ledger.newest(), |it| &it.map).clone();
+    let map = last_signed(&ledger);
     if draft != *map {
         let (drafted, signed) = (draft.epoch(), map.epoch());
         ensure!(
@@ -201,11 +201,17 @@ fn sign(home: &Home, path: &Path, swap: &Swap, json: bool) -> anyhow::Result<()>
         let steps = steps.into_iter().chain([placement::abandon(&map)]);
         ensure!(
             steps.flatten().any(|step| step == draft),
-            "the draft does not follow the last map"
+            "the draft does not follow the last map that was signed here. If another has taken its \
+             epoch, bring cluster.map from the other machine"
         );
-        ledger.sign_draft(draft, &home.key_for(&map)?)?;
+        // The other machine drafts on top of a map only once that counts.
+        if ledger.pending().is_some() {
+            ledger.confirm_pending()?;
+        }
+        ledger.sign_pending(draft, &home.key_for(&map)?)?;
     }
-    report(json, summary(ledger.newest()), describe(Some(&map), ledger.newest()))?;
+    let signed = last_signed(&ledger);
+    report(json, summary(&signed), describe(Some(&map), &signed))?;
     note(format_args!(
         "\nTake {} to the other machine, and apply again.",
         home.map_file().display()

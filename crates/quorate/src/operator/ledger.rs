@@ -7,8 +7,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use quorate_protocol::crypto::{Cluster, SecretKey};
-use quorate_protocol::map::{Epoch, Map, MapBody};
+use quorate_files::Pending;
+use quorate_protocol::crypto::{Cluster, SecretKey, Signed};
+use quorate_protocol::map::{Draft, Epoch, Map, MapBody};
 use quorate_protocol::placement;
 
 use super::change::DRAFT;
@@ -21,6 +22,7 @@ use crate::output::note;
 pub struct Ledger {
     home: Home,
     newest: Map,
+    pending: Option<Pending>,
     _lock: lock::Lock,
 }
 
@@ -33,8 +35,8 @@ impl Ledger {
         }
         let cluster = Cluster { operator: key.public(), nonce: rand::random() };
         let first = Map::sign(placement::first_map(cluster, list.faults, &list.servers)?, key)?;
-        store(home, &first)?;
-        Ok(Self { home: home.clone(), newest: first, _lock: lock })
+        store(home, &first, None)?;
+        Ok(Self { home: home.clone(), newest: first, pending: None, _lock: lock })
     }
 
     /// Opens an existing cluster's ledger. Fails if another command has it open.
@@ -45,8 +47,9 @@ impl Ledger {
         if !is_expected(home, &newest) {
             set_aside_stale_list(home, &newest)?;
         }
-        store(home, &newest)?;
-        Ok(Self { home: home.clone(), newest, _lock: lock })
+        let pending = pending(home, &newest)?;
+        store(home, &newest, pending.as_ref())?;
+        Ok(Self { home: home.clone(), newest, pending, _lock: lock })
     }
 
     /// The newest map.
@@ -68,6 +71,30 @@ impl Ledger {
         self.sign(draft, key)
     }
 
+    /// The map that was signed with no network, and waits for the servers to reserve its epoch.
+    pub(super) fn pending(&self) -> Option<&Pending> {
+        self.pending.as_ref()
+    }
+
+    /// Signs the map of the next epoch as a pending one.
+    pub(super) fn sign_pending(&mut self, body: MapBody, key: &SecretKey) -> anyhow::Result<()> {
+        refuse_removed_keys(&self.home, &self.newest, &body)?;
+        set_aside_stale_list(&self.home, &body)?;
+        let as_draft = Signed::new(&body.cluster, key, Draft(body.clone())).signature;
+        let pending = Pending { map: Map::sign(body, key)?, as_draft };
+        for path in [pending_file(&self.home), self.home.map_file()] {
+            quorate_files::write_map_and_pending(&path, &self.newest, &pending)?;
+        }
+        self.pending = Some(pending);
+        Ok(())
+    }
+
+    /// Records the pending map, whose epoch the servers have reserved for it.
+    pub(super) fn confirm_pending(&mut self) -> anyhow::Result<()> {
+        let Pending { map, .. } = self.pending.clone().context("no map is pending")?;
+        if is_expected(&self.home, &map) { self.record(&map) } else { self.adopt(&map) }
+    }
+
     /// Records a newer map that was signed in another directory.
     pub(super) fn adopt(&mut self, map: &Map) -> anyhow::Result<()> {
         set_aside_stale_list(&self.home, map)?;
@@ -79,8 +106,8 @@ impl Ledger {
         let map = self.newest.advance(map.signed().clone())?;
         // The map goes into two files. If only one is written, this shows that the list was checked.
         quorate_files::write_public(&signing_file(&self.home), DRAFT, &*map)?;
-        store(&self.home, &map)?;
-        self.newest = map;
+        store(&self.home, &map, None)?;
+        (self.newest, self.pending) = (map, None);
         Ok(())
     }
 
@@ -123,6 +150,18 @@ pub(super) fn newest(home: &Home) -> anyhow::Result<Option<Map>> {
         ensure!(agree, "{} forks from the maps on record, or is another cluster's", file.display());
     }
     Ok(maps.pop())
+}
+
+/// The pending map that follows `map`, which was brought from the signing machine or signed here.
+pub(super) fn pending(home: &Home, map: &Map) -> anyhow::Result<Option<Pending>> {
+    for path in [home.map_file(), pending_file(home)].iter().filter(|path| path.exists()) {
+        if let (parent, Some(pending)) = quorate_files::read_map_and_pending(path)?
+            && parent.digest() == map.digest()
+        {
+            return Ok(Some(pending));
+        }
+    }
+    Ok(None)
 }
 
 /// Whether `map` is the first, or the one that this directory last stored or drafted.
@@ -184,10 +223,13 @@ fn set_aside_stale_list(home: &Home, map: &MapBody) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn store(home: &Home, map: &Map) -> anyhow::Result<()> {
+fn store(home: &Home, map: &Map, pending: Option<&Pending>) -> anyhow::Result<()> {
     quorate_files::create_dir(&archive(home), 0o777)?;
     quorate_files::write_map(&archived(home, map.epoch()), map)?;
-    quorate_files::write_map(&home.map_file(), map)?;
+    match pending {
+        Some(pending) => quorate_files::write_map_and_pending(&home.map_file(), map, pending)?,
+        None => quorate_files::write_map(&home.map_file(), map)?,
+    }
     if signing_file(home).exists() {
         quorate_files::remove(&signing_file(home))?;
     }
@@ -196,6 +238,10 @@ fn store(home: &Home, map: &Map) -> anyhow::Result<()> {
 
 fn signing_file(home: &Home) -> PathBuf {
     home.dir.join(".signing")
+}
+
+fn pending_file(home: &Home) -> PathBuf {
+    archive(home).join("pending")
 }
 
 fn archive(home: &Home) -> PathBuf {

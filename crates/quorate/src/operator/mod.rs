@@ -7,7 +7,7 @@
 //! | `servers.toml` | The servers that the cluster should have |
 //! | `operator.key` | The key that signs maps, unless it is kept elsewhere |
 //! | `maps/` | Every map that was signed |
-//! | `cluster.map` | The newest map, to give to servers and clients |
+//! | `cluster.map` | The newest map, to give to servers and clients, and any that is pending |
 //! | `next.draft` | A map that waits to be signed on another machine |
 
 mod change;
@@ -120,6 +120,12 @@ impl Home {
                 self.dir.display()
             )
         })
+    }
+
+    /// [`Home::newest_map`], or the pending one, which a machine with no network can't know to count.
+    fn last_signed_map(&self) -> anyhow::Result<Map> {
+        let map = self.newest_map()?;
+        Ok(ledger::pending(self, &map)?.map_or(map, |pending| pending.map))
     }
 
     /// Sessions with every replica, as the operator.

@@ -121,7 +121,8 @@ impl Recipients {
         json: bool,
         remedy: impl Fn(&Map) -> anyhow::Result<Remedy>,
     ) -> anyhow::Result<Exit> {
-        let map = self.home.newest_map()?;
+        let map =
+            if self.out.is_some() { self.home.last_signed_map() } else { self.home.newest_map() }?;
         let key = self.home.key_for(&map)?;
         let remedy = remedy(&map)?;
         let nodes = self.nodes(&map, &remedy)?;

@@ -1,4 +1,4 @@
-//! Reserves an epoch for a draft before that is signed.
+//! Reserves an epoch for a draft before its map counts.
 //!
 //! A lock ends with its command, which may have signed a map by then and shown it to nobody, or only to a
 //! liar. So each server first keeps one draft for the epoch on its disk. A later command finds that draft,
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quorate_client::admin::{Admin, Answers};
-use quorate_protocol::crypto::{SecretKey, Signed};
+use quorate_protocol::crypto::Signed;
 use quorate_protocol::incarnation::Incarnation;
 use quorate_protocol::map::{Draft, Map, MapBody, Node, NodeId, Phase};
 use quorate_protocol::status::Status;
@@ -42,12 +42,13 @@ impl Consent {
 }
 
 /// Returns the draft that `servers` have reserved, which is `own` unless another command came first.
-/// Fails if only a draft that [`may_go_stale`] can have a quorum.
+/// Fails if only a rival can have a quorum, and that [`may_go_stale`] or there is no key to sign it.
 pub(super) fn reserve(
     admin: &mut Admin,
-    (ledger, key): (&Ledger, &SecretKey),
+    ledger: &Ledger,
     servers: &BTreeMap<NodeId, Node>,
-    own: &MapBody,
+    own: Arc<Signed<Draft>>,
+    has_key: bool,
     consent: Consent,
 ) -> anyhow::Result<Option<MapBody>> {
     let map = ledger.newest();
@@ -56,23 +57,34 @@ pub(super) fn reserve(
     let is_granted = |answers: &_| consent.is_given(map, &agreeing(answers, &before, &before));
     let is_genuine = |rival: &&Arc<Signed<Draft>>| {
         rival.is_by(&map.cluster, &map.cluster.operator)
-            && rival.body.0.history == own.history
+            && rival.body.0.history == own.body.0.history
             && ledger::refuse_removed_keys(ledger.home(), map, &rival.body.0).is_ok()
     };
-    let own = Arc::new(Signed::new(&map.cluster, key, Draft(own.clone())));
     let trial = ask(&own, true);
     let mut rivals: Vec<_> =
         trial.values().flatten().flatten().filter(is_genuine).cloned().collect();
     if consent == Consent::Assumed {
-        // The operator's word that it was never signed is the only way past such a draft.
-        rivals.retain(|rival| !may_go_stale(map, &rival.body.0));
+        // The operator's word that it was never signed is the only way past a draft that can't be signed.
+        rivals.retain(|rival| has_key && !may_go_stale(map, &rival.body.0));
     }
     // If a quorum is free for its own draft, no rival was signed. An assumed quorum does not show that.
     let is_free = is_granted(&trial) && (consent != Consent::Assumed || rivals.is_empty());
     // A reservation lasts, so none is made for a draft that could not get enough.
-    let draft =
-        if is_free { Some(own) } else { rivals.into_iter().find(|it| is_granted(&ask(it, true))) };
+    let draft = if is_free {
+        Some(own.clone())
+    } else {
+        rivals.into_iter().find(|it| is_granted(&ask(it, true)))
+    };
     let Some(draft) = draft else { return Ok(None) };
+    if !is_free && !has_key {
+        anyhow::bail!(
+            "the servers have reserved epoch {} for another map, so the one that was signed here does \
+             not count. Finish that other change where it was begun, and apply again. If its map was \
+             never handed out, and never will be, add --assume-newest. Its server list is:\n\n{}",
+            draft.body.0.epoch(),
+            ServerList::of(&draft.body.0).to_toml(|_| String::new())?.trim_end()
+        );
+    }
     if !is_free && may_go_stale(map, &draft.body.0) {
         anyhow::bail!(
             "a command that was interrupted has reserved epoch {} for another map, which may no \

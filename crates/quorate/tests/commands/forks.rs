@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use crate::changes::{copy_directory, edit};
 use crate::harness::{Dev, empty, eventually, kill, run};
@@ -80,4 +80,57 @@ fn rebuilt_servers_keep_a_reservation() {
     let ran = run(&copy, "cluster apply");
     assert!(run(&copy, "cluster show").ok().contains("first"), "it signed a rival");
     ran.fails(2, "a command that was interrupted");
+}
+
+/// A machine with the key and no network, and its partner. Both have a map that renames a provider `name`.
+fn sign_offline(dev: &Dev, name: &str) -> [PathBuf; 2] {
+    let [vault, online] = ["vault", "online"].map(|it| dev.path(&format!("{name}-{it}")));
+    edit(dev, |servers| servers[0].provider = name.into());
+    for dir in [&vault, &online] {
+        copy_directory(&dev.path("cluster/operator"), dir);
+    }
+    fs::remove_file(online.join("operator.key")).unwrap();
+    run(&online, KEYLESS_APPLY).exits(5);
+    sign_for(&vault, &online);
+    [vault, online]
+}
+
+const KEYLESS_APPLY: &str = "--config ../cluster/client/client.toml cluster apply";
+
+fn sign_for(vault: &Path, online: &Path) {
+    fs::copy(online.join("next.draft"), vault.join("draft")).unwrap();
+    run(vault, "cluster sign draft --only-signer").ok();
+    fs::copy(vault.join("cluster.map"), online.join("cluster.map")).unwrap();
+}
+
+#[test]
+fn of_two_maps_that_were_signed_offline_only_the_reserved_one_counts() {
+    let dev = Dev::start("--gateways 0");
+    let [[_, first], [vault, second]] = ["first", "second"].map(|name| sign_offline(&dev, name));
+
+    // One server is started on the second map's file, and the first's command dies as it records its map.
+    let node = dev.node("node-0");
+    kill(node.pid);
+    fs::copy(second.join("cluster.map"), dev.path("cluster/operator/cluster.map")).unwrap();
+    let _back = dev.restart(&node);
+    eventually("it votes", || dev.status_of("node-0")["state"] == "voting");
+    symlink("nowhere", first.join(".signing")).unwrap();
+    run(&first, KEYLESS_APPLY).fails(2, ".signing");
+    run(&second, KEYLESS_APPLY).fails(2, "reserved epoch 2 for another map");
+    assert_eq!(dev.run("status --json").json()["epoch"], 1);
+
+    fs::remove_file(first.join(".signing")).unwrap();
+    run(&first, KEYLESS_APPLY).ok();
+    eventually("all have it", || dev.run("status --strict").code == 0);
+
+    // The losers take up the first map, and their edit goes on top of it.
+    run(&second, KEYLESS_APPLY).fails(2, "quorate cluster show");
+    let shown = run(&second, "cluster show").ok();
+    fs::write(second.join("servers.toml"), shown.replace("first", "second")).unwrap();
+    run(&second, KEYLESS_APPLY).exits(5);
+    fs::copy(second.join("cluster.map"), vault.join("cluster.map")).unwrap();
+    sign_for(&vault, &second);
+    run(&second, KEYLESS_APPLY).ok();
+    eventually("all have it", || dev.run("status --strict").code == 0);
+    assert_eq!(dev.run("status --json").json()["epoch"], 3);
 }

@@ -112,14 +112,15 @@ fn signing_refuses_a_second_map_for_an_epoch_and_a_skipped_phase() {
 }
 
 #[test]
-fn signing_with_no_network_needs_the_operators_word_that_nothing_else_signs() {
+fn a_map_that_is_signed_with_no_network_is_no_map_to_servers_and_clients() {
     let (dir, _) = directory(1, 4, 4);
     run(dir.path(), "cluster create").ok();
     let map = quorate_files::read_map(&dir.path().join("cluster.map")).unwrap();
     let mut draft = map.draft_next();
     draft.nodes.values_mut().for_each(|node| node.provider.push('2'));
     quorate_files::write_public(&dir.path().join("draft"), "map-draft", &draft).unwrap();
-    run(dir.path(), "cluster sign draft").fails(2, "split the cluster");
+    run(dir.path(), "cluster sign draft --only-signer").ok();
+    assert_eq!(quorate_files::read_map(&dir.path().join("cluster.map")).unwrap().epoch(), 1);
     assert!(!dir.path().join("maps/000002.map").exists());
 }
 

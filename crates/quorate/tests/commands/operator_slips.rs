@@ -240,8 +240,9 @@ fn a_directory_that_lost_a_race_says_so_and_blames_no_server() {
     let map = quorate_files::read_map(&loser.join("cluster.map")).unwrap();
     let mut rival = map.draft_next();
     rival.nodes.values_mut().for_each(|node| node.provider.push('2'));
-    quorate_files::write_public(&dev.path("draft"), "map-draft", &rival).unwrap();
-    run(&loser, "cluster sign ../draft --only-signer").ok();
+    // As after a wrong `--assume-newest`.
+    let home = quorate::operator::Home::new(&loser);
+    quorate::operator::Ledger::open(&home).unwrap().sign(rival, &home.read_key().unwrap()).unwrap();
     fs::write(loser.join("servers.toml"), run(&loser, "cluster show").ok()).unwrap();
 
     for provider in ["moved", "moved-again"] {

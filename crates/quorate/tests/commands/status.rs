@@ -133,7 +133,7 @@ fn a_marker_counts_only_in_memory() {
 
     let kind = |dir| rustix::fs::statfs(dir).unwrap().f_type;
     let is_on_disk = kind(disk.path()) != kind(&nodes[1].runtime_dir);
-    assert_eq!([state(0), state(1)], [if is_on_disk { "unproven" } else { "voting" }, "voting"]);
+    assert_eq!([0, 1].map(|at| state(at) == "unproven"), [is_on_disk, false]);
     assert_eq!([0, 1].map(|at| logged(&nodes[at], WARNING)), [is_on_disk, false]);
 }
 

@@ -52,11 +52,14 @@ impl<S: Storage> Replica<S> {
                     Err(Denial::Violation.into())
                 }
             }
-            // The operator's signature is an override's authority, so any session may bring one.
+            // The operator's signature is the authority of an override or a draft, so any session may bring one.
             (_, Request::Override { request, order }, _) => {
                 self.apply_override(order)?;
                 self.sessions.reply(session, Reply::Done { request });
                 Ok(())
+            }
+            (_, Request::Reserve { request, draft, signature }, _) => {
+                self.reserve((session, request), *draft, signature)
             }
             (_, Request::Learn(Fact::Incarnation(_)), _)
                 if !open.allowance.take(self.now.steady, &self.state.map) =>
@@ -240,9 +243,6 @@ impl<S: Storage> Replica<S> {
             (Request::Lock { request }, None) => {
                 self.sessions.lock(session)?;
                 self.report(session, request)
-            }
-            (Request::Reserve { request, draft, signature }, None) => {
-                self.reserve((session, request), *draft, signature)
             }
             (Request::Fence { request, incarnation }, Some(peer)) => {
                 self.fence(session, request, peer, incarnation)
