@@ -61,14 +61,22 @@ fn seeds_pass_and_reach_the_rare_paths() {
 #[test]
 fn a_seed_replays_identically() {
     let runs = || (0..40).map(|seed| run(seed, Options::default())).collect::<Vec<Run>>();
+    let second = std::thread::spawn(runs);
     let first = runs();
-    assert_eq!(first, std::thread::spawn(runs).join().unwrap());
+    assert_eq!(first, second.join().unwrap());
     assert!(first.windows(2).all(|pair| pair[0].digest != pair[1].digest));
 }
 
 #[test]
 fn directed_schedules_pass() {
-    assert_eq!(run_directed(None, false), 0);
+    let play = |schedule: &Schedule| run_directed(Some(schedule.name), false);
+    let failures: usize = std::thread::scope(|scope| {
+        let share = |first| {
+            scope.spawn(move || SCHEDULES.iter().skip(first).step_by(6).map(play).sum::<usize>())
+        };
+        [0, 1, 2, 3, 4, 5].map(share).map(|thread| thread.join().unwrap()).iter().sum()
+    });
+    assert_eq!(failures, 0);
 }
 
 #[test]
