@@ -3,7 +3,7 @@
 
 use quorate_protocol::wire::{Reply, Request, RequestId};
 
-use crate::keys::{KEY, KEYS, WRITER};
+use crate::keys::KEY;
 
 /// The client's own requests never reach this id.
 const REQUEST: RequestId = 1 << 40;
