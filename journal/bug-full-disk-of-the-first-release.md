@@ -39,4 +39,4 @@ Each restart of an upgraded store on a full disk may hand essential commits more
 
 ## Tests
 
-`space::upgraded` in the store's tests failed before the fix. Two scripts in `tests/known-issues/store` show what is left. In the one with 3 MiB free, deletes stopped after 2,950 of 12,000.
+`space::upgraded` in the store's tests failed before the fix. Two scripts in `tests/known-issues/by-hand` show what is left. In the one with 3 MiB free, deletes stopped after 2,950 of 12,000.

@@ -18,4 +18,4 @@ It was found last, and no fix was tried. The split at a restart decides whether 
 
 ## Test
 
-[rotation_and_kills_jam_upgraded_full_disks](../tests/known-issues/store/rotation_and_kills_jam_upgraded_full_disks.py) depends on timing.
+[rotation_and_kills_jam_upgraded_full_disks](../tests/known-issues/by-hand/rotation_and_kills_jam_upgraded_full_disks.py) depends on timing.

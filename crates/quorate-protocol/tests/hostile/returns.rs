@@ -76,6 +76,25 @@ fn a_restarted_replica_takes_no_record_until_two_peers_have_listed_their_facts()
     assert!(write(&mut group, &other, 3, put(0, 1)));
 }
 
+/// The replica keeps running, and hears neither its peers nor the operator for five seconds.
+#[test]
+#[should_panic(expected = "a revoked writer's record has replaced a saved one")]
+fn known_issue_a_replica_that_is_cut_off_takes_a_revoked_writers_record() {
+    let mut group = Group::new();
+    let (revoked, other) = (group.writer(1), group.writer(2));
+    group.run(SECOND);
+    group.script =
+        Box::new(|from, to, _| if from == 3 || to == 3 { 5 * SECOND } else { MILLISECOND });
+    revoke_at_the_others(&mut group, &revoked);
+    (0..3).for_each(|member| assert!(write(&mut group, &other, member, put(0, 1))));
+    write(&mut group, &revoked, 3, put(0, 2));
+
+    group.script = Box::new(|_, _, _| MILLISECOND);
+    group.run(30 * SECOND);
+    assert!(is_denied(&mut group, &revoked));
+    assert_eq!(held(&group, 0, 0), Some(1), "a revoked writer's record has replaced a saved one");
+}
+
 #[test]
 fn a_revocation_does_not_wait_for_the_end_of_a_feed() {
     let mut group = Group::new();
