@@ -25,6 +25,7 @@ pub mod placement;
 pub mod proposal;
 pub mod quota;
 pub mod record;
+pub mod register;
 pub mod replica;
 pub mod rotation;
 pub mod rules;

@@ -8,10 +8,12 @@
 //! | [`votes`] | What replicas sign for the writes that they accept |
 //! | [`certificate`] | The evidence that a call is saved |
 //! | [`bounds`] | The ballots that a replica keeps for a whole namespace |
+//! | [`messages`] | What a client and a replica say about one key |
 
 pub mod ballot;
 pub mod batch;
 pub mod bounds;
 pub mod certificate;
+pub mod messages;
 pub mod votes;
 pub mod write;

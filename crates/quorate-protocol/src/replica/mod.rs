@@ -13,6 +13,7 @@
 //! | `reservation` | The draft for which the next epoch is reserved |
 //! | `rotations` | Closing a generation of a data key, and how far its keys have been carried |
 
+pub mod acceptor;
 mod api;
 mod fact_table;
 mod facts;

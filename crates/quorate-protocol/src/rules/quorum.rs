@@ -1,5 +1,9 @@
 //! Thresholds in a group of 3f+1. They take members and not counts, so nobody counts twice.
 
+use smallvec::{SmallVec, smallvec};
+
+use crate::formats::votes::Bitmap;
+
 /// The f of a group: how many of its members may lie.
 #[derive(Clone, Copy, Debug)]
 pub struct Faults(pub usize);
@@ -35,6 +39,19 @@ impl Faults {
     /// Whether they are all 3f+1.
     pub fn are_all(self, members: impl IntoIterator<Item = usize>) -> bool {
         distinct(members) > 3 * self.0
+    }
+
+    /// The writes of a batch that 2f+1 members have accepted. It takes one bitmap for each member.
+    pub fn accepted_by_quorum(self, accepted: impl IntoIterator<Item = Bitmap>) -> Bitmap {
+        // Element i has the writes that more than i members have accepted.
+        let mut reached: SmallVec<[Bitmap; 8]> = smallvec![Bitmap::EMPTY; 2 * self.0 + 1];
+        for bitmap in accepted {
+            for count in (1..reached.len()).rev() {
+                reached[count] = reached[count] | reached[count - 1] & bitmap;
+            }
+            reached[0] = reached[0] | bitmap;
+        }
+        reached[2 * self.0]
     }
 
     /// The highest value that f+1 members have reached, and so an honest one.

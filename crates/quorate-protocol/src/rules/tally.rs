@@ -5,6 +5,8 @@
 //! a voter. So a candidate with which 2f+1 agree is never older than a write that was chosen before
 //! they were asked.
 
+use std::cmp::Reverse;
+
 use super::quorum::Faults;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::{Bounds, State};
@@ -122,12 +124,24 @@ impl Tally {
             || self.faults.include_honest(self.holders(candidate, State::Final))
     }
 
+    /// The lowest ballot that the [bounds](Answer::bound) of 2f+1 members don't exceed. Any write above
+    /// it is current.
+    pub fn quorum_bound(&self) -> Option<Ballot> {
+        let bounds = self.answers.iter().map(|answer| (answer.member, Reverse(answer.bound())));
+        self.faults.reached_by_quorum(bounds).map(|Reverse(bound)| bound)
+    }
+
+    /// The watermark that f+1 holders of this top have reached, or zero.
+    pub fn watermark_of(&self, top: Fingerprint) -> Ballot {
+        let holders = self.answers.iter().filter(|answer| answer.holds(top));
+        let watermarks = holders.map(|holder| (holder.member, holder.bounds.watermark));
+        self.faults.reached_by_honest(watermarks).unwrap_or_default()
+    }
+
     /// The candidate's ballot, or the watermark that f+1 of its holders have reached if that is higher.
     /// No other write above the candidate and below its reach can ever be chosen.
     fn reach(&self, candidate: Rank) -> Ballot {
-        let holders = self.answers.iter().filter(|answer| answer.holds(candidate.fingerprint));
-        let watermarks = holders.map(|holder| (holder.member, holder.bounds.watermark));
-        self.faults.reached_by_honest(watermarks).unwrap_or_default().max(candidate.ballot)
+        self.watermark_of(candidate.fingerprint).max(candidate.ballot)
     }
 
     /// The members that agree with a candidate. Each holds it, or has a top strictly below its reach

@@ -1,0 +1,238 @@
+//! The headers, values and certificates that one call has been shown, by fingerprint.
+
+use std::collections::BTreeMap;
+
+use super::Context;
+use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::bounds::{Bounds, State};
+use crate::formats::certificate::Certificate;
+use crate::formats::messages::{Body, Certified, MAX_LINKS, Shown};
+use crate::formats::write::{HashedWrite, Link, Write};
+use crate::record::{Fingerprint, Key, Proof};
+use crate::rules::tally::{Answer, Tally};
+
+/// How many of the tops and certificates that one member has shown are kept.
+const WRITES_EACH: usize = 4;
+/// How many of the other headers that it has shown are kept.
+const LINKS_EACH: usize = 16 * MAX_LINKS;
+
+/// Evidence that is verified only if a call comes to need it.
+#[derive(Debug)]
+enum Evidence<T> {
+    Unchecked(T),
+    Valid(T),
+    Lacking,
+}
+
+impl<T> Evidence<T> {
+    fn of(evidence: Option<T>) -> Self {
+        evidence.map_or(Self::Lacking, Self::Unchecked)
+    }
+
+    fn check(&mut self, holds: impl FnOnce(&T) -> bool) -> Option<&T> {
+        *self = match std::mem::replace(self, Self::Lacking) {
+            Self::Unchecked(evidence) => {
+                holds(&evidence).then_some(evidence).map_or(Self::Lacking, Self::Valid)
+            }
+            checked => checked,
+        };
+        if let Self::Valid(evidence) = self { Some(evidence) } else { None }
+    }
+}
+
+/// One write, as one member showed it. Its hashes fit together, but a liar can invent all of it.
+#[derive(Debug)]
+struct Entry {
+    member: usize,
+    rank: Rank,
+    link: Link,
+    value: Option<HashedWrite>,
+    proof: Evidence<Proof>,
+    certificate: Evidence<Certificate>,
+}
+
+/// A write, or "absent", that is authentic and current.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Candidate {
+    /// Its ballot is zero if no header is known.
+    pub(super) rank: Rank,
+    pub(super) is_decided: bool,
+}
+
+/// Each member has its own room, so that no liar can push out what another has shown.
+#[derive(Debug)]
+pub(super) struct Known {
+    key: Key,
+    entries: Vec<Entry>,
+    links: BTreeMap<Fingerprint, (usize, Link)>,
+}
+
+impl Known {
+    pub(super) fn new(key: Key) -> Self {
+        Self { key, entries: Vec::new(), links: BTreeMap::new() }
+    }
+
+    pub(super) fn key(&self) -> &Key {
+        &self.key
+    }
+
+    fn keep(&mut self, entry: Entry) {
+        let is_alike = |old: &Entry| {
+            let is_certified = |it: &Entry| !matches!(it.certificate, Evidence::Lacking);
+            old.member == entry.member && is_certified(old) == is_certified(&entry)
+        };
+        let is_repeat =
+            |old: &Entry| old.rank == entry.rank && old.value.is_some() <= entry.value.is_some();
+        self.entries.retain(|old| {
+            !(is_alike(old) && is_repeat(old) && matches!(old.proof, Evidence::Lacking))
+        });
+        if self.entries.iter().filter(|old| is_alike(old)).count() >= WRITES_EACH {
+            let oldest = self.entries.iter().position(is_alike).expect("some were just counted");
+            self.entries.remove(oldest);
+        }
+        self.entries.push(entry);
+    }
+
+    /// Keeps what a member shows of its top, and returns its answer.
+    pub(super) fn shown(&mut self, member: usize, bounds: Bounds, shown: Shown) -> Answer {
+        let Shown { top, state, body, proof } = shown;
+        let (link, value) = match body {
+            Some(Body::Value(write)) if write.is_well_formed() => {
+                let value = HashedWrite::new(self.key, write);
+                (Some(value.link().clone()), Some(value))
+            }
+            Some(Body::Header(link)) => (Some(link), None),
+            _ => (None, None),
+        };
+        if let Some(link) = link {
+            let (rank, proof) = (link.rank(&self.key), Evidence::of(proof));
+            self.keep(Entry { member, rank, link, value, proof, certificate: Evidence::Lacking });
+        }
+        Answer { member, top, state, bounds }
+    }
+
+    pub(super) fn certified(
+        &mut self,
+        member: usize,
+        Certified { certificate, ciphertext }: &Certified,
+    ) {
+        if certificate.key != self.key || !certificate.ancestors.is_empty() {
+            return;
+        }
+        let (rank, link) = (certificate.rank(), certificate.chosen.clone());
+        let write =
+            ciphertext.clone().map(|ciphertext| Write { header: link.header.clone(), ciphertext });
+        let is_wanted = self.value(rank.fingerprint).is_none();
+        let value = write.filter(|_| is_wanted).map(|write| HashedWrite::new(self.key, write));
+        let value = value
+            .filter(|value| value.rank() == rank)
+            .or_else(|| self.value(rank.fingerprint).cloned());
+        let certificate = Evidence::Unchecked(certificate.clone());
+        self.keep(Entry { member, rank, link, value, proof: Evidence::Lacking, certificate });
+    }
+
+    pub(super) fn headers(&mut self, member: usize, links: Vec<Link>) {
+        let room =
+            LINKS_EACH.saturating_sub(self.links.values().filter(|it| it.0 == member).count());
+        for link in links.into_iter().take(room.min(MAX_LINKS)) {
+            self.links.entry(link.rank(&self.key).fingerprint).or_insert((member, link));
+        }
+    }
+
+    fn with(&self, fingerprint: Fingerprint) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().filter(move |entry| entry.rank.fingerprint == fingerprint)
+    }
+
+    pub(super) fn link(&self, fingerprint: &Fingerprint) -> Option<&Link> {
+        let shown = self.with(*fingerprint).next().map(|entry| &entry.link);
+        shown.or_else(|| self.links.get(fingerprint).map(|(_, link)| link))
+    }
+
+    pub(super) fn value(&self, fingerprint: Fingerprint) -> Option<&HashedWrite> {
+        self.with(fingerprint).find_map(|entry| entry.value.as_ref())
+    }
+
+    /// The rank of the write with this fingerprint. Its ballot is zero if no header is known.
+    fn rank(&self, fingerprint: Fingerprint) -> Rank {
+        Rank {
+            ballot: self.link(&fingerprint).map_or(Ballot::ZERO, |it| it.header.ballot),
+            fingerprint,
+        }
+    }
+
+    /// A valid certificate for the write.
+    pub(super) fn certificate(
+        &mut self,
+        cx: &mut impl Context,
+        of: Fingerprint,
+    ) -> Option<Certificate> {
+        let mut shown = self.entries.iter_mut().filter(|entry| entry.rank.fingerprint == of);
+        shown.find_map(|entry| entry.certificate.check(|it| cx.is_valid(it)).cloned())
+    }
+
+    /// The writes for which somebody has shown a certificate that is not known to be false, lowest first.
+    pub(super) fn claimed_certified(&self) -> Vec<Rank> {
+        let claimed = self.entries.iter().filter(|it| !matches!(it.certificate, Evidence::Lacking));
+        let mut ranks: Vec<Rank> = claimed.map(|entry| entry.rank).collect();
+        ranks.sort_unstable();
+        ranks.dedup();
+        ranks
+    }
+
+    fn is_signed(&mut self, cx: &mut impl Context, rank: Rank) -> bool {
+        let mut shown = self.entries.iter_mut().filter(|entry| entry.rank == rank);
+        shown.any(|entry| entry.proof.check(|proof| cx.is_signed(&self.key, rank, proof)).is_some())
+    }
+
+    /// The writes that `tally` makes current, whoever signed them, highest first.
+    fn current(&self, tally: &Tally) -> Vec<Rank> {
+        let shown = tally.fingerprints().into_iter().map(|fingerprint| self.rank(fingerprint));
+        let mut ranks: Vec<Rank> = shown.chain(self.claimed_certified()).collect();
+        ranks.sort_unstable_by(|a, b| b.cmp(a));
+        ranks.dedup();
+        ranks.retain(|rank| tally.is_current(*rank));
+        ranks
+    }
+
+    /// A candidate that is current and decided, and passes `test`. One whose value is known comes first,
+    /// and then one that needs no signature checked.
+    pub(super) fn decided(
+        &mut self,
+        cx: &mut impl Context,
+        tally: &Tally,
+        test: impl Fn(&Rank) -> bool,
+    ) -> Option<Candidate> {
+        let mut current = self.current(tally);
+        current.retain(test);
+        current.sort_by_key(|rank| {
+            let has_value = rank.is_absent() || self.value(rank.fingerprint).is_some();
+            (!has_value, !tally.is_decided(rank.fingerprint))
+        });
+        let mut is_decided = |of| tally.is_decided(of) || self.certificate(cx, of).is_some();
+        let rank = current.into_iter().find(|rank| is_decided(rank.fingerprint))?;
+        Some(Candidate { rank, is_decided: true })
+    }
+
+    /// The highest candidate that is current and authentic, and passes `test`.
+    pub(super) fn highest(
+        &mut self,
+        cx: &mut impl Context,
+        tally: &Tally,
+        test: impl Fn(&Rank) -> bool,
+    ) -> Option<Candidate> {
+        self.current(tally).into_iter().filter(test).find_map(|rank| {
+            let of = rank.fingerprint;
+            let is_decided = tally.is_decided(of) || self.certificate(cx, of).is_some();
+            let is_authentic = is_decided || tally.is_vouched_for(of) || self.is_signed(cx, rank);
+            is_authentic.then_some(Candidate { rank, is_decided })
+        })
+    }
+}
+
+/// The members that have said that they hold `top`.
+pub(super) fn holders(tally: &Tally, top: Fingerprint) -> Vec<usize> {
+    let mut members: Vec<usize> = tally.holders(top, State::Copied).collect();
+    members.sort_unstable();
+    members.dedup();
+    members
+}

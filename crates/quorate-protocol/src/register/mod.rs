@@ -1,0 +1,62 @@
+//! One key as a linearizable register: a get, and the one path that every write takes.
+//!
+//! Each call is a machine that takes in what members say and returns steps. It has no clock, sessions or
+//! plaintext. Its driver batches its messages, chooses whom to ask first, and calls `retry` when a step
+//! has taken too long. None of that can change an answer.
+//!
+//! The driver passes on only what voters of the key's group say in one epoch, and calls `forget` for a
+//! member whose incarnation has been superseded.
+//!
+//! | Part | Its job |
+//! |---|---|
+//! | [`Get`] | Reads until a candidate is current and decided |
+//! | [`Proposer`] | Prepares, offers a parent, writes, and recovers its outcome if it is preempted |
+//! | [`VoteCount`] | Counts a batch's votes for each of its writes |
+//! | `known` | The headers, values and certificates that a call has been shown |
+//! | `promises` | What members have said of one ballot |
+
+mod get;
+mod known;
+mod promises;
+mod proposer;
+mod votes;
+
+pub use get::{Get, GetStep, Read};
+pub use proposer::{Draft, Goal, KeptPromise, Outcome, Parent, Proposer, Purpose, WriteStep};
+pub use votes::VoteCount;
+
+use crate::formats::ballot::Rank;
+use crate::formats::certificate::Certificate;
+use crate::formats::messages::Round;
+use crate::formats::write::Mask;
+use crate::record::{Key, Proof};
+use crate::rules::quorum::Faults;
+
+/// What a call needs of its client.
+pub trait Context: Mask {
+    /// How many of the group's members may lie.
+    fn faults(&self) -> Faults;
+
+    /// A round that is above all that the client has used.
+    fn next_round(&mut self) -> Round;
+
+    /// Whether a writer whose signature counts in that era signed the write of this rank.
+    fn is_signed(&mut self, key: &Key, rank: Rank, proof: &Proof) -> bool;
+
+    /// Whether a certificate verifies, and no restore or salvage can have erased its votes.
+    fn is_valid(&mut self, certificate: &Certificate) -> bool;
+
+    /// Whether an override or a salvage is in force, so that one member may hold a write's last copy.
+    fn is_overridden(&self) -> bool;
+}
+
+/// Whom to send a message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum To {
+    /// Every member.
+    All,
+    /// This member.
+    Member(usize),
+    /// Whichever of these serves best. A retry asks them all.
+    AnyOf(Vec<usize>),
+}

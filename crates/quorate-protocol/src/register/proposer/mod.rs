@@ -1,0 +1,508 @@
+//! The one path of every write: prepare a ballot, take a current parent, and collect 2f+1 votes.
+//!
+//! A put, a delete, a swap, an update and a settle differ only in what their caller makes of the parent.
+
+mod api;
+mod recovery;
+
+pub use api::*;
+use recovery::{Descent, Found, Recovery};
+
+use super::known::{Candidate, Known, holders};
+use super::promises::Promises;
+use super::{Context, To};
+use crate::formats::ballot::{Ballot, Form, Rank};
+use crate::formats::bounds::Bounds;
+use crate::formats::certificate::{Certificate, VoteSet};
+use crate::formats::messages::{Ask, Round, Shown, Tell, Verdict};
+use crate::formats::write::{Flags, HashedWrite, Header, Trail, Write};
+use crate::map::Epoch;
+use crate::record::{Fingerprint, Key};
+use crate::rules::lineage::trail_after;
+
+/// What the next write builds on.
+#[derive(Debug)]
+struct Base {
+    /// Absent under a kept promise, and for an overwrite that found no parent.
+    candidate: Option<Candidate>,
+    trail: Trail,
+    write: Option<HashedWrite>,
+}
+
+#[derive(Debug)]
+enum Phase {
+    /// It waits for its driver to give it a ballot.
+    Starting,
+    Preparing,
+    /// It waits for its caller.
+    Offered(Base),
+    /// If the write is the identity of one that descends from the call's own, this says how.
+    Accepting(HashedWrite, Option<Found>),
+    Ended,
+}
+
+/// What it has asked for under the present ballot, so that it asks once.
+#[derive(Debug, Default)]
+struct Asked {
+    headers: bool,
+    value: Option<Fingerprint>,
+}
+
+/// One call that may write a key.
+#[derive(Debug)]
+pub struct Proposer {
+    goal: Goal,
+    phase: Phase,
+    /// Answers to earlier reads belong to earlier calls.
+    first: Round,
+    known: Known,
+    promises: Promises,
+    /// It has prepared the present ballot and signed nothing with it, so it may release its promises.
+    may_release: bool,
+    asked: Asked,
+    /// The ballot that its standing watch names.
+    watching: Option<Ballot>,
+    /// The highest certified write from which it has learned all that it can.
+    examined: Option<Rank>,
+    recovery: Recovery,
+    /// How many ballots have failed.
+    failures: usize,
+}
+
+impl Proposer {
+    /// Begins a call. With a kept promise it offers that write as the parent at once.
+    pub fn new(
+        cx: &mut impl Context,
+        key: Key,
+        goal: Goal,
+        kept: Option<KeptPromise>,
+        out: &mut Vec<WriteStep>,
+    ) -> Self {
+        let mut call = Self {
+            goal,
+            phase: Phase::Starting,
+            first: cx.next_round(),
+            known: Known::new(key),
+            promises: Promises::new(cx.faults(), Ballot::ZERO),
+            may_release: false,
+            asked: Asked::default(),
+            watching: None,
+            examined: None,
+            recovery: Recovery::new(cx),
+            failures: 0,
+        };
+        match kept.and_then(|KeptPromise(write)| Some((write.header().ballot.next_step()?, write)))
+        {
+            Some((ballot, write)) => {
+                assert_eq!(*write.key(), key, "a promise is kept for one key");
+                call.promises = Promises::new(cx.faults(), ballot);
+                let trail = trail_after(write.rank().fingerprint, None);
+                call.offer(Base { candidate: None, trail, write: Some(write) }, out);
+            }
+            None => out.push(WriteStep::Prepare { above: Ballot::ZERO, passes_ceiling: false }),
+        }
+        call
+    }
+
+    /// The present ballot.
+    pub fn ballot(&self) -> Ballot {
+        self.promises.ballot()
+    }
+
+    /// Whether it waits in the queue of an honest member.
+    pub fn is_queued(&self) -> bool {
+        matches!(self.phase, Phase::Preparing) && self.promises.is_queued()
+    }
+
+    /// Answers [`WriteStep::Prepare`].
+    pub fn prepared(&mut self, cx: &impl Context, ballot: Ballot) {
+        assert!(matches!(self.phase, Phase::Starting), "it asked for a ballot");
+        assert!(ballot > self.ballot() && ballot.step == 0, "a call's ballots rise");
+        (self.promises, self.asked) = (Promises::new(cx.faults(), ballot), Asked::default());
+        (self.phase, self.may_release) = (Phase::Preparing, true);
+    }
+
+    /// Takes in what a member says, with its bounds at that time.
+    pub fn hear(&mut self, member: usize, bounds: Bounds, tell: Tell, out: &mut Vec<WriteStep>) {
+        match tell {
+            Tell::Shown(round, shown) if round >= self.first => {
+                let answer = self.known.shown(member, bounds, *shown);
+                self.promises.refine(answer);
+                self.recovery.hear(Some(round), answer);
+            }
+            Tell::Verdict { ballot, verdict, tail, shown } if ballot == self.ballot() => {
+                self.promises.note(member, Some(verdict), tail);
+                if self.may_release {
+                    self.hear_of_prepare(member, bounds, verdict, shown, out);
+                }
+            }
+            Tell::Certified(certified) => self.known.certified(member, &certified),
+            Tell::Headers(links) => self.known.headers(member, links),
+            _ => {}
+        }
+    }
+
+    fn hear_of_prepare(
+        &mut self,
+        member: usize,
+        bounds: Bounds,
+        verdict: Verdict,
+        shown: Option<Box<Shown>>,
+        out: &mut Vec<WriteStep>,
+    ) {
+        let answer = shown.map(|shown| self.known.shown(member, bounds, *shown));
+        answer.into_iter().for_each(|answer| self.recovery.hear(None, answer));
+        match verdict {
+            Verdict::Promised => answer.into_iter().for_each(|it| self.promises.promised(it)),
+            Verdict::Recalled(recall) => {
+                self.promises.release(member);
+                self.review_offer(out);
+                out.push(WriteStep::Send(To::Member(member), Ask::HandBack(recall)));
+            }
+            Verdict::Lapsed if !self.promises.has_promised(member) => {
+                out.push(WriteStep::Remind(member))
+            }
+            _ => {}
+        }
+    }
+
+    /// A member has voted for the write at `ballot`. `tail` is the key's, if a rival waits there.
+    pub fn hear_vote(&mut self, member: usize, ballot: Ballot, tail: Option<Ballot>) {
+        if ballot == self.ballot() {
+            self.promises.note(member, None, tail.unwrap_or(ballot));
+        }
+    }
+
+    /// One of the call's writes has these 2f+1 verified votes.
+    pub fn chosen(
+        &mut self,
+        write: Fingerprint,
+        epoch: Epoch,
+        votes: Vec<VoteSet>,
+        out: &mut Vec<WriteStep>,
+    ) {
+        let certify = |write: &HashedWrite| {
+            let (key, chosen) = (*write.key(), write.link().clone());
+            Certificate { epoch, key, chosen, ancestors: Vec::new(), votes }
+        };
+        let latest = match &self.phase {
+            Phase::Accepting(latest, found) if latest.rank().fingerprint == write => {
+                Some((latest, found))
+            }
+            _ => None,
+        };
+        let outcome = match (self.recovery.own(write), latest) {
+            (Some((found, own)), _) => found.saved(certify(own)),
+            (None, Some((latest, Some(found)))) => found.clone().saved(certify(latest)),
+            (None, Some((latest, None))) => Outcome::Settled(certify(latest)),
+            (None, None) => return,
+        };
+        let is_uncontended = self.promises.believed_tail() <= self.ballot();
+        let kept = latest.filter(|_| is_uncontended).map(|(latest, _)| KeptPromise(latest.clone()));
+        self.end(outcome, kept, out);
+    }
+
+    /// Drops a member's answers.
+    pub fn forget(&mut self, member: usize, out: &mut Vec<WriteStep>) {
+        self.promises.forget(member);
+        self.recovery.forget(member);
+        self.review_offer(out);
+    }
+
+    /// The key has other voters now, so it drops all answers and prepares again.
+    pub fn change_epoch(&mut self, out: &mut Vec<WriteStep>) {
+        self.recovery.forget_all();
+        self.watching = None;
+        if !matches!(self.phase, Phase::Starting | Phase::Ended) {
+            self.prepare_again(false, out);
+        }
+    }
+
+    /// Takes the next steps, if what it has heard allows any.
+    pub fn act(&mut self, cx: &mut impl Context, out: &mut Vec<WriteStep>) {
+        if let Some(outcome) = self.absorbed(cx) {
+            return self.end(outcome, None, out);
+        }
+        let has_parent = matches!(self.phase, Phase::Preparing) && self.take_parent(cx, out);
+        if has_parent || matches!(self.phase, Phase::Offered(_) | Phase::Ended) {
+            return;
+        }
+        if let Some(outcome) = self.examine_certified(cx, out) {
+            return self.end(outcome, None, out);
+        }
+        let is_stuck = matches!(self.phase, Phase::Preparing) && self.promises.is_deadlocked();
+        if !matches!(self.phase, Phase::Starting) && (is_stuck || self.promises.is_lost()) {
+            self.prepare_again(is_stuck, out);
+        }
+        self.watch(out);
+    }
+
+    /// The last step has taken too long.
+    pub fn retry(&mut self, cx: &mut impl Context, out: &mut Vec<WriteStep>) {
+        self.watching = None;
+        match &self.phase {
+            Phase::Preparing => self.retry_prepare(cx, out),
+            Phase::Accepting(..) if self.promises.is_doubted() => self.prepare_again(true, out),
+            Phase::Accepting(write, _) => out.push(WriteStep::Propose(write.clone())),
+            Phase::Starting | Phase::Offered(_) | Phase::Ended => {}
+        }
+    }
+
+    /// Answers an offer with a new write.
+    ///
+    /// # Panics
+    /// If no offer stands.
+    pub fn write(
+        &mut self,
+        cx: &impl Context,
+        draft: Draft,
+        purpose: Purpose,
+        out: &mut Vec<WriteStep>,
+    ) {
+        let Draft { ciphertext, discard, flags } = draft;
+        let may_be_blind = (self.goal, purpose) == (Goal::Overwrite, Purpose::Effect);
+        assert!(may_be_blind || !flags.is_blind, "only a caller's overwrite may absorb another");
+        assert!(discard.is_none() || !flags.is_intent, "an intent is never dropped");
+        let trail = self.take_offer().trail;
+        let header = Header { ballot: self.ballot(), discard, trail, ..Header::default() };
+        let write =
+            HashedWrite::new(*self.known.key(), Write { header, ciphertext }).with_flags(flags, cx);
+        if purpose == Purpose::Effect {
+            self.recovery.add(write.clone());
+        }
+        self.propose(write, None, out);
+    }
+
+    /// Answers an offer with the parent's identity write, as housekeeping.
+    ///
+    /// # Panics
+    /// If no offer stands, or it had no write.
+    pub fn repeat(&mut self, cx: &impl Context, out: &mut Vec<WriteStep>) {
+        let Base { trail, write, .. } = self.take_offer();
+        let parent = write.expect("an absent key is repeated by a tombstone");
+        self.propose(parent.identity(self.ballot(), trail, cx), None, out);
+    }
+
+    /// Ends the call without another write. After a settled offer the outcome is "not applied".
+    pub fn leave(&mut self, out: &mut Vec<WriteStep>) {
+        let outcome =
+            if self.recovery.is_in_doubt() { Outcome::Unknown } else { Outcome::NotApplied };
+        self.end(outcome, None, out);
+    }
+
+    fn take_offer(&mut self) -> Base {
+        let Phase::Offered(base) = std::mem::replace(&mut self.phase, Phase::Ended) else {
+            panic!("a write answers an offer");
+        };
+        base
+    }
+
+    fn propose(&mut self, write: HashedWrite, found: Option<Found>, out: &mut Vec<WriteStep>) {
+        (self.phase, self.may_release) = (Phase::Accepting(write.clone(), found), false);
+        out.push(WriteStep::Propose(write));
+    }
+
+    fn offer(&mut self, base: Base, out: &mut Vec<WriteStep>) {
+        let is_found_decided = base.candidate.is_some_and(|it| it.is_decided);
+        let watermark = |it: Candidate| self.promises.tally().watermark_of(it.rank.fingerprint);
+        out.push(WriteStep::Offer(Parent {
+            ballot: self.ballot(),
+            write: base.write.clone(),
+            is_decided: is_found_decided || self.ballot().step > 0,
+            is_settled: is_found_decided && !self.recovery.is_in_doubt(),
+            watermark: base.candidate.map(watermark).unwrap_or_default(),
+        }));
+        self.phase = Phase::Offered(base);
+    }
+
+    /// Withdraws an offer that the remaining promises no longer bear out.
+    fn review_offer(&mut self, out: &mut Vec<WriteStep>) {
+        let (Phase::Offered(base), true) = (&self.phase, self.may_release) else { return };
+        let tally = self.promises.tally();
+        if !base.candidate.map_or(tally.has_quorum(|_| true), |it| tally.is_current(it.rank)) {
+            self.phase = Phase::Preparing;
+            out.push(WriteStep::Withdraw);
+        }
+    }
+
+    /// A current candidate below the ballot, and a decided one if there is one.
+    fn parent(&mut self, cx: &mut impl Context) -> Option<Candidate> {
+        let (tally, ballot) = (self.promises.tally(), self.ballot());
+        let is_below = |rank: &Rank| rank.ballot < ballot;
+        let decided = (!cx.is_overridden()).then(|| self.known.decided(cx, tally, is_below));
+        decided.flatten().or_else(|| self.known.highest(cx, tally, is_below))
+    }
+
+    /// Returns whether the promises give a parent, even if it must still fetch or trace that.
+    fn take_parent(&mut self, cx: &mut impl Context, out: &mut Vec<WriteStep>) -> bool {
+        if !self.promises.tally().has_quorum(|_| true) {
+            return false;
+        }
+        let parent = self.parent(cx);
+        let Some(parent) =
+            parent.filter(|it| it.is_decided || self.known.link(&it.rank.fingerprint).is_some())
+        else {
+            if !std::mem::replace(&mut self.asked.headers, true) {
+                out.push(WriteStep::Send(
+                    To::All,
+                    Ask::Read { round: cx.next_round(), wants_value: false },
+                ));
+            }
+            return false;
+        };
+        let top = parent.rank.fingerprint;
+        let found = match self.recovery.trace(cx, &self.known, top, out) {
+            Descent::Pending => return true,
+            Descent::Includes(found) => Some(found),
+            Descent::Excludes => None,
+        };
+        match (&found, parent.is_decided) {
+            (Some(found), _) if let Some(certificate) = self.known.certificate(cx, top) => {
+                self.end(found.clone().saved(certificate), None, out);
+                return true;
+            }
+            (None, true) => self.recovery.excluded_by(parent.rank.ballot),
+            _ => {}
+        }
+        let needs_value =
+            found.is_some() || self.goal == Goal::Update || self.may_be_intent(cx, top);
+        let write = self.known.value(top).or(self.recovery.own(top).map(|(_, own)| own));
+        let write = write.filter(|_| needs_value).cloned();
+        if needs_value && write.is_none() && !parent.rank.is_absent() {
+            self.fetch(cx, top, out);
+            return true;
+        }
+        let further =
+            self.known.link(&top).filter(|_| !parent.is_decided).map(|it| &it.header.trail);
+        let trail = trail_after(top, further);
+        match found.zip(write.as_ref()) {
+            // The call has taken effect if this parent does, and its identity write gives the certificate.
+            Some((mut found, write)) => {
+                found.links.insert(0, write.link().clone());
+                self.propose(write.identity(self.ballot(), trail, cx), Some(found), out);
+            }
+            None => self.offer(Base { candidate: Some(parent), trail, write }, out),
+        }
+        true
+    }
+
+    fn may_be_intent(&self, cx: &impl Context, top: Fingerprint) -> bool {
+        let is_record =
+            self.known.link(&top).is_some_and(|it| it.header.ballot.form == Form::Record);
+        !is_record && Flags::of(top, cx).is_intent
+    }
+
+    fn fetch(&mut self, cx: &mut impl Context, top: Fingerprint, out: &mut Vec<WriteStep>) {
+        if self.asked.value.replace(top) != Some(top) {
+            let holders = holders(self.promises.tally(), top);
+            let to = if holders.is_empty() { To::All } else { To::AnyOf(holders) };
+            out.push(WriteStep::Send(to, Ask::Read { round: cx.next_round(), wants_value: true }));
+        }
+    }
+
+    fn retry_prepare(&mut self, cx: &mut impl Context, out: &mut Vec<WriteStep>) {
+        let has_quorum = self.promises.tally().has_quorum(|_| true);
+        let parent = has_quorum.then(|| self.parent(cx)).flatten().map(|it| it.rank.fingerprint);
+        if let Some(top) = parent
+            && self.recovery.has_traced(top)
+            && matches!(self.recovery.trace(cx, &self.known, top, out), Descent::Pending)
+        {
+            return self.end(Outcome::Unknown, None, out);
+        }
+        self.recovery.end_trace();
+        let shown = self.promises.tally().fingerprints();
+        let needs_no_parent = self.goal == Goal::Overwrite
+            && !self.recovery.is_in_doubt()
+            && !shown.into_iter().any(|top| self.may_be_intent(cx, top));
+        if has_quorum && parent.is_none() && needs_no_parent {
+            // So any key can be overwritten, whatever its members hold.
+            return self.offer(Base { candidate: None, trail: Trail::default(), write: None }, out);
+        }
+        if parent.is_none() && self.promises.is_doubted() && !self.promises.is_queued() {
+            return self.prepare_again(true, out);
+        }
+        let members = 0..=3 * cx.faults().0;
+        out.extend(members.filter(|it| !self.promises.has_promised(*it)).map(WriteStep::Remind));
+        if has_quorum {
+            let wants_value = self.asked.value.is_some();
+            out.push(WriteStep::Send(To::All, Ask::Read { round: cx.next_round(), wants_value }));
+        }
+    }
+
+    fn prepare_again(&mut self, is_stuck: bool, out: &mut Vec<WriteStep>) {
+        self.release(out);
+        if matches!(std::mem::replace(&mut self.phase, Phase::Starting), Phase::Offered(_)) {
+            out.push(WriteStep::Withdraw);
+        }
+        self.failures += 1;
+        let above = self.promises.believed_tail().max(self.ballot());
+        // A restarted member refuses everything below its ceiling, and it alone says so.
+        out.push(WriteStep::Prepare { above, passes_ceiling: is_stuck || self.failures > 1 });
+    }
+
+    /// The outcome of an overwrite that a certified write absorbs.
+    fn absorbed(&mut self, cx: &mut impl Context) -> Option<Outcome> {
+        if self.goal != Goal::Overwrite || matches!(self.phase, Phase::Ended) {
+            return None;
+        }
+        let mut claimed = self.known.claimed_certified();
+        claimed.retain(|rank| {
+            rank.ballot.form == Form::Write
+                && self.recovery.is_absorbed_by(*rank, Flags::of(rank.fingerprint, cx))
+        });
+        claimed
+            .into_iter()
+            .find_map(|it| self.known.certificate(cx, it.fingerprint))
+            .map(Outcome::Absorbed)
+    }
+
+    /// Learns what certified writes say of the call's own, so that it need not wait for its turn.
+    fn examine_certified(
+        &mut self,
+        cx: &mut impl Context,
+        out: &mut Vec<WriteStep>,
+    ) -> Option<Outcome> {
+        for rank in self.known.claimed_certified() {
+            let is_telling =
+                self.recovery.telling_ballot().is_some_and(|least| least <= rank.ballot);
+            let is_awaited = self.watching.is_some_and(|least| least <= rank.ballot);
+            if Some(rank) <= self.examined || !is_telling && !is_awaited {
+                continue;
+            }
+            let Some(certificate) = self.known.certificate(cx, rank.fingerprint) else { continue };
+            match self.recovery.trace(cx, &self.known, rank.fingerprint, out) {
+                Descent::Includes(found) => return Some(found.saved(certificate)),
+                Descent::Excludes => self.recovery.excluded_by(rank.ballot),
+                Descent::Pending => return None,
+            }
+            (self.examined, self.watching) = (Some(rank), None);
+        }
+        None
+    }
+
+    /// Asks for the next certified write, if the call is held up and such a write could end it.
+    fn watch(&mut self, out: &mut Vec<WriteStep>) {
+        let is_held_up = self.failures > 0 || self.is_queued();
+        if self.watching.is_none() && is_held_up && !matches!(self.phase, Phase::Accepting(..)) {
+            let absorbing =
+                self.recovery.absorbing_ballot().filter(|_| self.goal == Goal::Overwrite);
+            let unexamined = self.examined.and_then(|rank| rank.ballot.next_step());
+            let least = self.recovery.telling_ballot().or(absorbing);
+            self.watching = least.map(|least| least.max(unexamined.unwrap_or_default()));
+            out.extend(self.watching.map(|least| WriteStep::Send(To::All, Ask::Watch(least))));
+        }
+    }
+
+    fn release(&mut self, out: &mut Vec<WriteStep>) {
+        if std::mem::take(&mut self.may_release) {
+            out.push(WriteStep::Send(To::All, Ask::Leave(self.ballot())));
+        }
+    }
+
+    fn end(&mut self, outcome: Outcome, kept: Option<KeptPromise>, out: &mut Vec<WriteStep>) {
+        if !matches!(std::mem::replace(&mut self.phase, Phase::Ended), Phase::Ended) {
+            self.release(out);
+            out.push(WriteStep::Done(outcome, kept));
+        }
+    }
+}

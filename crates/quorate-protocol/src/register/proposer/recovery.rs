@@ -1,0 +1,161 @@
+//! A call's own writes, and how it learns whether one of them has taken effect.
+
+use std::collections::BTreeSet;
+
+use super::super::known::Known;
+use super::super::{Context, To};
+use super::api::{Outcome, WriteStep};
+use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::certificate::Certificate;
+use crate::formats::messages::{Ask, Round};
+use crate::formats::write::{Flags, HashedWrite, Link};
+use crate::record::Fingerprint;
+use crate::rules::lineage::{Lineage, absorbs, lineage, outranks};
+use crate::rules::tally::{Answer, Tally};
+
+/// The search for one write's ancestors.
+#[derive(Debug)]
+struct Trace {
+    start: Fingerprint,
+    /// It was asked for after `start` was known.
+    round: Round,
+    later: Tally,
+    asked: BTreeSet<Fingerprint>,
+}
+
+/// One of the call's writes, and the headers that lead to it from a descendant.
+#[derive(Clone, Debug)]
+pub(super) struct Found {
+    attempt: usize,
+    pub(super) links: Vec<Link>,
+}
+
+impl Found {
+    /// Takes the certificate of the descendant.
+    pub(super) fn saved(self, certificate: Certificate) -> Outcome {
+        Outcome::Saved {
+            attempt: self.attempt,
+            certificate: Certificate { ancestors: self.links, ..certificate },
+        }
+    }
+}
+
+/// Whether a write descends from one of the call's own.
+pub(super) enum Descent {
+    Includes(Found),
+    Excludes,
+    /// It has asked the members what it can.
+    Pending,
+}
+
+#[derive(Debug)]
+pub(super) struct Recovery {
+    /// The writes that may still give the call its effect, oldest first.
+    attempts: Vec<HashedWrite>,
+    /// How many earlier ones never will.
+    dead: usize,
+    trace: Option<Trace>,
+    /// Every answer since the call began.
+    since_start: Tally,
+}
+
+impl Recovery {
+    pub(super) fn new(cx: &impl Context) -> Self {
+        Self { attempts: Vec::new(), dead: 0, trace: None, since_start: Tally::new(cx.faults()) }
+    }
+
+    pub(super) fn is_in_doubt(&self) -> bool {
+        !self.attempts.is_empty()
+    }
+
+    pub(super) fn add(&mut self, attempt: HashedWrite) {
+        self.attempts.push(attempt);
+    }
+
+    /// The call's own write with this fingerprint.
+    pub(super) fn own(&self, fingerprint: Fingerprint) -> Option<(Found, &HashedWrite)> {
+        let at = self.attempts.iter().position(|own| own.rank().fingerprint == fingerprint)?;
+        Some((Found { attempt: self.dead + at, links: Vec::new() }, &self.attempts[at]))
+    }
+
+    /// Takes in an answer, with its round if it answers a read.
+    pub(super) fn hear(&mut self, round: Option<Round>, answer: Answer) {
+        self.since_start.add(answer);
+        if let Some(trace) = self.trace.as_mut().filter(|trace| round >= Some(trace.round)) {
+            trace.later.add(answer);
+        }
+    }
+
+    pub(super) fn forget(&mut self, member: usize) {
+        self.since_start.forget(member);
+        self.trace.iter_mut().for_each(|trace| trace.later.forget(member));
+    }
+
+    /// Drops all answers, since another epoch's members give the next.
+    pub(super) fn forget_all(&mut self) {
+        (self.since_start, self.trace) = (Tally::new(self.since_start.faults()), None);
+    }
+
+    /// Whether 2f+1 members have answered since it began to trace `start`.
+    pub(super) fn has_traced(&self, start: Fingerprint) -> bool {
+        self.trace.as_ref().is_some_and(|it| it.start == start && it.later.has_quorum(|_| true))
+    }
+
+    pub(super) fn end_trace(&mut self) {
+        self.trace = None;
+    }
+
+    /// Follows the trails from `start`, and asks the members for what that lacks.
+    pub(super) fn trace(
+        &mut self,
+        cx: &mut impl Context,
+        known: &Known,
+        start: Fingerprint,
+        out: &mut Vec<WriteStep>,
+    ) -> Descent {
+        let none = Tally::new(cx.faults());
+        let later =
+            self.trace.as_ref().filter(|it| it.start == start).map_or(&none, |it| &it.later);
+        let lacking = match lineage(start, &self.attempts, |it| known.link(it), later) {
+            Lineage::Includes { attempt, links } => {
+                return Descent::Includes(Found { attempt: self.dead + attempt, links });
+            }
+            Lineage::Excludes => return Descent::Excludes,
+            Lineage::Lacks(from) => Some(from),
+            Lineage::Unclear => None,
+        };
+        self.trace.take_if(|trace| trace.start != start);
+        let trace = self.trace.get_or_insert_with(|| {
+            let round = cx.next_round();
+            out.push(WriteStep::Send(To::All, Ask::Read { round, wants_value: false }));
+            Trace { start, round, later: none, asked: BTreeSet::new() }
+        });
+        if let Some(from) = lacking.filter(|from| trace.asked.insert(*from)) {
+            let until = self.attempts[0].header().ballot;
+            out.push(WriteStep::Send(To::All, Ask::Headers { from, until }));
+        }
+        Descent::Pending
+    }
+
+    /// A decided write descends from none of the call's own. If it is above them all, they are dead.
+    pub(super) fn excluded_by(&mut self, decided: Ballot) {
+        if outranks(decided, &self.attempts) {
+            self.dead += std::mem::take(&mut self.attempts).len();
+        }
+    }
+
+    /// Whether the write would absorb the call, if it is chosen and the call is an overwrite.
+    pub(super) fn is_absorbed_by(&self, rank: Rank, flags: Flags) -> bool {
+        absorbs(rank, flags, &self.attempts, &self.since_start)
+    }
+
+    /// The lowest ballot of a chosen write that would tell whether the call's own have taken effect.
+    pub(super) fn telling_ballot(&self) -> Option<Ballot> {
+        self.attempts.last().map(|own| own.header().ballot)
+    }
+
+    /// The lowest ballot of a write that could absorb the call.
+    pub(super) fn absorbing_ballot(&self) -> Option<Ballot> {
+        self.since_start.quorum_bound()?.max(self.telling_ballot().unwrap_or_default()).next_step()
+    }
+}
