@@ -26,13 +26,22 @@ since a second draft on the remaining servers could leave neither with a quorum.
 | Paxos with ballots | The lock already keeps live commands apart, and a split needs two interrupted commands |
 | Keep the reservation as a fact, which merges carry | Peers of 0.2.0 could not be shown it. Merges carry it [in a message of its own](bug-rebuilt-servers-forget-a-reservation.md) |
 
+## Signing with no network
+
+An offline machine can ask nobody, so `cluster sign` at first took the operator's word, `--only-signer`, and two such machines could fork the map. The argument was that the online partner has no key, and that a reservation which any credential could make would let a tenant block every change.
+That was wrong. The draft's signature is the authority, whoever carries it.
+
+`sign` now writes a *pending* map, with its signature as a draft. The file also has the previous map, and reads as that to every server and client, so even copying it to a server by hand forks nothing. The online `apply` has the epoch reserved, and only then hands the map out.
+The signing machine learns that its map counts from the next draft, which descends from it.
+
+| Rejected | Why |
+|---|---|
+| A map carries 2f+1 signed reservations, which every reader checks | It changes the format of maps in files, stores, certificates and backups. A reader that skips epochs lacks the keys of the signers, and old maps and `--assume-newest` need a way round the check. It would guard only against a hostile online machine beside a second signer, and that machine can already lose writes by ending a switch early |
+| The signing machine checks signed reservations | A change would take six trips in place of three |
+
 ## What no fix can cover
 
-- An offline machine can ask nobody. Its online partner has no key, and a reservation that any credential could make would let a tenant block every change. `cluster sign` needs `--only-signer`.
-- Two commands with `--assume-newest` that reach no honest server in common learn nothing of each other. The flag exists to sign without a quorum.
-- Servers and commands of 0.2.0 have only the lock. Such a server counts as agreeing, or a mixed cluster could not be changed.
-
-In the first two, the operator has affirmed something false.
+Two commands with `--assume-newest` that reach no honest server in common learn nothing of each other. The flag exists to sign without a quorum.
 
 ## Cost
 
@@ -42,5 +51,8 @@ Two more rounds and one more commit for each map. Nothing on the data path chang
 
 `forks` in `crates/quorate/tests/commands`, on real processes. The mutant is `epoch-reserved-twice`.
 
-A command with `--assume-newest` at first signed even if a server showed it a newer map during the reservation. `assuming_the_newest_map_signs_no_rival_of_one_that_turns_up_during_the_reservation` fails without that check.
-A server shows a map only once it has saved it, so one that is still being saved does not stop that command. The test's first form raced the disks in this way, and failed in one of nine runs. Heeding a bare refusal would let one liar block the override.
+A command with `--assume-newest` at first signed even if a server showed it a newer map during the reservation. `assuming_the_newest_map_signs_no_rival_of_one_that_is_still_being_saved` fails without that check.
+A server at first showed a map only once it had saved it, so one that was still being saved did not stop that command. The test failed in one of nine runs, and was wrongly changed to wait for the disk. Heeding a bare refusal would let one liar block the override.
+But a map proves itself, so the server now sends it with the refusal. In the test, its disk never finishes.
+
+`of_two_maps_that_were_signed_offline_only_the_reserved_one_counts` has two signing machines. The mutants are `pending-map-counts-unreserved`, `forged-draft-is-reserved` and `unsaved-map-is-not-shown`.
