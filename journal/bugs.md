@@ -17,7 +17,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | C2 | A running replica that is cut off from its peers during a revocation still takes the revoked writer's put, and later spreads it. | [known_issue_a_replica_that_is_cut_off_takes_a_revoked_writers_record](../crates/quorate-protocol/tests/hostile/returns.rs) | [returning-replica-admits-a-revoked-writer](bug-returning-replica-admits-a-revoked-writer.md) |
-| Snapshots | If clocks differ, a backup can lack a key that is renewed within 100 ms of its deadline, or hold one of two keys that have just expired together. | [export_drops_a_key_by_right_clocks](../tests/known-issues/snapshots/export_drops_a_key_by_right_clocks.py), [export_with_a_slow_clock_holds_half_of_twins](../tests/known-issues/snapshots/export_with_a_slow_clock_holds_half_of_twins.py) | [snapshot-misjudges-a-near-deadline](bug-snapshot-misjudges-a-near-deadline.md) |
 | Checkups | `status` and a gateway's checkup call an honest server stale while a full disk, a quota or a rotation keeps it behind. | [The three tests of checkups](../crates/quorate-client/tests/library/checkups.rs). The quota's case has none | [no-alert-for-quiet-liars](bug-no-alert-for-quiet-liars.md), [status-misses-unsound-replicas](bug-status-misses-unsound-replicas.md) |
 
 ## Stalls and limits that don't hold

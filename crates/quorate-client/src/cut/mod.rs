@@ -4,6 +4,9 @@
 //! each id whose copy the lists do not confirm. If those gets change no copy, every key held its
 //! copy when the round began. Under steady writes no round is like that, so later rounds ask the
 //! replicas for a *hold*, which puts off the namespace's writes. Safety does not rest on holds.
+//!
+//! Clocks differ, so a deadline may be in doubt at that instant. The copy must then stay unchanged until
+//! it has passed by every right clock.
 
 mod feeds;
 mod gets;
@@ -16,7 +19,6 @@ use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::client::Times;
 use quorate_protocol::composite::Entry;
 use quorate_protocol::listing::Witnesses;
 use quorate_protocol::record::Id;
@@ -38,6 +40,11 @@ const MAX_RESTARTS: usize = 5;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Unavailable {
+    #[error(
+        "this machine's clock is too far from the servers' to tell which keys have expired; set it \
+         right, or pause the writers"
+    )]
+    Clock,
     #[error("a group has over {} members", Witnesses::BITS)]
     LargeGroups,
     #[error("the namespace changes faster than it can be read; slow its writers down")]
@@ -92,9 +99,8 @@ pub struct Cut {
     client: Client,
     rows: Merge<Row>,
     gets: Gets,
-    /// One reading of the clocks judges every deadline, so that keys expire together. Keys with no
-    /// deadline don't need it.
-    times: Result<Times, Error>,
+    /// Keys with no deadline don't need the clocks.
+    clock_error: Option<Error>,
     last: Id,
 }
 
@@ -119,7 +125,7 @@ impl Cut {
                 Ok(Rounds { table, gets, times, .. }) => {
                     let rows = table.into_rows().map_err(failed)?;
                     let (client, last) = (client.clone(), Id([0; _]));
-                    return Ok(Ok(Self { client, rows, gets, times, last }));
+                    return Ok(Ok(Self { client, rows, gets, clock_error: times.err(), last }));
                 }
                 Err(Stop::Rotated(map, rotation)) => known = (map, rotation),
                 Err(Stop::Moved(_)) => unreachable!("the rounds go on under a new map"),
@@ -146,8 +152,9 @@ impl Cut {
             };
             let resolved = self.gets.decisions.resolve(id, stored);
             let Some(entry) = Entry::of(&Direct(&self.client), id, resolved)? else { continue };
-            match entry.deadline {
-                Some(deadline) if self.times.clone()?.has_passed(deadline) => {}
+            match (entry.deadline, &self.clock_error) {
+                (Some(_), Some(error)) => return Err(error.clone()),
+                (Some(deadline), None) if self.gets.decisions.has_passed(deadline) => {}
                 _ => return Ok(Some(entry)),
             }
         }

@@ -36,6 +36,8 @@ const SPARE: u64 = 4096;
 const LONG_WAIT: Duration = Duration::from_secs(1);
 /// Rounds ask for holds once they are this short, or have stopped getting shorter.
 const SHORT_ROUND: Duration = Duration::from_millis(50);
+/// Clocks that leave a deadline in doubt for longer than this take most of a hold.
+const LONG_DOUBT: Duration = Duration::from_millis(500);
 /// It gives up only after this many rounds that were no shorter than the one before.
 const LEAST_SETBACKS: u32 = 8;
 
@@ -69,15 +71,15 @@ pub(super) struct Rounds<'a> {
     time_per_get: Duration,
     pub(super) table: Table,
     pub(super) gets: Gets,
-    /// The clocks, as they were just before the last round began. A deadline that had passed by then had
-    /// passed at the copy's instant.
+    /// The clocks, as they were just before the last round began.
     pub(super) times: Result<Times, Error>,
     timed_at: Instant,
 }
 
 fn read_clocks(client: &Client) -> Result<Times, Error> {
-    let clock = Direct(client).start(client.id([]), Operation::Clock(Now::read()));
-    clock.wait().map(|read| *read.times.expect("that operation gives times"))
+    let asked = Now::read();
+    let read = Direct(client).start(client.id([]), Operation::Clock(asked)).wait()?;
+    Ok(read.times.expect("that operation gives times").advanced(asked, Now::read()))
 }
 
 impl<'a> Rounds<'a> {
@@ -147,14 +149,32 @@ impl<'a> Rounds<'a> {
     pub(super) fn run(&mut self, mut progress: impl FnMut(u64, f64)) -> Result<(), Stop> {
         let (mut previous, mut is_held) = (None::<Duration>, false);
         let (mut patience, mut wasted) = (self.settings.patience, Duration::ZERO);
-        let mut why = Unavailable::Busy;
+        let (mut why, mut has_changed) = (Unavailable::Busy, true);
         self.open_feeds(0)?;
         for round in 0.. {
             let began = Instant::now();
             let mut newer_map = None;
             // Without times, the copy fails at its first deadline.
-            self.times.iter().for_each(|&times| self.gets.decisions.begin(self.gets.round, times));
-            match self.run_round(round, &mut progress) {
+            let Gets { decisions, round: number, .. } = &mut self.gets;
+            match self.times {
+                Ok(times) if has_changed => decisions.begin(*number, times),
+                Ok(times) => decisions.go_on(*number, times),
+                Err(_) => {}
+            }
+            let ended = self.run_round(round, &mut progress);
+            let doubt = self.times.as_ref().map_or(0, |_| self.gets.decisions.doubt());
+            // Rounds with no times have fixed no instant.
+            has_changed = !matches!(ended, Ok(false)) || self.times.is_err();
+            match ended {
+                Ok(false) if doubt > 0 => {
+                    let doubt = Duration::from_micros(doubt);
+                    std::thread::sleep(doubt.saturating_sub(began.elapsed()));
+                    wasted += doubt.min(patience / LEAST_SETBACKS);
+                    why = if doubt > LONG_DOUBT { Unavailable::Clock } else { why };
+                    self.update_times(true);
+                    self.groups.values().for_each(|feeds| feeds.begin(round + 1, is_held));
+                    continue;
+                }
                 Ok(false) => {
                     self.groups.values().for_each(Feeds::release);
                     if self.place_open_transactions()? {

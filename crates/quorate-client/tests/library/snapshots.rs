@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use quorate_client::cut::{Cut, Settings, Unavailable};
@@ -10,7 +10,7 @@ use quorate_client::keys::Role;
 use quorate_client::{Client, Content, Declared, Options};
 use quorate_protocol::map::Map;
 use quorate_protocol::replica::{Event, Machine, Output};
-use quorate_protocol::time::Now;
+use quorate_protocol::time::{Micros, Now, SECOND};
 use quorate_protocol::wire::{Cursor, Reply, Request};
 use quorate_replica::Replica;
 
@@ -240,4 +240,63 @@ fn a_copy_under_a_hold_has_no_key_whose_twin_was_seen_to_expire() {
         }
     });
     assert_eq!(contents(cut.unwrap().unwrap()), Contents::from([("busy".into(), "4".into())]));
+}
+
+/// Has a clock that is ahead by so many microseconds.
+struct Skewed(Arc<AtomicI64>);
+
+impl Skewed {
+    fn now(&self, now: Now) -> Now {
+        Now { wall: now.wall.saturating_add_signed(self.0.load(SeqCst)), ..now }
+    }
+}
+
+impl Meddler for Skewed {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        replica.handle(self.now(now), event);
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(self.now(now), outputs);
+    }
+}
+
+/// A cluster whose keys `a` and `b` expire together, with each server's skew and their deadline.
+fn expiring_twins() -> (TestCluster, [Arc<AtomicI64>; 4], Micros) {
+    let (mut cluster, skews) = (TestCluster::start(1), <[Arc<AtomicI64>; 4]>::default());
+    for (server, skew) in cluster.servers.iter_mut().zip(skews.clone()) {
+        server.start(move |replica| Meddled(replica, Skewed(skew.clone())));
+    }
+    cluster.wait_until_voting();
+    let (client, deadline) = (cluster.client(), Now::read().wall + SECOND);
+    let content = Content { deadline: Some(deadline), ..Content::string(vec![1]) };
+    let keys =
+        ["a", "b"].map(|name| Declared { name: name.into(), may_write: true, required: None });
+    let write = move |contents: &mut [Option<Content>]| contents.fill(Some(content.clone()));
+    client.transact_declared(keys.into(), write).wait().unwrap();
+    client.watch("a").wait().and(client.watch("b").wait()).unwrap();
+    (cluster, skews, deadline)
+}
+
+#[test]
+fn a_copy_lacks_no_key_that_a_slower_right_clock_can_still_renew() {
+    let (cluster, skews, deadline) = expiring_twins();
+    let client = cluster.client();
+    client.get("other").wait().unwrap();
+    std::thread::sleep(Duration::from_micros(deadline.saturating_sub(Now::read().wall)));
+    let copy = contents(take((&client, &settings()), |_| {}).0.unwrap());
+    skews.iter().for_each(|skew| skew.store(-99_000, SeqCst));
+    let is_alive = cluster.client().get("a").wait().unwrap().is_some();
+    assert!(!is_alive || copy.contains_key(&b"a"[..]), "the copy lacks a key that was found later");
+}
+
+/// This machine's clock is slow. The delete stands for that of a writer whose clock is right.
+#[test]
+fn a_copy_with_a_slow_clock_has_no_key_whose_twin_has_been_deleted() {
+    let (cluster, skews, deadline) = expiring_twins();
+    cluster.client().delete("a").wait().unwrap();
+    let lead = (deadline + SECOND / 5).saturating_sub(Now::read().wall);
+    skews.iter().for_each(|skew| skew.store(lead as i64, SeqCst));
+    let copy = contents(take((&cluster.client(), &settings()), |_| {}).0.unwrap());
+    assert_eq!(copy, Contents::new());
 }

@@ -15,6 +15,7 @@ use crate::composite::expiry;
 use crate::envelope::{self, Envelope, Nonce, Space, TransactionId};
 use crate::error::{Error, Reason};
 use crate::record::{Id, Version};
+use crate::rules::clock::CLOCK_AGREEMENT;
 use crate::time::Micros;
 
 impl Spawner {
@@ -73,19 +74,44 @@ pub fn has_same_put(one: Version, other: Version) -> bool {
 #[derive(Default)]
 pub struct Decisions {
     records: BTreeMap<Id, (Status, BTreeMap<Nonce, Round>)>,
-    /// The times just before each round began. The last are those of the copy's instant.
+    /// The times just before each round began.
     times: BTreeMap<Round, Times>,
+    /// The copy's instant, as deadlines count. Whatever expiry a write of the copy has seen, its deadline
+    /// is no later than this.
+    instant: Micros,
+    /// The earliest deadline of any record, among those that had not passed for all when it was noted.
+    soonest: Option<Micros>,
 }
 
 impl Decisions {
-    /// Notes the times just before `round` begins.
+    /// Notes the times just before `round` begins, which were read after the copy last changed.
     pub fn begin(&mut self, round: Round, times: Times) {
+        self.instant = times.later;
+        self.go_on(round, times);
+    }
+
+    /// The same, after a round that has changed nothing. The instant stays.
+    pub fn go_on(&mut self, round: Round, times: Times) {
         self.times.insert(round, times);
     }
 
+    /// For how much longer the copy must stay unchanged, from the start of the last round. Until
+    /// then a right clock may find, and renew, a key that has expired by the instant.
+    pub fn doubt(&self) -> Micros {
+        let last = self.times.values().next_back().map_or(0, |last| last.earlier);
+        let is_near = self.soonest.is_some_and(|soonest| self.has_passed(soonest));
+        if is_near { (self.instant + CLOCK_AGREEMENT).saturating_sub(last) } else { 0 }
+    }
+
     /// Whether `deadline` had passed at the copy's instant.
-    fn has_passed(&self, deadline: Micros) -> bool {
-        self.times.values().next_back().is_some_and(|last| last.has_passed(deadline))
+    pub fn has_passed(&self, deadline: Micros) -> bool {
+        deadline <= self.instant
+    }
+
+    fn note_deadlines(&mut self, deadlines: impl IntoIterator<Item = Micros>) {
+        let last = self.times.values().next_back();
+        let is_open = |it: &Micros| !last.is_some_and(|last| last.has_passed_for_all(*it));
+        self.soonest = deadlines.into_iter().filter(is_open).chain(self.soonest).min();
     }
 
     /// Whether a transaction whose entry was `found_in` that round may have found a key alive that had
@@ -98,11 +124,14 @@ impl Decisions {
 
     /// Takes in the copy's newest record of `id`, of whatever kind.
     pub fn note(&mut self, round: Round, id: Id, found: Option<&[u8]>) -> Result<(), Reason> {
+        self.note_deadlines(expiry::deadline_of(found));
         let (_, known) = self.records.remove(&id).unwrap_or_default();
         if let Some(Envelope { space: Space::Status, name, .. }) = found.and_then(Envelope::decode)
         {
             let &[number] = name else { return Err(Reason::Malformed) };
             let status = Status::decode(number, found).map_err(|_| Reason::Malformed)?;
+            let writes = status.entries.iter().flat_map(|entry| entry.writes.iter().flatten());
+            self.note_deadlines(writes.filter_map(|(_, content)| content.as_ref()?.deadline));
             let nonces = status.entries.iter().map(|entry| entry.id.nonce);
             let rounds =
                 nonces.map(|nonce| (nonce, *known.get(&nonce).unwrap_or(&round))).collect();
